@@ -12,6 +12,7 @@ mod chain;
 pub mod clock;
 mod codec;
 pub mod coin;
+pub mod currency;
 pub mod dealer;
 pub mod ed25519;
 mod error;
