@@ -7,8 +7,8 @@ use delmora_types::{CoinPublicKey, CoinSecretShare, Hash, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::encryption::{EncryptedShare, ShareKey};
-use crate::signed::{Signable, compute_hash};
-use crate::{Error, Result, Roster};
+use crate::signed::{Signable, Signed, compute_hash};
+use crate::{CeremonyKey, Error, Result, Roster};
 
 /// Feldman commitments to a random polynomial, and each validator's encrypted share of it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -42,6 +42,14 @@ impl Dealing {
         Ok(dealing)
     }
 
+    pub(crate) fn check_roster_id(&self, roster: &Roster) -> Result<()> {
+        if self.roster_id == roster.get_id() {
+            return Ok(());
+        }
+        let reason = format!("expected {}, found {}", roster.get_id(), self.roster_id);
+        Err(Error::reject_field("roster_id", reason))
+    }
+
     /// The identity covers the dealer, so copied ciphertexts do not decrypt, and the commitments,
     /// so a published share key does not decrypt a replacement dealing.
     pub(crate) fn compute_share_identity(
@@ -58,13 +66,18 @@ impl Dealing {
 pub(crate) struct CheckedDealing {
     dealer: ValidatorIndex,
     dealer_address: String,
-    dealing: Dealing,
+    signed: Signed<Dealing>,
     pub(crate) polynomial: PublicPolynomial,
 }
 
 impl CheckedDealing {
-    /// `dealing` must carry `dealer`'s verified signature, since errors blame the dealer.
-    pub(crate) fn new(roster: &Roster, dealer: ValidatorIndex, dealing: Dealing) -> Result<Self> {
+    /// `signed` must carry `dealer`'s verified signature, since errors blame the dealer.
+    pub(crate) fn new(
+        roster: &Roster,
+        dealer: ValidatorIndex,
+        signed: Signed<Dealing>,
+    ) -> Result<Self> {
+        let dealing = &signed.content;
         let dealer_address = roster.get_validator(dealer)?.address.clone();
         let blame_dealer = |reason| Error::InvalidDealing {
             dealer,
@@ -83,13 +96,15 @@ impl CheckedDealing {
         Ok(Self {
             dealer,
             dealer_address,
-            dealing,
+            signed,
             polynomial,
         })
     }
 
     pub(crate) fn compute_share_identity(&self, recipient: ValidatorIndex) -> Hash {
-        self.dealing.compute_share_identity(self.dealer, recipient)
+        self.signed
+            .content
+            .compute_share_identity(self.dealer, recipient)
     }
 
     /// Decrypts the share of `recipient`, a validator of the roster, with its authentic
@@ -100,11 +115,12 @@ impl CheckedDealing {
         share_key: &ShareKey,
     ) -> Result<CoinSecretShare> {
         let expected_key = self.polynomial.compute_public_share(recipient);
-        let defect = match share_key.decrypt_share(&self.dealing.shares[recipient.to_usize()]) {
-            Ok(share) if share.get_public_share() == expected_key => return Ok(share),
-            Ok(_) => "does not match the commitments".to_owned(),
-            Err(error) => format!("is malformed ({error})"),
-        };
+        let defect =
+            match share_key.decrypt_share(&self.signed.content.shares[recipient.to_usize()]) {
+                Ok(share) if share.get_public_share() == expected_key => return Ok(share),
+                Ok(_) => "does not match the commitments".to_owned(),
+                Err(error) => format!("is malformed ({error})"),
+            };
         Err(Error::InvalidDealing {
             dealer: self.dealer,
             address: self.dealer_address.clone(),
@@ -113,45 +129,73 @@ impl CheckedDealing {
     }
 }
 
-/// The published key of one share. Only the accuser can derive it, so it needs no other signature.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The dealing that the accuser received, with the key of its share. A dealer can sign several
+/// dealings that this key decrypts, so the accuser signs the one that it means.
+#[derive(Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct Complaint {
-    pub(crate) version: FormatVersion<1>,
-    pub(crate) dealer: ValidatorIndex,
-    pub(crate) accuser: ValidatorIndex,
+pub(crate) struct Accusation {
+    dealer: ValidatorIndex,
+    accuser: ValidatorIndex,
+    dealing: Signed<Dealing>,
     pub(crate) share_key: ShareKey,
 }
 
+impl Signable for Accusation {
+    const DOMAIN: &str = "delmora/v2/ceremony/complaint";
+}
+
+/// The content of a file in `complaints/`.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Complaint {
+    version: FormatVersion<2>,
+    pub(crate) accusation: Signed<Accusation>,
+}
+
 impl Complaint {
-    /// Returns the error that names the dealer or the accuser. Fails if the complaint is not the
-    /// accuser's complaint about the dealer's current dealing.
-    pub(crate) fn attribute_fault(
-        &self,
-        roster: &Roster,
-        dealings: &[CheckedDealing],
-    ) -> Result<Error> {
-        let Self {
+    pub(crate) fn new(
+        key: &CeremonyKey,
+        accuser: ValidatorIndex,
+        dealing: &CheckedDealing,
+    ) -> Result<Self> {
+        let identity = dealing.compute_share_identity(accuser);
+        let accusation = Accusation {
+            dealer: dealing.dealer,
+            accuser,
+            dealing: dealing.signed.clone(),
+            share_key: key.decryption_key.derive_share_key(&identity)?,
+        };
+        Ok(Self {
+            version: FormatVersion,
+            accusation: Signed::new(accusation, &key.secret_key),
+        })
+    }
+
+    /// Returns the error that names the dealer or the accuser. Fails if the complaint is forged or
+    /// belongs to another roster.
+    pub(crate) fn attribute_fault(self, roster: &Roster) -> Result<Error> {
+        let entry = roster.get_validator(self.accusation.content.accuser)?;
+        let dealer_entry = roster.get_validator(self.accusation.content.dealer)?;
+        self.accusation.verify(&entry.public_key)?;
+        let Accusation {
             dealer,
             accuser,
+            dealing,
             share_key,
-            ..
-        } = self;
-        roster.get_validator(*dealer)?;
-        let (entry, dealing) = (
-            roster.get_validator(*accuser)?,
-            &dealings[dealer.to_usize()],
-        );
+        } = self.accusation.content;
+        dealing.verify(&dealer_entry.public_key)?;
+        dealing.content.check_roster_id(roster)?;
+        let identity = dealing.content.compute_share_identity(dealer, accuser);
         entry
             .encryption_key
-            .verify_share_key(&dealing.compute_share_identity(*accuser), share_key)?;
-        Ok(dealing
-            .open_share(*accuser, share_key)
+            .verify_share_key(&identity, &share_key)?;
+        Ok(CheckedDealing::new(roster, dealer, dealing)
+            .and_then(|dealing| dealing.open_share(accuser, &share_key))
             .err()
             .unwrap_or_else(|| Error::FalseComplaint {
-                accuser: *accuser,
+                accuser,
                 address: entry.address.clone(),
-                dealer: *dealer,
+                dealer,
             }))
     }
 }

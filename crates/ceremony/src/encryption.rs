@@ -42,7 +42,7 @@ pub(crate) struct DecryptionKey(Encoded);
 pub(crate) struct EncryptionKey(Encoded);
 
 /// The key that decrypts the share of one identity.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 pub(crate) struct ShareKey(Encoded);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]

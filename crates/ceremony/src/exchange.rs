@@ -82,7 +82,7 @@ impl Exchange {
         directory: &str,
         roster: &Roster,
         check: impl Fn(ValidatorIndex, &T) -> Result<()>,
-    ) -> Result<Vec<T>> {
+    ) -> Result<Vec<Signed<T>>> {
         let indexes = roster.iter_validators().map(|(index, _)| index.0);
         let indexes: Vec<_> = indexes
             .filter(|index| !self.get_path(directory, index).exists())
@@ -98,7 +98,7 @@ impl Exchange {
                 load_checked(&self.get_path(directory, index), |file: Signed<T>| {
                     file.verify(&entry.public_key)?;
                     check(index, &file.content)?;
-                    Ok(file.content)
+                    Ok(file)
                 })
             })
             .collect()

@@ -20,9 +20,10 @@ fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("sequence lengths fit in u32")
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Signed<T> {
+    #[borsh(skip)]
     version: FormatVersion<1>,
     pub(crate) content: T,
     signature: Signature,

@@ -171,17 +171,13 @@ impl Transcript {
     fn load(exchange: &Exchange) -> Result<Self> {
         let roster = exchange.load_roster()?;
         let dealings = exchange.load_signed(DEALINGS, &roster, |_, dealing: &Dealing| {
-            if dealing.roster_id == roster.get_id() {
-                return Ok(());
-            }
-            let reason = format!("expected {}, found {}", roster.get_id(), dealing.roster_id);
-            Err(Error::reject_field("roster_id", reason))
+            dealing.check_roster_id(&roster)
         })?;
         let dealings: Vec<_> = (roster.iter_validators().zip(dealings))
             .map(|((dealer, _), dealing)| CheckedDealing::new(&roster, dealer, dealing))
             .collect::<Result<_>>()?;
         let faults = exchange.load_all(COMPLAINTS, |complaint: Complaint| {
-            complaint.attribute_fault(&roster, &dealings)
+            complaint.attribute_fault(&roster)
         })?;
         if let Some(fault) = faults.into_iter().next() {
             return Err(fault);
@@ -205,12 +201,7 @@ impl Transcript {
                 let identity = dealing.compute_share_identity(accuser);
                 let share_key = key.decryption_key.derive_share_key(&identity)?;
                 dealing.open_share(accuser, &share_key).or_else(|fault| {
-                    let complaint = Complaint {
-                        version: FormatVersion,
-                        dealer,
-                        accuser,
-                        share_key,
-                    };
+                    let complaint = Complaint::new(key, accuser, dealing)?;
                     let path = exchange.get_path(COMPLAINTS, format!("{accuser}-against-{dealer}"));
                     write_once(&path, &complaint, FileMode::Public).and(Err(fault))
                 })

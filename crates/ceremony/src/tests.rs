@@ -5,14 +5,14 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use delmora_types::coin::{PublicPolynomial, SecretPolynomial};
-use delmora_types::file::{FileMode, FormatVersion, load_json};
+use delmora_types::file::{FileMode, load_json};
 use delmora_types::{
     CoinPublicKey, Genesis, GenesisVerifier, MemberId, MemberKey, Parameters, Signer,
     ValidatorIndex, ValidatorKeys, Verifier,
 };
 use serde_json::{Value, json};
 
-use crate::dealing::{Complaint, Dealing};
+use crate::dealing::{CheckedDealing, Complaint, Dealing};
 use crate::exchange::{COMPLAINTS, CONFIRMATIONS, DEALINGS, MEMBERS, VALIDATORS, write_once};
 use crate::signed::Signed;
 use crate::*;
@@ -174,23 +174,71 @@ fn invalid_share_names_its_dealer_to_everyone() {
     );
     assert_error_contains(ceremony.finish_as_observer(), expected);
 
-    // The published key neither applies to nor decrypts a replacement dealing.
+    // The published key does not decrypt a replacement dealing.
     ceremony.deal_again();
     let complaint_path = ceremony.exchange.get_path(COMPLAINTS, "1-against-2");
     let complaint: Complaint = load_json(&complaint_path).unwrap();
     assert!(
         complaint
+            .accusation
+            .content
             .share_key
             .decrypt_share(&ceremony.load_dealing(DEALER).shares[1])
             .is_err()
     );
-    assert_error_contains(
-        ceremony.finish_as_observer(),
-        "1-against-2.json: invalid share_key",
-    );
+    assert_error_contains(ceremony.finish_as_observer(), expected);
     fs::remove_file(complaint_path).unwrap();
     ceremony.confirm_all();
     ceremony.finish_as_observer().unwrap();
+}
+
+#[test]
+fn dealer_that_gives_one_validator_another_ciphertext_is_named() {
+    let ceremony = Ceremony::deal_all(4);
+    let valid = ceremony.load_dealing(DEALER);
+    let mut invalid = valid.clone();
+    invalid.shares.swap(0, 1);
+    ceremony.replace_dealing(invalid);
+    let error = confirm_genesis(&ceremony.exchange, &ceremony.keys[1]).unwrap_err();
+    assert!(matches!(
+        error,
+        Error::InvalidDealing { dealer: DEALER, .. }
+    ));
+    ceremony.replace_dealing(valid);
+    assert_eq!(ceremony.finish_as_observer(), Err(error));
+
+    // The dealer cannot frame the accuser by putting the valid dealing into the complaint.
+    edit_file(
+        &ceremony.exchange.get_path(COMPLAINTS, "1-against-2"),
+        "/accusation/content/dealing",
+        load_json(&ceremony.exchange.get_path(DEALINGS, DEALER)).unwrap(),
+    );
+    assert_error_contains(
+        ceremony.finish_as_observer(),
+        "1-against-2.json: invalid signature",
+    );
+}
+
+#[test]
+fn stored_ceremony_files_yield_their_genesis_and_keys() {
+    let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("samples");
+    for sample in samples.read_dir().unwrap() {
+        let (sample, output) = (sample.unwrap().path(), tempfile::tempdir().unwrap());
+        let key = CeremonyKey::load(&sample.join("ceremony-key-0.json")).unwrap();
+        let exchange = Exchange::new(sample.join("exchange"));
+        let genesis = finish_ceremony(&exchange, Some(&key), output.path()).unwrap();
+        for name in ["genesis.json", "validator-key.json"] {
+            assert_eq!(
+                load_json::<Value>(&output.path().join(name)).unwrap(),
+                load_json::<Value>(&sample.join(name)).unwrap()
+            );
+        }
+        let member = MemberKey::load(sample.join("member-key.json")).unwrap();
+        assert_eq!(
+            genesis.get_members()[0].public_key,
+            member.secret_key.get_public_key()
+        );
+    }
 }
 
 #[test]
@@ -263,26 +311,17 @@ fn false_complaint_names_its_accuser_only_if_authentic() {
             1,
             "validator 1 (v1:7000) complained about a valid share of validator 2",
         ),
-        (0, "false.json: invalid share_key"),
+        (0, "false.json: invalid signature"),
     ] {
         let ceremony = Ceremony::deal_all(4);
-        let identity = ceremony
-            .load_dealing(DEALER)
-            .compute_share_identity(DEALER, RECIPIENT);
-        let share_key = ceremony.keys[signer]
-            .decryption_key
-            .derive_share_key(&identity)
-            .unwrap();
-        let complaint = Complaint {
-            version: FormatVersion,
-            dealer: DEALER,
-            accuser: RECIPIENT,
-            share_key,
-        };
+        let roster = ceremony.exchange.load_roster().unwrap();
+        let signed = load_json(&ceremony.exchange.get_path(DEALINGS, DEALER)).unwrap();
+        let dealing = CheckedDealing::new(&roster, DEALER, signed).unwrap();
+        let complaint = Complaint::new(&ceremony.keys[signer], RECIPIENT, &dealing).unwrap();
         let path = ceremony.exchange.get_path(COMPLAINTS, "false");
         write_once(&path, &complaint, FileMode::Public).unwrap();
         assert_error_contains(ceremony.finish_as_observer(), expected);
-        edit_file(&path, "/dealer", json!(4));
+        edit_file(&path, "/accusation/content/dealer", json!(4));
         assert_error_contains(
             ceremony.finish_as_observer(),
             "index 4 is not in the roster",
