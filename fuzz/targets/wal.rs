@@ -3,37 +3,36 @@
 #![no_main]
 
 use delmora_fuzz::{Patch, apply_patch};
-use delmora_storage::{FileSystem, MemoryFileSystem, Wal, WalOptions};
+use delmora_storage::{MemoryFileSystem, OpenMode, Wal, WalOptions};
 
 /// The `retain_through` and the payload of each record.
 type Records = Vec<(u64, Vec<u8>)>;
 
-fn open_log(disk: &MemoryFileSystem) -> (Wal<MemoryFileSystem>, bool, Records) {
+fn open_log(disk: &MemoryFileSystem) -> (Wal, bool, Records) {
     let options = WalOptions {
         segment_bytes: 2048,
         ..WalOptions::default()
     };
     let mut records = Vec::new();
     let visit_record = |index, payload: &[u8]| records.push((index, payload.to_vec()));
-    let (wal, recovery) = Wal::open(disk.clone(), options, visit_record).unwrap();
+    let (wal, recovery) = Wal::open(disk.get_root(), options, visit_record).unwrap();
     (wal, recovery.is_damaged, records)
 }
 
 libfuzzer_sys::fuzz_target!(|input: (Vec<Patch>, Vec<Vec<u8>>)| {
     let (patches, payloads) = input;
-    let mut disk = MemoryFileSystem::new(0);
+    let disk = MemoryFileSystem::new(0);
     let (mut wal, ..) = open_log(&disk);
     for (index, payload) in (0..).zip(&payloads) {
         wal.append(index, payload).unwrap();
         wal.sync().unwrap();
     }
     let read_file = |name: String| {
-        let mut content = Vec::new();
-        disk.clone().read_file(&name, &mut content).unwrap();
-        (name, content)
+        let file = disk.get_root().open_file(&name, OpenMode::Read).unwrap();
+        (name, file.read_all().unwrap().to_vec())
     };
     let mut files: Vec<_> = disk
-        .clone()
+        .get_root()
         .list_files()
         .unwrap()
         .into_iter()
@@ -43,8 +42,9 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<Patch>, Vec<Vec<u8>>)| {
         .iter()
         .for_each(|patch| apply_patch(&mut files, patch));
     for (name, content) in &files {
-        disk.truncate_file(name, 0).unwrap();
-        disk.write_at(name, 0, content).unwrap();
+        let file = disk.get_root().create_file(name).unwrap();
+        file.write_at(0, content).unwrap();
+        file.set_length(content.len() as u64).unwrap();
     }
 
     let (_, is_damaged, records) = open_log(&disk);

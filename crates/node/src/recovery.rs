@@ -52,12 +52,14 @@ pub(crate) fn recover_replica(
             }
         }
     };
-    let (wal, recovery) = DiskFileSystem::open(&path)
-        .map_err(Into::into)
-        .and_then(|file_system| Wal::open(file_system, WalOptions::default(), apply_record))
-        .map_err(|cause| Error::Wal {
-            path: path.clone(),
-            cause,
+    let wal_directory = DiskFileSystem::get_directory(&path)?;
+    wal_directory.create_durably()?;
+    let (wal, recovery) =
+        Wal::open(wal_directory, WalOptions::default(), apply_record).map_err(|cause| {
+            Error::Wal {
+                path: path.clone(),
+                cause,
+            }
         })?;
     if let Some(error) = failure {
         return Err(error);

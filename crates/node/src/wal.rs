@@ -4,7 +4,7 @@ use std::mem;
 use std::sync::Arc;
 
 use delmora_core::{Input, LogEntry, SyncId};
-use delmora_storage::{BatchStager, FileSystem, Wal};
+use delmora_storage::{BatchStager, Wal};
 use delmora_types::Slot;
 use parking_lot::{Condvar, Mutex};
 use prometheus_client::metrics::gauge::Gauge;
@@ -73,9 +73,9 @@ impl WalQueue {
 pub(crate) struct WalWriter(Arc<WalQueue>);
 
 impl WalWriter {
-    pub fn start<F: FileSystem + Send + 'static>(
+    pub fn start(
         threads: &mut Threads,
-        wal: Wal<F>,
+        wal: Wal,
         stager: Option<BatchStager>,
         health: Arc<DiskHealth>,
         disk_bytes: Gauge,
@@ -135,15 +135,15 @@ impl Drop for WalWriter {
     }
 }
 
-struct WalWorker<F> {
-    wal: Wal<F>,
+struct WalWorker {
+    wal: Wal,
     stager: Option<BatchStager>,
     health: Arc<DiskHealth>,
     disk_bytes: Gauge,
     inbox: Inbox,
 }
 
-impl<F: FileSystem> WalWorker<F> {
+impl WalWorker {
     fn write_group(&mut self, group: Group) -> Result<(), Stopped> {
         let Self {
             wal,
@@ -197,7 +197,7 @@ mod tests {
     /// Returns a writer whose thread is retrying `SyncId(1)`, with one record, on a full disk.
     fn start_failing_writer() -> Fixture {
         let (disk, health) = (MemoryFileSystem::new(1), Arc::new(DiskHealth::new("WAL")));
-        let (wal, _) = Wal::open(disk.clone(), WalOptions::default(), |_, _| {}).unwrap();
+        let (wal, _) = Wal::open(disk.get_root(), WalOptions::default(), |_, _| {}).unwrap();
         let ((inbox, commands), mut threads) = (Inbox::new(), Threads::default());
         let writer = WalWriter::start(
             &mut threads,
@@ -257,7 +257,10 @@ mod tests {
         assert_eq!(health.get_failure(), None);
         disk.lose_power();
         let mut slots = Vec::new();
-        Wal::open(disk, WalOptions::default(), |slot, _| slots.push(slot)).unwrap();
+        Wal::open(disk.get_root(), WalOptions::default(), |slot, _| {
+            slots.push(slot)
+        })
+        .unwrap();
         assert_eq!(slots, [1, 2, 3]);
     }
 

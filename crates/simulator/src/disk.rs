@@ -98,7 +98,7 @@ impl Disk {
     /// Returns whether a restart would report WAL damage, which it does until a prune passes it.
     pub fn is_wal_damaged(&self) -> bool {
         let recovered = Wal::open(
-            self.create_backup().file_system,
+            self.create_backup().file_system.get_root(),
             WalOptions::default(),
             |_, _| {},
         );

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use delmora_core::{Ingress, Input, LogEntry, Record, Replica, Restorer, Setup};
-use delmora_storage::{MemoryFileSystem, Wal, WalError, WalOptions};
+use delmora_storage::{DiskFault, Wal, WalError, WalOptions};
 use delmora_types::{Slot, ValidatorIndex};
 use rand::Rng;
 
@@ -19,12 +19,12 @@ use crate::{Crash, DiskLoss, Simulation, Verdict};
 const MAX_OPERATIONS_BEFORE_CRASH: u64 = 8;
 
 struct RecoveredWal {
-    wal: Wal<MemoryFileSystem>,
+    wal: Wal,
     entries: Vec<LogEntry>,
     is_damaged: bool,
 }
 
-pub(crate) fn append_entry(wal: &mut Wal<MemoryFileSystem>, entry: &LogEntry) {
+pub(crate) fn append_entry(wal: &mut Wal, entry: &LogEntry) {
     let payload = borsh::to_vec(&entry.record).expect("records are encodable");
     wal.append(entry.retain_through.0, &payload)
         .expect("unsynced records fit max_unsynced_bytes");
@@ -46,7 +46,7 @@ impl Simulation {
         };
         let mut entries = Vec::new();
         let (wal, recovery) = Wal::open(
-            self.nodes[node].disk.file_system.clone(),
+            self.nodes[node].disk.file_system.get_root(),
             options,
             |slot, payload| {
                 let record =
@@ -218,7 +218,12 @@ impl Simulation {
         self.crash_process(validator.to_usize(), Crash::PowerLoss);
         let node = &mut self.nodes[validator.to_usize()];
         match (loss, &node.backup) {
-            (DiskLoss::FlipByte, _) => _ = node.disk.file_system.flip_random_byte(),
+            (DiskLoss::FlipByte, _) => {
+                _ = node
+                    .disk
+                    .file_system
+                    .inject_fault(DiskFault::FlippedByte, "")
+            }
             (DiskLoss::Rollback, Some(backup)) => node.disk = backup.create_backup(),
             _ => node.disk = Disk::new(self.random.random()),
         }

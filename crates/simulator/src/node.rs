@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use delmora_core::{Ingress, Input, LogEntry, Replica, SyncId};
-use delmora_storage::{MemoryFileSystem, Wal};
+use delmora_storage::Wal;
 use delmora_types::{Slot, ValidatorIndex};
 
 use crate::ValidatorSet;
@@ -47,7 +47,7 @@ pub(crate) struct WalWrite {
 pub(crate) struct Process {
     pub replica: Replica,
     pub ingress: Ingress,
-    pub wal: Wal<MemoryFileSystem>,
+    pub wal: Wal,
     /// The monotonic clock is the virtual clock plus this.
     pub monotonic_offset_ms: i64,
     pub inbox: Vec<Arrival>,

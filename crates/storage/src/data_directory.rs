@@ -107,7 +107,7 @@ impl DataDirectory {
         &self.path
     }
 
-    /// Returns the directory for [`crate::DiskFileSystem::open`].
+    /// Returns the directory of the WAL.
     pub fn get_wal_path(&self) -> PathBuf {
         self.path.join("wal")
     }

@@ -41,11 +41,3 @@ pub(crate) fn list_directory(directory: &Path) -> io::Result<Vec<String>> {
 pub(crate) fn is_unreadable_sector(error: &io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::IO)
 }
-
-/// Evicts the clean pages of `file` from the page cache. Failure only costs memory.
-pub(crate) fn evict_cached_pages(file: &File) {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
-    #[cfg(not(target_os = "linux"))]
-    let _ = file;
-}

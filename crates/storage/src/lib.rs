@@ -6,6 +6,7 @@ mod cold_store;
 mod data_directory;
 mod direct_io;
 mod error;
+mod file_system;
 mod files;
 mod index;
 mod ledger;
@@ -16,7 +17,10 @@ pub use archive::{ArchiveReader, SLOTS_PER_SEGMENT, StagedBatch};
 pub use cold_store::ColdStoreConfig;
 pub use data_directory::DataDirectory;
 pub use error::{Result, StorageError};
-pub use ledger::{BatchStager, Ledger, LedgerOptions, LedgerReader};
+pub use file_system::{
+    Directory, DiskFileSystem, File, FileHandle, FileSystem, OpenMode, ReadRequest, SyncSite,
+};
 #[cfg(feature = "memory-file-system")]
-pub use wal::MemoryFileSystem;
-pub use wal::{DiskFileSystem, FileSystem, Wal, WalError, WalOptions, WalRecovery};
+pub use file_system::{DiskFault, MemoryFileSystem};
+pub use ledger::{BatchStager, Ledger, LedgerOptions, LedgerReader};
+pub use wal::{Wal, WalError, WalOptions, WalRecovery};

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use delmora_storage::{DiskFileSystem, FileSystem, Ledger, LedgerOptions, Wal, WalOptions};
+use delmora_storage::{DiskFileSystem, Ledger, LedgerOptions, OpenMode, Wal, WalOptions};
 use rustix::fs::FallocateFlags;
 use rustix::time::ClockId;
 
@@ -146,9 +146,10 @@ fn run_child(arguments: &Arguments, directory: &Path) {
 type WriteAndSync = Box<dyn FnMut(u64, &[u8])>;
 
 fn open_log(method: Method, directory: PathBuf) -> WriteAndSync {
-    let mut file_system = DiskFileSystem::open(&directory).unwrap();
+    let log_directory = DiskFileSystem::get_directory(&directory).unwrap();
+    log_directory.create_durably().unwrap();
     if method == Method::Wal {
-        let (mut wal, _) = Wal::open(file_system, WalOptions::default(), |_, _| {}).unwrap();
+        let (mut wal, _) = Wal::open(log_directory, WalOptions::default(), |_, _| {}).unwrap();
         return Box::new(move |slot, bytes| {
             // Subtracts the record header, so that every method writes the same blocks.
             wal.append(slot, &bytes[56..]).unwrap();
@@ -169,8 +170,8 @@ fn open_log(method: Method, directory: PathBuf) -> WriteAndSync {
                 if let Some(old_number) = number.checked_sub(SEGMENT_COUNT) {
                     fs::remove_file(directory.join(old_number.to_string())).unwrap();
                 }
-                file_system.create_file(&name).unwrap();
-                file_system.sync_directory().unwrap();
+                log_directory.create_file(&name).unwrap();
+                log_directory.sync_entries().unwrap();
             }
             let file = File::options()
                 .write(true)
@@ -179,11 +180,12 @@ fn open_log(method: Method, directory: PathBuf) -> WriteAndSync {
             if method == Method::Preallocated {
                 rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, SEGMENT_BYTES).unwrap();
             }
-            (next_number, offset, segment) = (next_number + 1, 0, Some((name, file)));
+            let direct_file = log_directory.open_file(&name, OpenMode::Write).unwrap();
+            (next_number, offset, segment) = (next_number + 1, 0, Some((direct_file, file)));
         }
-        let (name, file) = segment.as_ref().unwrap();
+        let (direct_file, file) = segment.as_ref().unwrap();
         match method {
-            Method::DirectAppend => file_system.write_at(name, offset, bytes).unwrap(),
+            Method::DirectAppend => direct_file.write_at(offset, bytes).unwrap(),
             _ => file.write_all_at(bytes, offset).unwrap(),
         }
         file.sync_data().unwrap();

@@ -3,23 +3,16 @@
 //! In steady state a sync is one direct write and one `fdatasync` that changes no file-system
 //! metadata. `journal/wal.md` has the measurements behind this design.
 
-mod disk_file_system;
-mod file_system;
-#[cfg(feature = "memory-file-system")]
-mod memory_file_system;
 mod record;
 mod recovery;
 mod segment;
 
 use std::collections::VecDeque;
-use std::io;
 
-pub use disk_file_system::DiskFileSystem;
-pub use file_system::FileSystem;
-#[cfg(feature = "memory-file-system")]
-pub use memory_file_system::MemoryFileSystem;
 use record::{HEADER_BYTES, RecordHeader};
 use segment::{Segment, SegmentFile};
+
+use crate::{Directory, File, OpenMode, Result, StorageError};
 
 /// An empty file that exists from the detection of damage until the damaged range is pruned.
 const DAMAGE_MARKER: &str = "damaged";
@@ -60,7 +53,7 @@ pub struct WalRecovery {
 pub enum WalError {
     /// The file system failed. The operation can be retried.
     #[error("WAL I/O failed: {0}")]
-    Io(#[from] io::Error),
+    Io(#[from] StorageError),
     /// The record was not appended.
     #[error(
         "WAL record of {record_bytes} bytes and {unsynced_bytes} unsynced bytes exceed max_unsynced_bytes ({limit_bytes})"
@@ -84,8 +77,8 @@ pub enum WalError {
 }
 
 /// The write-ahead log (V1). A power loss keeps every synced record and a prefix of the others.
-pub struct Wal<F = DiskFileSystem> {
-    file_system: F,
+pub struct Wal {
+    directory: Directory,
     options: WalOptions,
     /// Indexed by file number. The last file is empty and is never written.
     files: Vec<SegmentFile>,
@@ -93,8 +86,8 @@ pub struct Wal<F = DiskFileSystem> {
     uncreated_file: Option<SegmentFile>,
     /// Oldest first. Includes pruned segments until a durable record states that they are pruned.
     segments: VecDeque<Segment>,
-    /// Whether the next write goes to the last of `segments`.
-    is_last_segment_open: bool,
+    /// The file of the last of `segments`, if the next write goes to it.
+    open_file: Option<File>,
     /// Encoded records since the last successful sync.
     buffer: Vec<u8>,
     buffer_retain_through: u64,
@@ -105,24 +98,27 @@ pub struct Wal<F = DiskFileSystem> {
     damaged_count: Option<u64>,
 }
 
-impl<F: FileSystem> Wal<F> {
+impl Wal {
     /// Recovers the log and calls `visit_record(retain_through, payload)` for each valid record, in
     /// append order, also after damage. Every delivered record is durable. Records that were pruned
     /// after the last sync are delivered again.
     pub fn open(
-        mut file_system: F,
+        directory: Directory,
         options: WalOptions,
         visit_record: impl FnMut(u64, &[u8]),
     ) -> Result<(Self, WalRecovery), WalError> {
-        let log = recovery::recover_log(&mut file_system, visit_record)?;
+        let log = recovery::recover_log(&directory, visit_record)?;
         let is_damaged = log.is_damaged;
-        let has_space = |last: &Segment| last.end_offset < options.segment_bytes;
+        let open_file = (log.segments.back())
+            .filter(|last| !is_damaged && last.end_offset < options.segment_bytes)
+            .map(|last| directory.open_file(&log.files[last.file_number].name, OpenMode::Write))
+            .transpose()?;
         let wal = Self {
-            file_system,
+            directory,
             options,
             files: log.files,
             uncreated_file: None,
-            is_last_segment_open: !is_damaged && log.segments.back().is_some_and(has_space),
+            open_file,
             segments: log.segments,
             buffer: Vec::new(),
             buffer_retain_through: 0,
@@ -163,29 +159,28 @@ impl<F: FileSystem> Wal<F> {
         if self.buffer.is_empty() {
             return Ok(());
         }
-        if !self.is_last_segment_open {
+        if self.open_file.is_none() {
             self.start_segment()?;
         }
+        let open_file = self.open_file.as_ref().expect("an open segment exists");
         let segment = self.segments.back_mut().expect("an open segment exists");
         let file = &mut self.files[segment.file_number];
         record::seal_records(&mut self.buffer, file.salt);
         // Each sync starts a new block, so a torn write cannot damage a synced record.
-        let unpadded_bytes = self.buffer.len();
-        let padded_bytes = unpadded_bytes.next_multiple_of(self.file_system.get_block_bytes());
+        let padded_bytes = self
+            .buffer
+            .len()
+            .next_multiple_of(self.directory.get_block_bytes());
         let end_offset = segment.end_offset + padded_bytes as u64;
         file.length = file.length.max(end_offset);
-        self.buffer.resize(padded_bytes, 0);
-        let result = self
-            .file_system
-            .write_at(&file.name, segment.end_offset, &self.buffer);
-        self.buffer.truncate(unpadded_bytes);
-        result?;
-        self.file_system.sync_file(&file.name)?;
+        open_file.write_at(segment.end_offset, &self.buffer)?;
+        open_file.sync_data()?;
 
         segment.end_index = self.record_count;
         segment.end_offset = end_offset;
         segment.retain_through = segment.retain_through.max(self.buffer_retain_through);
-        self.is_last_segment_open = end_offset < self.options.segment_bytes;
+        self.open_file
+            .take_if(|_| end_offset >= self.options.segment_bytes);
         self.durable_count = self.record_count;
         self.buffer_retain_through = 0;
         self.buffer.clear();
@@ -232,36 +227,40 @@ impl<F: FileSystem> Wal<F> {
     }
 
     /// Starts a segment in the lowest free file, so that the highest files drain after a burst.
-    fn start_segment(&mut self) -> io::Result<()> {
+    fn start_segment(&mut self) -> Result<()> {
         let last_number = self.files.len() - 1;
         let free_number = (0..last_number).find(|&number| self.is_file_free(number));
         if free_number.is_none() {
             self.grow_pool()?;
         }
+        let file_number = free_number.unwrap_or(last_number);
+        self.open_file = Some(
+            self.directory
+                .open_file(&self.files[file_number].name, OpenMode::Write)?,
+        );
         self.segments.push_back(Segment {
-            file_number: free_number.unwrap_or(last_number),
+            file_number,
             end_index: self.record_count,
             end_offset: 0,
             retain_through: 0,
         });
-        self.is_last_segment_open = true;
         Ok(())
     }
 
-    fn grow_pool(&mut self) -> io::Result<()> {
+    fn grow_pool(&mut self) -> Result<()> {
         let file = match self.uncreated_file.take() {
             Some(file) => file,
-            None => SegmentFile::generate(&mut self.file_system, self.files.len()),
+            None => SegmentFile::generate(&self.directory, self.files.len()),
         };
         self.uncreated_file
             .insert(file)
-            .create_file(&mut self.file_system)?;
+            .create_file(&self.directory)?;
         self.files.extend(self.uncreated_file.take());
         Ok(())
     }
 
     /// Removes at most one file, which bounds the delay of the next sync.
-    fn shrink_pool(&mut self) -> io::Result<()> {
+    fn shrink_pool(&mut self) -> Result<()> {
         let last_number = self.files.len() - 1;
         if last_number - self.segments.len() <= MAX_FREE_FILE_COUNT
             || !self.is_file_free(last_number - 1)
@@ -269,29 +268,29 @@ impl<F: FileSystem> Wal<F> {
         {
             return Ok(());
         }
-        self.files[last_number - 1].truncate_file(&mut self.file_system, 0)?;
+        self.files[last_number - 1].truncate_file(&self.directory, 0)?;
         // Until the removal is durable the file may exist, so a retry must use the same name.
         self.uncreated_file = self.files.pop();
         if let Some(file) = &self.uncreated_file {
-            self.file_system.remove_file(&file.name)?;
+            self.directory.remove_file(&file.name)?;
         }
-        self.file_system.sync_directory()?;
+        self.directory.sync_entries()?;
         self.uncreated_file = None;
         Ok(())
     }
 
     /// Removes the marker once no segment from before the damaged open is left, and a record
     /// appended since then is durable.
-    fn remove_damage_marker(&mut self) -> io::Result<()> {
+    fn remove_damage_marker(&mut self) -> Result<()> {
         let Some(damaged_count) = self.damaged_count else {
             return Ok(());
         };
         let is_after_damage = |oldest: &Segment| oldest.end_index > damaged_count;
         if self.durable_count > damaged_count && self.segments.front().is_some_and(is_after_damage)
         {
-            self.file_system.remove_file(DAMAGE_MARKER)?;
+            self.directory.remove_file(DAMAGE_MARKER)?;
             self.damaged_count = None;
-            self.file_system.sync_directory()?;
+            self.directory.sync_entries()?;
         }
         Ok(())
     }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::record::{Record, scan_records};
 use super::segment::{Segment, SegmentFile};
-use super::{DAMAGE_MARKER, FileSystem, WalError};
+use super::{DAMAGE_MARKER, WalError};
+use crate::{Directory, OpenMode};
 
 /// The state of the log after recovery.
 pub(super) struct RecoveredLog {
@@ -23,23 +24,25 @@ struct ScannedFile {
 /// Delivers the retained records in order, and leaves the directory ready for appends.
 /// A power loss at any step leaves a directory from which this function gets the same result.
 pub(super) fn recover_log(
-    file_system: &mut impl FileSystem,
+    directory: &Directory,
     mut visit_record: impl FnMut(u64, &[u8]),
 ) -> Result<RecoveredLog, WalError> {
     // After a process crash, entries and content can be visible without being durable.
-    file_system.sync_directory()?;
-    let mut names = file_system.list_files()?;
-    names.sort_unstable();
+    directory.sync_entries()?;
+    let names = directory.list_files()?;
     let has_marker = names.iter().any(|name| name == DAMAGE_MARKER);
-    let mut content = Vec::new();
+    let mut has_bad_sector = false;
     let mut scanned_files = BTreeMap::new();
     for name in names.into_iter().filter(|name| name.ends_with(".wal")) {
         let mut file = SegmentFile::parse_name(name)?;
         if scanned_files.contains_key(&file.number) {
             return Err(WalError::DuplicateFile { name: file.name });
         }
-        file_system.sync_file(&file.name)?;
-        file_system.read_file(&file.name, &mut content)?;
+        let handle = directory.open_file(&file.name, OpenMode::Write)?;
+        handle.sync_data()?;
+        let content = handle.read_all()?;
+        // It may hold the last fsync, whose loss would otherwise pass for a torn tail.
+        has_bad_sector |= handle.has_bad_sector();
         file.length = content.len() as u64;
         let records = scan_records(&content, file.salt);
         scanned_files.insert(file.number, ScannedFile { file, records });
@@ -57,26 +60,27 @@ pub(super) fn recover_log(
         number + 1 + usize::from(last.file.length > 0)
     });
     let is_damaged = has_marker
+        || has_bad_sector
         || file_count != scanned_files.len()
         || retained_count != record_count - pruned_count;
     if is_damaged {
         // The repairs below remove evidence, so the marker must be durable first.
-        file_system.create_file(DAMAGE_MARKER)?;
-        file_system.sync_directory()?;
+        directory.create_file(DAMAGE_MARKER)?;
+        directory.sync_entries()?;
     }
 
     let mut files = Vec::new();
     let mut records_by_file = Vec::new();
     for number in 0..file_count.max(1) {
         let Some(ScannedFile { mut file, records }) = scanned_files.remove(&number) else {
-            let file = SegmentFile::generate(file_system, number);
-            file.create_file(file_system)?;
+            let file = SegmentFile::generate(directory, number);
+            file.create_file(directory)?;
             files.push(file);
             continue;
         };
         // The indexes of a torn tail are used again, so no part of it may stay on disk.
         let end_offset = records.last().map_or(0, |record| record.payload.end as u64);
-        file.truncate_file(file_system, end_offset)?;
+        file.truncate_file(directory, end_offset)?;
         files.push(file);
         if let Some(first) = records.first() {
             records_by_file.push((first.header.index, number, records));
@@ -84,12 +88,14 @@ pub(super) fn recover_log(
     }
 
     records_by_file.sort_unstable_by_key(|(first_index, ..)| *first_index);
-    let block_bytes = file_system.get_block_bytes() as u64;
+    let block_bytes = directory.get_block_bytes() as u64;
     let mut segments = VecDeque::new();
     for (_, file_number, records) in records_by_file {
         let file = &files[file_number];
         // Read again, so that memory holds one segment at a time.
-        file_system.read_file(&file.name, &mut content)?;
+        let content = directory
+            .open_file(&file.name, OpenMode::Read)?
+            .read_all()?;
         let mut segment = Segment {
             file_number,
             end_index: 0,

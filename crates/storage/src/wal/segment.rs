@@ -1,8 +1,7 @@
 //! Names and in-memory descriptions of WAL segment files.
 
-use std::io;
-
-use super::{FileSystem, WalError};
+use super::WalError;
+use crate::{Directory, OpenMode, Result};
 
 const FORMAT_VERSION: &str = "v1";
 
@@ -17,8 +16,8 @@ pub(super) struct SegmentFile {
 
 impl SegmentFile {
     /// Chooses the name of a new file.
-    pub fn generate(file_system: &mut impl FileSystem, number: usize) -> Self {
-        let salt = file_system.generate_salt();
+    pub fn generate(directory: &Directory, number: usize) -> Self {
+        let salt = directory.generate_salt();
         Self {
             number,
             name: format!("{FORMAT_VERSION}-{number:06}-{salt:016x}.wal"),
@@ -28,20 +27,17 @@ impl SegmentFile {
     }
 
     /// Creates the file durably. Idempotent.
-    pub fn create_file(&self, file_system: &mut impl FileSystem) -> io::Result<()> {
-        file_system.create_file(&self.name)?;
-        file_system.sync_directory()
+    pub fn create_file(&self, directory: &Directory) -> Result<()> {
+        directory.create_file(&self.name)?;
+        directory.sync_entries()
     }
 
     /// Shortens the file durably.
-    pub fn truncate_file(
-        &mut self,
-        file_system: &mut impl FileSystem,
-        length: u64,
-    ) -> io::Result<()> {
+    pub fn truncate_file(&mut self, directory: &Directory, length: u64) -> Result<()> {
         if self.length > length {
-            file_system.truncate_file(&self.name, length)?;
-            file_system.sync_file(&self.name)?;
+            let file = directory.open_file(&self.name, OpenMode::Write)?;
+            file.set_length(length)?;
+            file.sync_data()?;
             self.length = length;
         }
         Ok(())

@@ -1,6 +1,8 @@
 //! WAL recovery under crashes, power loss, I/O errors and damage.
 
-use delmora_storage::{DiskFileSystem, FileSystem, MemoryFileSystem, Wal, WalError, WalOptions};
+use delmora_storage::{
+    Directory, DiskFault, DiskFileSystem, MemoryFileSystem, OpenMode, Wal, WalError, WalOptions,
+};
 use proptest::prelude::*;
 
 const OPTIONS: WalOptions = WalOptions {
@@ -10,9 +12,9 @@ const OPTIONS: WalOptions = WalOptions {
 
 type Records = Vec<(u64, Vec<u8>)>;
 
-fn open_wal<F: FileSystem>(file_system: F) -> Result<(Wal<F>, Records, bool), WalError> {
+fn open_wal(directory: Directory) -> Result<(Wal, Records, bool), WalError> {
     let mut records = Vec::new();
-    let (wal, recovery) = Wal::open(file_system, OPTIONS, |retain_through, payload| {
+    let (wal, recovery) = Wal::open(directory, OPTIONS, |retain_through, payload| {
         records.push((retain_through, payload.to_vec()));
     })?;
     Ok((wal, records, recovery.is_damaged))
@@ -80,9 +82,9 @@ impl Model {
     }
 
     /// Reopens until no injected fault interrupts recovery.
-    fn restart_wal(&mut self, disk: &MemoryFileSystem) -> Wal<MemoryFileSystem> {
+    fn restart_wal(&mut self, disk: &MemoryFileSystem) -> Wal {
         loop {
-            let Ok((wal, delivered, is_damaged)) = open_wal(disk.clone()) else {
+            let Ok((wal, delivered, is_damaged)) = open_wal(disk.get_root()) else {
                 disk.lose_power();
                 disk.fail_after_operations(None);
                 continue;
@@ -93,7 +95,7 @@ impl Model {
         }
     }
 
-    fn sync_wal(&mut self, wal: &mut Wal<MemoryFileSystem>) {
+    fn sync_wal(&mut self, wal: &mut Wal) {
         if wal.sync().is_ok() {
             self.durable_count = self.records.len();
         }
@@ -126,7 +128,7 @@ impl Model {
                     model.pruned_through = model.pruned_through.max(Some(through));
                     let _ = wal.prune(through);
                 }
-                Step::FailSync => disk.fail_next_syncs(1),
+                Step::FailSync => assert!(disk.inject_fault(DiskFault::FailedSync, "")),
                 Step::SyncOnFullDisk => {
                     disk.set_full(true);
                     model.sync_wal(&mut wal);
@@ -139,8 +141,7 @@ impl Model {
                     wal = model.restart_wal(&disk);
                 }
             }
-            // The probe fails once the operation budget is spent.
-            if disk.create_snapshot().sync_directory().is_err() {
+            if disk.has_crashed() {
                 disk.lose_power();
                 // A second power loss, during this recovery or soon after it.
                 disk.fail_after_operations(Some(seed.wrapping_add(operation_count) % 24));
@@ -164,8 +165,8 @@ proptest! {
     fn flipped_byte_is_harmless_reported_or_in_the_last_sync(seed: u64, group_sizes in prop::collection::vec(1..4usize, 1..12)) {
         let disk = MemoryFileSystem::new(seed);
         let expected = write_groups(&disk, &group_sizes);
-        prop_assert!(disk.flip_random_byte());
-        let (_, delivered, is_damaged) = open_wal(disk.clone()).unwrap();
+        prop_assert!(disk.inject_fault(DiskFault::FlippedByte, ""));
+        let (_, delivered, is_damaged) = open_wal(disk.get_root()).unwrap();
         if is_damaged {
             prop_assert_eq!(delivered.len(), expected.len() - 1);
             prop_assert!(delivered.iter().all(|record| expected.contains(record)));
@@ -174,14 +175,14 @@ proptest! {
             prop_assert!(delivered.len() >= expected.len() - group_sizes.last().unwrap());
         }
         disk.lose_power();
-        let (_, delivered_again, is_damaged_again) = open_wal(disk).unwrap();
+        let (_, delivered_again, is_damaged_again) = open_wal(disk.get_root()).unwrap();
         prop_assert_eq!((delivered_again, is_damaged_again), (delivered, is_damaged));
     }
 }
 
 /// Appends and syncs one group of records for each of `group_sizes`.
 fn write_groups(disk: &MemoryFileSystem, group_sizes: &[usize]) -> Records {
-    let (mut wal, mut records, _) = open_wal(disk.clone()).unwrap();
+    let (mut wal, mut records, _) = open_wal(disk.get_root()).unwrap();
     for &group_size in group_sizes {
         for _ in 0..group_size {
             let record = (records.len() as u64, vec![records.len() as u8; 100]);
@@ -195,48 +196,52 @@ fn write_groups(disk: &MemoryFileSystem, group_sizes: &[usize]) -> Records {
 
 #[test]
 fn every_missing_file_is_damage_across_crashes_until_pruned() {
-    let mut original = MemoryFileSystem::new(1);
+    let original = MemoryFileSystem::new(1);
     write_groups(&original, &[2; 4]);
-    let names = original.list_files().unwrap();
+    let names = original.get_root().list_files().unwrap();
     assert_eq!(names.len(), 5);
     for (name, operation_count) in names
         .iter()
         .flat_map(|name| (0..16).map(move |count| (name, count)))
     {
-        let mut disk = original.create_snapshot();
-        disk.remove_file(name).unwrap();
-        disk.sync_directory().unwrap();
+        let disk = original.create_snapshot();
+        disk.get_root().remove_file(name).unwrap();
+        disk.get_root().sync_entries().unwrap();
         disk.fail_after_operations(Some(operation_count));
-        drop(open_wal(disk.clone()));
+        drop(open_wal(disk.get_root()));
         disk.fail_after_operations(None);
         disk.lose_power();
-        let (mut wal, _, is_damaged) = open_wal(disk.clone()).unwrap();
+        let (mut wal, _, is_damaged) = open_wal(disk.get_root()).unwrap();
         assert!(is_damaged, "{name}");
         for _ in 0..3 {
             wal.append(100, b"state was lost").unwrap();
             wal.sync().unwrap();
             wal.prune(99).unwrap();
         }
-        let (_, delivered, is_damaged) = open_wal(disk).unwrap();
+        let (_, delivered, is_damaged) = open_wal(disk.get_root()).unwrap();
         assert_eq!((delivered.len(), is_damaged), (3, false), "{name}");
     }
 }
 
 #[test]
 fn record_embedded_in_a_payload_is_never_delivered() {
-    let mut other_disk = MemoryFileSystem::new(1);
+    let other_disk = MemoryFileSystem::new(1);
     write_groups(&other_disk, &[1, 1]);
-    let mut embedded = Vec::new();
-    let name = other_disk.list_files().unwrap().remove(0);
-    other_disk.read_file(&name, &mut embedded).unwrap();
+    let name = other_disk.get_root().list_files().unwrap().remove(0);
+    let file = other_disk
+        .get_root()
+        .open_file(&name, OpenMode::Read)
+        .unwrap();
+    let embedded = file.read_all().unwrap();
 
-    let mut disk = MemoryFileSystem::new(2);
-    let (mut wal, ..) = open_wal(disk.clone()).unwrap();
+    let disk = MemoryFileSystem::new(2);
+    let (mut wal, ..) = open_wal(disk.get_root()).unwrap();
     wal.append(0, &embedded).unwrap();
     wal.sync().unwrap();
-    let name = disk.list_files().unwrap().remove(0);
-    disk.write_at(&name, 0, &[0; 16]).unwrap();
-    let (_, delivered, is_damaged) = open_wal(disk).unwrap();
+    let name = disk.get_root().list_files().unwrap().remove(0);
+    let file = disk.get_root().open_file(&name, OpenMode::Write).unwrap();
+    file.write_at(0, &[0; 16]).unwrap();
+    let (_, delivered, is_damaged) = open_wal(disk.get_root()).unwrap();
     assert_eq!((delivered.len(), is_damaged), (0, false));
 }
 
@@ -244,7 +249,7 @@ fn record_embedded_in_a_payload_is_never_delivered() {
 fn disk_usage_returns_to_a_bound_after_a_burst() {
     let disk = MemoryFileSystem::new(1);
     write_groups(&disk, &[2; 100]);
-    let (mut wal, ..) = open_wal(disk.clone()).unwrap();
+    let (mut wal, ..) = open_wal(disk.get_root()).unwrap();
     assert_eq!(wal.get_disk_bytes(), 100 * 312);
     for slot in 200..400 {
         wal.append(slot, &[0; 264]).unwrap();
@@ -252,13 +257,13 @@ fn disk_usage_returns_to_a_bound_after_a_burst() {
         wal.sync().unwrap();
     }
     assert!(wal.get_disk_bytes() <= 12 * 320);
-    assert!(!open_wal(disk).unwrap().2);
+    assert!(!open_wal(disk.get_root()).unwrap().2);
 }
 
 #[test]
 fn clean_sync_does_no_io_and_oversized_append_is_refused() {
     let disk = MemoryFileSystem::new(1);
-    let (mut wal, ..) = open_wal(disk.clone()).unwrap();
+    let (mut wal, ..) = open_wal(disk.get_root()).unwrap();
     disk.fail_after_operations(Some(0));
     let error = wal.append(0, &vec![0; 1 << 22]).unwrap_err();
     assert!(matches!(error, WalError::BufferFull { .. }));
@@ -268,7 +273,7 @@ fn clean_sync_does_no_io_and_oversized_append_is_refused() {
 #[test]
 fn real_directory_recovers_records_and_refuses_an_unknown_version() {
     let directory = tempfile::tempdir().unwrap();
-    let open_directory = || open_wal(DiskFileSystem::open(&directory.path().join("wal")).unwrap());
+    let open_directory = || open_wal(DiskFileSystem::get_directory(directory.path()).unwrap());
     let mut expected = Records::new();
     for (slot, payload_bytes) in [0, 1, 4040, 5000, (2 << 20) - 56, 3_000_000]
         .into_iter()
@@ -284,7 +289,7 @@ fn real_directory_recovers_records_and_refuses_an_unknown_version() {
         expected.push((slot as u64, payload));
     }
     assert_eq!(open_directory().unwrap().1, expected);
-    std::fs::write(directory.path().join("wal/v2-000000-00.wal"), b"").unwrap();
+    std::fs::write(directory.path().join("v2-000000-00.wal"), b"").unwrap();
     assert!(matches!(
         open_directory(),
         Err(WalError::UnsupportedFile { .. })

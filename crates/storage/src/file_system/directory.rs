@@ -1,0 +1,161 @@
+//! A directory of a [`FileSystem`]. Errors name their path.
+
+use std::io;
+use std::panic::Location;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::{File, FileSystem, OpenMode, ReadRequest};
+use crate::Result;
+use crate::error::WithPath;
+
+/// A handle to a directory.
+#[derive(Clone)]
+pub struct Directory {
+    file_system: Arc<dyn FileSystem>,
+    path: Arc<Path>,
+}
+
+impl Directory {
+    /// Returns a handle to `path`, without I/O.
+    pub fn new(file_system: Arc<dyn FileSystem>, path: &Path) -> Self {
+        Self {
+            file_system,
+            path: path.into(),
+        }
+    }
+
+    /// Returns a handle to the subdirectory `name`, without I/O.
+    pub fn get_subdirectory(&self, name: &str) -> Self {
+        Self::new(self.file_system.clone(), &self.path.join(name))
+    }
+
+    /// Returns the subdirectory `name`, which is durably created if it is missing.
+    pub fn create_subdirectory(&self, name: &str) -> Result<Self> {
+        let directory = self.get_subdirectory(name);
+        directory.create_durably()?;
+        Ok(directory)
+    }
+
+    /// Creates this directory and its missing ancestors, and makes each new entry durable.
+    pub fn create_durably(&self) -> Result<()> {
+        let Some(parent) = self.path.parent() else {
+            return Ok(());
+        };
+        let parent = Self::new(self.file_system.clone(), parent);
+        let mut result = self.file_system.create_directory(&self.path);
+        if matches!(&result, Err(error) if error.kind() == io::ErrorKind::NotFound) {
+            parent.create_durably()?;
+            result = self.file_system.create_directory(&self.path);
+        }
+        ignore_error(result, io::ErrorKind::AlreadyExists).with_path(&self.path)?;
+        // Also when the directory existed: its creator may have crashed before this step.
+        parent.sync_entries()
+    }
+
+    /// Returns the path of this directory.
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns the path of the entry `name`.
+    pub fn get_file_path(&self, name: &str) -> PathBuf {
+        self.path.join(name)
+    }
+
+    /// Returns the alignment of writes, a power of two up to 4,096. A torn write never changes
+    /// bytes outside the blocks that it covers.
+    pub fn get_block_bytes(&self) -> usize {
+        self.file_system.get_block_bytes()
+    }
+
+    /// Returns a value that other machines cannot predict. It is deterministic in a simulation.
+    pub fn generate_salt(&self) -> u64 {
+        self.file_system.generate_salt()
+    }
+
+    /// Returns how long the oldest unfinished operation of the whole file system has run.
+    pub fn get_oldest_operation_age(&self) -> Duration {
+        self.file_system.get_oldest_operation_age()
+    }
+
+    /// Returns the names of the entries, sorted.
+    pub fn list_files(&self) -> Result<Vec<String>> {
+        let mut names = (self.file_system.list_directory(&self.path)).with_path(&self.path)?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// Creates the file `name`, or truncates it, and opens it as [`OpenMode::Write`].
+    pub fn create_file(&self, name: &str) -> Result<File> {
+        let path = self.get_file_path(name);
+        let handle = self.file_system.create_file(&path).with_path(&path)?;
+        Ok(File::new(handle, path, self.get_block_bytes()))
+    }
+
+    /// Opens the file `name`, which must exist.
+    pub fn open_file(&self, name: &str, mode: OpenMode) -> Result<File> {
+        let file = self.find_file(name, mode)?;
+        file.ok_or(io::ErrorKind::NotFound.into())
+            .with_path(&self.get_file_path(name))
+    }
+
+    /// Opens the file `name`, or returns `None` if it does not exist.
+    pub fn find_file(&self, name: &str, mode: OpenMode) -> Result<Option<File>> {
+        let path = self.get_file_path(name);
+        let handle = self.file_system.open_file(&path, mode);
+        let handle = ignore_error(handle, io::ErrorKind::NotFound).with_path(&path)?;
+        Ok(handle.map(|handle| File::new(handle, path, self.get_block_bytes())))
+    }
+
+    /// Atomically renames a file, replacing `to` if it exists. Open handles stay valid.
+    pub fn rename_file(&self, from: &str, to: &str) -> Result<()> {
+        let (from, to) = (self.get_file_path(from), self.get_file_path(to));
+        self.file_system.rename_file(&from, &to).with_path(&to)
+    }
+
+    /// Removes the file `name` if it exists. Open handles stay valid.
+    pub fn remove_file(&self, name: &str) -> Result<()> {
+        let path = self.get_file_path(name);
+        let result = self.file_system.remove_file(&path);
+        (ignore_error(result, io::ErrorKind::NotFound).map(drop)).with_path(&path)
+    }
+
+    /// Makes earlier creations, renames and removals in this directory durable.
+    #[track_caller]
+    pub fn sync_entries(&self) -> Result<()> {
+        (self.file_system)
+            .sync_directory(&self.path, Location::caller())
+            .with_path(&self.path)
+    }
+
+    /// Performs [`File::read_at`] for each of `requests`, with all of them in the device's queue
+    /// together. The files may be in any directory of this file system.
+    pub fn read_ranges(&self, requests: &[ReadRequest<'_>]) -> Result<Vec<Bytes>> {
+        let handle_requests: Vec<_> = (requests.iter())
+            .map(|request| ReadRequest {
+                file: request.file.get_handle(),
+                offset: request.offset,
+                length: request.length,
+            })
+            .collect();
+        let results = self.file_system.read_ranges(&handle_requests);
+        (requests.iter().zip(results))
+            .map(|(request, result)| {
+                request
+                    .file
+                    .finish_read(request.offset, request.length, result)
+            })
+            .collect()
+    }
+}
+
+fn ignore_error<T>(result: io::Result<T>, kind: io::ErrorKind) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == kind => Ok(None),
+        result => result.map(Some),
+    }
+}

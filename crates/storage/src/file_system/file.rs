@@ -1,0 +1,120 @@
+//! An open file of a [`super::FileSystem`]. Errors name their path.
+
+use std::io;
+use std::panic::Location;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use rustix::io::Errno;
+
+use super::FileHandle;
+use crate::Result;
+use crate::error::WithPath;
+
+/// Linux reports a medium error as `ENODATA` to a direct read and as `EIO` to a buffered one, a
+/// failed device integrity check as `EILSEQ`, and damaged extent maps as `EBADMSG` or `EUCLEAN`.
+const BAD_SECTOR_ERRNOS: &[Errno] = &[
+    Errno::IO,
+    Errno::NODATA,
+    Errno::ILSEQ,
+    Errno::BADMSG,
+    #[cfg(target_os = "linux")]
+    Errno::UCLEAN,
+];
+
+/// An open file. Threads may share it.
+pub struct File {
+    handle: Box<dyn FileHandle>,
+    path: PathBuf,
+    block_bytes: u64,
+    has_bad_sector: AtomicBool,
+}
+
+impl File {
+    pub(super) fn new(handle: Box<dyn FileHandle>, path: PathBuf, block_bytes: usize) -> Self {
+        Self {
+            handle,
+            path,
+            block_bytes: block_bytes as u64,
+            has_bad_sector: AtomicBool::new(false),
+        }
+    }
+
+    pub(super) fn get_handle(&self) -> &dyn FileHandle {
+        &*self.handle
+    }
+
+    /// Returns the path under which the file was opened.
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns the length of the file.
+    pub fn read_length(&self) -> Result<u64> {
+        self.handle.read_length().with_path(&self.path)
+    }
+
+    /// Reads `length` bytes at any `offset`, or fewer if the file ends first. A bad sector reads as
+    /// zeros, so the caller's checksums report exactly the data in it as damaged.
+    pub fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
+        self.finish_read(offset, length, self.handle.read_at(offset, length))
+    }
+
+    /// Reads the whole file, as [`Self::read_at`] does.
+    pub fn read_all(&self) -> Result<Bytes> {
+        self.read_at(0, self.read_length()? as usize)
+    }
+
+    /// Returns whether a read through this handle has met a bad sector.
+    pub fn has_bad_sector(&self) -> bool {
+        self.has_bad_sector.load(Ordering::Relaxed)
+    }
+
+    /// Writes `bytes` at `offset`, a multiple of [`super::Directory::get_block_bytes`], and pads the
+    /// last block with zeros. On failure, any part may have been written.
+    pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        assert!(offset.is_multiple_of(self.block_bytes));
+        self.handle.write_at(offset, bytes).with_path(&self.path)
+    }
+
+    /// Truncates the file, or extends it with zeros.
+    pub fn set_length(&self, length: u64) -> Result<()> {
+        self.handle.set_length(length).with_path(&self.path)
+    }
+
+    /// Makes earlier writes and the length durable. On failure they may be lost, even if a later
+    /// call succeeds.
+    #[track_caller]
+    pub fn sync_data(&self) -> Result<()> {
+        (self.handle.sync_file(Location::caller())).with_path(&self.path)
+    }
+
+    /// Bisects a read that met a bad sector, down to the blocks that cannot be read.
+    pub(super) fn finish_read(
+        &self,
+        offset: u64,
+        length: usize,
+        result: io::Result<Bytes>,
+    ) -> Result<Bytes> {
+        let errno = result.as_ref().err().and_then(Errno::from_io_error);
+        let Some(errno) = errno.filter(|errno| BAD_SECTOR_ERRNOS.contains(errno)) else {
+            return result.with_path(&self.path);
+        };
+        let first_block = offset / self.block_bytes;
+        let block_count = (offset + length as u64).div_ceil(self.block_bytes) - first_block;
+        if block_count <= 1 {
+            if !self.has_bad_sector.swap(true, Ordering::Relaxed) {
+                tracing::error!(path = %self.path.display(), offset, %errno, "cannot read a sector");
+            }
+            return Ok(vec![0; length].into());
+        }
+        let middle_offset = (first_block + block_count / 2) * self.block_bytes;
+        let first_length = (middle_offset - offset) as usize;
+        let halves = [
+            self.read_at(offset, first_length)?,
+            self.read_at(middle_offset, length - first_length)?,
+        ];
+        Ok(halves.concat().into())
+    }
+}
