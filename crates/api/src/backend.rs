@@ -18,6 +18,11 @@ pub trait Backend: Send + Sync + 'static {
     /// storage failure), or `None` if it is healthy.
     fn get_unready_reason(&self) -> Option<String>;
 
+    /// Returns why the process needs a restart, or `None`.
+    fn get_liveness_failure(&self) -> Option<String> {
+        None
+    }
+
     /// Returns all metrics in the OpenMetrics text format.
     fn render_metrics(&self) -> String;
 

@@ -3,7 +3,9 @@
 use std::io::{self, IsTerminal};
 
 use clap::{Args, ValueEnum};
+use delmora_node::QueuedStderr;
 use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 
 #[derive(Args)]
@@ -23,10 +25,17 @@ enum LogFormat {
     Json,
 }
 
-pub fn start_logging(arguments: LogArguments) {
+/// With `is_non_blocking`, lines are dropped while the reader of standard error stalls.
+pub fn start_logging(arguments: LogArguments, is_non_blocking: bool) -> anyhow::Result<()> {
+    let writer = if is_non_blocking {
+        let writer = QueuedStderr::start()?;
+        BoxMakeWriter::new(move || writer)
+    } else {
+        BoxMakeWriter::new(io::stderr)
+    };
     // A full disk under the log file must not end the process.
     let layer = tracing_subscriber::fmt::layer()
-        .with_writer(io::stderr)
+        .with_writer(writer)
         .log_internal_errors(false);
     let layer = match arguments.log_format {
         LogFormat::Text => layer.with_ansi(io::stderr().is_terminal()).boxed(),
@@ -36,4 +45,5 @@ pub fn start_logging(arguments: LogArguments) {
         .with(layer)
         .with(arguments.log_filter)
         .init();
+    Ok(())
 }

@@ -59,8 +59,9 @@ enum Command {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    logging::start_logging(arguments.log);
-    match run_command(arguments.command) {
+    let is_validator = matches!(arguments.command, Command::Validator(_));
+    let result = logging::start_logging(arguments.log, is_validator);
+    match result.and_then(|()| run_command(arguments.command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -57,6 +57,10 @@ impl Backend for RuntimeBackend {
         health::get_unready_reason(&self.state)
     }
 
+    fn get_liveness_failure(&self) -> Option<String> {
+        health::get_liveness_failure(&self.state)
+    }
+
     fn render_metrics(&self) -> String {
         let mut body = String::new();
         text::encode(&mut body, &self.registry.read()).expect("writing to a String succeeds");

@@ -65,7 +65,10 @@ impl ConsensusLoop {
 
     /// Runs until [`Command::Stop`]. Dropping the sinks then stops their threads.
     pub fn run_loop(mut self, commands: &Receiver<Command>) {
+        let timer = self.state.watchdog.register_thread("consensus");
         loop {
+            // A turn includes its wait, which is at most `MAX_WAIT`.
+            let _task = timer.begin_task();
             let now = self.clock.get_now();
             let output = self.replica.poll_output(now);
             self.dispatch_output(output);
@@ -171,6 +174,9 @@ impl ConsensusLoop {
             return;
         }
         self.next_snapshot_ms = now.monotonic_ms + SNAPSHOT_INTERVAL_MS;
+        self.state
+            .archive_progress
+            .measure_stall(&self.state.reader);
         let snapshot = CoreSnapshot::new(&self.replica);
         if has_become_ready {
             self.is_ready = true;

@@ -47,3 +47,10 @@ pub enum Error {
         cause: io::Error,
     },
 }
+
+impl Error {
+    /// Returns the conversion of a failure to create `resource`.
+    pub(crate) fn for_resource(resource: &'static str) -> impl Fn(io::Error) -> Self {
+        move |cause| Self::System { resource, cause }
+    }
+}

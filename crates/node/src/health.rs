@@ -1,27 +1,53 @@
-//! Disk failures and the reasons why `/readyz` fails.
+//! Disk failures and the reasons why `/readyz` and `/livez` fail.
 
 use std::fmt::Display;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use delmora_core::Report;
+use delmora_storage::LedgerReader;
 use delmora_types::clock::get_unix_time;
 use delmora_types::{Genesis, Slot};
 use parking_lot::Mutex;
 
 use crate::log_throttle::LogThrottle;
 use crate::state::SharedState;
+use crate::watchdog::TaskTimer;
 
 const DISK_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// The chain counts as halted when a block is overdue by this much.
 const HALT_THRESHOLD: Duration = Duration::from_secs(5);
+/// A disk counts as hung when an operation takes this long. It is below [`HALT_THRESHOLD`], so that
+/// the cause is reported before its effect.
+const HUNG_DISK_THRESHOLD: Duration = Duration::from_secs(4);
+/// A thread counts as stuck when one task takes this long.
+const STUCK_THREAD_THRESHOLD: Duration = Duration::from_secs(30);
 
 /// The current failure of one store, if any.
 pub(crate) struct DiskHealth {
     store_name: &'static str,
     failure: Mutex<Option<String>>,
     is_cancelled: AtomicBool,
+    operation_timer: Arc<TaskTimer>,
+}
+
+/// The archive's durable slot, and since when later blocks have waited for its background fsync.
+#[derive(Default)]
+pub(crate) struct ArchiveProgress(Mutex<Option<(Slot, Instant)>>);
+
+impl ArchiveProgress {
+    /// Takes a sample, and returns how long the durable slot has not advanced while blocks wait.
+    pub fn measure_stall(&self, reader: &LedgerReader) -> Duration {
+        let durable_slot = reader.get_durable_slot();
+        let mut waiting = self.0.lock();
+        if waiting.is_none_or(|(slot, _)| slot != durable_slot) {
+            *waiting =
+                (reader.get_last_slot() > durable_slot).then(|| (durable_slot, Instant::now()));
+        }
+        waiting.map_or(Duration::ZERO, |(_, since)| since.elapsed())
+    }
 }
 
 /// The validator began to stop while its disk was failing.
@@ -34,6 +60,15 @@ impl DiskHealth {
             store_name,
             failure: Mutex::default(),
             is_cancelled: AtomicBool::new(false),
+            operation_timer: Arc::default(),
+        }
+    }
+
+    /// Makes each operation a task of `operation_timer`.
+    pub fn with_timer(self, operation_timer: Arc<TaskTimer>) -> Self {
+        Self {
+            operation_timer,
+            ..self
         }
     }
 
@@ -53,6 +88,7 @@ impl DiskHealth {
     ) -> Result<T, Stopped> {
         let (store, mut throttle) = (self.store_name, LogThrottle::default());
         loop {
+            let _task = self.operation_timer.begin_task();
             let error = match operation() {
                 Ok(value) => {
                     if self.failure.lock().take().is_some() {
@@ -81,6 +117,7 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
     let stall = state.tip.lock().published_at.elapsed().min(chain_age);
     let report = &state.core.lock().report;
     let reasons = [
+        describe_hung_disk(state),
         state
             .get_disk_failure()
             .map(|failure| format!("disk failing: {failure}")),
@@ -89,6 +126,39 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
     ];
     let reasons: Vec<_> = reasons.into_iter().flatten().collect();
     (!reasons.is_empty()).then(|| reasons.join("; "))
+}
+
+/// Returns which threads are stuck, or `None`.
+pub(crate) fn get_liveness_failure(state: &SharedState) -> Option<String> {
+    let mut stuck_threads = state.watchdog.list_stuck_threads(STUCK_THREAD_THRESHOLD);
+    // The consensus thread waits while the WAL retries on a full disk, and a restart would not help.
+    if state.wal_health.get_failure().is_some() {
+        stuck_threads.retain(|(thread_name, _)| *thread_name != "consensus");
+    }
+    let reasons: Vec<_> = (stuck_threads.iter())
+        .map(|(name, duration)| format!("thread {name} is stuck for {} s", duration.as_secs()))
+        .collect();
+    (!reasons.is_empty()).then(|| reasons.join("; "))
+}
+
+/// Names the store whose operation neither succeeds nor fails.
+pub(crate) fn describe_hung_disk(state: &SharedState) -> Option<String> {
+    let waits = [
+        ("WAL", state.wal_health.operation_timer.get_duration()),
+        (
+            "archive",
+            state.archive_health.operation_timer.get_duration(),
+        ),
+        (
+            "archive",
+            state.archive_progress.measure_stall(&state.reader),
+        ),
+    ];
+    let (store_name, duration) = waits.into_iter().max_by_key(|(_, duration)| *duration)?;
+    (duration > HUNG_DISK_THRESHOLD && state.get_disk_failure().is_none()).then(|| {
+        let seconds = duration.as_secs();
+        format!("disk hung: {store_name}: a read, write or fsync has not returned for {seconds} s")
+    })
 }
 
 /// Returns the highest slot that `f + 1` validators report, so an honest one has finalized it.

@@ -17,6 +17,7 @@ use crate::inbox::{Command, Inbox};
 use crate::log_throttle::LogThrottle;
 use crate::state::SharedState;
 use crate::threads::Threads;
+use crate::watchdog::TaskTimer;
 
 /// A group is closed once it has this many messages, which bounds the delay of its first one.
 const MAX_GROUP_MESSAGE_COUNT: usize = 256;
@@ -59,6 +60,7 @@ pub(crate) fn start_ingress(
             state: Arc::clone(state),
             inbox: inbox.clone(),
             throttle: LogThrottle::default(),
+            timer: state.watchdog.register_thread("ingress"),
         };
         let shared = Arc::new(SharedWorker {
             worker: Mutex::new(worker),
@@ -122,11 +124,14 @@ struct LaneWorker {
     state: Arc<SharedState>,
     inbox: Inbox,
     throttle: LogThrottle,
+    timer: Arc<TaskTimer>,
 }
 
 impl LaneWorker {
     /// Verifies one group of `events` in a single batch, and passes it on in the original order.
     fn process_group(&mut self, events: impl Iterator<Item = Event>) {
+        let timer = Arc::clone(&self.timer);
+        let _task = timer.begin_task();
         let (mut messages, mut permits, mut group_bytes) = (Vec::new(), Vec::new(), 0);
         let mut link_input = None;
         for event in events.take(MAX_GROUP_MESSAGE_COUNT) {

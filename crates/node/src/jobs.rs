@@ -10,6 +10,7 @@ use parking_lot::{Condvar, Mutex};
 use crate::Error;
 use crate::inbox::Inbox;
 use crate::threads::Threads;
+use crate::watchdog::Watchdog;
 
 const NORMAL_WORKER_COUNT: usize = 2;
 /// On a saturated machine, messages overtake normal jobs, and the waiting batches form larger jobs.
@@ -51,17 +52,20 @@ impl JobPool {
         threads: &mut Threads,
         verifier: &Arc<dyn Verifier>,
         inbox: &Inbox,
+        watchdog: &Watchdog,
     ) -> Result<Self, Error> {
         let pool = Self::default();
         let normal_workers = [(&pool.normal, NORMAL_NICE_INCREMENT); NORMAL_WORKER_COUNT];
         for (queue, nice_increment) in normal_workers.into_iter().chain([(&pool.urgent, 0)]) {
             let (queue, verifier, inbox) = (Arc::clone(queue), Arc::clone(verifier), inbox.clone());
+            let timer = watchdog.register_thread("jobs");
             threads.spawn_thread("jobs", move || {
                 // Only Linux keeps a nice value for each thread. A failure costs nothing but speed.
                 if cfg!(target_os = "linux") {
                     let _ = rustix::process::nice(nice_increment);
                 }
                 while let Some(job) = queue.take_job() {
+                    let _task = timer.begin_task();
                     inbox.send_input(Input::JobDone(job.run(&*verifier)));
                 }
             })?;

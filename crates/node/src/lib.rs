@@ -20,6 +20,7 @@ mod inbox;
 mod ingress;
 mod jobs;
 mod ledger;
+mod log_queue;
 mod log_throttle;
 mod metrics;
 mod process;
@@ -30,8 +31,10 @@ mod threads;
 mod validator;
 mod wal;
 mod wal_payload;
+mod watchdog;
 
 pub use config::{Config, HistoryConfig};
 pub use error::Error;
+pub use log_queue::QueuedStderr;
 pub use process::run_validator;
 pub use validator::Validator;

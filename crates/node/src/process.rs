@@ -1,53 +1,95 @@
 //! A validator as a process: its async runtime, signals and panics.
 
-use std::{panic, process};
+use std::time::Duration;
+use std::{panic, process, thread};
 
-use tokio::runtime;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::runtime::{self, Runtime};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::oneshot;
 
+use crate::log_queue::{FLUSH_TIMEOUT, flush_log};
 use crate::{Config, Error, Validator};
 
 /// Threads for the API's block reads and large signature checks.
 const MAX_BLOCKING_THREAD_COUNT: usize = 8;
+/// This long after SIGTERM or SIGINT the process exits with status 1, which is as safe as a crash.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Runs a validator until SIGTERM or SIGINT. The API runs on the calling thread.
 ///
 /// A panic on any thread aborts the process, because the other threads would carry on without it.
 pub fn run_validator(config: &Config) -> Result<(), Error> {
-    let report_panic = panic::take_hook();
-    panic::set_hook(Box::new(move |info| {
-        report_panic(info);
-        process::abort();
-    }));
-    let runtime = runtime::Builder::new_current_thread()
-        .enable_all()
-        .thread_name("api-blocking")
-        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-        .build()
-        .map_err(|cause| Error::System {
-            resource: "the async runtime",
-            cause,
-        })?;
+    install_panic_hook();
+    let termination = watch_termination_signals()?;
+    let runtime = build_runtime()?;
+    let mut hangup = register_signal(&runtime, SignalKind::hangup())?;
     let result = runtime.block_on(async {
-        let register_signal = |kind| {
-            signal(kind).map_err(|cause| Error::System {
-                resource: "a signal handler",
-                cause,
-            })
-        };
-        let mut terminate = register_signal(SignalKind::terminate())?;
-        let mut interrupt = register_signal(SignalKind::interrupt())?;
-        let shutdown = async {
-            let signal = tokio::select! {
-                _ = terminate.recv() => "SIGTERM",
-                _ = interrupt.recv() => "SIGINT",
-            };
-            tracing::info!(signal, "shutting down");
-        };
-        Validator::start(config).await?.serve_until(shutdown).await;
+        let validator = Validator::start(config).await?;
+        tokio::spawn(async move {
+            while hangup.recv().await.is_some() {
+                tracing::info!("received SIGHUP");
+            }
+        });
+        validator.serve_until(async { _ = termination.await }).await;
         Ok(())
     });
     // An abandoned API request must not delay the exit.
     runtime.shutdown_background();
+    flush_log();
     result
+}
+
+fn install_panic_hook() {
+    let report_panic = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        // The report blocks while standard error is stalled.
+        drop(thread::Builder::new().spawn(|| {
+            thread::sleep(2 * FLUSH_TIMEOUT);
+            process::abort();
+        }));
+        flush_log();
+        report_panic(info);
+        process::abort();
+    }));
+}
+
+fn build_runtime() -> Result<Runtime, Error> {
+    runtime::Builder::new_current_thread()
+        .enable_all()
+        .thread_name("api-blocking")
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .build()
+        .map_err(Error::for_resource("the async runtime"))
+}
+
+fn register_signal(runtime: &Runtime, kind: SignalKind) -> Result<Signal, Error> {
+    let _context = runtime.enter();
+    signal(kind).map_err(Error::for_resource("a signal handler"))
+}
+
+/// Returns a channel that completes at SIGTERM or SIGINT. These have their own thread, so that
+/// [`SHUTDOWN_TIMEOUT`] holds whichever other thread is stuck, and during recovery too.
+fn watch_termination_signals() -> Result<oneshot::Receiver<()>, Error> {
+    let runtime = build_runtime()?;
+    let mut terminate = register_signal(&runtime, SignalKind::terminate())?;
+    let mut interrupt = register_signal(&runtime, SignalKind::interrupt())?;
+    let (sender, receiver) = oneshot::channel();
+    let watch_signals = move || {
+        let signal = runtime.block_on(async {
+            tokio::select! {
+                _ = terminate.recv() => "SIGTERM",
+                _ = interrupt.recv() => "SIGINT",
+            }
+        });
+        tracing::info!(signal, "shutting down");
+        // An error means that the validator failed to start.
+        let _ = sender.send(());
+        thread::sleep(SHUTDOWN_TIMEOUT);
+        tracing::error!(timeout = ?SHUTDOWN_TIMEOUT, "the shutdown timed out");
+        flush_log();
+        process::exit(1);
+    };
+    let builder = thread::Builder::new().name("signals".to_owned());
+    (builder.spawn(watch_signals)).map_err(Error::for_resource("a thread"))?;
+    Ok(receiver)
 }

@@ -10,8 +10,9 @@ use delmora_types::{ChainLink, Checkpoint, Genesis, Slot, ValidatorIndex};
 use parking_lot::Mutex;
 use strum::IntoEnumIterator;
 
-use crate::health::DiskHealth;
+use crate::health::{ArchiveProgress, DiskHealth};
 use crate::metrics::Metrics;
+use crate::watchdog::Watchdog;
 
 /// The seals that a response announces: 2 s of slots, which covers a small bank's gaps.
 const SEAL_TIME_COUNT: usize = 8;
@@ -58,6 +59,8 @@ pub(crate) struct SharedState {
     pub connections: Mutex<Vec<bool>>,
     pub wal_health: Arc<DiskHealth>,
     pub archive_health: DiskHealth,
+    pub archive_progress: ArchiveProgress,
+    pub watchdog: Watchdog,
     is_stopping: AtomicBool,
 }
 
@@ -68,6 +71,7 @@ impl SharedState {
         reader: LedgerReader,
         link: ChainLink,
     ) -> Self {
+        let watchdog = Watchdog::default();
         Self {
             own_index,
             reader,
@@ -79,8 +83,13 @@ impl SharedState {
             }),
             checkpoint: Mutex::default(),
             connections: Mutex::new(vec![false; genesis.get_validator_count()]),
-            wal_health: Arc::new(DiskHealth::new("WAL")),
-            archive_health: DiskHealth::new("archive"),
+            wal_health: Arc::new(
+                DiskHealth::new("WAL").with_timer(watchdog.register_thread("wal")),
+            ),
+            archive_health: DiskHealth::new("archive")
+                .with_timer(watchdog.register_thread("ledger")),
+            archive_progress: ArchiveProgress::default(),
+            watchdog,
             is_stopping: AtomicBool::new(false),
             genesis,
         }

@@ -16,10 +16,8 @@ impl Threads {
         body: impl FnOnce() + Send + 'static,
     ) -> Result<(), Error> {
         let result = thread::Builder::new().name(name.to_owned()).spawn(body);
-        self.0.push(result.map_err(|cause| Error::System {
-            resource: "a thread",
-            cause,
-        })?);
+        self.0
+            .push(result.map_err(Error::for_resource("a thread"))?);
         Ok(())
     }
 

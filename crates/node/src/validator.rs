@@ -103,7 +103,7 @@ impl Validator {
                 state.metrics.wal_bytes.clone(),
                 inbox.clone(),
             )?,
-            jobs: JobPool::start(&mut threads, &verifier, &inbox)?,
+            jobs: JobPool::start(&mut threads, &verifier, &inbox, &state.watchdog)?,
             ledger: start_ledger(&mut threads, ledger, &api, &state, &inbox)?,
             repairs: start_repair(&mut threads, state.reader.clone(), inbox.clone())?,
             history: HistoryServer::start(&mut threads, config, network.get_handle(), &state)?,

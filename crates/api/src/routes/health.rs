@@ -81,8 +81,13 @@ pub(super) async fn get_metrics(
     path = "/livez",
     responses((status = OK, description = "The process responds", content((String = "text/plain")))),
 )]
-pub(super) async fn get_liveness() -> &'static str {
-    "ok\n"
+pub(super) async fn get_liveness(
+    Shared(state): Shared<Arc<State>>,
+) -> Result<&'static str, ApiError> {
+    match state.backend.get_liveness_failure() {
+        Some(reason) => Err(ApiError::service_unavailable(reason)),
+        None => Ok("ok\n"),
+    }
 }
 
 /// Check that the validator is caught up, signing and finalizing

@@ -1,8 +1,6 @@
 //! The disks of `f + 1` validators stop accepting writes. A file size limit of 0 stands in for
 //! `ENOSPC`: it needs no privilege, and fails every write to the WAL, the archive and the log.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::process::Command;
 use std::{fs, thread};
 
@@ -23,13 +21,7 @@ fn limit_file_size(validators: &[Value], limit_bytes: u64) {
 fn wait_for_readiness_text(validators: &[Value], expected: &str) {
     for validator in validators {
         let url = validator["api_url"].as_str().unwrap();
-        let address = url.trim_start_matches("http://");
-        wait_until(&format!("{url} reports {expected:?}"), || {
-            let (mut stream, mut response) = (TcpStream::connect(address).ok()?, String::new());
-            write!(stream, "GET /readyz HTTP/1.0\r\nhost: {address}\r\n\r\n").ok()?;
-            stream.read_to_string(&mut response).ok()?;
-            response.contains(expected).then_some(())
-        });
+        wait_for_response_text(url.trim_start_matches("http://"), "/readyz", expected);
     }
 }
 

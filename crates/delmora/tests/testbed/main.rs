@@ -5,5 +5,6 @@ mod cold_store;
 mod deployment;
 mod devnet;
 mod full_disk;
+mod host_faults;
 mod operations;
 mod support;

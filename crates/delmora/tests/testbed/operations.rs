@@ -1,8 +1,6 @@
 //! The procedures of `docs/ceremony.md` and `docs/operations.md`, run by four operators and two banks.
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -135,14 +133,7 @@ impl Network {
 
     /// Returns the whole HTTP response, or `None` if the validator is not listening.
     fn fetch_response(&self, index: u16, path: &str) -> Option<String> {
-        let mut stream = TcpStream::connect(("127.0.0.1", self.get_api_port(index))).ok()?;
-        write!(
-            stream,
-            "GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
-        )
-        .ok()?;
-        let mut response = String::new();
-        stream.read_to_string(&mut response).ok().map(|_| response)
+        fetch_response(&format!("127.0.0.1:{}", self.get_api_port(index)), path)
     }
 
     fn wait_until_ready(&self, index: u16) {

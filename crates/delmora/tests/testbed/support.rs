@@ -1,6 +1,7 @@
 //! Process handling for the tests.
 
-use std::net::TcpListener;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -71,6 +72,21 @@ pub fn wait_until<T>(description: &str, mut condition: impl FnMut() -> Option<T>
     }
 }
 
+/// Returns the whole HTTP response, or `None` if nothing listens on `address`.
+pub fn fetch_response(address: &str, path: &str) -> Option<String> {
+    let (mut stream, mut response) = (TcpStream::connect(address).ok()?, String::new());
+    let request = format!("GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n");
+    stream.write_all(request.as_bytes()).ok()?;
+    stream.read_to_string(&mut response).ok().map(|_| response)
+}
+
+/// Polls `path` until the response contains `expected`.
+pub fn wait_for_response_text(address: &str, path: &str, expected: &str) {
+    wait_until(&format!("{address}{path} reports {expected:?}"), || {
+        fetch_response(address, path)?.find(expected)
+    });
+}
+
 /// Returns the first of 8 free ports, above those of devnets and below the ephemeral range.
 pub fn find_free_ports() -> u16 {
     let are_free = |first_port: &u16| {
@@ -98,9 +114,13 @@ impl BackgroundProcess {
         Self(command.spawn().unwrap())
     }
 
+    pub fn send_signal(&self, signal: Signal) {
+        send_signal(self.0.id().into(), signal);
+    }
+
     /// Sends `signal`, and returns whether the process then exits with status 0.
     pub fn stop_with(self, signal: Signal) -> bool {
-        send_signal(self.0.id().into(), signal);
+        self.send_signal(signal);
         self.wait_for_success()
     }
 

@@ -12,7 +12,8 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 
 use super::process;
-use crate::health::{get_network_slot, get_unready_reason};
+use crate::health::{describe_hung_disk, get_network_slot, get_unready_reason};
+use crate::log_queue::get_dropped_line_count;
 use crate::state::SharedState;
 
 pub(super) struct SnapshotCollector {
@@ -42,6 +43,12 @@ impl Collector for SnapshotCollector {
             events,
         )?;
         encode_traffic(&mut encoder, &self.network.get_counters())?;
+        encode_metric(
+            &mut encoder,
+            "delmora_dropped_log_lines",
+            "Log lines that standard error did not accept.",
+            ConstCounter::new(get_dropped_line_count()),
+        )?;
         if let Some(seconds) = process::get_cpu_seconds() {
             encode_metric(
                 &mut encoder,
@@ -66,7 +73,10 @@ impl SnapshotCollector {
     fn encode_status(&self, encoder: &mut DescriptorEncoder, report: &Report) -> fmt::Result {
         let state = &self.state;
         let is_healthy = report.is_ready && get_unready_reason(state).is_none();
-        let is_disk_failing = state.get_disk_failure().is_some();
+        let is_disk_failing = state
+            .get_disk_failure()
+            .or_else(|| describe_hung_disk(state))
+            .is_some();
         let gauges = [
             (
                 "delmora_finalized_slot",
@@ -100,7 +110,7 @@ impl SnapshotCollector {
             ),
             (
                 "delmora_disk_failing",
-                "1 while a disk operation is being retried.",
+                "1 while a disk operation hangs or is being retried.",
                 is_disk_failing.into(),
             ),
             (
