@@ -251,7 +251,7 @@ impl Cluster {
                 }
                 Action::RunJob(job) => {
                     self.inputs
-                        .push_back((index, Input::JobDone(job.run(&HashVerifier))));
+                        .push_back((index, Input::JobDone(job.compute_result(&HashVerifier))));
                 }
                 Action::Finalize { block, .. } => self.execute_block(index, block),
                 _ => {}

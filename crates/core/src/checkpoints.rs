@@ -4,6 +4,7 @@ use delmora_types::{Checkpoint, Slot, ValidatorIndex, build_checkpoint_message};
 
 use crate::context::Context;
 use crate::message::CheckpointVote;
+use crate::outbox::Outbox;
 use crate::{Action, Message};
 
 pub(crate) struct Checkpoints {
@@ -27,7 +28,7 @@ impl Checkpoints {
     }
 
     /// Returns the own vote for the finalized slot, signing it on first use.
-    pub fn get_own_vote(&mut self, context: &mut Context) -> Message {
+    pub fn sign_own_vote(&mut self, context: &Context, outbox: &mut Outbox) -> Message {
         let (slot, chain_hash) = (
             context.chain.get_finalized(),
             context.chain.get_tip().chain_hash,
@@ -40,7 +41,7 @@ impl Checkpoints {
                 chain_hash,
                 signature: context.signer.sign(&message),
             };
-            self.handle_vote(context, context.own_index, vote);
+            self.handle_vote(context, outbox, context.own_index, vote);
             vote
         }))
     }
@@ -51,7 +52,8 @@ impl Checkpoints {
 
     pub fn handle_vote(
         &mut self,
-        context: &mut Context,
+        context: &Context,
+        outbox: &mut Outbox,
         sender: ValidatorIndex,
         vote: CheckpointVote,
     ) {
@@ -76,7 +78,7 @@ impl Checkpoints {
         if signatures.len() > context.genesis.get_max_faults() {
             let signatures = signatures.into_iter().collect();
             self.handle_checkpoint(
-                context,
+                outbox,
                 Checkpoint {
                     slot,
                     chain_hash,
@@ -86,11 +88,9 @@ impl Checkpoints {
         }
     }
 
-    pub fn handle_checkpoint(&mut self, context: &mut Context, checkpoint: Checkpoint) {
+    pub fn handle_checkpoint(&mut self, outbox: &mut Outbox, checkpoint: Checkpoint) {
         if self.is_new(checkpoint.slot) {
-            context
-                .outbox
-                .emit_action(Action::PublishCheckpoint(checkpoint.clone()));
+            outbox.emit_action(Action::PublishCheckpoint(checkpoint.clone()));
             self.highest = Some(checkpoint);
         }
     }

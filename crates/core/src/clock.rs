@@ -4,16 +4,7 @@ use std::mem;
 
 use delmora_types::{Genesis, ValidatorIndex};
 
-use crate::Now;
-
-/// The calibrated clock ignores smaller corrections.
-const CLOCK_HYSTERESIS_MS: u64 = 2;
-/// A larger correction of the calibrated clock needs `2f + 1` samples that call for it. A sample
-/// outlives the step that made it wrong, so `f + 1` can be wrong while only `f` clocks are.
-const MAX_MEDIAN_CORRECTION_MS: u64 = 1_000;
-/// A clock sample expires after this many status periods. Otherwise clocks that were wrong at
-/// different times would add up to more than `f` wrong samples.
-const CLOCK_SAMPLE_PERIODS: u64 = 2;
+use crate::{Now, timing};
 
 pub(crate) struct CalibratedClock {
     /// Each peer's wall clock minus the own monotonic clock, and when that was measured.
@@ -56,7 +47,7 @@ impl CalibratedClock {
     /// Returns whether the offset was corrected.
     pub fn calibrate_offset(&mut self, now: Now, status_period_ms: u64) -> bool {
         let offset_ms = self.estimate_offset_ms(now, status_period_ms);
-        let is_corrected = offset_ms.abs_diff(self.offset_ms) >= CLOCK_HYSTERESIS_MS;
+        let is_corrected = offset_ms.abs_diff(self.offset_ms) >= timing::CLOCK_HYSTERESIS_MS;
         if is_corrected {
             self.offset_ms = offset_ms;
         }
@@ -66,7 +57,7 @@ impl CalibratedClock {
     /// The median of `2f + 1` or more clocks lies between two honest clocks.
     fn estimate_offset_ms(&mut self, now: Now, status_period_ms: u64) -> i64 {
         let own_offset_ms = get_wall_offset_ms(now.wall_ms, now.monotonic_ms);
-        let max_age_ms = CLOCK_SAMPLE_PERIODS * status_period_ms;
+        let max_age_ms = timing::CLOCK_SAMPLE_PERIODS * status_period_ms;
         let samples = self.samples.iter().flatten().copied();
         let fresh_samples =
             samples.filter(|(_, sampled_ms)| now.monotonic_ms - sampled_ms <= max_age_ms);
@@ -82,7 +73,8 @@ impl CalibratedClock {
         }
         let middle = offsets_ms.len() / 2;
         let median_ms = *offsets_ms.select_nth_unstable(middle).1;
-        let is_distant = |offset_ms: i64| offset_ms.abs_diff(current_ms) > MAX_MEDIAN_CORRECTION_MS;
+        let is_distant =
+            |offset_ms: i64| offset_ms.abs_diff(current_ms) > timing::MAX_MEDIAN_CORRECTION_MS;
         let support_count = (offsets_ms.into_iter())
             .filter(|offset_ms| is_distant(*offset_ms))
             .count();

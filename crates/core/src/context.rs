@@ -1,23 +1,20 @@
-//! The state and services that every component of a replica shares.
+//! What a validator knows of itself, the time, the chain and its peers. Components only read it;
+//! the replica updates it. Their effects go to the [`Outbox`].
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use delmora_types::{Genesis, Hash, Parameters, Signer, Slot, ValidatorIndex};
 
-use crate::agreement::{ChainQuality, Deadlines};
+use crate::agreement::{ChainQuality, ViewDurations};
 use crate::chain::Chain;
-use crate::data::{Arrivals, BlockStore, Pool};
 use crate::job::Task;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-use crate::recovery::Fetcher;
-use crate::timers::{Timer, Timers};
+use crate::timing::Timing;
 use crate::{Action, Committee, Config, Job, Now, Record, Setup, Stage};
 
 /// Records that belong to no slot are retained this many slots, and logged again if still needed.
 const RETENTION_SLOTS: u64 = 16;
-const BACKLOG_ALLOWANCE_MS_PER_SLOT: u64 = 15;
 
 pub(crate) struct Context {
     pub own_index: ValidatorIndex,
@@ -29,20 +26,10 @@ pub(crate) struct Context {
     pub now: Now,
     pub chain: Chain,
     pub peers: Peers,
-    pub deadlines: Deadlines,
+    pub view_durations: ViewDurations,
     pub chain_quality: ChainQuality,
-    pub pool: Pool,
-    pub arrivals: Arrivals,
-    pub blocks: BlockStore,
-    pub fetcher: Fetcher,
-    pub timers: Timers,
-    pub outbox: Outbox,
-    /// Slots whose rules must be rechecked.
-    pub dirty_slots: BTreeSet<Slot>,
     /// This validator signs only above this slot (R6). `None` until its rejoin ends.
     pub signs_above: Option<Slot>,
-    /// A proposal, vote or timeout was logged since the last watermark.
-    pub is_watermark_stale: bool,
 }
 
 impl Context {
@@ -52,23 +39,15 @@ impl Context {
             own_index: setup.index,
             network_id: setup.genesis.get_network_id(),
             peers: Peers::new(committee.clone(), setup.index, now),
-            pool: Pool::new(&setup.genesis),
-            fetcher: Fetcher::new(setup.nonce),
-            outbox: Outbox::new(setup.index),
             genesis: setup.genesis,
             committee,
             signer: setup.signer,
             config: setup.config,
             now,
             chain,
-            deadlines: Deadlines::default(),
+            view_durations: ViewDurations::default(),
             chain_quality: ChainQuality::default(),
-            arrivals: Arrivals::default(),
-            blocks: BlockStore::default(),
-            timers: Timers::default(),
-            dirty_slots: BTreeSet::new(),
             signs_above: None,
-            is_watermark_stale: false,
         }
     }
 
@@ -89,17 +68,6 @@ impl Context {
         clock_ms.saturating_add_signed(self.peers.clock.get_offset_ms().saturating_neg())
     }
 
-    /// Returns whether the monotonic time `deadline_ms` has passed, and otherwise sets `timer` to it.
-    pub fn check_deadline(&mut self, timer: Timer, deadline_ms: u64) -> bool {
-        let has_passed = deadline_ms <= self.now.monotonic_ms;
-        if has_passed {
-            self.timers.cancel_timer(timer);
-        } else {
-            self.timers.set_timer(timer, deadline_ms);
-        }
-        has_passed
-    }
-
     /// S4 and R6. A slot that an honest peer has finalized is pulled instead of voted on.
     pub fn may_sign(&self, slot: Slot) -> bool {
         self.signs_above.is_some_and(|floor| slot > floor)
@@ -108,13 +76,13 @@ impl Context {
     }
 
     /// Logs a proposal, vote or timeout of `slot`.
-    pub fn log_signed(&mut self, slot: Slot, record: Record) {
+    pub fn log_signed(&self, outbox: &mut Outbox, slot: Slot, record: Record) {
         assert!(
             self.may_sign(slot),
             "signed for slot {slot} without permission"
         );
-        self.is_watermark_stale = true;
-        self.outbox.log_record(slot, record);
+        outbox.is_watermark_stale = true;
+        outbox.log_record(slot, record);
     }
 
     /// Returns the `retain_through` of a record that belongs to no slot. It is above every slot
@@ -131,9 +99,12 @@ impl Context {
         })
     }
 
-    /// Returns extra time for deadlines while many overdue slots compete for the same machines.
-    pub fn get_backlog_allowance_ms(&self) -> u64 {
-        self.get_overdue_slot_count() * BACKLOG_ALLOWANCE_MS_PER_SLOT
+    /// Returns the current inputs of the timing policy.
+    pub fn get_timing(&self) -> Timing {
+        Timing {
+            delays: self.peers.get_delays(),
+            overdue_slot_count: self.get_overdue_slot_count(),
+        }
     }
 
     /// Returns how many more unfinalized slots have started than in a healthy network.
@@ -172,18 +143,17 @@ impl Context {
             .collect()
     }
 
-    pub fn start_job(&mut self, task: Task) {
-        self.outbox.emit_action(Action::RunJob(Job {
+    pub fn start_job(&self, outbox: &mut Outbox, task: Task) {
+        outbox.emit_action(Action::RunJob(Job {
             network_id: self.network_id,
             task,
         }));
     }
 
     /// Observes the time since `slot` started.
-    pub fn observe_slot_stage(&mut self, stage: Stage, slot: Slot) {
+    pub fn observe_slot_stage(&self, outbox: &mut Outbox, stage: Stage, slot: Slot) {
         if let Some(schedule) = self.chain.get_schedule(slot) {
-            self.outbox
-                .observe_stage(stage, self.get_clock_ms().saturating_sub(schedule.start_ms));
+            outbox.observe_stage(stage, self.get_clock_ms().saturating_sub(schedule.start_ms));
         }
     }
 }

@@ -98,8 +98,6 @@ pub struct Report {
     pub is_awaiting_floor: bool,
     pub signing_floor: Slot,
     pub finalized: Slot,
-    /// `start(finalized + 1)`: a pending transfer that expires before it is `expired` (R7).
-    pub next_start_ms: u64,
     /// The calibrated clock minus the wall clock.
     pub clock_offset_ms: i64,
     pub is_quorum_reachable: bool,

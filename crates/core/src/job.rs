@@ -6,7 +6,7 @@ use delmora_types::{
 
 use crate::message::{Envelope, build_coin_message};
 
-/// A self-contained computation. The driver calls [`Job::run`].
+/// A self-contained computation. The driver calls [`Job::compute_result`].
 #[derive(Debug)]
 pub struct Job {
     pub(crate) network_id: Hash,
@@ -28,7 +28,7 @@ pub(crate) enum Task {
     },
 }
 
-/// The result of [`Job::run`].
+/// The result of [`Job::compute_result`].
 #[derive(Clone, Debug)]
 pub struct JobResult(pub(crate) Completion);
 
@@ -66,7 +66,7 @@ impl Job {
     }
 
     /// Performs the computation.
-    pub fn run(self, verifier: &dyn Verifier) -> JobResult {
+    pub fn compute_result(self, verifier: &dyn Verifier) -> JobResult {
         JobResult(match self.task {
             Task::VerifyBatches {
                 batches,

@@ -26,6 +26,7 @@ mod recovery;
 mod replica;
 mod routing;
 mod timers;
+mod timing;
 
 pub use committee::Committee;
 pub use config::{BatchRouting, Config, Mutation, Setup, VoteRouting};

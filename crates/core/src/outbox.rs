@@ -1,4 +1,4 @@
-//! Collects the core's output, and withholds what depends on the WAL until its fsync (V1).
+//! Collects the components' output and timers, and withholds what depends on the WAL until its fsync (V1).
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
@@ -7,10 +7,11 @@ use delmora_types::{Batch, Slot, ValidatorIndex};
 use strum::EnumCount;
 
 use crate::message::Watermark;
+use crate::timers::Timers;
 use crate::{Action, Event, LogEntry, Message, Output, Record, Stage, SyncId};
 
 /// Actions that wait for one fsync.
-struct Gate {
+struct PendingSync {
     id: SyncId,
     requested_ms: u64,
     watermark: Option<Watermark>,
@@ -21,8 +22,8 @@ pub(crate) struct Outbox {
     own_index: ValidatorIndex,
     output: Output,
     /// Actions that wait for the next fsync request.
-    gated: Vec<Action>,
-    gates: VecDeque<Gate>,
+    withheld: Vec<Action>,
+    pending_syncs: VecDeque<PendingSync>,
     last_sync: SyncId,
     is_sync_required: bool,
     /// Own messages addressed to this validator.
@@ -30,6 +31,11 @@ pub(crate) struct Outbox {
     /// The highest own watermark whose record is on disk.
     pub durable_watermark: Option<Watermark>,
     pub event_counts: [u64; Event::COUNT],
+    pub timers: Timers,
+    /// Slots whose rules must be rechecked.
+    pub dirty_slots: BTreeSet<Slot>,
+    /// A proposal, vote or timeout was logged since the last watermark.
+    pub is_watermark_stale: bool,
 }
 
 impl Outbox {
@@ -37,13 +43,16 @@ impl Outbox {
         Self {
             own_index,
             output: Output::default(),
-            gated: Vec::new(),
-            gates: VecDeque::new(),
+            withheld: Vec::new(),
+            pending_syncs: VecDeque::new(),
             last_sync: SyncId(0),
             is_sync_required: false,
             loopback: VecDeque::new(),
             durable_watermark: None,
             event_counts: [0; Event::COUNT],
+            timers: Timers::default(),
+            dirty_slots: BTreeSet::new(),
+            is_watermark_stale: false,
         }
     }
 
@@ -89,7 +98,7 @@ impl Outbox {
 
     /// Emits `action` once every record logged so far is on disk.
     pub fn emit_after_sync(&mut self, action: Action) {
-        self.gated.push(action);
+        self.withheld.push(action);
         self.require_sync();
     }
 
@@ -115,14 +124,14 @@ impl Outbox {
         self.is_sync_required
     }
 
-    /// Requests an fsync for the gated actions. `watermark` becomes public with them.
+    /// Requests an fsync for the withheld actions. `watermark` becomes public with them.
     pub fn request_sync(&mut self, watermark: Option<Watermark>, now_ms: u64) -> SyncId {
         self.count_event(Event::SyncRequested);
         self.is_sync_required = false;
         self.last_sync.0 += 1;
         self.output.sync = Some(self.last_sync);
-        let actions = mem::take(&mut self.gated);
-        self.gates.push_back(Gate {
+        let actions = mem::take(&mut self.withheld);
+        self.pending_syncs.push_back(PendingSync {
             id: self.last_sync,
             requested_ms: now_ms,
             watermark,
@@ -134,10 +143,10 @@ impl Outbox {
     /// Releases the actions of every request through `id`, preceded by the watermark (R6).
     pub fn release_actions(&mut self, id: SyncId, now_ms: u64) {
         let mut actions = Vec::new();
-        while let Some(gate) = self.gates.pop_front_if(|gate| gate.id <= id) {
-            self.observe_stage(Stage::Fsync, now_ms - gate.requested_ms);
-            self.durable_watermark = gate.watermark.or(self.durable_watermark);
-            actions.extend(gate.actions);
+        while let Some(pending) = self.pending_syncs.pop_front_if(|pending| pending.id <= id) {
+            self.observe_stage(Stage::Fsync, now_ms - pending.requested_ms);
+            self.durable_watermark = pending.watermark.or(self.durable_watermark);
+            actions.extend(pending.actions);
         }
         // The order of recipients is the order of writes, so it is kept.
         let (mut watermark_recipients, mut seen) = (Vec::new(), BTreeSet::from([self.own_index]));
@@ -156,12 +165,12 @@ impl Outbox {
 
     /// Releases the messages of request `id` without waiting for it: `Mutation::SendBeforeSync`.
     pub fn release_messages(&mut self, id: SyncId) {
-        let gate = self
-            .gates
+        let pending = self
+            .pending_syncs
             .iter_mut()
-            .find(|gate| gate.id == id)
+            .find(|pending| pending.id == id)
             .expect("the request is pending");
-        let sends = gate
+        let sends = pending
             .actions
             .extract_if(.., |action| matches!(action, Action::Send { .. }));
         sends

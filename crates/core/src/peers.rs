@@ -8,17 +8,10 @@ use delmora_types::{Slot, ValidatorIndex};
 
 use crate::clock::CalibratedClock;
 use crate::message::{Echo, Status};
+use crate::timing::{self, Delays};
 use crate::{Committee, Now, PeerReport};
 
-/// A validator receives one periodic status per this interval, whatever the network's size.
-const STATUS_SPACING_MS: u64 = 20;
-const MIN_STATUS_PERIOD_MS: u64 = 500;
-/// Allowance for queueing before an overdue message makes its sender a suspect.
-const SILENCE_SLACK_MS: u64 = 250;
-const DEFAULT_ROUND_TRIP_MS: u64 = 100;
-const MAX_ROUND_TRIP_MS: u64 = 10_000;
 const QUEUEING_SAMPLE_COUNT: usize = 7;
-const MAX_QUEUEING_DELAY_MS: u64 = 250;
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -49,13 +42,12 @@ pub(crate) struct Peers {
     refreshed_ms: u64,
     is_stale: bool,
     pub clock: CalibratedClock,
-    quorum_round_trip_ms: u64,
+    delays: Delays,
     responsive_count: usize,
     quorum_reachable_since_ms: Option<u64>,
     honest_finalized: Slot,
     /// The latest round trips within the own region, newest first.
     regional_samples_ms: [u64; QUEUEING_SAMPLE_COUNT],
-    queueing_delay_ms: u64,
 }
 
 impl Peers {
@@ -68,12 +60,11 @@ impl Peers {
             now_ms: now.monotonic_ms,
             refreshed_ms: now.monotonic_ms,
             is_stale: false,
-            quorum_round_trip_ms: DEFAULT_ROUND_TRIP_MS,
+            delays: Delays::default(),
             responsive_count: 1,
             quorum_reachable_since_ms: None,
             honest_finalized: Slot(0),
             regional_samples_ms: [0; QUEUEING_SAMPLE_COUNT],
-            queueing_delay_ms: 0,
         }
     }
 
@@ -82,7 +73,7 @@ impl Peers {
     }
 
     pub fn get_status_period_ms(&self) -> u64 {
-        (self.peers.len() as u64 * STATUS_SPACING_MS).max(MIN_STATUS_PERIOD_MS)
+        timing::get_status_period_ms(self.peers.len())
     }
 
     pub fn record_message(&mut self, peer: ValidatorIndex) {
@@ -121,14 +112,15 @@ impl Peers {
         };
         if is_regional {
             self.regional_samples_ms.rotate_right(1);
-            self.regional_samples_ms[0] = sample_ms.min(MAX_QUEUEING_DELAY_MS);
+            self.regional_samples_ms[0] = sample_ms.min(timing::MAX_QUEUEING_DELAY_MS);
             let mut samples_ms = self.regional_samples_ms;
-            self.queueing_delay_ms = *samples_ms.select_nth_unstable(QUEUEING_SAMPLE_COUNT / 2).1;
+            self.delays.queueing_delay_ms =
+                *samples_ms.select_nth_unstable(QUEUEING_SAMPLE_COUNT / 2).1;
         }
         peer.samples_ms.rotate_right(1);
-        peer.samples_ms[0] = Some(sample_ms.min(MAX_ROUND_TRIP_MS));
+        peer.samples_ms[0] = Some(sample_ms.min(timing::MAX_ROUND_TRIP_MS));
         let estimate_ms = peer.get_round_trip_ms().unwrap_or(sample_ms);
-        let is_outlier = sample_ms > estimate_ms + estimate_ms / 4 + 30 + self.queueing_delay_ms;
+        let is_outlier = self.delays.is_round_trip_outlier(sample_ms, estimate_ms);
         if is_outlier {
             peer.probed_ms = now_ms;
         } else {
@@ -141,7 +133,7 @@ impl Peers {
     /// Recomputes the aggregates, and returns whether the calibrated clock was corrected.
     pub fn refresh_aggregates(&mut self, now: Now) -> bool {
         let idle_ms = self.now_ms - self.refreshed_ms;
-        if !self.is_stale && idle_ms < SILENCE_SLACK_MS {
+        if !self.is_stale && idle_ms < timing::SILENCE_SLACK_MS {
             return false;
         }
         (self.is_stale, self.refreshed_ms) = (false, self.now_ms);
@@ -156,12 +148,12 @@ impl Peers {
             .map(|peer| self.get_round_trip_ms(peer))
             .collect();
         self.responsive_count = round_trips_ms.len();
-        let was_paused = idle_ms > self.get_status_period_ms() + SILENCE_SLACK_MS;
+        let was_paused = idle_ms > self.get_status_period_ms() + timing::SILENCE_SLACK_MS;
         if round_trips_ms.len() < quorum || was_paused {
             self.quorum_reachable_since_ms = None;
         } else {
             self.quorum_reachable_since_ms.get_or_insert(self.now_ms);
-            self.quorum_round_trip_ms = *round_trips_ms.select_nth_unstable(quorum - 1).1;
+            self.delays.quorum_round_trip_ms = *round_trips_ms.select_nth_unstable(quorum - 1).1;
         }
 
         let statuses = self.peers.iter().filter_map(|peer| peer.status);
@@ -215,22 +207,11 @@ impl Peers {
         }
         self.peers[peer.to_usize()]
             .get_round_trip_ms()
-            .unwrap_or(DEFAULT_ROUND_TRIP_MS)
+            .unwrap_or(timing::DEFAULT_ROUND_TRIP_MS)
     }
 
-    /// Returns the round trip to the farthest member of the nearest responsive quorum.
-    pub fn get_quorum_round_trip_ms(&self) -> u64 {
-        self.quorum_round_trip_ms
-    }
-
-    /// Returns the median recent round trip within the region. It is near 0 unless machines are
-    /// saturated, when whatever repeats work after a timeout must wait longer (D6).
-    pub fn get_queueing_delay_ms(&self) -> u64 {
-        self.queueing_delay_ms
-    }
-
-    fn get_silence_slack_ms(&self) -> u64 {
-        SILENCE_SLACK_MS + 2 * self.queueing_delay_ms
+    pub fn get_delays(&self) -> Delays {
+        self.delays
     }
 
     pub fn is_quorum_reachable(&self) -> bool {
@@ -239,7 +220,7 @@ impl Peers {
 
     /// Returns the time after which `peer` is unresponsive unless another message arrives.
     fn get_silence_deadline_ms(&self, peer: ValidatorIndex) -> u64 {
-        let limit_ms = self.get_status_period_ms() + self.get_silence_slack_ms();
+        let limit_ms = self.get_status_period_ms() + self.delays.get_silence_slack_ms();
         self.peers[peer.to_usize()]
             .last_message_ms
             .map_or(0, |last_message_ms| last_message_ms + limit_ms)
@@ -265,12 +246,12 @@ impl Peers {
             .get_status(leader)
             .and_then(|status| status.signs_above);
         let round_trip_ms = self.get_round_trip_ms(leader);
-        let is_slow = round_trip_ms > 2 * self.quorum_round_trip_ms + SILENCE_SLACK_MS;
+        let is_slow = self.delays.is_leader_slow(round_trip_ms);
         let suspicion_ms = if is_slow || signs_above.is_none_or(|floor| slot <= floor) {
             0
         } else if self.peers[leader.to_usize()].last_message_ms < Some(beacon_ms) {
             self.get_silence_deadline_ms(leader)
-                .min(beacon_ms + round_trip_ms / 2 + self.get_silence_slack_ms())
+                .min(beacon_ms + round_trip_ms / 2 + self.delays.get_silence_slack_ms())
         } else {
             self.get_silence_deadline_ms(leader)
         };
@@ -331,7 +312,7 @@ impl Peers {
     /// Returns the time from which silence is evidence against a peer. It is not without a quorum,
     /// nor just after a heal or a pause, when the statuses of live peers are still arriving.
     fn get_stable_from_ms(&self) -> Option<u64> {
-        Some(self.quorum_reachable_since_ms? + SILENCE_SLACK_MS)
+        Some(self.quorum_reachable_since_ms? + timing::SILENCE_SLACK_MS)
     }
 
     /// Returns the first responsive leader of `slot`.
@@ -344,11 +325,10 @@ impl Peers {
     /// Orders recipients farthest first. Writes are serial, so this hides their cost in the shorter
     /// paths. With `is_for_quorum`, the peers that a quorum does not need go after the others.
     pub fn sort_by_urgency(&self, recipients: &mut [ValidatorIndex], is_for_quorum: bool) {
-        let limit_ms = self.quorum_round_trip_ms + self.quorum_round_trip_ms / 4;
         recipients.sort_by_cached_key(|peer| {
             let round_trip_ms = self.get_round_trip_ms(*peer);
             (
-                is_for_quorum && round_trip_ms > limit_ms,
+                is_for_quorum && self.delays.is_beyond_quorum(round_trip_ms),
                 Reverse(round_trip_ms),
             )
         });

@@ -8,11 +8,9 @@ use delmora_types::{Slot, ValidatorIndex, View};
 use crate::agreement::{Emission, Instance};
 use crate::context::Context;
 use crate::message::VoteKind;
+use crate::outbox::Outbox;
 use crate::timers::{SlotTimer, Timer};
 use crate::{Event, Message, VoteRouting};
-
-/// Allowance for fsyncs and queueing while a collector gathers a quorum.
-const ESCALATION_SLACK_MS: u64 = 150;
 
 /// Identifies an own message within its slot: its view, its type and, for votes, its kind.
 type MessageKey = (View, &'static str, Option<VoteKind>);
@@ -71,48 +69,52 @@ impl Router {
             && iter_collectors(context, members, slot).any(|peer| peer == context.own_index)
     }
 
-    pub fn route_emission(&mut self, context: &mut Context, slot: Slot, emission: Emission) {
+    pub fn route_emission(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        slot: Slot,
+        emission: Emission,
+    ) {
         match emission {
             Emission::ToAll(message) => {
                 let mut recipients = context.get_all_peers();
                 context.peers.sort_by_urgency(&mut recipients, true);
-                context.outbox.send_after_sync(recipients, message);
+                outbox.send_after_sync(recipients, message);
             }
             Emission::ToProposer(proposer, message) => {
-                context.outbox.send_after_sync(vec![proposer], message)
+                outbox.send_after_sync(vec![proposer], message)
             }
             Emission::ToAggregate(message) => {
                 if context.config.vote_routing == VoteRouting::AllToAll {
                     self.broadcast.insert((slot, get_key(&message)));
                 }
-                context
-                    .outbox
-                    .send_after_sync(Self::get_vote_recipients(context, slot), message);
-                Self::schedule_escalation(context, slot);
+                outbox.send_after_sync(Self::get_vote_recipients(context, slot), message);
+                Self::schedule_escalation(context, outbox, slot);
             }
             Emission::Aggregated(message) if Self::is_collector(context, slot) => {
-                context
-                    .outbox
-                    .send_message(context.get_region_peers(), message);
+                outbox.send_message(context.get_region_peers(), message);
             }
             Emission::Aggregated(_) => {}
-            Emission::EscalationNeeded => Self::schedule_escalation(context, slot),
+            Emission::EscalationNeeded => Self::schedule_escalation(context, outbox, slot),
         }
     }
 
-    fn schedule_escalation(context: &mut Context, slot: Slot) {
-        let delay_ms = 2 * context.peers.get_quorum_round_trip_ms()
-            + ESCALATION_SLACK_MS
-            + 4 * context.peers.get_queueing_delay_ms()
-            + context.get_backlog_allowance_ms();
+    fn schedule_escalation(context: &Context, outbox: &mut Outbox, slot: Slot) {
+        let delay_ms = context.get_timing().get_escalation_delay_ms();
         let timer = Timer::Slot(slot, SlotTimer::Escalation);
-        context
+        outbox
             .timers
             .set_timer(timer, context.now.monotonic_ms + delay_ms);
     }
 
     /// Sends to all, once, each message of `instance` whose certificate has not arrived.
-    pub fn escalate_messages(&mut self, context: &mut Context, instance: &Instance) {
+    pub fn escalate_messages(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        instance: &Instance,
+    ) {
         for message in instance.get_unanswered_messages(context) {
             if self.broadcast.insert((instance.slot, get_key(&message))) {
                 let is_vote = matches!(
@@ -125,13 +127,13 @@ impl Router {
                 } else {
                     Event::MessageEscalated
                 };
-                context.outbox.count_event(event);
+                outbox.count_event(event);
                 let recipients = if is_vote {
                     context.get_all_validators()
                 } else {
                     context.get_all_peers()
                 };
-                context.outbox.send_after_sync(recipients, message);
+                outbox.send_after_sync(recipients, message);
             }
         }
     }

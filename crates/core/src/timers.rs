@@ -1,8 +1,11 @@
 //! The deadline table (R5). Setting a timer overwrites it, so a duplicate cannot be expressed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::task::Poll;
 
 use delmora_types::Slot;
+
+use crate::Now;
 
 /// A reason to poll again. Rules are conditions, so a timer that fires needlessly is harmless.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +44,17 @@ impl Timers {
             None => {}
         }
         self.queue.insert((deadline_ms, timer));
+    }
+
+    /// Is ready once the monotonic time `deadline_ms` has passed. Until then, sets `timer` to it.
+    pub fn poll_deadline(&mut self, timer: Timer, deadline_ms: u64, now: Now) -> Poll<()> {
+        if deadline_ms <= now.monotonic_ms {
+            self.cancel_timer(timer);
+            Poll::Ready(())
+        } else {
+            self.set_timer(timer, deadline_ms);
+            Poll::Pending
+        }
     }
 
     pub fn cancel_timer(&mut self, timer: Timer) {

@@ -66,7 +66,7 @@ impl JobPool {
                 }
                 while let Some(job) = queue.take_job() {
                     let _task = timer.begin_task();
-                    inbox.send_input(Input::JobDone(job.run(&*verifier)));
+                    inbox.send_input(Input::JobDone(job.compute_result(&*verifier)));
                 }
             })?;
         }

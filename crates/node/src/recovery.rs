@@ -39,10 +39,10 @@ pub(crate) fn recover_replica(
     let apply_record = |_, payload: &[u8]| {
         record_count += 1;
         match Payload::decode(payload) {
-            Ok(Payload::Record(record)) => restorer.apply(record),
+            Ok(Payload::Record(record)) => restorer.replay_record(record),
             Ok(Payload::StagedBatch(_, slot)) if slot <= tip.slot => {}
             Ok(Payload::StagedBatch(staged, slot)) => match stager.read_batch(&staged) {
-                Ok(Some(batch)) => restorer.apply(Record::Batch(batch, slot)),
+                Ok(Some(batch)) => restorer.replay_record(Record::Batch(batch, slot)),
                 Ok(None) => lost_batch_count += 1,
                 Err(error) => failure = Some(error.into()),
             },

@@ -105,9 +105,10 @@ impl Simulation {
                 self.step_process(node)?;
             }
             Work::FireTimer => {}
-            Work::RunJob(job) => {
-                self.push_input(node, Input::JobDone(job.run(&*self.keyring.verifier)))
-            }
+            Work::RunJob(job) => self.push_input(
+                node,
+                Input::JobDone(job.compute_result(&*self.keyring.verifier)),
+            ),
             Work::CompleteWalWrite => self.complete_wal_write(node)?,
             Work::ExecuteBlocks => self.execute_blocks(node)?,
             Work::SyncArchive => {

@@ -69,7 +69,7 @@ impl Simulation {
     }
 
     /// Returns one validator, up to `f` validators or any number of them.
-    fn draw_victims(&mut self) -> ValidatorSet {
+    fn draw_affected_validators(&mut self) -> ValidatorSet {
         let (validators, max_faults) = (
             self.scenario.get_validators(),
             self.scenario.get_max_faults(),
@@ -126,8 +126,11 @@ impl Simulation {
 
     /// Returns the fault to start, after performing any instantaneous damage.
     fn draw_fault(&mut self, kind: FaultKind) -> Verdict<Option<Fault>> {
-        let (validators, all) = (self.draw_victims(), self.scenario.get_validators());
-        let others = self.draw_victims();
+        let (validators, all) = (
+            self.draw_affected_validators(),
+            self.scenario.get_validators(),
+        );
+        let others = self.draw_affected_validators();
         let (from, to) = draw_choice(
             &mut self.random,
             &[

@@ -138,7 +138,7 @@ impl Simulation {
             .fold(tip, |highest, entry| highest.max(entry.retain_through));
         entries
             .into_iter()
-            .for_each(|entry| restorer.apply(entry.record));
+            .for_each(|entry| restorer.replay_record(entry.record));
         let (replica, _) = restorer.finish(is_damaged, |transfer| {
             !self
                 .chain

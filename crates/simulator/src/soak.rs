@@ -42,7 +42,7 @@ impl Simulation {
             self.scenario.get_validators(),
             self.scenario.get_max_faults(),
         );
-        let victims = validators.draw_members(max_faults, &mut self.random);
+        let faulty = validators.draw_members(max_faults, &mut self.random);
         let probes: ValidatorSet = PROBES.iter().map(|(_, validator)| *validator).collect();
         match self.random.random_range(0..20) {
             0 => Fault::Partition(
@@ -50,10 +50,10 @@ impl Simulation {
                 LinkEffect::Hold,
             ),
             1 => Fault::Adversary,
-            2..8 => Fault::Partition(victims, LinkEffect::Disconnect),
-            8..12 => Fault::Pause(victims),
+            2..8 => Fault::Partition(faulty, LinkEffect::Disconnect),
+            8..12 => Fault::Pause(faulty),
             _ => Fault::Crash(
-                victims - probes,
+                faulty - probes,
                 draw_choice(&mut self.random, &[Crash::Kill, Crash::PowerLoss]),
             ),
         }

@@ -4,35 +4,34 @@ use delmora_types::{Coin, ValidatorIndex, View};
 
 use super::{Emission, Instance};
 use crate::context::Context;
+use crate::data::DataStore;
 use crate::job::Task;
 use crate::message::{Certificate, Decision, Lock, VoteKind, build_coin_message};
-use crate::{Event, Message, Mutation, Record};
+use crate::outbox::Outbox;
+use crate::{Committee, Event, Message, Mutation, Record};
 
 const LAST_VALIDATOR: ValidatorIndex = ValidatorIndex(u16::MAX);
 
 impl Instance {
-    pub(super) fn get_coin(&self, context: &Context, view: View) -> Option<Coin> {
+    pub(super) fn get_coin(&self, committee: &Committee, view: View) -> Option<Coin> {
         let index = view
             .0
-            .checked_sub(context.get_parameters().backup_views + 1)?;
+            .checked_sub(committee.get_genesis().get_parameters().backup_views + 1)?;
         self.coins.get(index as usize).copied()
     }
 
     /// Returns the leader of a leader view, or the proposer that a known coin elected.
-    pub(super) fn get_winner(&self, context: &Context, view: View) -> Option<ValidatorIndex> {
+    pub(super) fn get_winner(&self, committee: &Committee, view: View) -> Option<ValidatorIndex> {
         let elected = || {
-            self.get_coin(context, view)
-                .map(|coin| context.committee.elect_winner(&coin))
+            self.get_coin(committee, view)
+                .map(|coin| committee.elect_winner(&coin))
         };
-        context
-            .committee
-            .get_leader(self.slot, view)
-            .or_else(elected)
+        committee.get_leader(self.slot, view).or_else(elected)
     }
 
     /// Records the coin of the current view, and returns whether it was unknown.
-    pub(super) fn learn_coin(&mut self, context: &Context, coin: Coin) -> bool {
-        let is_new = self.get_winner(context, self.view).is_none();
+    pub(super) fn learn_coin(&mut self, committee: &Committee, coin: Coin) -> bool {
+        let is_new = self.get_winner(committee, self.view).is_none();
         if is_new {
             self.coins.push(coin);
         }
@@ -51,7 +50,7 @@ impl Instance {
     }
 
     /// C2.
-    pub(super) fn vote_for_locks(&mut self, context: &mut Context) {
+    pub(super) fn vote_for_locks(&mut self, context: &Context, outbox: &mut Outbox) {
         if !self.is_open(context) {
             return;
         }
@@ -66,15 +65,13 @@ impl Instance {
             });
         for (kind, certificate) in unvoted.collect::<Vec<_>>() {
             let block_hash = certificate.statement.block_hash;
-            context
-                .outbox
-                .log_record(self.slot, Record::PrepareCertificate(certificate));
-            self.cast_vote(context, self.view, kind, block_hash);
+            outbox.log_record(self.slot, Record::PrepareCertificate(certificate));
+            self.cast_vote(context, outbox, self.view, kind, block_hash);
         }
     }
 
     /// C3. A share is the same however often it is signed, so it is not logged.
-    pub(super) fn release_coin_share(&mut self, context: &mut Context) {
+    pub(super) fn release_coin_share(&mut self, context: &Context, outbox: &mut Outbox) {
         if self.current.own_share.is_some()
             || !self.is_open(context)
             || self.iter_certificates(VoteKind::Lock).count() < context.genesis.get_quorum()
@@ -86,7 +83,7 @@ impl Instance {
             context
                 .signer
                 .sign_coin_share(&build_coin_message(&context.network_id, slot, view));
-        context.outbox.count_event(Event::CoinShareReleased);
+        outbox.count_event(Event::CoinShareReleased);
         self.current.own_share = Some(share);
         self.emissions
             .push(Emission::ToAggregate(Message::CoinShare {
@@ -96,30 +93,34 @@ impl Instance {
             }));
     }
 
-    pub(super) fn combine_coin(&mut self, context: &mut Context) {
-        if self.get_winner(context, self.view).is_none()
+    pub(super) fn combine_coin(&mut self, context: &Context, outbox: &mut Outbox) {
+        if self.get_winner(&context.committee, self.view).is_none()
             && let Some(shares) = self
                 .current
                 .shares
                 .start_combining(context.genesis.get_max_faults() + 1)
         {
-            context.start_job(Task::CombineCoin {
-                slot: self.slot,
-                view: self.view,
-                shares,
-            });
+            context.start_job(
+                outbox,
+                Task::CombineCoin {
+                    slot: self.slot,
+                    view: self.view,
+                    shares,
+                },
+            );
         }
     }
 
     pub fn handle_combined_coin(
         &mut self,
-        context: &mut Context,
+        committee: &Committee,
+        outbox: &mut Outbox,
         view: View,
         result: Result<Coin, Vec<ValidatorIndex>>,
     ) {
         match result {
             _ if view != self.view => {}
-            Ok(coin) if self.learn_coin(context, coin) => {
+            Ok(coin) if self.learn_coin(committee, coin) => {
                 self.emissions.push(Emission::Aggregated(Message::Coin {
                     slot: self.slot,
                     view,
@@ -128,16 +129,16 @@ impl Instance {
             }
             Ok(_) => {}
             Err(senders) => {
-                context.outbox.count_event(Event::CoinShareRejected);
+                outbox.count_event(Event::CoinShareRejected);
                 self.current.shares.reject_shares(&senders);
             }
         }
     }
 
     /// C4. A validator that has decided does not get here: it forwards its decision instead.
-    pub(super) fn time_out_by_coin(&mut self, context: &mut Context) {
+    pub(super) fn time_out_by_coin(&mut self, context: &Context, outbox: &mut Outbox) {
         let Some(coin) = self
-            .get_coin(context, self.view)
+            .get_coin(&context.committee, self.view)
             .filter(|_| self.own_timeouts.is_empty())
         else {
             return;
@@ -155,66 +156,75 @@ impl Instance {
                 coin: Some(coin),
             });
         }
-        self.time_out_through(context, self.view, Event::TimedOutByCoin);
+        self.time_out_through(context, outbox, self.view, Event::TimedOutByCoin);
     }
 
     /// C5: returns a decision if `certificate` is the lock certificate of its view's winner.
     pub(super) fn to_decision(
         &self,
-        context: &Context,
+        committee: &Committee,
         certificate: &Certificate,
     ) -> Option<Decision> {
-        let coin = self.get_coin(context, certificate.statement.view)?;
-        (certificate.statement.kind == VoteKind::Lock(context.committee.elect_winner(&coin))).then(
-            || Decision {
+        let coin = self.get_coin(committee, certificate.statement.view)?;
+        (certificate.statement.kind == VoteKind::Lock(committee.elect_winner(&coin))).then(|| {
+            Decision {
                 certificate: certificate.clone(),
                 coin,
-            },
-        )
+            }
+        })
     }
 
     /// C5 for the current view.
-    pub(super) fn find_decision(&mut self, context: &mut Context) {
+    pub(super) fn find_decision(&mut self, committee: &Committee, outbox: &mut Outbox) {
         let winner = self
-            .get_winner(context, self.view)
+            .get_winner(committee, self.view)
             .filter(|_| self.decision.is_none());
         let certificate =
             winner.and_then(|winner| self.certificates.get(&(self.view, VoteKind::Lock(winner))));
         if let Some(decision) =
-            certificate.and_then(|certificate| self.to_decision(context, certificate))
+            certificate.and_then(|certificate| self.to_decision(committee, certificate))
         {
-            self.record_decision(context, decision);
+            self.record_decision(outbox, decision);
         }
     }
 
     /// C6: persists the decision. It goes to all unless a commit certificate comes first.
-    pub(super) fn record_decision(&mut self, context: &mut Context, decision: Decision) {
+    pub(super) fn record_decision(&mut self, outbox: &mut Outbox, decision: Decision) {
         if self.decision.is_some() {
             return;
         }
         let is_current = decision.certificate.statement.view == self.view;
-        context.outbox.count_event(if is_current {
+        outbox.count_event(if is_current {
             Event::DecidedInCurrentView
         } else {
             Event::DecidedInOtherView
         });
-        context
-            .outbox
-            .log_record(self.slot, Record::Decision(decision.clone()));
+        outbox.log_record(self.slot, Record::Decision(decision.clone()));
         self.decision = Some(decision);
         self.emissions.push(Emission::EscalationNeeded);
     }
 
     /// C6, whatever this validator has timed out.
-    pub(super) fn commit_decision(&mut self, context: &mut Context) {
+    pub(super) fn commit_decision(
+        &mut self,
+        context: &Context,
+        store: &mut DataStore,
+        outbox: &mut Outbox,
+    ) {
         let Some(decision) = &self.decision else {
             return;
         };
         let block_hash = decision.certificate.statement.block_hash;
         if !self.has_voted(View::DECISION, VoteKind::Commit)
-            && context.store_certified_block(self.slot, block_hash)
+            && store.store_certified_block(context, outbox, self.slot, block_hash)
         {
-            self.cast_vote(context, View::DECISION, VoteKind::Commit, block_hash);
+            self.cast_vote(
+                context,
+                outbox,
+                View::DECISION,
+                VoteKind::Commit,
+                block_hash,
+            );
         }
     }
 }

@@ -2,16 +2,20 @@
 
 use delmora_types::{ValidatorIndex, View};
 
-use super::{Candidate, Emission, Instance, get_sole_recipient};
+use super::{Candidate, Emission, Instance, ViewSample, get_sole_recipient};
 use crate::context::Context;
+use crate::data::DataStore;
 use crate::message::{Certificate, Proposal, Timeout, Vote, VoteKind};
-use crate::{Event, Message, Stage};
+use crate::outbox::Outbox;
+use crate::{Committee, Event, Message, Stage};
 
 impl Instance {
     /// `message` is an agreement message of this slot other than a commit certificate.
     pub fn handle_message(
         &mut self,
-        context: &mut Context,
+        context: &Context,
+        store: &mut DataStore,
+        outbox: &mut Outbox,
         sender: ValidatorIndex,
         view: View,
         message: Message,
@@ -19,27 +23,37 @@ impl Instance {
         let is_future_coin_view =
             view > self.view && view != View::DECISION && !context.committee.is_leader_view(view);
         match message {
-            Message::Proposal(proposal) => self.handle_proposal(context, sender, &proposal),
-            Message::TimeoutCertificate(certificate) => self.enter_view(context, certificate),
-            Message::Decision(decision) => self.record_decision(context, decision),
+            Message::Proposal(proposal) => {
+                self.handle_proposal(context, store, outbox, sender, &proposal)
+            }
+            Message::TimeoutCertificate(certificate) => {
+                self.enter_view(context, store, outbox, certificate)
+            }
+            Message::Decision(decision) => self.record_decision(outbox, decision),
             // R5: there are unboundedly many coin views, so their messages are not buffered.
             _ if is_future_coin_view => {
-                context.outbox.count_event(Event::DroppedForFutureView);
+                outbox.count_event(Event::DroppedForFutureView);
                 self.current.dropped_senders.insert(sender);
             }
             Message::Vote(vote) => self.handle_vote(context, sender, vote),
-            Message::Certificate(certificate) => self.handle_certificate(context, certificate),
+            Message::Certificate(certificate) => {
+                self.handle_certificate(&context.committee, outbox, certificate)
+            }
             _ if view < self.view => {}
-            Message::Timeout(timeout) => self.handle_timeout(context, sender, &timeout),
+            Message::Timeout(timeout) => {
+                self.handle_timeout(context, store, outbox, sender, &timeout)
+            }
             Message::CoinShare { share, .. } => self.current.shares.add_share(sender, share),
-            Message::Coin { coin, .. } => _ = self.learn_coin(context, coin),
+            Message::Coin { coin, .. } => _ = self.learn_coin(&context.committee, coin),
             _ => unreachable!("the replica passes only agreement messages"),
         }
     }
 
     pub(super) fn handle_proposal(
         &mut self,
-        context: &mut Context,
+        context: &Context,
+        store: &mut DataStore,
+        outbox: &mut Outbox,
         sender: ValidatorIndex,
         proposal: &Proposal,
     ) {
@@ -48,7 +62,7 @@ impl Instance {
             .as_ref()
             .filter(|entry| entry.view >= self.view)
         {
-            self.enter_view(context, justification.clone());
+            self.enter_view(context, store, outbox, justification.clone());
         }
         let is_first =
             proposal.get_view() == self.view && !self.current.candidates.contains_key(&sender);
@@ -57,9 +71,9 @@ impl Instance {
         };
         let header = proposal.manifest.get_header();
         if header.anchor != schedule.anchor || header.timestamp_ms < schedule.start_ms {
-            return context.outbox.count_event(Event::BlockRejected);
+            return outbox.count_event(Event::BlockRejected);
         }
-        context.add_manifest(&proposal.manifest);
+        store.add_manifest(&proposal.manifest);
         let candidate = Candidate {
             block_hash: proposal.manifest.get_block_hash(),
             timestamp_ms: header.timestamp_ms,
@@ -67,16 +81,16 @@ impl Instance {
         };
         self.current.candidates.insert(sender, candidate);
         if context.committee.is_leader_view(self.view) && self.is_open(context) {
-            context.observe_slot_stage(Stage::SlotStartToProposal, self.slot);
+            context.observe_slot_stage(outbox, Stage::SlotStartToProposal, self.slot);
             if let Some(elapsed_ms) = self.get_view_elapsed_ms(context) {
-                context.deadlines.until_proposal.add_sample(elapsed_ms);
+                self.samples.push(ViewSample::UntilProposal(elapsed_ms));
             }
         }
     }
 
-    fn handle_vote(&mut self, context: &mut Context, sender: ValidatorIndex, vote: Vote) {
+    fn handle_vote(&mut self, context: &Context, sender: ValidatorIndex, vote: Vote) {
         let key @ (view, kind) = (vote.statement.view, vote.statement.kind);
-        let sole_recipient = get_sole_recipient(context, &vote.statement);
+        let sole_recipient = get_sole_recipient(&context.committee, &vote.statement);
         if (view < self.view && kind != VoteKind::Commit)
             || sole_recipient.is_some_and(|proposer| proposer != context.own_index)
             || self.certificates.contains_key(&key)
@@ -99,18 +113,30 @@ impl Instance {
         self.certificates.insert(key, certificate);
     }
 
-    fn handle_certificate(&mut self, context: &mut Context, certificate: Certificate) {
+    fn handle_certificate(
+        &mut self,
+        committee: &Committee,
+        outbox: &mut Outbox,
+        certificate: Certificate,
+    ) {
         let key @ (view, _) = (certificate.statement.view, certificate.statement.kind);
         if view >= self.view {
             self.certificates.entry(key).or_insert(certificate);
-        } else if let Some(decision) = self.to_decision(context, &certificate) {
-            self.record_decision(context, decision);
+        } else if let Some(decision) = self.to_decision(committee, &certificate) {
+            self.record_decision(outbox, decision);
         }
     }
 
-    fn handle_timeout(&mut self, context: &mut Context, sender: ValidatorIndex, timeout: &Timeout) {
+    fn handle_timeout(
+        &mut self,
+        context: &Context,
+        store: &mut DataStore,
+        outbox: &mut Outbox,
+        sender: ValidatorIndex,
+        timeout: &Timeout,
+    ) {
         if let Some(coin) = timeout.coin {
-            self.learn_coin(context, coin);
+            self.learn_coin(&context.committee, coin);
         }
         let tally = self.timeout_tallies.entry(timeout.view).or_default();
         tally.add_timeout(&context.config, sender, timeout);
@@ -120,7 +146,7 @@ impl Instance {
                 .push(Emission::Aggregated(Message::TimeoutCertificate(
                     certificate.clone(),
                 )));
-            self.enter_view(context, certificate);
+            self.enter_view(context, store, outbox, certificate);
         }
     }
 }

@@ -3,21 +3,25 @@
 use delmora_types::{ValidatorIndex, View};
 
 use super::tally::TimeoutTally;
-use super::{Deadlines, Emission, Instance};
+use super::{Emission, Instance, ViewSample};
 use crate::chain::Schedule;
 use crate::context::Context;
+use crate::data::DataStore;
 use crate::message::{Lock, VoteKind};
+use crate::outbox::Outbox;
 use crate::timers::{SlotTimer, Timer};
+use crate::timing::{self, LeaderView};
 use crate::{Event, Record, Stage};
-
-/// A slot's leaders send every peer a status this long before the slot starts.
-pub(crate) const BEACON_LEAD_MS: u64 = 900;
-/// Suspected leaders are timed out from this long before the slot starts.
-const EARLY_TIMEOUT_LEAD_MS: u64 = 1_000;
 
 impl Instance {
     /// L2.
-    pub(super) fn commit_prepared(&mut self, context: &mut Context, leader: ValidatorIndex) {
+    pub(super) fn commit_prepared(
+        &mut self,
+        context: &Context,
+        store: &mut DataStore,
+        outbox: &mut Outbox,
+        leader: ValidatorIndex,
+    ) {
         let Some(certificate) = self
             .certificates
             .get(&(self.view, VoteKind::Prepare(leader)))
@@ -27,19 +31,17 @@ impl Instance {
         let block_hash = certificate.statement.block_hash;
         if !self.is_open(context)
             || self.has_voted(self.view, VoteKind::Commit)
-            || !context.store_certified_block(self.slot, block_hash)
+            || !store.store_certified_block(context, outbox, self.slot, block_hash)
         {
             return;
         }
-        context
-            .outbox
-            .log_record(self.slot, Record::PrepareCertificate(certificate.clone()));
+        outbox.log_record(self.slot, Record::PrepareCertificate(certificate.clone()));
         self.lock = Some(Lock {
             certificate: certificate.clone(),
             coin: None,
         });
-        context.observe_slot_stage(Stage::SlotStartToCommitVote, self.slot);
-        self.cast_vote(context, self.view, VoteKind::Commit, block_hash);
+        context.observe_slot_stage(outbox, Stage::SlotStartToCommitVote, self.slot);
+        self.cast_vote(context, outbox, self.view, VoteKind::Commit, block_hash);
     }
 
     /// L3: the latest of entering the view, the slot's start and being allowed to sign for it.
@@ -56,19 +58,22 @@ impl Instance {
         Some(context.now.monotonic_ms.saturating_sub(begin_ms))
     }
 
-    /// Feeds the duration of the current view, which just produced a commit certificate, to L3.
-    pub fn record_commit_duration(&self, context: &mut Context, view: View) {
+    /// Returns the duration of the current view if it is `view`, which just produced a commit
+    /// certificate, and met its deadline.
+    pub fn get_commit_sample(&self, context: &Context, view: View) -> Option<ViewSample> {
         let is_timely = view == self.view && !self.current.has_deadline_passed;
-        if let Some(elapsed_ms) = self.get_view_elapsed_ms(context).filter(|_| is_timely) {
-            let duration_ms = elapsed_ms.saturating_sub(context.get_backlog_allowance_ms());
-            context.deadlines.until_commit.add_sample(duration_ms);
-        }
+        let elapsed_ms = self.get_view_elapsed_ms(context).filter(|_| is_timely)?;
+        let allowance_ms = context.get_timing().get_backlog_allowance_ms();
+        Some(ViewSample::UntilCommit(
+            elapsed_ms.saturating_sub(allowance_ms),
+        ))
     }
 
     /// L3.
-    pub(super) fn check_view_deadline(
+    pub(super) fn time_out_at_deadline(
         &mut self,
-        context: &mut Context,
+        context: &Context,
+        outbox: &mut Outbox,
         schedule: Schedule,
         leader: ValidatorIndex,
     ) {
@@ -79,29 +84,35 @@ impl Instance {
             || self
                 .certificates
                 .contains_key(&(self.view, VoteKind::Prepare(leader)));
-        let timeout_ms = Deadlines::get_timeout_ms(context, leader, self.view, has_proposal);
+        let timeout_ms = context.get_timing().get_view_timeout_ms(LeaderView {
+            view: self.view,
+            has_proposal,
+            leader_round_trip_ms: context.peers.get_round_trip_ms(leader),
+            recent_proposal_ms: context.view_durations.get_proposal_ms(),
+            recent_commit_ms: context.view_durations.get_commit_ms(),
+        });
+        let timeout_ms = timeout_ms.min(context.config.max_leader_timeout_ms);
         if self.current.has_deadline_passed
-            || !context.check_deadline(
-                Timer::Slot(self.slot, SlotTimer::Deadline),
-                begin_ms + timeout_ms,
-            )
+            || outbox
+                .timers
+                .poll_deadline(
+                    Timer::Slot(self.slot, SlotTimer::Deadline),
+                    begin_ms + timeout_ms,
+                    context.now,
+                )
+                .is_pending()
         {
             return;
         }
         self.current.has_deadline_passed = true;
         if self.is_open(context) && context.peers.is_quorum_reachable() {
-            let Deadlines {
-                until_proposal,
-                until_commit,
-            } = &mut context.deadlines;
-            if has_proposal {
-                until_commit
+            self.samples.push(if has_proposal {
+                ViewSample::UntilCommit(timeout_ms)
             } else {
-                until_proposal
-            }
-            .add_sample(timeout_ms);
+                ViewSample::UntilProposal(timeout_ms)
+            });
         }
-        self.time_out_through(context, self.view, Event::TimedOutByDeadline);
+        self.time_out_through(context, outbox, self.view, Event::TimedOutByDeadline);
         if self.entry.is_some() {
             self.emissions.push(Emission::EscalationNeeded);
         }
@@ -113,7 +124,8 @@ impl Instance {
     /// and would otherwise spoil the backup views that are needed after the heal.
     pub(super) fn time_out_early(
         &mut self,
-        context: &mut Context,
+        context: &Context,
+        outbox: &mut Outbox,
         schedule: Schedule,
         leader: ValidatorIndex,
     ) {
@@ -123,28 +135,41 @@ impl Instance {
             .iter()
             .rfind(|(_, tally)| tally.get_count() > max_faults);
         if let Some((&view, _)) = joined {
-            self.time_out_through(context, view, Event::TimedOutByJoining);
+            self.time_out_through(context, outbox, view, Event::TimedOutByJoining);
         }
         let timeout_count = self
             .timeout_tallies
             .get(&self.view)
             .map_or(0, TimeoutTally::get_count);
         if timeout_count > context.peers.get_spare_count() {
-            self.time_out_through(context, self.view, Event::TimedOutByJoining);
+            self.time_out_through(context, outbox, self.view, Event::TimedOutByJoining);
         }
         let timer = Timer::Slot(self.slot, SlotTimer::Suspicion);
         let start_ms = context.to_monotonic_ms(schedule.start_ms);
-        if !context.check_deadline(timer, start_ms.saturating_sub(EARLY_TIMEOUT_LEAD_MS)) {
+        if outbox
+            .timers
+            .poll_deadline(
+                timer,
+                start_ms.saturating_sub(timing::EARLY_TIMEOUT_LEAD_MS),
+                context.now,
+            )
+            .is_pending()
+        {
             return;
         }
         if context
             .chain_quality
             .is_censorship_possible(&context.genesis)
         {
-            return self.time_out_through(context, self.view, Event::TimedOutByChainQuality);
+            return self.time_out_through(
+                context,
+                outbox,
+                self.view,
+                Event::TimedOutByChainQuality,
+            );
         }
         // No beacon is due for a slot that entered the window after its beacon time.
-        let beacon_ms = start_ms.saturating_sub(BEACON_LEAD_MS);
+        let beacon_ms = start_ms.saturating_sub(timing::BEACON_LEAD_MS);
         let beacon_ms = if self.opened_ms <= Some(beacon_ms) {
             beacon_ms
         } else {
@@ -153,9 +178,14 @@ impl Instance {
         let suspicion_ms = context.peers.get_suspicion_ms(leader, self.slot, beacon_ms);
         if self.own_timeouts.is_empty()
             && !self.current.candidates.contains_key(&leader)
-            && suspicion_ms.is_some_and(|time_ms| context.check_deadline(timer, time_ms))
+            && suspicion_ms.is_some_and(|time_ms| {
+                outbox
+                    .timers
+                    .poll_deadline(timer, time_ms, context.now)
+                    .is_ready()
+            })
         {
-            self.time_out_through(context, self.view, Event::TimedOutEarly);
+            self.time_out_through(context, outbox, self.view, Event::TimedOutEarly);
         }
     }
 }

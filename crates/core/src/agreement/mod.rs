@@ -5,28 +5,29 @@
 
 mod chain_quality;
 mod coin_view;
-mod deadlines;
 mod handlers;
 mod leader_view;
 mod propose;
 mod state;
 mod tally;
 mod view_change;
+mod view_durations;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use delmora_types::{Coin, CoinShare, CommitCertificate, Hash, Slot, ValidatorIndex, View};
 
 pub(crate) use self::chain_quality::ChainQuality;
-pub(crate) use self::deadlines::Deadlines;
-pub(crate) use self::leader_view::BEACON_LEAD_MS;
 use self::tally::{ShareTally, TimeoutTally, VoteTally};
+pub(crate) use self::view_durations::{ViewDurations, ViewSample};
 use crate::chain::Schedule;
 use crate::context::Context;
+use crate::data::DataStore;
 use crate::message::{
     Certificate, Decision, Lock, Proposal, Statement, Timeout, TimeoutCertificate, Vote, VoteKind,
 };
-use crate::{Config, Message, Mutation, Record};
+use crate::outbox::Outbox;
+use crate::{Committee, Config, Message, Mutation, Record};
 
 /// A message that the rules produced, and its audience. The router picks the recipients.
 pub(crate) enum Emission {
@@ -88,6 +89,8 @@ pub(crate) struct Instance {
     /// A commit certificate assembled from votes. The replica takes it and ends the instance.
     pub commit_certificate: Option<CommitCertificate>,
     pub emissions: Vec<Emission>,
+    /// Measurements for the deadlines of later slots (L3). The replica takes them.
+    pub samples: Vec<ViewSample>,
 }
 
 /// Orders locks by view, with "no lock" below a lock in view 0.
@@ -106,42 +109,48 @@ impl Instance {
     }
 
     /// Applies every rule whose condition holds.
-    pub fn apply_rules(&mut self, context: &mut Context) {
+    pub fn apply_rules(&mut self, context: &Context, store: &mut DataStore, outbox: &mut Outbox) {
         let Some(schedule) = context.chain.get_schedule(self.slot) else {
             return;
         };
-        self.combine_coin(context);
-        self.find_decision(context);
+        self.combine_coin(context, outbox);
+        self.find_decision(&context.committee, outbox);
         if context.may_sign(self.slot) {
             if self.opened_ms.is_none() {
-                self.open_slot(context);
+                self.open_slot(context, outbox);
             }
-            self.apply_signing_rules(context, schedule);
+            self.apply_signing_rules(context, store, outbox, schedule);
         }
-        context
+        store
             .blocks
             .set_expected(self.slot, self.get_expected_block(context));
     }
 
-    fn apply_signing_rules(&mut self, context: &mut Context, schedule: Schedule) {
+    fn apply_signing_rules(
+        &mut self,
+        context: &Context,
+        store: &mut DataStore,
+        outbox: &mut Outbox,
+        schedule: Schedule,
+    ) {
         if self.decision.is_some() {
-            self.commit_decision(context);
+            self.commit_decision(context, store, outbox);
         } else if let Some(leader) = context.committee.get_leader(self.slot, self.view) {
-            self.time_out_early(context, schedule, leader);
-            self.check_view_deadline(context, schedule, leader);
+            self.time_out_early(context, outbox, schedule, leader);
+            self.time_out_at_deadline(context, outbox, schedule, leader);
             // L1.
             if leader == context.own_index {
-                self.propose_block(context, schedule);
+                self.propose_block(context, store, outbox, schedule);
             }
-            self.prepare_candidates(context);
-            self.commit_prepared(context, leader);
+            self.prepare_candidates(context, store, outbox);
+            self.commit_prepared(context, store, outbox, leader);
         } else {
-            self.time_out_by_coin(context);
+            self.time_out_by_coin(context, outbox);
             // C1: every validator proposes.
-            self.propose_block(context, schedule);
-            self.prepare_candidates(context);
-            self.vote_for_locks(context);
-            self.release_coin_share(context);
+            self.propose_block(context, store, outbox, schedule);
+            self.prepare_candidates(context, store, outbox);
+            self.vote_for_locks(context, outbox);
+            self.release_coin_share(context, outbox);
         }
     }
 
@@ -193,7 +202,14 @@ impl Instance {
     }
 
     /// Signs, logs and emits a vote (V1).
-    fn cast_vote(&mut self, context: &mut Context, view: View, kind: VoteKind, block_hash: Hash) {
+    fn cast_vote(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        view: View,
+        kind: VoteKind,
+        block_hash: Hash,
+    ) {
         let statement = Statement {
             slot: self.slot,
             view,
@@ -211,9 +227,9 @@ impl Instance {
             self.own_votes.insert((view, kind), vote).is_none(),
             "second vote for {statement:?}"
         );
-        context.log_signed(self.slot, Record::Vote(vote));
+        context.log_signed(outbox, self.slot, Record::Vote(vote));
         self.emissions
-            .push(match get_sole_recipient(context, &statement) {
+            .push(match get_sole_recipient(&context.committee, &statement) {
                 Some(proposer) => Emission::ToProposer(proposer, Message::Vote(vote)),
                 None => Emission::ToAggregate(Message::Vote(vote)),
             });
@@ -221,10 +237,10 @@ impl Instance {
 }
 
 /// Returns the proposer of a coin view vote, who alone assembles its certificate (C1, C2).
-fn get_sole_recipient(context: &Context, statement: &Statement) -> Option<ValidatorIndex> {
+fn get_sole_recipient(committee: &Committee, statement: &Statement) -> Option<ValidatorIndex> {
     match statement.kind {
         VoteKind::Prepare(proposer) | VoteKind::Lock(proposer) => {
-            (!context.committee.is_leader_view(statement.view)).then_some(proposer)
+            (!committee.is_leader_view(statement.view)).then_some(proposer)
         }
         VoteKind::Commit => None,
     }

@@ -6,25 +6,32 @@ use super::Instance;
 use crate::agreement::Emission;
 use crate::chain::Schedule;
 use crate::context::Context;
-use crate::data::select_batches;
+use crate::data::{DataStore, select_batches};
 use crate::message::{Lock, Proposal, VoteKind, build_proposal_message};
+use crate::outbox::Outbox;
 use crate::timers::{SlotTimer, Timer};
-use crate::{Event, Message, Mutation, Record, Stage};
-
-/// S3: a block stamped further ahead of the clock than this is not prepared yet.
-const MAX_TIMESTAMP_LEAD_MS: u64 = 2_000;
-/// How long after the slot's start a proposer waits for late origins.
-const MAX_ARRIVAL_WAIT_MS: u64 = 30;
-/// How long after the view's beginning it waits for the verification of what has arrived.
-const MAX_VERIFICATION_WAIT_MS: u64 = 40;
+use crate::{Event, Message, Mutation, Record, Stage, timing};
 
 impl Instance {
     /// V2. The caller has checked that this validator is an eligible proposer.
-    pub(super) fn propose_block(&mut self, context: &mut Context, schedule: Schedule) {
+    pub(super) fn propose_block(
+        &mut self,
+        context: &Context,
+        store: &mut DataStore,
+        outbox: &mut Outbox,
+        schedule: Schedule,
+    ) {
         let timer = Timer::Slot(self.slot, SlotTimer::Propose);
         if self.current.own_proposal.is_some()
             || !self.is_open(context)
-            || !context.check_deadline(timer, context.to_monotonic_ms(schedule.start_ms))
+            || outbox
+                .timers
+                .poll_deadline(
+                    timer,
+                    context.to_monotonic_ms(schedule.start_ms),
+                    context.now,
+                )
+                .is_pending()
         {
             return;
         }
@@ -32,21 +39,30 @@ impl Instance {
             .get_entry_lock()
             .filter(|_| !context.config.is_mutated(Mutation::IgnoreHighestLock));
         let (manifest, event) = match lock.map(Lock::get_block_hash) {
-            Some(block_hash) if context.store_certified_block(self.slot, block_hash) => (
-                context.blocks.get_manifest(self.slot, &block_hash).cloned(),
-                Event::ProposedLockedBlock,
-            ),
+            Some(block_hash)
+                if store.store_certified_block(context, outbox, self.slot, block_hash) =>
+            {
+                (
+                    store.blocks.get_manifest(self.slot, &block_hash).cloned(),
+                    Event::ProposedLockedBlock,
+                )
+            }
             Some(_) => return,
             None => (
-                self.build_manifest(context, schedule),
+                self.build_manifest(context, store, outbox, schedule),
                 Event::ProposedFreshBlock,
             ),
         };
         let Some(manifest) = manifest else { return };
-        context.outbox.count_event(event);
-        context.add_manifest(&manifest);
-        let is_stored =
-            context.store_proposed_block(self.slot, manifest.get_block_hash(), context.own_index);
+        outbox.count_event(event);
+        store.add_manifest(&manifest);
+        let is_stored = store.store_proposed_block(
+            context,
+            outbox,
+            self.slot,
+            manifest.get_block_hash(),
+            context.own_index,
+        );
         assert!(is_stored, "own block for slot {} is not stored", self.slot);
         let message = build_proposal_message(&context.network_id, self.view, &manifest);
         let proposal = Proposal {
@@ -54,35 +70,53 @@ impl Instance {
             justification: self.entry.clone(),
             signature: context.signer.sign(&message),
         };
-        context.log_signed(self.slot, Record::Proposal(Box::new(proposal.clone())));
+        context.log_signed(
+            outbox,
+            self.slot,
+            Record::Proposal(Box::new(proposal.clone())),
+        );
         self.emissions
             .push(Emission::ToAll(Message::Proposal(Box::new(
                 proposal.clone(),
             ))));
-        self.handle_proposal(context, context.own_index, &proposal);
+        self.handle_proposal(context, store, outbox, context.own_index, &proposal);
         self.current.own_proposal = Some(proposal);
     }
 
     /// Returns a fresh block, or `None` while batches that belong in it are on their way or being verified.
-    fn build_manifest(&self, context: &mut Context, schedule: Schedule) -> Option<Manifest> {
-        let deadline_ms = self.get_view_begin_ms(context, schedule)? + MAX_VERIFICATION_WAIT_MS;
+    fn build_manifest(
+        &self,
+        context: &Context,
+        store: &mut DataStore,
+        outbox: &mut Outbox,
+        schedule: Schedule,
+    ) -> Option<Manifest> {
+        let deadline_ms =
+            self.get_view_begin_ms(context, schedule)? + timing::MAX_VERIFICATION_WAIT_MS;
         let timer = Timer::Slot(self.slot, SlotTimer::Propose);
-        let arrival_deadline_ms = context.to_monotonic_ms(schedule.start_ms) + MAX_ARRIVAL_WAIT_MS;
-        if (context.pool.expedite_verification(self.slot)
-            && !context.check_deadline(timer, deadline_ms))
-            || (context.arrivals.is_awaiting_origins(self.slot)
-                && !context.check_deadline(timer, arrival_deadline_ms))
+        let arrival_deadline_ms =
+            context.to_monotonic_ms(schedule.start_ms) + timing::MAX_ARRIVAL_WAIT_MS;
+        if (store.pool.expedite_verification(self.slot)
+            && outbox
+                .timers
+                .poll_deadline(timer, deadline_ms, context.now)
+                .is_pending())
+            || (store.arrivals.is_awaiting_origins(self.slot)
+                && outbox
+                    .timers
+                    .poll_deadline(timer, arrival_deadline_ms, context.now)
+                    .is_pending())
         {
             return None;
         }
         // A late timestamp stalls a coin view that needs this proposal, and an early one is harmless.
-        let max_timestamp_ms = context.now.wall_ms + MAX_TIMESTAMP_LEAD_MS / 2;
+        let max_timestamp_ms = context.now.wall_ms + timing::MAX_OWN_TIMESTAMP_LEAD_MS;
         let timestamp_ms = context
             .get_clock_ms()
             .min(max_timestamp_ms)
             .min(context.peers.get_max_timestamp_ms())
             .max(schedule.start_ms);
-        let digests = select_batches(context, self.slot);
+        let digests = select_batches(context, store, self.slot);
         let manifest = Manifest::new(
             self.slot,
             context.own_index,
@@ -94,7 +128,12 @@ impl Instance {
     }
 
     /// V4 and S3. The own lock is not consulted: the proposal's justification stands in for it.
-    pub(super) fn prepare_candidates(&mut self, context: &mut Context) {
+    pub(super) fn prepare_candidates(
+        &mut self,
+        context: &Context,
+        store: &mut DataStore,
+        outbox: &mut Outbox,
+    ) {
         if !self.is_open(context) {
             return;
         }
@@ -105,17 +144,26 @@ impl Instance {
             .collect();
         let mut earliest_deferred_ms = None;
         for (proposer, candidate) in unprepared {
-            let allowed_ms = candidate.timestamp_ms.saturating_sub(MAX_TIMESTAMP_LEAD_MS);
+            let allowed_ms = candidate
+                .timestamp_ms
+                .saturating_sub(timing::MAX_TIMESTAMP_LEAD_MS);
             if !candidate.is_locked && allowed_ms > context.get_clock_ms() {
-                context.outbox.count_event(Event::PrepareDeferred);
+                outbox.count_event(Event::PrepareDeferred);
                 earliest_deferred_ms =
                     Some(allowed_ms.min(earliest_deferred_ms.unwrap_or(u64::MAX)));
-            } else if context.store_proposed_block(self.slot, candidate.block_hash, proposer) {
+            } else if store.store_proposed_block(
+                context,
+                outbox,
+                self.slot,
+                candidate.block_hash,
+                proposer,
+            ) {
                 if context.committee.is_leader_view(self.view) {
-                    context.observe_slot_stage(Stage::SlotStartToPrepareVote, self.slot);
+                    context.observe_slot_stage(outbox, Stage::SlotStartToPrepareVote, self.slot);
                 }
                 self.cast_vote(
                     context,
+                    outbox,
                     self.view,
                     VoteKind::Prepare(proposer),
                     candidate.block_hash,
@@ -124,7 +172,7 @@ impl Instance {
         }
         if let Some(allowed_ms) = earliest_deferred_ms {
             let timer = Timer::Slot(self.slot, SlotTimer::Prepare);
-            context
+            outbox
                 .timers
                 .set_timer(timer, context.to_monotonic_ms(allowed_ms));
         }

@@ -4,16 +4,18 @@ use delmora_types::{ValidatorIndex, View};
 
 use super::{Instance, get_sole_recipient};
 use crate::context::Context;
+use crate::data::DataStore;
 use crate::message::{Lock, VoteKind};
+use crate::outbox::Outbox;
 use crate::{Event, Message, Mutation, Record};
 
 impl Instance {
     /// R5: the slot became signable, by entering the window or at the end of a rejoin.
-    pub(super) fn open_slot(&mut self, context: &mut Context) {
+    pub(super) fn open_slot(&mut self, context: &Context, outbox: &mut Outbox) {
         self.opened_ms = Some(context.now.monotonic_ms);
         if self.entry.is_some() || self.decision.is_some() || self.has_signed() {
             for peer in context.get_all_validators() {
-                self.send_state(context, peer);
+                self.send_state(context, outbox, peer);
             }
         }
     }
@@ -25,7 +27,12 @@ impl Instance {
     }
 
     /// R5: sends `peer` everything that it may need from this validator, and returns the count.
-    pub fn send_state(&self, context: &mut Context, peer: ValidatorIndex) -> usize {
+    pub fn send_state(
+        &self,
+        context: &Context,
+        outbox: &mut Outbox,
+        peer: ValidatorIndex,
+    ) -> usize {
         if !context.may_sign(self.slot) {
             return 0;
         }
@@ -36,7 +43,7 @@ impl Instance {
         }
         let is_resent = !context.config.is_mutated(Mutation::SkipResendToProposer);
         let votes = self.own_votes.values().filter(|vote| {
-            get_sole_recipient(context, &vote.statement)
+            get_sole_recipient(&context.committee, &vote.statement)
                 .is_none_or(|proposer| proposer == peer && is_resent)
         });
         messages.extend(votes.copied().map(Message::Vote));
@@ -57,8 +64,8 @@ impl Instance {
         messages.extend(self.decision.clone().map(Message::Decision));
         let message_count = messages.len();
         for message in messages {
-            context.outbox.count_event(Event::StateSent);
-            context.outbox.send_after_sync(vec![peer], message);
+            outbox.count_event(Event::StateSent);
+            outbox.send_after_sync(vec![peer], message);
         }
         message_count
     }
@@ -112,10 +119,16 @@ impl Instance {
 
     /// Replays one record of this slot. After WAL damage any record may be missing; the validator
     /// then signs nothing for this slot (R6), and records of other views are ignored.
-    pub fn restore_record(&mut self, context: &mut Context, record: Record) {
+    pub fn restore_record(
+        &mut self,
+        context: &Context,
+        store: &mut DataStore,
+        outbox: &mut Outbox,
+        record: Record,
+    ) {
         match record {
             Record::Entry(certificate) if certificate.view >= self.view => {
-                _ = self.apply_entry(context, certificate)
+                _ = self.apply_entry(context, store, outbox, certificate)
             }
             Record::Proposal(proposal) if proposal.get_view() == self.view => {
                 self.current.own_proposal = Some(*proposal);
@@ -127,9 +140,9 @@ impl Instance {
             }
             Record::Timeout(timeout) if timeout.view >= self.view => {
                 if let Some(coin) = timeout.coin.filter(|_| timeout.view == self.view) {
-                    self.learn_coin(context, coin);
+                    self.learn_coin(&context.committee, coin);
                 }
-                self.raise_lock(context, timeout.lock.as_ref());
+                self.raise_lock(&context.config, timeout.lock.as_ref());
                 self.own_timeouts.insert(timeout.view, timeout);
             }
             Record::PrepareCertificate(certificate) if certificate.statement.view == self.view => {

@@ -6,16 +6,24 @@ use delmora_types::View;
 
 use super::{Emission, Instance, ViewState, rank_lock_view};
 use crate::context::Context;
+use crate::data::DataStore;
 use crate::message::{Lock, Timeout, TimeoutCertificate, VoteKind, build_timeout_message};
-use crate::{Event, Message, Mutation, Record};
+use crate::outbox::Outbox;
+use crate::{Committee, Config, Event, Message, Mutation, Record};
 
 impl Instance {
     /// V5: sends a timeout for each view through `last` that has none yet.
-    pub(super) fn time_out_through(&mut self, context: &mut Context, last: View, cause: Event) {
+    pub(super) fn time_out_through(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        last: View,
+        cause: Event,
+    ) {
         for view in (self.get_next_open_view().0..=last.0).map(View) {
-            context.outbox.count_event(cause);
+            outbox.count_event(cause);
             if self.has_voted(view, VoteKind::Commit) {
-                context.outbox.count_event(Event::TimedOutAfterCommitVote);
+                outbox.count_event(Event::TimedOutAfterCommitVote);
             }
             let lock_view = self.lock.as_ref().map(Lock::get_view);
             let message = build_timeout_message(&context.network_id, self.slot, view, lock_view);
@@ -23,10 +31,10 @@ impl Instance {
                 slot: self.slot,
                 view,
                 lock: self.lock.clone(),
-                coin: self.get_coin(context, view),
+                coin: self.get_coin(&context.committee, view),
                 signature: context.signer.sign(&message),
             };
-            context.log_signed(self.slot, Record::Timeout(timeout.clone()));
+            context.log_signed(outbox, self.slot, Record::Timeout(timeout.clone()));
             self.emissions
                 .push(Emission::ToAggregate(Message::Timeout(timeout.clone())));
             self.own_timeouts.insert(view, timeout);
@@ -34,8 +42,8 @@ impl Instance {
     }
 
     /// Takes `lock` if it is above the own lock.
-    pub(super) fn raise_lock(&mut self, context: &Context, lock: Option<&Lock>) -> bool {
-        let rank = |lock: Option<&Lock>| rank_lock_view(&context.config, lock.map(Lock::get_view));
+    pub(super) fn raise_lock(&mut self, config: &Config, lock: Option<&Lock>) -> bool {
+        let rank = |lock: Option<&Lock>| rank_lock_view(config, lock.map(Lock::get_view));
         let is_higher =
             lock.is_some() && (self.lock.is_none() || rank(lock) > rank(self.lock.as_ref()));
         if is_higher {
@@ -45,7 +53,13 @@ impl Instance {
     }
 
     /// V3, after checking the view that is left for a decision (C5).
-    pub(super) fn enter_view(&mut self, context: &mut Context, certificate: TimeoutCertificate) {
+    pub(super) fn enter_view(
+        &mut self,
+        context: &Context,
+        store: &mut DataStore,
+        outbox: &mut Outbox,
+        certificate: TimeoutCertificate,
+    ) {
         if certificate.view < self.view || self.decision.is_some() {
             return;
         }
@@ -54,45 +68,45 @@ impl Instance {
             .get(self.coins.len())
             .filter(|_| !context.committee.is_leader_view(self.view))
         {
-            self.learn_coin(context, *coin);
+            self.learn_coin(&context.committee, *coin);
         }
-        self.find_decision(context);
+        self.find_decision(&context.committee, outbox);
         if self.decision.is_some() {
             return;
         }
-        context
-            .outbox
-            .log_record(self.slot, Record::Entry(certificate.clone()));
+        outbox.log_record(self.slot, Record::Entry(certificate.clone()));
         let is_backup_view = context.committee.is_leader_view(certificate.view.next());
-        context.outbox.count_event(if is_backup_view {
+        outbox.count_event(if is_backup_view {
             Event::EnteredBackupView
         } else {
             Event::EnteredCoinView
         });
-        let dropped_senders = self.apply_entry(context, certificate).dropped_senders;
+        let dropped_senders = self
+            .apply_entry(context, store, outbox, certificate)
+            .dropped_senders;
         if !dropped_senders.is_empty() && !context.config.is_mutated(Mutation::SkipStateRequest) {
-            context.outbox.count_event(Event::StateRequested);
+            outbox.count_event(Event::StateRequested);
             let request = Message::StateRequest {
                 first: self.slot,
                 last: self.slot,
             };
-            context
-                .outbox
-                .send_message(dropped_senders.into_iter().collect(), request);
+            outbox.send_message(dropped_senders.into_iter().collect(), request);
         }
     }
 
     /// Moves to the view after `certificate`'s, and returns the state of the view that was left.
     pub(super) fn apply_entry(
         &mut self,
-        context: &mut Context,
+        context: &Context,
+        store: &mut DataStore,
+        outbox: &mut Outbox,
         certificate: TimeoutCertificate,
     ) -> ViewState {
         self.coins.clone_from(&certificate.coins);
-        if self.raise_lock(context, certificate.lock.as_ref()) {
-            context.outbox.count_event(Event::LockAdopted);
+        if self.raise_lock(&context.config, certificate.lock.as_ref()) {
+            outbox.count_event(Event::LockAdopted);
         }
-        self.retain_winner_blocks(context);
+        self.retain_winner_blocks(&context.committee, store);
         let view = certificate.view.next();
         (self.view, self.entry) = (view, Some(certificate));
         self.own_votes
@@ -119,8 +133,8 @@ impl Instance {
     }
 
     /// V1: only a winner's block can become a lock, so the other blocks of the view are released.
-    fn retain_winner_blocks(&mut self, context: &mut Context) {
-        let winner_votes = self.get_winner(context, self.view).map(VoteKind::Prepare);
+    fn retain_winner_blocks(&mut self, committee: &Committee, store: &mut DataStore) {
+        let winner_votes = self.get_winner(committee, self.view).map(VoteKind::Prepare);
         for kind in winner_votes.into_iter().chain([VoteKind::Commit]) {
             let vote = self.own_votes.get(&(self.view, kind));
             self.retained_blocks
@@ -128,7 +142,7 @@ impl Instance {
         }
         self.retained_blocks
             .extend(self.lock.as_ref().map(Lock::get_block_hash));
-        context.retain_blocks(self.slot, |block_hash| {
+        store.retain_blocks(self.slot, |block_hash| {
             self.retained_blocks.contains(block_hash)
         });
     }

@@ -7,9 +7,11 @@ use delmora_types::{
     Block, CertifiedBlock, CommitCertificate, Hash, Header, Manifest, Slot, ValidatorIndex,
 };
 
+use super::DataStore;
 use super::pool::{Content, Demand, Pool};
 use crate::context::Context;
 use crate::message::Item;
+use crate::outbox::Outbox;
 use crate::{Event, Record};
 
 /// Finalized slots that stay in memory for peers that are slightly behind.
@@ -138,7 +140,7 @@ impl SlotData {
     }
 }
 
-impl Context {
+impl DataStore {
     /// Adds a block and pins its batches.
     pub fn add_manifest(&mut self, manifest: &Manifest) {
         let slot = manifest.get_header().slot;
@@ -185,20 +187,28 @@ impl Context {
         }
     }
 
-    /// As [`Context::store_proposed_block`], for a block that a quorum has signed. Its manifest is
+    /// As [`DataStore::store_proposed_block`], for a block that a quorum has signed. Its manifest is
     /// fetched too, and no quota applies.
-    pub fn store_certified_block(&mut self, slot: Slot, block_hash: Hash) -> bool {
+    pub fn store_certified_block(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        slot: Slot,
+        block_hash: Hash,
+    ) -> bool {
         let Some(manifest) = self.blocks.get_manifest(slot, &block_hash) else {
             self.fetcher.add_fetch(
                 slot,
                 Item::Manifest(block_hash),
                 None,
-                self.now.monotonic_ms,
+                context.now.monotonic_ms,
             );
             return false;
         };
         let quota_owner = manifest.get_header().proposer;
         self.store_block(
+            context,
+            outbox,
             slot,
             block_hash,
             Demand {
@@ -212,12 +222,16 @@ impl Context {
     /// fetches what is missing, and the slot is rechecked when that arrives.
     pub fn store_proposed_block(
         &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
         slot: Slot,
         block_hash: Hash,
         proposer: ValidatorIndex,
     ) -> bool {
-        let is_urgent = slot == self.chain.delivered.next();
+        let is_urgent = slot == context.chain.delivered.next();
         self.store_block(
+            context,
+            outbox,
             slot,
             block_hash,
             Demand {
@@ -227,18 +241,24 @@ impl Context {
         )
     }
 
-    fn store_block(&mut self, slot: Slot, block_hash: Hash, demand: Demand) -> bool {
+    fn store_block(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        slot: Slot,
+        block_hash: Hash,
+        demand: Demand,
+    ) -> bool {
         let (max_block_bytes, retain_through) = (
-            self.get_parameters().max_block_bytes,
-            self.get_retention_slot().max(slot),
+            context.get_parameters().max_block_bytes,
+            context.get_retention_slot().max(slot),
         );
-        // After a halt, relays need time to deliver what they queued.
-        let relay_wait_ms = if self.was_disconnected(demand.quota_owner, slot) {
+        let relay_wait_ms = if context.was_disconnected(demand.quota_owner, slot) {
             0
         } else {
-            self.get_backlog_allowance_ms() / 2 + 2 * self.peers.get_queueing_delay_ms()
+            context.get_timing().get_relay_wait_ms()
         };
-        let fetch_from_ms = self.now.monotonic_ms + relay_wait_ms;
+        let fetch_from_ms = context.now.monotonic_ms + relay_wait_ms;
         let Some(block) = self
             .blocks
             .slots
@@ -271,20 +291,19 @@ impl Context {
             }
         }
         if byte_count > max_block_bytes {
-            self.outbox.count_event(Event::BlockRejected);
+            outbox.count_event(Event::BlockRejected);
             block.release_pins(&mut self.pool);
         } else if is_complete {
             for digest in block.manifest.get_digests() {
                 if let Some((batch, retain_through)) =
                     self.pool.take_unlogged(digest, slot, retain_through)
                 {
-                    self.outbox.count_event(Event::BatchLoggedAgain);
-                    self.outbox.log_batch(retain_through, batch);
+                    outbox.count_event(Event::BatchLoggedAgain);
+                    outbox.log_batch(retain_through, batch);
                 }
             }
             if !block.is_logged {
-                self.outbox
-                    .log_record(slot, Record::Manifest(block.manifest.clone()));
+                outbox.log_record(slot, Record::Manifest(block.manifest.clone()));
             }
             (block.completeness, block.is_logged) = (Completeness::Stored, true);
         }

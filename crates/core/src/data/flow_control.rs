@@ -3,6 +3,7 @@
 
 use delmora_types::Block;
 
+use super::Pool;
 use crate::context::Context;
 
 /// The unfinalized batches of all origins may fill this many blocks, and half of the overdue ones.
@@ -35,16 +36,22 @@ impl FlowControl {
         limit_bytes.min(self.congestion_limit_bytes.unwrap_or(usize::MAX))
     }
 
-    /// Returns whether an origin with `sealed_bytes` in unfinalized batches may seal another.
-    pub fn check_share(&mut self, context: &Context, sealed_bytes: usize) -> bool {
+    /// Returns whether an origin with `sealed_bytes` in unfinalized batches has reached its share.
+    fn has_reached_share(context: &Context, pool: &Pool, sealed_bytes: usize) -> bool {
         let limit_blocks = SHARED_LIMIT_BLOCKS + context.get_overdue_slot_count() as usize / 2;
         let limit_bytes = limit_blocks * context.get_parameters().max_block_bytes;
-        if context.pool.sum_capped_usage(sealed_bytes) >= limit_bytes {
+        pool.sum_capped_usage(sealed_bytes) >= limit_bytes
+    }
+
+    /// Admits another batch after `sealed_bytes` in unfinalized ones, and returns whether it did.
+    /// A refusal at the origin's share restarts slow start.
+    pub fn try_admit_batch(&mut self, context: &Context, pool: &Pool, sealed_bytes: usize) -> bool {
+        if Self::has_reached_share(context, pool, sealed_bytes) {
             self.slow_start_ms = context.now.monotonic_ms;
             return false;
         }
         // Peers refuse what exceeds the quota, and they finalize at other moments, so leave a margin.
-        sealed_bytes < context.pool.get_quota_bytes() * 3 / 4
+        sealed_bytes < pool.get_quota_bytes() * 3 / 4
     }
 
     /// While blocks are full, allows a little more than `block` took from this origin, less half of

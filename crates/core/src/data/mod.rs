@@ -16,3 +16,24 @@ pub(crate) use self::pool::Pool;
 pub(crate) use self::relay::Relay;
 pub(crate) use self::selection::select_batches;
 pub(crate) use self::verification::Verification;
+use crate::Setup;
+use crate::recovery::Fetcher;
+
+/// The batches and blocks that a replica holds, and the requests for those that it lacks.
+pub(crate) struct DataStore {
+    pub pool: Pool,
+    pub arrivals: Arrivals,
+    pub blocks: BlockStore,
+    pub fetcher: Fetcher,
+}
+
+impl DataStore {
+    pub fn new(setup: &Setup) -> Self {
+        Self {
+            pool: Pool::new(&setup.genesis),
+            arrivals: Arrivals::default(),
+            blocks: BlockStore::default(),
+            fetcher: Fetcher::new(setup.nonce),
+        }
+    }
+}

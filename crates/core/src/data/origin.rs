@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use delmora_types::{Batch, Block, Header, MemberId, Slot, Transfer, ValidatorIndex};
 
 use super::flow_control::FlowControl;
-use super::pool::{OFFER_LIFETIME_SLOTS, get_charge_bytes};
+use super::pool::{OFFER_LIFETIME_SLOTS, Pool, get_charge_bytes};
 use super::relay::disseminate_batch;
 use crate::context::Context;
+use crate::outbox::Outbox;
 use crate::timers::Timer;
 use crate::{Event, Record, Stage};
 
@@ -53,7 +54,7 @@ fn get_last_send_ms(
 ) -> Option<u64> {
     let round_trip_ms = match proposer {
         Some(proposer) => context.peers.get_round_trip_ms(proposer),
-        None => context.peers.get_quorum_round_trip_ms(),
+        None => context.peers.get_delays().quorum_round_trip_ms,
     };
     let start_ms = context.to_monotonic_ms(context.chain.get_schedule(slot)?.start_ms);
     Some(start_ms.saturating_sub(round_trip_ms / 2))
@@ -85,7 +86,12 @@ impl Origin {
     }
 
     /// Logs and queues verified transfers.
-    pub fn submit_transfers(&mut self, context: &mut Context, transfers: Vec<Transfer>) {
+    pub fn submit_transfers(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        transfers: Vec<Transfer>,
+    ) {
         let (submitted_ms, retained_through) =
             (context.now.monotonic_ms, context.get_retention_slot());
         for transfer in &transfers {
@@ -100,9 +106,7 @@ impl Origin {
                 .or_default()
                 .push_back(queued);
         }
-        context
-            .outbox
-            .log_record(retained_through, Record::Submitted(transfers));
+        outbox.log_record(retained_through, Record::Submitted(transfers));
     }
 
     pub fn get_pending_bytes(&self) -> usize {
@@ -117,7 +121,9 @@ impl Origin {
     /// Seals and sends what is due. `get_proposer` names a slot's expected proposer, if it has one.
     pub fn seal_due_batches(
         &mut self,
-        context: &mut Context,
+        context: &Context,
+        pool: &mut Pool,
+        outbox: &mut Outbox,
         get_proposer: impl Fn(&Context, Slot) -> Option<ValidatorIndex>,
     ) {
         let is_resend_due = |sealed: &Sealed| sealed.miss_count >= MAX_MISS_COUNT;
@@ -131,29 +137,42 @@ impl Origin {
             .iter_mut()
             .filter(|sealed| is_resend_due(sealed))
         {
-            context.outbox.count_event(Event::BatchResent);
+            outbox.count_event(Event::BatchResent);
             (sealed.target, sealed.miss_count) = (self.target, 0);
-            Self::send_batch(context, sealed, proposer, &mut self.target_bytes, false);
+            Self::send_batch(
+                context,
+                pool,
+                outbox,
+                sealed,
+                proposer,
+                &mut self.target_bytes,
+                false,
+            );
         }
         let max_block_bytes = context.get_parameters().max_block_bytes;
         let batch_bytes = FULL_BATCH_BYTES.min((max_block_bytes - Header::BYTE_SIZE) / 4);
         let limit_bytes = self.flow_control.get_target_limit_bytes(context);
         while self.queued_bytes > batch_bytes
             && self.target_bytes < limit_bytes
-            && self.check_share(context)
+            && self.try_admit_batch(context, pool)
         {
-            self.seal_batch(context, batch_bytes, proposer, false);
+            self.seal_batch(context, pool, outbox, batch_bytes, proposer, false);
         }
         self.scheduled_target = if self.queued_bytes > 0 {
             self.target
         } else {
             Slot(0)
         };
-        if self.queued_bytes > 0 && context.check_deadline(Timer::Seal, seal_ms) {
+        if self.queued_bytes > 0
+            && outbox
+                .timers
+                .poll_deadline(Timer::Seal, seal_ms, context.now)
+                .is_ready()
+        {
             self.scheduled_target = Slot(0);
             // This batch ignores the limit: members take turns, so it holds the small members' transfers.
-            if self.check_share(context) {
-                self.seal_batch(context, batch_bytes, proposer, true);
+            if self.try_admit_batch(context, pool) {
+                self.seal_batch(context, pool, outbox, batch_bytes, proposer, true);
             }
             self.last_seal_ms = context.now.monotonic_ms;
             self.set_target(
@@ -163,20 +182,21 @@ impl Origin {
             );
             self.target_bytes = 0;
             if self.queued_bytes > 0 {
-                context
+                outbox
                     .timers
                     .set_timer(Timer::Seal, context.now.monotonic_ms + 1);
             }
         }
     }
 
-    fn check_share(&mut self, context: &Context) -> bool {
+    fn try_admit_batch(&mut self, context: &Context, pool: &Pool) -> bool {
         let charged_bytes: usize = self
             .sealed
             .iter()
             .map(|sealed| get_charge_bytes(&sealed.batch))
             .sum();
-        self.flow_control.check_share(context, charged_bytes)
+        self.flow_control
+            .try_admit_batch(context, pool, charged_bytes)
     }
 
     fn set_target(&mut self, target: Slot) {
@@ -213,7 +233,9 @@ impl Origin {
     /// Seals up to `batch_bytes`, and at least one transfer, taking members in turn.
     fn seal_batch(
         &mut self,
-        context: &mut Context,
+        context: &Context,
+        pool: &mut Pool,
+        outbox: &mut Outbox,
         batch_bytes: usize,
         proposer: Option<ValidatorIndex>,
         is_closing: bool,
@@ -242,15 +264,13 @@ impl Origin {
         }
         self.queued_bytes -= byte_count;
         let batch = Batch::from_transfers(&transfers).expect("a batch takes at least one transfer");
-        if context.pool.is_finalized(&batch.get_digest()) {
+        if pool.is_finalized(&batch.get_digest()) {
             return;
         }
-        context.outbox.count_event(Event::BatchSealed);
-        context
-            .outbox
-            .observe_stage(Stage::BatchWait, context.now.monotonic_ms - oldest_ms);
+        outbox.count_event(Event::BatchSealed);
+        outbox.observe_stage(Stage::BatchWait, context.now.monotonic_ms - oldest_ms);
         if let Some(schedule) = context.chain.get_schedule(self.target) {
-            context.outbox.observe_stage(
+            outbox.observe_stage(
                 Stage::SealToSlotStart,
                 schedule.start_ms.saturating_sub(context.get_clock_ms()),
             );
@@ -263,6 +283,8 @@ impl Origin {
         };
         Self::send_batch(
             context,
+            pool,
+            outbox,
             &sealed,
             proposer,
             &mut self.target_bytes,
@@ -283,7 +305,9 @@ impl Origin {
     }
 
     fn send_batch(
-        context: &mut Context,
+        context: &Context,
+        pool: &mut Pool,
+        outbox: &mut Outbox,
         sealed: &Sealed,
         proposer: Option<ValidatorIndex>,
         target_bytes: &mut usize,
@@ -291,21 +315,32 @@ impl Origin {
     ) {
         let Sealed { batch, target, .. } = sealed;
         let retain_through = context.get_retention_slot().max(*target);
-        context
-            .pool
-            .insert_valid(context.own_index, batch, retain_through);
-        context.pool.set_target(&batch.get_digest(), *target);
+        pool.insert_valid(context.own_index, batch, retain_through);
+        pool.set_target(&batch.get_digest(), *target);
         // After a restart, a block may be waiting for the batch that was just sealed again.
-        context
+        outbox
             .dirty_slots
-            .extend(context.pool.iter_pinning_slots(&batch.get_digest()));
-        context.outbox.log_batch(retain_through, batch.clone());
-        disseminate_batch(context, batch, *target, proposer, *target_bytes, is_closing);
+            .extend(pool.iter_pinning_slots(&batch.get_digest()));
+        outbox.log_batch(retain_through, batch.clone());
+        disseminate_batch(
+            context,
+            outbox,
+            batch,
+            *target,
+            proposer,
+            *target_bytes,
+            is_closing,
+        );
         *target_bytes += batch.get_byte_size();
     }
 
     /// Removes the batches that `block` holds, and counts a miss for those that it should have held.
-    pub fn handle_finalized_block(&mut self, context: &mut Context, block: &Block) {
+    pub fn handle_finalized_block(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        block: &Block,
+    ) {
         let (slot, max_block_bytes) = (
             block.get_header().slot,
             context.get_parameters().max_block_bytes,
@@ -325,7 +360,7 @@ impl Origin {
             if sealed.target <= slot {
                 backlog_bytes += byte_size;
                 if sealed.target == slot {
-                    context.outbox.count_event(Event::BatchMissedTarget);
+                    outbox.count_event(Event::BatchMissedTarget);
                 }
                 if is_behind && slot < sealed.target + OFFER_LIFETIME_SLOTS {
                     // A later block that this validator has yet to finalize may hold the batch.
@@ -342,7 +377,7 @@ impl Origin {
     }
 
     /// Logs again the pending transfers whose records a prune through `slot` may delete.
-    pub fn renew_records(&mut self, context: &mut Context, slot: Slot) {
+    pub fn renew_records(&mut self, context: &Context, outbox: &mut Outbox, slot: Slot) {
         let (retain_through, mut transfers) = (context.get_retention_slot(), Vec::new());
         for sealed in self
             .sealed
@@ -362,9 +397,7 @@ impl Origin {
             transfers.push(queued.transfer.clone());
         }
         if !transfers.is_empty() {
-            context
-                .outbox
-                .log_record(retain_through, Record::Submitted(transfers));
+            outbox.log_record(retain_through, Record::Submitted(transfers));
         }
     }
 

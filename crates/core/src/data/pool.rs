@@ -54,8 +54,8 @@ struct Entry {
     arrival_index: u64,
     /// The target under which a relay of this region forwarded the batch.
     relayed_target: Option<Slot>,
-    /// The sponsors of all demands for the batch while it is missing, in ascending order.
-    sponsors: Vec<ValidatorIndex>,
+    /// The quota owners of all demands for the batch while it is missing, in ascending order.
+    quota_owners: Vec<ValidatorIndex>,
     is_urgent: bool,
     /// The number of blocks in each slot that contain the batch.
     pins: BTreeMap<Slot, u32>,
@@ -162,15 +162,15 @@ impl Pool {
     pub fn get_quota_owner(&self, digest: &Hash) -> Option<ValidatorIndex> {
         let entry = (self.entries.get(digest))
             .filter(|entry| matches!(entry.content, Content::Missing) && !entry.pins.is_empty())?;
-        (entry.sponsors.iter().copied())
+        (entry.quota_owners.iter().copied())
             .min_by_key(|quota_owner| self.usage_bytes[quota_owner.to_usize()])
             .filter(|quota_owner| entry.is_urgent || self.has_capacity(*quota_owner))
     }
 
     /// Returns one of the validators that proposed a missing batch, and so should hold it.
     pub fn select_source(&self, digest: &Hash, offset: usize) -> Option<ValidatorIndex> {
-        let sponsors = &self.entries.get(digest)?.sponsors;
-        Some(sponsors[offset.checked_rem(sponsors.len())?])
+        let quota_owners = &self.entries.get(digest)?.quota_owners;
+        Some(quota_owners[offset.checked_rem(quota_owners.len())?])
     }
 
     /// Returns whether a recently finalized block holds the batch.
@@ -388,8 +388,8 @@ impl Pool {
     pub(super) fn add_demand(&mut self, digest: &Hash, demand: Demand) {
         let entry = self.entries.get_mut(digest).expect("a pinned entry exists");
         entry.is_urgent |= demand.is_urgent;
-        if let Err(index) = entry.sponsors.binary_search(&demand.quota_owner) {
-            entry.sponsors.insert(index, demand.quota_owner);
+        if let Err(index) = entry.quota_owners.binary_search(&demand.quota_owner) {
+            entry.quota_owners.insert(index, demand.quota_owner);
         }
     }
 

@@ -5,20 +5,17 @@ use std::collections::VecDeque;
 
 use delmora_types::{Batch, Slot, ValidatorIndex};
 
-use super::Verification;
 use super::pool::{OFFER_LIFETIME_SLOTS, get_charge_bytes};
+use super::{DataStore, Pool, Verification};
 use crate::budget::Budgets;
 use crate::context::Context;
 use crate::message::{BatchOffer, Envelope, Route};
+use crate::outbox::Outbox;
 use crate::timers::Timer;
 use crate::{BatchRouting, Event, Message};
 
 /// The origins of one region seal at the same moment and share this many relays in each region.
 const RELAYS_PER_ORIGIN_REGION: usize = 3;
-/// A relay gathers offers for this long and forwards them in one write per peer.
-const LINGER_MS: u64 = 5;
-/// A standby forwards a batch if the relay's copy has not arrived after this long.
-const STANDBY_WAIT_MS: u64 = 30;
 /// A smaller batch reaches the proposer only through its region's relay. A packet from every origin
 /// would keep the proposer busy just when it should propose.
 const MIN_DIRECT_BYTES: usize = 4_096;
@@ -36,7 +33,8 @@ pub(crate) struct Relay {
 
 /// Sends an own batch. `sent_bytes` were sent before it for the same target.
 pub(super) fn disseminate_batch(
-    context: &mut Context,
+    context: &Context,
+    outbox: &mut Outbox,
     batch: &Batch,
     target: Slot,
     proposer: Option<ValidatorIndex>,
@@ -85,7 +83,7 @@ pub(super) fn disseminate_batch(
         (relays, Route::Relay),
         (standbys, Route::Standby),
     ] {
-        context.outbox.send_message(
+        outbox.send_message(
             recipients,
             Message::BatchOffer(BatchOffer {
                 route,
@@ -98,11 +96,8 @@ pub(super) fn disseminate_batch(
 }
 
 impl Relay {
-    pub fn new(context: &Context) -> Self {
-        let budgets = Budgets::new(
-            context.genesis.get_validator_count(),
-            2 * context.pool.get_quota_bytes(),
-        );
+    pub fn new(validator_count: usize, pool: &Pool) -> Self {
+        let budgets = Budgets::new(validator_count, 2 * pool.get_quota_bytes());
         Self {
             lingering: Vec::new(),
             flush_ms: 0,
@@ -113,7 +108,9 @@ impl Relay {
 
     pub fn handle_offer(
         &mut self,
-        context: &mut Context,
+        context: &Context,
+        store: &mut DataStore,
+        outbox: &mut Outbox,
         sender: ValidatorIndex,
         offer: BatchOffer,
     ) {
@@ -126,40 +123,38 @@ impl Relay {
             && target <= context.chain.get_window_end() + OFFER_LIFETIME_SLOTS;
         let verify_by_ms = Verification::get_deadline_ms(context, target);
         if !is_timely {
-            context.pool.insert_fetched(&offer.batch);
+            store.pool.insert_fetched(&offer.batch);
         }
         if !is_timely
-            || !context
+            || !store
                 .pool
                 .insert_offered(sender, offer.envelope, &offer.batch, verify_by_ms)
         {
-            return context.outbox.count_event(Event::BatchRefused);
+            return outbox.count_event(Event::BatchRefused);
         }
-        context.arrivals.record_offer(&offer);
+        store.arrivals.record_offer(&offer);
         match offer.route {
-            Route::Final => context.pool.mark_relayed(&digest, target),
+            Route::Final => store.pool.mark_relayed(&digest, target),
             _ if !self
                 .budgets
                 .try_spend(sender, get_charge_bytes(&offer.batch), now_ms) =>
             {
-                context.outbox.count_event(Event::BatchRefused);
+                outbox.count_event(Event::BatchRefused);
             }
             Route::Relay => {
                 if self.lingering.is_empty() {
-                    self.flush_ms = now_ms + LINGER_MS + context.peers.get_queueing_delay_ms() / 4;
+                    self.flush_ms = now_ms + context.get_timing().get_linger_ms();
                 }
                 self.lingering.push(offer);
             }
             Route::Standby => {
-                let wait_ms = STANDBY_WAIT_MS
-                    + 4 * context.peers.get_queueing_delay_ms()
-                    + context.get_backlog_allowance_ms();
+                let wait_ms = context.get_timing().get_standby_wait_ms();
                 self.standby.push_back((now_ms + wait_ms, offer));
             }
         }
     }
 
-    pub fn forward_due_offers(&mut self, context: &mut Context) {
+    pub fn forward_due_offers(&mut self, context: &Context, pool: &Pool, outbox: &mut Outbox) {
         let now_ms = context.now.monotonic_ms;
         let mut due = Vec::new();
         if self.flush_ms <= now_ms {
@@ -171,8 +166,7 @@ impl Relay {
         }
         self.standby.retain(|(_, offer)| {
             let digest = offer.batch.get_digest();
-            !context.pool.is_relayed(&digest, offer.envelope.target)
-                && !context.pool.is_finalized(&digest)
+            !pool.is_relayed(&digest, offer.envelope.target) && !pool.is_finalized(&digest)
         });
         while let Some((_, offer)) = self
             .standby
@@ -188,8 +182,8 @@ impl Relay {
                 .peers
                 .select_responsive_leader(offer.envelope.target);
             recipients.sort_by_key(|peer| Some(*peer) != proposer);
-            context.outbox.count_event(event);
-            context.outbox.send_message(
+            outbox.count_event(event);
+            outbox.send_message(
                 recipients,
                 Message::BatchOffer(BatchOffer {
                     route: Route::Final,
@@ -203,8 +197,8 @@ impl Relay {
             .chain(self.standby.front().map(|(deadline_ms, _)| *deadline_ms))
             .min()
         {
-            Some(deadline_ms) => context.timers.set_timer(Timer::Relay, deadline_ms),
-            None => context.timers.cancel_timer(Timer::Relay),
+            Some(deadline_ms) => outbox.timers.set_timer(Timer::Relay, deadline_ms),
+            None => outbox.timers.cancel_timer(Timer::Relay),
         }
     }
 }

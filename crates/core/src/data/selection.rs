@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use delmora_types::{Hash, Header, Slot};
 
+use super::DataStore;
 use super::pool::OFFER_LIFETIME_SLOTS;
 use crate::chain::iter_slots;
 use crate::context::Context;
@@ -12,11 +13,11 @@ use crate::message::MAX_BLOCK_BATCHES;
 /// A batch belongs to the first slot from its target on whose block is not yet known. Concurrent
 /// proposers therefore take disjoint batches without talking to each other. Waiting for that slot
 /// costs nothing, because no later slot is delivered before it.
-pub(crate) fn select_batches(context: &Context, slot: Slot) -> Vec<Hash> {
+pub(crate) fn select_batches(context: &Context, store: &DataStore, slot: Slot) -> Vec<Hash> {
     let mut taken: BTreeSet<&Hash> = BTreeSet::new();
     let mut unknown_slot = None;
     for other in iter_slots(context.chain.delivered.next()..=context.chain.get_window_end()) {
-        match context.blocks.get_expected(other) {
+        match store.blocks.get_expected(other) {
             Some(manifest) if other != slot => taken.extend(manifest.get_digests()),
             None if other < slot => unknown_slot = Some(other),
             _ => {}
@@ -25,7 +26,7 @@ pub(crate) fn select_batches(context: &Context, slot: Slot) -> Vec<Hash> {
     // If some earlier slot is always unknown, a batch that missed its target belongs to no slot.
     let window = context.get_parameters().window;
     let is_overdue = |target: Slot| target + OFFER_LIFETIME_SLOTS <= context.chain.delivered;
-    let mut batches: Vec<_> = (context.pool.iter_proposable())
+    let mut batches: Vec<_> = (store.pool.iter_proposable())
         .filter(|batch| {
             batch.target <= slot
                 && (Some(batch.target) > unknown_slot

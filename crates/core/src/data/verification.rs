@@ -3,23 +3,18 @@
 
 use delmora_types::Slot;
 
+use super::{DataStore, Pool};
 use crate::context::Context;
 use crate::job::{BatchVerdict, Task};
+use crate::outbox::Outbox;
 use crate::timers::Timer;
-use crate::{Event, Stage};
+use crate::{Event, Stage, timing};
 
 const MAX_RUNNING_JOBS: usize = 2;
 /// A job stops growing at this many transfers, so that it cannot hold up an urgent one for long.
 const MAX_JOB_TRANSFERS: usize = 4_096;
 /// A job runs beside another only if it has this many transfers.
 const MIN_PARALLEL_JOB_TRANSFERS: usize = 1_024;
-/// Verification starts this long before the proposal is expected.
-const PROPOSAL_LEAD_MS: u64 = 12;
-/// The proposer itself starts earlier, since everyone waits for it.
-const PROPOSER_LEAD_MS: u64 = 60;
-/// A batch that arrives later than that still waits this long for the rest of its group.
-const MIN_WAIT_MS: u64 = 2;
-const MAX_WAIT_MS: u64 = 500;
 /// This many newly logged bytes are fsynced at once, so that a vote's fsync stays small.
 const EARLY_SYNC_BYTES: usize = 128 * 1_024;
 
@@ -29,11 +24,11 @@ pub(crate) struct Verification {
 }
 
 /// Returns whether this validator is the expected proposer of a slot that has unverified batches.
-fn is_about_to_propose(context: &Context) -> bool {
-    let target = context.pool.get_last_unverified_target();
+fn is_about_to_propose(context: &Context, store: &DataStore) -> bool {
+    let target = store.pool.get_last_unverified_target();
     [target, target.saturating_sub(1)].into_iter().any(|slot| {
         context.peers.select_responsive_leader(slot) == Some(context.own_index)
-            && context.blocks.get_expected(slot).is_none()
+            && store.blocks.get_expected(slot).is_none()
     })
 }
 
@@ -42,102 +37,109 @@ impl Verification {
     pub(super) fn get_deadline_ms(context: &Context, target: Slot) -> u64 {
         let leader = (context.peers.select_responsive_leader(target)).unwrap_or(context.own_index);
         let lead_ms = if leader == context.own_index {
-            PROPOSER_LEAD_MS
+            timing::PROPOSER_VERIFICATION_LEAD_MS
         } else {
-            PROPOSAL_LEAD_MS
+            timing::VOTER_VERIFICATION_LEAD_MS
         };
         let proposal_ms = context.chain.get_schedule(target).map_or(0, |schedule| {
             context.to_monotonic_ms(schedule.start_ms) + context.peers.get_round_trip_ms(leader) / 2
         });
         let now_ms = context.now.monotonic_ms;
-        proposal_ms
-            .saturating_sub(lead_ms)
-            .clamp(now_ms + MIN_WAIT_MS, now_ms + MAX_WAIT_MS)
+        proposal_ms.saturating_sub(lead_ms).clamp(
+            now_ms + timing::MIN_VERIFICATION_DELAY_MS,
+            now_ms + timing::MAX_VERIFICATION_DELAY_MS,
+        )
     }
 
-    pub fn start_jobs(&mut self, context: &mut Context) {
+    pub fn start_jobs(&mut self, context: &Context, store: &mut DataStore, outbox: &mut Outbox) {
         while self.running_job_count < MAX_RUNNING_JOBS {
-            let queue = &context.pool.verification_queue;
+            let queue = &store.pool.verification_queue;
             let Some(earliest_ms) = queue.values().copied().min() else {
-                return context.timers.cancel_timer(Timer::Verification);
+                return outbox.timers.cancel_timer(Timer::Verification);
             };
-            let queued_count = context.pool.queued_transfer_count;
+            let queued_count = store.pool.queued_transfer_count;
             if self.running_job_count > 0
                 && queued_count < MIN_PARALLEL_JOB_TRANSFERS
-                && !is_about_to_propose(context)
+                && !is_about_to_propose(context, store)
             {
                 return;
             }
             if queued_count < context.config.verification_batch_size
-                && !context.check_deadline(Timer::Verification, earliest_ms)
+                && outbox
+                    .timers
+                    .poll_deadline(Timer::Verification, earliest_ms, context.now)
+                    .is_pending()
             {
                 return;
             }
-            self.start_job(context);
+            self.start_job(context, store, outbox);
         }
     }
 
-    fn start_job(&mut self, context: &mut Context) {
-        let queue = context.pool.verification_queue.iter();
+    fn start_job(&mut self, context: &Context, store: &mut DataStore, outbox: &mut Outbox) {
+        let queue = store.pool.verification_queue.iter();
         let mut queue: Vec<_> = queue
             .map(|(digest, deadline_ms)| (*deadline_ms, *digest))
             .collect();
         queue.sort_unstable();
-        context.pool.queued_transfer_count = 0;
+        store.pool.queued_transfer_count = 0;
         // When a block is waiting, batches that are not yet due would only delay it.
         let is_urgent = queue[0].0 == 0;
         let now_ms = context.now.monotonic_ms;
         let (mut batches, mut transfer_count) = (Vec::new(), 0);
         for (deadline_ms, digest) in queue {
             if transfer_count >= MAX_JOB_TRANSFERS
-                || (is_urgent && deadline_ms > now_ms + MIN_WAIT_MS)
+                || (is_urgent && deadline_ms > now_ms + timing::MIN_VERIFICATION_DELAY_MS)
             {
                 break;
             }
-            if let Some((batch, envelope)) = context.pool.take_unverified(&digest) {
+            if let Some((batch, envelope)) = store.pool.take_unverified(&digest) {
                 transfer_count += batch.get_transfer_count();
                 batches.push((batch, envelope));
             }
         }
         if !batches.is_empty() {
             self.running_job_count += 1;
-            context.outbox.count_event(Event::VerificationStarted);
-            context.start_job(Task::VerifyBatches {
-                batches,
-                started_ms: now_ms,
-                is_for_proposal: is_about_to_propose(context),
-            });
+            outbox.count_event(Event::VerificationStarted);
+            context.start_job(
+                outbox,
+                Task::VerifyBatches {
+                    batches,
+                    started_ms: now_ms,
+                    is_for_proposal: is_about_to_propose(context, store),
+                },
+            );
         }
     }
 
     pub fn handle_verdicts(
         &mut self,
-        context: &mut Context,
+        context: &Context,
+        pool: &mut Pool,
+        outbox: &mut Outbox,
         verdicts: &[BatchVerdict],
         started_ms: u64,
     ) {
         self.running_job_count -= 1;
-        context
-            .outbox
-            .observe_stage(Stage::Verification, context.now.monotonic_ms - started_ms);
-        let waiting_slots = context.pool.apply_verdicts(verdicts);
-        context.dirty_slots.extend(waiting_slots);
+        outbox.observe_stage(Stage::Verification, context.now.monotonic_ms - started_ms);
+        let waiting_slots = pool.apply_verdicts(verdicts);
+        outbox.dirty_slots.extend(waiting_slots);
         let (retain_through, mut logged_bytes) = (context.get_retention_slot(), 0);
         for verdict in verdicts {
             if !verdict.are_transfers_valid {
-                context.outbox.count_event(Event::BatchInvalid);
+                outbox.count_event(Event::BatchInvalid);
             }
-            if let Some((batch, retain_through)) = context.pool.take_unlogged(
+            if let Some((batch, retain_through)) = pool.take_unlogged(
                 &verdict.digest,
                 context.chain.delivered.next(),
                 retain_through,
             ) {
                 logged_bytes += batch.get_byte_size();
-                context.outbox.log_batch(retain_through, batch);
+                outbox.log_batch(retain_through, batch);
             }
         }
         if logged_bytes >= EARLY_SYNC_BYTES {
-            context.outbox.require_sync();
+            outbox.require_sync();
         }
     }
 }

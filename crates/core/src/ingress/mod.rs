@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use delmora_types::{Claim, Hash, Slot, ValidatorIndex, Verifier, find_invalid};
 
-use self::cache::FactCache;
-use self::validation::{Obligations, Validator};
+use self::cache::SignatureCache;
+use self::validation::{PendingChecks, Validator};
 use crate::{Committee, Config, Message, Setup};
 
 /// A value whose structure and signatures are checked. Only [`Ingress`] constructs one.
@@ -52,7 +52,7 @@ pub struct Ingress {
     own_index: ValidatorIndex,
     config: Config,
     verifier: Arc<dyn Verifier>,
-    cache: FactCache,
+    cache: SignatureCache,
 }
 
 impl Ingress {
@@ -62,7 +62,7 @@ impl Ingress {
             own_index: setup.index,
             config: setup.config.clone(),
             verifier,
-            cache: FactCache::new(setup.genesis.get_validator_count()),
+            cache: SignatureCache::new(setup.genesis.get_validator_count()),
         }
     }
 
@@ -83,32 +83,32 @@ impl Ingress {
             .collect();
         let pending: Vec<_> = (results.iter().enumerate())
             .filter_map(|(index, result)| Some((index, result.as_ref().ok()?)))
-            .filter(|(_, obligations)| !obligations.signatures.is_empty())
+            .filter(|(_, checks)| !checks.signatures.is_empty())
             .collect();
         let failed = find_invalid(&pending, |pending| self.verify_signatures(pending));
         let failed: Vec<_> = failed.into_iter().map(|index| pending[index].0).collect();
         for index in failed {
             results[index] = Err(Rejection::InvalidSignature);
         }
-        let finish = |((sender, message), result): (_, Result<Obligations, _>)| {
-            let result = result.and_then(|obligations| self.finish_verification(obligations));
+        let finish = |((sender, message), result): (_, Result<PendingChecks, _>)| {
+            let result = result.and_then(|checks| self.finish_verification(checks));
             (sender, result.map(|()| Verified(message)))
         };
         messages.into_iter().zip(results).map(finish).collect()
     }
 
-    fn verify_signatures(&self, pending: &[(usize, &Obligations)]) -> bool {
-        let mut facts: BTreeSet<Hash> = BTreeSet::new();
+    fn verify_signatures(&self, pending: &[(usize, &PendingChecks)]) -> bool {
+        let mut cache_keys: BTreeSet<Hash> = BTreeSet::new();
         let mut claims = Vec::new();
-        for (_, obligations) in pending {
-            for signed in obligations
+        for (_, checks) in pending {
+            for signed in checks
                 .signatures
                 .iter()
-                .filter(|signed| facts.insert(signed.fact))
+                .filter(|signed| cache_keys.insert(signed.cache_key))
             {
                 claims.push(Claim {
                     signer: signed.signer,
-                    message: &obligations.messages[signed.message_index],
+                    message: &checks.messages[signed.message_index],
                     signature: &signed.signature,
                 });
             }
@@ -117,17 +117,17 @@ impl Ingress {
     }
 
     /// Caches the verified signatures of one message, then verifies its coins.
-    fn finish_verification(&mut self, obligations: Obligations) -> Result<(), Rejection> {
-        obligations
+    fn finish_verification(&mut self, checks: PendingChecks) -> Result<(), Rejection> {
+        checks
             .signatures
             .iter()
-            .for_each(|signed| self.cache.insert(signed.fact));
-        for (message, coin) in obligations.coins {
-            let fact = Hash::compute(&[&message, &coin.0]);
-            if !self.cache.contains(&fact) && !self.verifier.verify_coin(&message, &coin) {
+            .for_each(|signed| self.cache.insert(signed.cache_key));
+        for (message, coin) in checks.coins {
+            let cache_key = Hash::compute(&[&message, &coin.0]);
+            if !self.cache.contains(&cache_key) && !self.verifier.verify_coin(&message, &coin) {
                 return Err(Rejection::InvalidCoin);
             }
-            self.cache.insert(fact);
+            self.cache.insert(cache_key);
         }
         Ok(())
     }

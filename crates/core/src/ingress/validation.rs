@@ -8,7 +8,7 @@ use delmora_types::{
 };
 
 use super::Rejection;
-use super::cache::FactCache;
+use super::cache::SignatureCache;
 use crate::agreement::rank_lock_view;
 use crate::message::{
     BatchOffer, Certificate, Lock, MAX_BATCH_BYTES, MAX_BLOCK_BATCHES, Proposal, Route, Statement,
@@ -24,7 +24,7 @@ type Outcome = Result<(), Rejection>;
 
 /// A signature that is not in the cache.
 pub(super) struct Signed {
-    pub fact: Hash,
+    pub cache_key: Hash,
     pub signer: ValidatorIndex,
     pub message_index: usize,
     pub signature: Signature,
@@ -32,7 +32,7 @@ pub(super) struct Signed {
 
 /// The cryptographic checks that remain for one well-formed message.
 #[derive(Default)]
-pub(super) struct Obligations {
+pub(super) struct PendingChecks {
     pub messages: Vec<Vec<u8>>,
     pub signatures: Vec<Signed>,
     pub coins: Vec<(Vec<u8>, Coin)>,
@@ -43,8 +43,8 @@ pub(super) struct Validator<'a> {
     network_id: Hash,
     own_index: ValidatorIndex,
     config: &'a Config,
-    cache: &'a FactCache,
-    obligations: Obligations,
+    cache: &'a SignatureCache,
+    checks: PendingChecks,
 }
 
 fn require_condition(condition: bool, reason: &'static str) -> Outcome {
@@ -74,7 +74,7 @@ impl<'a> Validator<'a> {
         committee: &'a Committee,
         own_index: ValidatorIndex,
         config: &'a Config,
-        cache: &'a FactCache,
+        cache: &'a SignatureCache,
     ) -> Self {
         let network_id = committee.get_genesis().get_network_id();
         Self {
@@ -83,7 +83,7 @@ impl<'a> Validator<'a> {
             own_index,
             config,
             cache,
-            obligations: Obligations::default(),
+            checks: PendingChecks::default(),
         }
     }
 
@@ -91,7 +91,7 @@ impl<'a> Validator<'a> {
         mut self,
         sender: ValidatorIndex,
         message: &Message,
-    ) -> Result<Obligations, Rejection> {
+    ) -> Result<PendingChecks, Rejection> {
         self.check_index(sender)?;
         require_condition(sender != self.own_index, "sender is the recipient")?;
         let slot = message
@@ -102,7 +102,7 @@ impl<'a> Validator<'a> {
             Message::Proposal(proposal) => self.check_proposal(sender, proposal),
             Message::Vote(vote) => {
                 self.check_statement(&vote.statement)?;
-                self.check_signature(
+                self.require_signature(
                     vote.statement.build_message(&self.network_id),
                     sender,
                     &vote.signature,
@@ -147,7 +147,7 @@ impl<'a> Validator<'a> {
             Message::RejoinAnswer(answer) => {
                 if let Some(watermark) = &answer.watermark {
                     let message = watermark.position.build_message(&self.network_id);
-                    self.check_signature(message, self.own_index, &watermark.signature)?;
+                    self.require_signature(message, self.own_index, &watermark.signature)?;
                 }
                 let certificate = answer.highest_certificate.clone();
                 certificate.map_or(Ok(()), |certificate| {
@@ -157,7 +157,7 @@ impl<'a> Validator<'a> {
             Message::CheckpointVote(vote) => {
                 let message =
                     build_checkpoint_message(&self.network_id, vote.slot, &vote.chain_hash);
-                self.check_signature(message, sender, &vote.signature)
+                self.require_signature(message, sender, &vote.signature)
             }
             Message::Checkpoint(checkpoint) => {
                 let max_faults = self.committee.get_genesis().get_max_faults();
@@ -170,13 +170,13 @@ impl<'a> Validator<'a> {
                     checkpoint.slot,
                     &checkpoint.chain_hash,
                 );
-                self.check_signatures(message, checkpoint.signatures.iter())
+                self.require_signatures(message, checkpoint.signatures.iter())
             }
             Message::StateRequest { .. }
             | Message::Watermark(_)
             | Message::RejoinRequest { .. } => Ok(()),
         }?;
-        Ok(self.obligations)
+        Ok(self.checks)
     }
 
     fn check_index(&self, index: ValidatorIndex) -> Outcome {
@@ -187,29 +187,30 @@ impl<'a> Validator<'a> {
         )
     }
 
-    fn check_signature(
+    fn require_signature(
         &mut self,
         message: Vec<u8>,
         signer: ValidatorIndex,
         signature: &Signature,
     ) -> Outcome {
-        self.check_signatures(message, [(signer, signature)].into_iter())
+        self.require_signatures(message, [(signer, signature)].into_iter())
     }
 
-    fn check_signatures<'s>(
+    fn require_signatures<'s>(
         &mut self,
         message: Vec<u8>,
         signatures: impl Iterator<Item = (ValidatorIndex, &'s Signature)>,
     ) -> Outcome {
         let (message_hash, message_index) =
-            (Hash::compute(&[&message]), self.obligations.messages.len());
-        self.obligations.messages.push(message);
+            (Hash::compute(&[&message]), self.checks.messages.len());
+        self.checks.messages.push(message);
         for (signer, signature) in signatures {
             self.check_index(signer)?;
-            let fact = Hash::compute(&[&message_hash.0, &signer.0.to_be_bytes(), &signature.0]);
-            if !self.cache.contains(&fact) {
-                self.obligations.signatures.push(Signed {
-                    fact,
+            let cache_key =
+                Hash::compute(&[&message_hash.0, &signer.0.to_be_bytes(), &signature.0]);
+            if !self.cache.contains(&cache_key) {
+                self.checks.signatures.push(Signed {
+                    cache_key,
                     signer,
                     message_index,
                     signature: *signature,
@@ -228,7 +229,7 @@ impl<'a> Validator<'a> {
 
     fn check_coin(&mut self, slot: Slot, view: View, coin: &Coin) -> Outcome {
         self.check_coin_view(view)?;
-        self.obligations
+        self.checks
             .coins
             .push((build_coin_message(&self.network_id, slot, view), *coin));
         Ok(())
@@ -280,7 +281,7 @@ impl<'a> Validator<'a> {
         self.check_statement(&certificate.statement)?;
         self.check_quorum(certificate.signatures.len())?;
         let message = certificate.statement.build_message(&self.network_id);
-        self.check_signatures(message, certificate.signatures.iter())
+        self.require_signatures(message, certificate.signatures.iter())
     }
 
     /// V6: a lock of `slot`, from a view no later than `max_view`.
@@ -305,7 +306,7 @@ impl<'a> Validator<'a> {
         self.check_winner(slot, view, timeout.coin.as_ref())?;
         self.check_lock(slot, view, timeout.lock.as_ref())?;
         let message = build_timeout_message(&self.network_id, slot, view, timeout.get_lock_view());
-        self.check_signature(message, sender, &timeout.signature)
+        self.require_signature(message, sender, &timeout.signature)
     }
 
     fn check_timeout_certificate(&mut self, certificate: &TimeoutCertificate) -> Outcome {
@@ -334,7 +335,7 @@ impl<'a> Validator<'a> {
                 "signer groups overlap or are empty",
             )?;
             let message = build_timeout_message(&self.network_id, slot, view, *lock_view);
-            self.check_signatures(message, signatures.iter())?;
+            self.require_signatures(message, signatures.iter())?;
         }
         self.check_quorum(signers.len())?;
         let highest_rank = groups
@@ -379,7 +380,7 @@ impl<'a> Validator<'a> {
                 "header names another proposer",
             )?,
         }
-        self.check_signature(
+        self.require_signature(
             build_proposal_message(&self.network_id, view, manifest),
             sender,
             &proposal.signature,
@@ -405,7 +406,7 @@ impl<'a> Validator<'a> {
             envelope.origin == sender,
             "only the origin may ask for relaying",
         )?;
-        self.check_signature(
+        self.require_signature(
             envelope.build_message(&self.network_id, batch),
             sender,
             &envelope.signature,

@@ -7,15 +7,17 @@ use delmora_types::{Hash, Slot, ValidatorIndex};
 
 use crate::chain::iter_slots;
 use crate::context::Context;
+use crate::data::{DataStore, Pool};
 use crate::message::{Item, MAX_BLOCK_BATCHES};
+use crate::outbox::Outbox;
 use crate::timers::Timer;
+use crate::timing::{self, FetchAttempt};
 use crate::{Event, Message};
 
 /// Whole blocks that may be requested or held ahead of the ledger.
 pub(crate) const SYNC_DEPTH: u64 = 8;
 /// Slots this close to the peers' finalized slot are completed piece by piece, not as whole blocks.
 const NEAR_TIP_SLOTS: u64 = 4;
-const MAX_RETRY_MS: u64 = 2_000;
 
 struct Fetch {
     source: Option<ValidatorIndex>,
@@ -50,11 +52,7 @@ impl Fetcher {
         source: Option<ValidatorIndex>,
         now_ms: u64,
     ) {
-        let delay_ms = match item {
-            Item::Block => 0,
-            Item::Batch(_) | Item::Manifest(_) => 8,
-            Item::Certificate => 40,
-        };
+        let delay_ms = timing::get_first_request_delay_ms(item);
         let fetch = self.fetches.entry((slot, item)).or_insert(Fetch {
             source,
             attempt: 0,
@@ -81,22 +79,21 @@ fn get_last_distant_slot(context: &Context) -> Slot {
 }
 
 /// Range sync: keeps requests for the next blocks outstanding while this validator is far behind.
-pub(crate) fn fetch_finalized_blocks(context: &mut Context) {
+pub(crate) fn fetch_finalized_blocks(context: &Context, store: &mut DataStore) {
     let delivered = context.chain.delivered;
     let last = get_last_distant_slot(context)
         .min(delivered + SYNC_DEPTH)
         .min(context.chain.get_window_end());
-    for slot in
-        iter_slots(delivered.next()..=last).filter(|slot| !context.blocks.is_complete(*slot))
+    for slot in iter_slots(delivered.next()..=last).filter(|slot| !store.blocks.is_complete(*slot))
     {
-        context
+        store
             .fetcher
             .add_fetch(slot, Item::Block, None, context.now.monotonic_ms);
     }
 }
 
 /// Asks for the certificates near the tip that `peer`'s status claims.
-pub(crate) fn fetch_certificates(context: &mut Context, peer: ValidatorIndex) {
+pub(crate) fn fetch_certificates(context: &Context, store: &mut DataStore, peer: ValidatorIndex) {
     let Some(status) = context.peers.get_status(peer).copied() else {
         return;
     };
@@ -110,27 +107,27 @@ pub(crate) fn fetch_certificates(context: &mut Context, peer: ValidatorIndex) {
             .get_schedule(slot)
             .is_some_and(|schedule| schedule.start_ms <= context.get_clock_ms());
         if status.has_certificate(slot)
-            && context.blocks.get_certificate(slot).is_none()
+            && store.blocks.get_certificate(slot).is_none()
             && (has_started || slot == next)
         {
-            context.fetcher.add_fetch(
+            store.fetcher.add_fetch(
                 slot,
                 Item::Certificate,
                 Some(peer),
-                context.now.monotonic_ms + 2 * context.peers.get_queueing_delay_ms(),
+                context.now.monotonic_ms + context.get_timing().get_certificate_wait_ms(),
             );
         }
     }
 }
 
-fn is_needed(context: &Context, slot: Slot, item: Item) -> bool {
+fn is_needed(context: &Context, store: &DataStore, slot: Slot, item: Item) -> bool {
     match item {
-        Item::Block if context.fetcher.damaged_slots.contains(&slot) => true,
-        _ if slot <= context.chain.delivered || context.blocks.is_complete(slot) => false,
+        Item::Block if store.fetcher.damaged_slots.contains(&slot) => true,
+        _ if slot <= context.chain.delivered || store.blocks.is_complete(slot) => false,
         Item::Block => true,
-        Item::Certificate => context.blocks.get_certificate(slot).is_none(),
-        Item::Manifest(block_hash) => context.blocks.get_manifest(slot, &block_hash).is_none(),
-        Item::Batch(digest) => context.pool.get_quota_owner(&digest).is_some(),
+        Item::Certificate => store.blocks.get_certificate(slot).is_none(),
+        Item::Manifest(block_hash) => store.blocks.get_manifest(slot, &block_hash).is_none(),
+        Item::Batch(digest) => store.pool.get_quota_owner(&digest).is_some(),
     }
 }
 
@@ -138,6 +135,7 @@ fn is_needed(context: &Context, slot: Slot, item: Item) -> bool {
 /// share a request.
 fn select_peers(
     context: &Context,
+    store: &DataStore,
     slot: Slot,
     is_block: bool,
     attempt: u32,
@@ -162,7 +160,7 @@ fn select_peers(
         candidates.retain(|peer| is_holder(peer) && (attempt % 4 == 3 || is_responsive(peer)));
     }
     let Hash(random) = Hash::compute(&[
-        &context.fetcher.seed,
+        &store.fetcher.seed,
         &slot.0.to_be_bytes(),
         &attempt.to_be_bytes(),
     ]);
@@ -176,25 +174,25 @@ fn select_peers(
 /// Returns a peer that claims to hold `item`. Requests for a batch spread over all its proposers.
 fn select_source(
     context: &Context,
+    pool: &Pool,
     slot: Slot,
     item: Item,
     fetch: &Fetch,
 ) -> Option<ValidatorIndex> {
     let offset = context.own_index.to_usize() + slot.0 as usize + fetch.attempt as usize / 2;
     let source = match item {
-        Item::Batch(digest) => context.pool.select_source(&digest, offset),
+        Item::Batch(digest) => pool.select_source(&digest, offset),
         _ => fetch.source,
     };
     source.filter(|source| *source != context.own_index)
 }
 
-pub(crate) fn send_due_requests(context: &mut Context) {
+pub(crate) fn send_due_requests(context: &Context, store: &mut DataStore, outbox: &mut Outbox) {
     let now_ms = context.now.monotonic_ms;
-    if context.fetcher.next_due_ms <= now_ms {
-        let mut fetches = std::mem::take(&mut context.fetcher.fetches);
-        fetches.retain(|(slot, item), _| is_needed(context, *slot, *item));
-        // A large backlog takes longer to arrive, and asking again would only add to it.
-        let backlog_ms = fetches.len() as u64 / 4 + 2 * context.peers.get_queueing_delay_ms();
+    if store.fetcher.next_due_ms <= now_ms {
+        let mut fetches = std::mem::take(&mut store.fetcher.fetches);
+        fetches.retain(|(slot, item), _| is_needed(context, store, *slot, *item));
+        let (timing, fetch_count) = (context.get_timing(), fetches.len());
         let mut selections = BTreeMap::new();
         let mut requests: BTreeMap<(ValidatorIndex, Slot), Vec<Item>> = BTreeMap::new();
         for (&(slot, item), fetch) in fetches
@@ -204,9 +202,9 @@ pub(crate) fn send_due_requests(context: &mut Context) {
             let is_block = item == Item::Block;
             let selection = selections.entry((slot, is_block, fetch.attempt));
             let mut peers = selection
-                .or_insert_with(|| select_peers(context, slot, is_block, fetch.attempt))
+                .or_insert_with(|| select_peers(context, store, slot, is_block, fetch.attempt))
                 .clone();
-            match select_source(context, slot, item, fetch) {
+            match select_source(context, &store.pool, slot, item, fetch) {
                 Some(source) if fetch.attempt == 0 && context.was_disconnected(source, slot) => {
                     peers = vec![source];
                 }
@@ -220,16 +218,18 @@ pub(crate) fn send_due_requests(context: &mut Context) {
                 .map(|peer| context.peers.get_round_trip_ms(*peer))
                 .max()
                 .unwrap_or(0);
-            let transfer_ms = if is_block { 500 } else { 25 };
             fetch.due_ms = now_ms
-                + round_trip_ms
-                + backlog_ms
-                + (transfer_ms << fetch.attempt.min(8)).min(MAX_RETRY_MS);
+                + timing.get_retry_delay_ms(FetchAttempt {
+                    item,
+                    attempt: fetch.attempt,
+                    round_trip_ms,
+                    fetch_count,
+                });
             fetch.attempt = fetch.attempt.wrapping_add(1);
             peers
                 .into_iter()
                 .for_each(|peer| requests.entry((peer, slot)).or_default().push(item));
-            context.outbox.count_event(match item {
+            outbox.count_event(match item {
                 Item::Block => Event::BlockRequested,
                 Item::Certificate => Event::CertificateRequested,
                 Item::Manifest(_) => Event::ManifestRequested,
@@ -238,7 +238,7 @@ pub(crate) fn send_due_requests(context: &mut Context) {
         }
         for ((peer, slot), items) in requests {
             for items in items.chunks(MAX_BLOCK_BATCHES) {
-                context.outbox.send_message(
+                outbox.send_message(
                     vec![peer],
                     Message::Request {
                         slot,
@@ -247,16 +247,16 @@ pub(crate) fn send_due_requests(context: &mut Context) {
                 );
             }
         }
-        context.fetcher.next_due_ms = fetches
+        store.fetcher.next_due_ms = fetches
             .values()
             .map(|fetch| fetch.due_ms)
             .min()
             .unwrap_or(u64::MAX);
-        context.fetcher.fetches = fetches;
+        store.fetcher.fetches = fetches;
     }
-    if context.fetcher.next_due_ms < u64::MAX {
-        context
+    if store.fetcher.next_due_ms < u64::MAX {
+        outbox
             .timers
-            .set_timer(Timer::Fetch, context.fetcher.next_due_ms);
+            .set_timer(Timer::Fetch, store.fetcher.next_due_ms);
     }
 }

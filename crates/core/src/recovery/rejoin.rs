@@ -7,6 +7,7 @@ use delmora_types::{CommitCertificate, Slot, ValidatorIndex};
 
 use crate::context::Context;
 use crate::message::{Position, RejoinAnswer, Status, Watermark};
+use crate::outbox::Outbox;
 use crate::{Event, Message, Mutation, Record, RejoinState};
 
 struct Answer {
@@ -72,37 +73,35 @@ impl Rejoin {
         }
     }
 
-    pub fn log_peer_watermarks(&mut self, context: &mut Context) {
+    pub fn log_peer_watermarks(&mut self, context: &Context, outbox: &mut Outbox) {
         let watermarks: Vec<_> = mem::take(&mut self.unlogged)
             .into_iter()
             .map(|peer| (peer, self.watermarks[&peer]))
             .collect();
         if !watermarks.is_empty() {
-            context.outbox.log_record(
+            outbox.log_record(
                 context.get_retention_slot(),
                 Record::PeerWatermarks(watermarks),
             );
         }
     }
 
-    fn log_state(&self, context: &mut Context) {
-        context
-            .outbox
-            .log_record(context.get_retention_slot(), Record::Rejoin(self.state));
+    fn log_state(&self, context: &Context, outbox: &mut Outbox) {
+        outbox.log_record(context.get_retention_slot(), Record::Rejoin(self.state));
     }
 
     /// Logs again all that must outlive a prune through `slot`.
-    pub fn renew_records(&mut self, context: &mut Context, slot: Slot) {
+    pub fn renew_records(&mut self, context: &Context, outbox: &mut Outbox, slot: Slot) {
         self.state.pruned_through = self.state.pruned_through.max(slot);
-        self.log_state(context);
+        self.log_state(context, outbox);
         self.unlogged.extend(self.watermarks.keys());
-        self.log_peer_watermarks(context);
+        self.log_peer_watermarks(context, outbox);
     }
 
     /// Logs and signs the next position. The caller publishes it only after the fsync.
-    pub fn advance_watermark(&mut self, context: &mut Context) -> Watermark {
+    pub fn advance_watermark(&mut self, context: &Context, outbox: &mut Outbox) -> Watermark {
         self.state.position.wal_sequence += 1;
-        self.log_state(context);
+        self.log_state(context, outbox);
         let position = self.state.position;
         Watermark {
             position,
@@ -113,19 +112,20 @@ impl Rejoin {
     }
 
     /// R6.2.
-    pub fn mark_state_lost(&mut self, context: &mut Context) {
+    pub fn mark_state_lost(&mut self, context: &Context, outbox: &mut Outbox) {
         if !self.state.is_state_lost {
-            context.outbox.count_event(Event::StateLost);
+            outbox.count_event(Event::StateLost);
             self.state.is_state_lost = true;
-            self.log_state(context);
-            context.outbox.require_sync();
+            self.log_state(context, outbox);
+            outbox.require_sync();
         }
     }
 
     /// Asks `peer` if it has not answered, or if its `status` shows that its answer would improve.
     pub fn send_request(
         &mut self,
-        context: &mut Context,
+        context: &Context,
+        outbox: &mut Outbox,
         peer: ValidatorIndex,
         status: Option<&Status>,
     ) {
@@ -139,9 +139,7 @@ impl Rejoin {
                 return;
             }
         }
-        context
-            .outbox
-            .send_message(vec![peer], Message::RejoinRequest { nonce: self.nonce });
+        outbox.send_message(vec![peer], Message::RejoinRequest { nonce: self.nonce });
     }
 
     pub fn build_answer(
@@ -162,7 +160,8 @@ impl Rejoin {
 
     pub fn handle_answer(
         &mut self,
-        context: &mut Context,
+        context: &Context,
+        outbox: &mut Outbox,
         peer: ValidatorIndex,
         answer: &RejoinAnswer,
     ) {
@@ -178,7 +177,7 @@ impl Rejoin {
             .watermark
             .map_or(previous, |watermark| watermark.position.max(previous));
         if position > self.state.position {
-            self.mark_state_lost(context);
+            self.mark_state_lost(context, outbox);
         }
         let highest_certified = answer
             .highest_certificate
@@ -196,14 +195,14 @@ impl Rejoin {
         );
     }
 
-    /// Ends the rejoin if its conditions hold, and returns whether it just did.
-    pub fn try_finish(&mut self, context: &mut Context) -> bool {
+    /// Ends the rejoin if its conditions hold, and then returns the new [`Context::signs_above`].
+    pub fn try_finish(&mut self, context: &Context, outbox: &mut Outbox) -> Option<Slot> {
         if context.signs_above.is_some() {
-            return false;
+            return None;
         }
         self.is_ready = self.is_ready || self.has_caught_up(context);
         if !self.is_ready {
-            return false;
+            return None;
         }
         let answers = self.answers.values();
         let returned = answers
@@ -218,7 +217,7 @@ impl Rejoin {
             if answers.clone().filter(|answer| answer.is_active).count()
                 < context.genesis.get_quorum()
             {
-                return false;
+                return None;
             }
             let highest_certified = answers
                 .map(|answer| answer.highest_certified)
@@ -231,15 +230,14 @@ impl Rejoin {
                 wal_sequence: 0,
             };
             self.state.is_floor_overridden = context.config.is_mutated(Mutation::SkipSigningFloor);
-            context.outbox.count_event(Event::SigningFloorSet);
+            outbox.count_event(Event::SigningFloorSet);
         }
         self.state.is_state_lost = false;
         self.answers.clear();
-        context.signs_above = Some(self.get_signing_floor().max(self.state.pruned_through));
         // The WAL may hold votes whose watermark record was torn off, and they are about to be sent.
-        context.is_watermark_stale = true;
-        context.outbox.require_sync();
-        true
+        outbox.is_watermark_stale = true;
+        outbox.require_sync();
+        Some(self.get_signing_floor().max(self.state.pruned_through))
     }
 
     /// R6.1.

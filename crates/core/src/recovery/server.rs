@@ -4,7 +4,9 @@ use delmora_types::{Slot, ValidatorIndex};
 
 use crate::budget::Budgets;
 use crate::context::Context;
+use crate::data::DataStore;
 use crate::message::Item;
+use crate::outbox::Outbox;
 use crate::{Action, Event, Message};
 
 /// Each peer may pull this many blocks' worth of live data per second.
@@ -27,21 +29,29 @@ impl Server {
     }
 
     /// Sends `reply` unless `peer` has used up its budget. A requester asks again.
-    pub fn send_reply(&mut self, context: &mut Context, peer: ValidatorIndex, reply: Message) {
+    pub fn send_reply(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        peer: ValidatorIndex,
+        reply: Message,
+    ) {
         let byte_count = borsh::object_length(&reply).expect("counting bytes cannot fail");
         if self
             .budgets
             .try_spend(peer, byte_count, context.now.monotonic_ms)
         {
-            context.outbox.send_message(vec![peer], reply);
+            outbox.send_message(vec![peer], reply);
         } else {
-            context.outbox.count_event(Event::RequestRefused);
+            outbox.count_event(Event::RequestRefused);
         }
     }
 
     pub fn handle_request(
         &mut self,
-        context: &mut Context,
+        context: &Context,
+        store: &DataStore,
+        outbox: &mut Outbox,
         peer: ValidatorIndex,
         slot: Slot,
         items: Vec<Item>,
@@ -50,26 +60,24 @@ impl Server {
         for item in items {
             let reply = match item {
                 Item::Block => None,
-                Item::Certificate => context
+                Item::Certificate => store
                     .blocks
                     .get_certificate(slot)
                     .map(|certificate| Message::Certificate(certificate.clone().into())),
-                Item::Manifest(block_hash) => context
+                Item::Manifest(block_hash) => store
                     .blocks
                     .get_manifest(slot, &block_hash)
                     .cloned()
                     .map(Message::Manifest),
-                Item::Batch(digest) => context.pool.get_batch(&digest).cloned().map(Message::Batch),
+                Item::Batch(digest) => store.pool.get_batch(&digest).cloned().map(Message::Batch),
             };
             match reply {
-                Some(reply) => self.send_reply(context, peer, reply),
+                Some(reply) => self.send_reply(context, outbox, peer, reply),
                 None => is_incomplete = true,
             }
         }
         if is_incomplete && (Slot(1)..=context.chain.get_finalized()).contains(&slot) {
-            context
-                .outbox
-                .emit_action(Action::ServeBlock { peer, slot });
+            outbox.emit_action(Action::ServeBlock { peer, slot });
         }
     }
 }

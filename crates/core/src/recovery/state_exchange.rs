@@ -6,12 +6,9 @@ use delmora_types::{Slot, ValidatorIndex};
 
 use crate::agreement::Instance;
 use crate::context::Context;
+use crate::outbox::Outbox;
 use crate::timers::Timer;
-use crate::{Event, Message, Mutation};
-
-/// A peer's next request is deferred by this much, plus a share for each message sent to it.
-const MIN_INTERVAL_MS: u64 = 20;
-const INTERVAL_MS_PER_MESSAGE: u64 = 2;
+use crate::{Event, Message, Mutation, timing};
 
 /// For each peer, the smallest slot range that covers all slots recorded for it.
 #[derive(Default)]
@@ -41,31 +38,34 @@ impl StateExchange {
     }
 
     /// Schedules the whole state for `peer`. The lost messages may include an own request, so it asks again.
-    pub fn handle_link_reset(&mut self, context: &mut Context, peer: ValidatorIndex) {
+    pub fn handle_link_reset(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        peer: ValidatorIndex,
+    ) {
         self.requested.add_range(peer, Slot(0), Slot(u64::MAX));
         if !context.config.is_mutated(Mutation::SkipStateRequest) {
             let (first, last) = context.chain.get_window().into_inner();
-            context
-                .outbox
-                .send_message(vec![peer], Message::StateRequest { first, last });
+            outbox.send_message(vec![peer], Message::StateRequest { first, last });
         }
     }
 
-    pub fn record_drop(&mut self, context: &mut Context, peer: ValidatorIndex, slot: Slot) {
-        context.outbox.count_event(Event::DroppedForFutureSlot);
+    pub fn record_drop(&mut self, outbox: &mut Outbox, peer: ValidatorIndex, slot: Slot) {
+        outbox.count_event(Event::DroppedForFutureSlot);
         self.dropped.add_range(peer, slot, slot);
     }
 
     /// Asks for what was dropped in the slots that have entered the window and may be undecided.
-    pub fn request_dropped_state(&mut self, context: &mut Context) {
+    pub fn request_dropped_state(&mut self, context: &Context, outbox: &mut Outbox) {
         let window_end = context.chain.get_window_end();
         self.dropped.0.retain(|peer, (first, last)| {
             *first = (*first).max(context.peers.get_honest_finalized().next());
             if *first <= (*last).min(window_end)
                 && !context.config.is_mutated(Mutation::SkipStateRequest)
             {
-                context.outbox.count_event(Event::StateRequested);
-                context.outbox.send_message(
+                outbox.count_event(Event::StateRequested);
+                outbox.send_message(
                     vec![*peer],
                     Message::StateRequest {
                         first: *first,
@@ -81,7 +81,8 @@ impl StateExchange {
     /// Sends the requested state. The rate limit defers a request and never drops it.
     pub fn send_requested_state(
         &mut self,
-        context: &mut Context,
+        context: &Context,
+        outbox: &mut Outbox,
         instances: &BTreeMap<Slot, Instance>,
     ) {
         let (now_ms, mut next_ms) = (context.now.monotonic_ms, u64::MAX);
@@ -93,13 +94,12 @@ impl StateExchange {
             }
             let sent = instances
                 .range(*first..=*last)
-                .map(|(_, instance)| instance.send_state(context, *peer));
-            *allowed_ms =
-                now_ms + MIN_INTERVAL_MS + sent.sum::<usize>() as u64 * INTERVAL_MS_PER_MESSAGE;
+                .map(|(_, instance)| instance.send_state(context, outbox, *peer));
+            *allowed_ms = now_ms + timing::get_state_interval_ms(sent.sum());
             false
         });
         if next_ms < u64::MAX {
-            context.timers.set_timer(Timer::State, next_ms);
+            outbox.timers.set_timer(Timer::State, next_ms);
         }
     }
 }

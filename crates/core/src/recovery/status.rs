@@ -1,13 +1,17 @@
 //! When statuses are sent (R4, L4): to all at a slow period, and as a beacon before leading a slot.
 
+use std::task::Poll;
+
 use delmora_types::{Slot, ValidatorIndex};
 
 use crate::Message;
-use crate::agreement::BEACON_LEAD_MS;
 use crate::chain::iter_slots;
 use crate::context::Context;
+use crate::data::BlockStore;
 use crate::message::Status;
+use crate::outbox::Outbox;
 use crate::timers::Timer;
+use crate::timing::BEACON_LEAD_MS;
 
 pub(crate) struct StatusSchedule {
     next_broadcast_ms: u64,
@@ -33,27 +37,34 @@ impl StatusSchedule {
     }
 
     /// Sends every peer a status if one is due, and returns whether it did.
-    pub fn broadcast_if_due(&mut self, context: &mut Context) -> bool {
-        if !self.is_beacon_due(context)
-            && !context.check_deadline(Timer::Status, self.next_broadcast_ms)
+    pub fn broadcast_if_due(
+        &mut self,
+        context: &Context,
+        blocks: &BlockStore,
+        outbox: &mut Outbox,
+    ) -> bool {
+        if self.poll_beacon(context, outbox).is_pending()
+            && outbox
+                .timers
+                .poll_deadline(Timer::Status, self.next_broadcast_ms, context.now)
+                .is_pending()
         {
             return false;
         }
         self.next_broadcast_ms = context.now.monotonic_ms + context.peers.get_status_period_ms();
-        context
+        outbox
             .timers
             .set_timer(Timer::Status, self.next_broadcast_ms);
         let peers = context.get_all_peers();
-        if let Some(watermark) = context.outbox.durable_watermark {
-            context
-                .outbox
-                .send_message(peers.clone(), Message::Watermark(watermark));
+        if let Some(watermark) = outbox.durable_watermark {
+            outbox.send_message(peers.clone(), Message::Watermark(watermark));
         }
-        Self::send_statuses(context, &peers, false);
+        Self::send_statuses(context, blocks, outbox, &peers, false);
         true
     }
 
-    fn is_beacon_due(&mut self, context: &mut Context) -> bool {
+    /// Consumes the beacons that are due, and sets the timer for the next one.
+    fn poll_beacon(&mut self, context: &Context, outbox: &mut Outbox) -> Poll<()> {
         let mut is_due = false;
         self.beacon_slot = self.beacon_slot.max(context.chain.get_finalized().next());
         while let Some(schedule) = context.chain.get_schedule(self.beacon_slot) {
@@ -65,21 +76,35 @@ impl StatusSchedule {
             {
                 let beacon_ms =
                     context.to_monotonic_ms(schedule.start_ms.saturating_sub(BEACON_LEAD_MS));
-                if !context.check_deadline(Timer::Beacon, beacon_ms) {
+                if outbox
+                    .timers
+                    .poll_deadline(Timer::Beacon, beacon_ms, context.now)
+                    .is_pending()
+                {
                     break;
                 }
                 is_due |= context.may_sign(slot);
             }
             self.beacon_slot = slot.next();
         }
-        is_due
+        if is_due {
+            Poll::Ready(())
+        } else {
+            Poll::Pending
+        }
     }
 
-    pub fn send_statuses(context: &mut Context, peers: &[ValidatorIndex], is_probe: bool) {
+    pub fn send_statuses(
+        context: &Context,
+        blocks: &BlockStore,
+        outbox: &mut Outbox,
+        peers: &[ValidatorIndex],
+        is_probe: bool,
+    ) {
         let certified = iter_slots(context.chain.get_window())
             .rev()
             .fold(0, |bits, slot| {
-                bits << 1 | u64::from(context.blocks.get_certificate(slot).is_some())
+                bits << 1 | u64::from(blocks.get_certificate(slot).is_some())
             });
         for peer in peers {
             let status = Status {
@@ -91,9 +116,7 @@ impl StatusSchedule {
                 echo: context.peers.get_echo(*peer),
                 is_probe,
             };
-            context
-                .outbox
-                .send_message(vec![*peer], Message::Status(status));
+            outbox.send_message(vec![*peer], Message::Status(status));
         }
     }
 }

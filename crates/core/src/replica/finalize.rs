@@ -14,7 +14,7 @@ impl Replica {
     pub(super) fn handle_commit_certificate(&mut self, certificate: CommitCertificate) {
         self.rejoin.record_certificate(&certificate);
         let (context, slot) = (&mut self.context, certificate.slot);
-        if let Some(known) = context.blocks.get_certificate(slot) {
+        if let Some(known) = self.store.blocks.get_certificate(slot) {
             assert_eq!(
                 known.block_hash, certificate.block_hash,
                 "conflicting commit certificates for slot {slot}"
@@ -24,63 +24,65 @@ impl Replica {
         if slot <= context.chain.delivered || slot > context.chain.get_window_end() {
             return;
         }
-        context.outbox.count_event(match certificate.view {
+        self.outbox.count_event(match certificate.view {
             View(0) => Event::CertifiedInFastPath,
             View::DECISION => Event::CertifiedInCoinView,
             _ => Event::CertifiedInBackupView,
         });
-        if context
+        if self
+            .store
             .blocks
             .get_manifest(slot, &certificate.block_hash)
             .is_none()
         {
-            context.outbox.count_event(Event::CertifiedWithoutBlock);
+            self.outbox.count_event(Event::CertifiedWithoutBlock);
         }
-        context.observe_slot_stage(Stage::SlotStartToCertificate, slot);
+        context.observe_slot_stage(&mut self.outbox, Stage::SlotStartToCertificate, slot);
         if let Some(instance) = self.instances.get(&slot) {
-            instance.record_commit_duration(context, certificate.view);
+            let sample = instance.get_commit_sample(context, certificate.view);
+            context.view_durations.add_samples(sample);
         }
         // Both collectors forward, however each got it: one lost packet then delays no client.
         if Router::is_collector(context, slot) && slot > context.peers.get_honest_finalized() {
             let recipients = context.get_region_peers();
-            context.outbox.send_message(
+            self.outbox.send_message(
                 recipients.clone(),
                 Message::Certificate(certificate.clone().into()),
             );
             if let Some(checkpoint) = self.checkpoints.get_highest() {
-                context.outbox.send_message(recipients, checkpoint);
+                self.outbox.send_message(recipients, checkpoint);
             }
         }
-        context
-            .outbox
+        self.outbox
             .log_record(slot, Record::Commit(certificate.clone()));
         self.end_instance(certificate);
     }
 
     /// Ends the slot's instance and timers, and keeps only the certified block.
     pub(super) fn end_instance(&mut self, certificate: CommitCertificate) {
-        let (context, slot) = (&mut self.context, certificate.slot);
+        let slot = certificate.slot;
         self.instances.remove(&slot);
         self.router.remove_slot(slot);
-        context.timers.cancel_slot(slot);
-        context.retain_blocks(slot, |block_hash| *block_hash == certificate.block_hash);
-        context.blocks.set_certificate(certificate);
-        context.dirty_slots.insert(slot);
+        self.outbox.timers.cancel_slot(slot);
+        self.store
+            .retain_blocks(slot, |block_hash| *block_hash == certificate.block_hash);
+        self.store.blocks.set_certificate(certificate);
+        self.outbox.dirty_slots.insert(slot);
     }
 
     /// A whole block counts whenever it arrives, whoever was asked for it (R4).
     pub(super) fn handle_finalized_block(&mut self, certified: CertifiedBlock) {
-        let (context, slot) = (&mut self.context, certified.certificate.slot);
-        if context.fetcher.damaged_slots.remove(&slot) {
-            context.outbox.count_event(Event::BlockRepaired);
-            return context.outbox.emit_action(Action::Repair(certified));
+        let (context, slot) = (&self.context, certified.certificate.slot);
+        if self.store.fetcher.damaged_slots.remove(&slot) {
+            self.outbox.count_event(Event::BlockRepaired);
+            return self.outbox.emit_action(Action::Repair(certified));
         }
         let last = (context.chain.delivered + SYNC_DEPTH).min(context.chain.get_window_end());
         if (context.chain.delivered.next()..=last).contains(&slot)
-            && !context.blocks.is_complete(slot)
+            && !self.store.blocks.is_complete(slot)
         {
-            context.outbox.count_event(Event::BlockSynced);
-            context.blocks.set_synced(certified.block);
+            self.outbox.count_event(Event::BlockSynced);
+            self.store.blocks.set_synced(certified.block);
         }
         self.handle_commit_certificate(certified.certificate);
     }
@@ -90,7 +92,8 @@ impl Replica {
         let context = &mut self.context;
         while context.chain.delivered < context.chain.get_finalized() + SYNC_DEPTH {
             let slot = context.chain.delivered.next();
-            let Some((certified, is_logged)) = context.blocks.take_complete(&context.pool, slot)
+            let Some((certified, is_logged)) =
+                self.store.blocks.take_complete(&self.store.pool, slot)
             else {
                 return;
             };
@@ -100,19 +103,19 @@ impl Replica {
                 .chain_quality
                 .record_block(&context.genesis, proposer);
             for digest in certified.block.get_manifest().get_digests() {
-                context.pool.mark_finalized(*digest, slot);
+                self.store.pool.mark_finalized(*digest, slot);
             }
             self.origin
-                .handle_finalized_block(context, &certified.block);
+                .handle_finalized_block(context, &mut self.outbox, &certified.block);
             if !self.rejoin.is_ready {
                 self.origin.drop_queued_duplicates(&certified.block);
             }
-            context.outbox.emit_after_sync(Action::Finalize {
+            self.outbox.emit_after_sync(Action::Finalize {
                 block: certified,
                 is_logged,
             });
             // Quotas no longer apply to what the next slot's proposals need.
-            context.dirty_slots.insert(slot.next());
+            self.outbox.dirty_slots.insert(slot.next());
         }
     }
 
@@ -123,16 +126,17 @@ impl Replica {
             "slot {} was executed before its delivery",
             link.slot
         );
-        context.observe_slot_stage(Stage::SlotStartToFinalized, link.slot);
+        context.observe_slot_stage(&mut self.outbox, Stage::SlotStartToFinalized, link.slot);
         context.chain.append(link);
-        context
+        self.store
             .blocks
-            .remove_old_slots(&mut context.pool, link.slot);
-        context.pool.remove_expired(link.slot);
+            .remove_old_slots(&mut self.store.pool, link.slot);
+        self.store.pool.remove_expired(link.slot);
         self.last_finalized_ms = context.now.monotonic_ms;
-        self.state_exchange.request_dropped_state(context);
+        self.state_exchange
+            .request_dropped_state(context, &mut self.outbox);
         for peer in context.get_all_peers() {
-            fetch_certificates(context, peer);
+            fetch_certificates(context, &mut self.store, peer);
         }
         let window_end = context.chain.get_window_end();
         self.open_slots(window_end);
@@ -141,24 +145,24 @@ impl Replica {
     /// Opens the slots from `first` to the end of the window (S4).
     pub(super) fn open_slots(&mut self, first: Slot) {
         for slot in iter_slots(first..=self.context.chain.get_window_end()) {
-            if self.context.blocks.get_certificate(slot).is_none() {
+            if self.store.blocks.get_certificate(slot).is_none() {
                 self.instances
                     .entry(slot)
                     .or_insert_with(|| Instance::new(slot));
             }
-            self.context.dirty_slots.insert(slot);
+            self.outbox.dirty_slots.insert(slot);
         }
     }
 
     /// R8: the archive replaces the WAL's records through `slot`.
     pub(super) fn handle_archived(&mut self, slot: Slot) {
-        let context = &mut self.context;
+        let context = &self.context;
         assert!(
             slot <= context.chain.get_finalized(),
             "slot {slot} was archived before its execution"
         );
-        self.origin.renew_records(context, slot);
-        self.rejoin.renew_records(context, slot);
-        context.outbox.prune_records(slot);
+        self.origin.renew_records(context, &mut self.outbox, slot);
+        self.rejoin.renew_records(context, &mut self.outbox, slot);
+        self.outbox.prune_records(slot);
     }
 }

@@ -2,10 +2,11 @@
 
 use delmora_types::{Manifest, ValidatorIndex};
 
-use super::{MAX_CONFIRMATION_DELAY_MS, Replica};
+use super::Replica;
 use crate::job::{Completion, JobResult};
 use crate::message::{Item, Status};
 use crate::recovery::{StatusSchedule, fetch_certificates};
+use crate::timing::MAX_CONFIRMATION_DELAY_MS;
 use crate::{Input, Message, Now};
 
 impl Replica {
@@ -20,9 +21,17 @@ impl Replica {
             }
             Input::LinkReset(peer) => {
                 context.peers.record_link_reset(peer);
-                StatusSchedule::send_statuses(context, &[peer], true);
-                self.rejoin.send_request(context, peer, None);
-                self.state_exchange.handle_link_reset(context, peer);
+                StatusSchedule::send_statuses(
+                    context,
+                    &self.store.blocks,
+                    &mut self.outbox,
+                    &[peer],
+                    true,
+                );
+                self.rejoin
+                    .send_request(context, &mut self.outbox, peer, None);
+                self.state_exchange
+                    .handle_link_reset(context, &mut self.outbox, peer);
             }
             Input::LinkClosed(peer) => {
                 context.peers.record_link_closed(peer);
@@ -33,27 +42,38 @@ impl Replica {
                     self.confirmation_deadline_ms = now.monotonic_ms + MAX_CONFIRMATION_DELAY_MS;
                 }
                 self.unconfirmed_submissions.push(id);
-                self.origin.submit_transfers(context, transfers);
+                self.origin
+                    .submit_transfers(context, &mut self.outbox, transfers);
             }
-            Input::Synced(id) => context.outbox.release_actions(id, now.monotonic_ms),
+            Input::Synced(id) => self.outbox.release_actions(id, now.monotonic_ms),
             Input::JobDone(JobResult(Completion::BatchesVerified {
                 verdicts,
                 started_ms,
             })) => {
-                self.verification
-                    .handle_verdicts(context, &verdicts, started_ms);
+                self.verification.handle_verdicts(
+                    context,
+                    &mut self.store.pool,
+                    &mut self.outbox,
+                    &verdicts,
+                    started_ms,
+                );
             }
             Input::JobDone(JobResult(Completion::CoinCombined { slot, view, result })) => {
                 if let Some(instance) = self.instances.get_mut(&slot) {
-                    instance.handle_combined_coin(context, view, result);
-                    context.dirty_slots.insert(slot);
+                    instance.handle_combined_coin(
+                        &context.committee,
+                        &mut self.outbox,
+                        view,
+                        result,
+                    );
+                    self.outbox.dirty_slots.insert(slot);
                 }
             }
             Input::Executed(link) => self.handle_executed(link),
             Input::Archived(slot) => self.handle_archived(slot),
             Input::ArchiveDamaged(slot) => {
-                context.fetcher.damaged_slots.insert(slot);
-                context
+                self.store.fetcher.damaged_slots.insert(slot);
+                self.store
                     .fetcher
                     .add_fetch(slot, Item::Block, None, now.monotonic_ms);
             }
@@ -62,15 +82,23 @@ impl Replica {
 
     /// `message` is verified, or is this validator's own.
     pub(super) fn handle_message(&mut self, sender: ValidatorIndex, message: Message) {
-        let context = &mut self.context;
+        let context = &self.context;
         match message {
             Message::Finalized(certified) => self.handle_finalized_block(certified),
-            Message::BatchOffer(offer) => self.relay.handle_offer(context, sender, offer),
-            Message::Batch(batch) => _ = context.pool.insert_fetched(&batch),
-            Message::Manifest(manifest) => self.accept_fetched_manifest(&manifest),
-            Message::Request { slot, items } => {
-                self.server.handle_request(context, sender, slot, items)
+            Message::BatchOffer(offer) => {
+                self.relay
+                    .handle_offer(context, &mut self.store, &mut self.outbox, sender, offer)
             }
+            Message::Batch(batch) => _ = self.store.pool.insert_fetched(&batch),
+            Message::Manifest(manifest) => self.accept_fetched_manifest(&manifest),
+            Message::Request { slot, items } => self.server.handle_request(
+                context,
+                &self.store,
+                &mut self.outbox,
+                sender,
+                slot,
+                items,
+            ),
             Message::StateRequest { first, last } => {
                 self.state_exchange.add_request(sender, first, last)
             }
@@ -78,13 +106,20 @@ impl Replica {
             Message::Watermark(watermark) => self.rejoin.record_watermark(sender, watermark),
             Message::RejoinRequest { nonce } => {
                 let answer = self.rejoin.build_answer(context, sender, nonce);
-                self.server.send_reply(context, sender, answer);
+                self.server
+                    .send_reply(context, &mut self.outbox, sender, answer);
             }
-            Message::RejoinAnswer(answer) => self.rejoin.handle_answer(context, sender, &answer),
-            Message::CheckpointVote(vote) => self.checkpoints.handle_vote(context, sender, vote),
-            Message::Checkpoint(checkpoint) => {
-                self.checkpoints.handle_checkpoint(context, checkpoint)
+            Message::RejoinAnswer(answer) => {
+                self.rejoin
+                    .handle_answer(context, &mut self.outbox, sender, &answer)
             }
+            Message::CheckpointVote(vote) => {
+                self.checkpoints
+                    .handle_vote(context, &mut self.outbox, sender, vote)
+            }
+            Message::Checkpoint(checkpoint) => self
+                .checkpoints
+                .handle_checkpoint(&mut self.outbox, checkpoint),
             message => self.handle_agreement_message(sender, message),
         }
     }
@@ -104,22 +139,33 @@ impl Replica {
         }
         if slot > self.context.chain.get_window_end() {
             self.state_exchange
-                .record_drop(&mut self.context, sender, slot);
+                .record_drop(&mut self.outbox, sender, slot);
         } else if let Some(instance) = self.instances.get_mut(&slot) {
-            instance.handle_message(&mut self.context, sender, view, message);
-            self.context.dirty_slots.insert(slot);
+            instance.handle_message(
+                &self.context,
+                &mut self.store,
+                &mut self.outbox,
+                sender,
+                view,
+                message,
+            );
+            self.context
+                .view_durations
+                .add_samples(instance.samples.drain(..));
+            self.outbox.dirty_slots.insert(slot);
         }
     }
 
     fn accept_fetched_manifest(&mut self, manifest: &Manifest) {
-        let (context, slot) = (&mut self.context, manifest.get_header().slot);
+        let (context, slot) = (&self.context, manifest.get_header().slot);
         if slot > context.chain.delivered
-            && context
+            && self
+                .store
                 .fetcher
                 .is_fetching(slot, Item::Manifest(manifest.get_block_hash()))
         {
-            context.add_manifest(manifest);
-            context.dirty_slots.insert(slot);
+            self.store.add_manifest(manifest);
+            self.outbox.dirty_slots.insert(slot);
         }
     }
 
@@ -127,9 +173,16 @@ impl Replica {
         let context = &mut self.context;
         let needs_probe = context.peers.record_status(sender, status);
         if needs_probe || status.is_probe {
-            StatusSchedule::send_statuses(context, &[sender], needs_probe);
+            StatusSchedule::send_statuses(
+                context,
+                &self.store.blocks,
+                &mut self.outbox,
+                &[sender],
+                needs_probe,
+            );
         }
-        self.rejoin.send_request(context, sender, Some(&status));
-        fetch_certificates(context, sender);
+        self.rejoin
+            .send_request(context, &mut self.outbox, sender, Some(&status));
+        fetch_certificates(context, &mut self.store, sender);
     }
 }

@@ -14,23 +14,21 @@ use crate::agreement::{Emission, Instance};
 use crate::chain::iter_slots;
 use crate::checkpoints::Checkpoints;
 use crate::context::Context;
-use crate::data::{Origin, Relay, Verification};
+use crate::data::{DataStore, Origin, Relay, Verification};
 use crate::message::{Vote, VoteKind};
+use crate::outbox::Outbox;
 use crate::recovery::{
     Rejoin, Server, StateExchange, StatusSchedule, fetch_finalized_blocks, send_due_requests,
 };
 use crate::routing::Router;
 use crate::timers::{SlotTimer, Timer};
-use crate::{Action, Event, Footprint, Message, Mutation, Now, Output, Report};
-
-/// Submissions share the next fsync, or get their own after this long.
-const MAX_CONFIRMATION_DELAY_MS: u64 = 100;
-/// Without a finalized slot for this long, checkpoint votes accompany statuses (R7).
-const HALT_THRESHOLD_MS: u64 = 500;
+use crate::{Action, Event, Footprint, Message, Mutation, Now, Output, Report, timing};
 
 /// The sans-I/O state machine of one validator. [`Restorer`] creates it.
 pub struct Replica {
     context: Context,
+    store: DataStore,
+    outbox: Outbox,
     /// Undecided slots: the window's, and any above it that the WAL restored.
     instances: BTreeMap<Slot, Instance>,
     router: Router,
@@ -69,7 +67,7 @@ impl Replica {
         let escalations = self.expire_timers();
         loop {
             self.run_components();
-            if self.context.outbox.loopback.is_empty() && self.context.dirty_slots.is_empty() {
+            if self.outbox.loopback.is_empty() && self.outbox.dirty_slots.is_empty() {
                 break;
             }
         }
@@ -77,16 +75,17 @@ impl Replica {
             .iter()
             .filter_map(|slot| self.instances.get(slot))
         {
-            self.router.escalate_messages(&mut self.context, instance);
+            self.router
+                .escalate_messages(&self.context, &mut self.outbox, instance);
         }
         self.request_sync();
-        self.context.outbox.take_output()
+        self.outbox.take_output()
     }
 
     /// Returns the monotonic time at which [`Replica::poll_output`] is due without further input.
     pub fn get_next_deadline_ms(&self) -> u64 {
-        let has_work = !self.context.outbox.loopback.is_empty();
-        self.context
+        let has_work = !self.outbox.loopback.is_empty();
+        self.outbox
             .timers
             .get_next_deadline_ms()
             .filter(|_| !has_work)
@@ -99,7 +98,7 @@ impl Replica {
     }
 
     pub fn get_event_count(&self, event: Event) -> u64 {
-        self.context.outbox.event_counts[event as usize]
+        self.outbox.event_counts[event as usize]
     }
 
     pub fn get_report(&self) -> Report {
@@ -117,10 +116,6 @@ impl Replica {
             is_awaiting_floor: self.rejoin.state.is_state_lost,
             signing_floor: self.rejoin.get_signing_floor(),
             finalized,
-            next_start_ms: context
-                .chain
-                .get_schedule(finalized.next())
-                .map_or(0, |schedule| schedule.start_ms),
             clock_offset_ms: context.get_clock_ms().wrapping_sub(context.now.wall_ms) as i64,
             is_quorum_reachable: context.peers.is_quorum_reachable(),
             peers,
@@ -139,14 +134,13 @@ impl Replica {
 
     /// Takes time linear in the size of the pool.
     pub fn get_footprint(&self) -> Footprint {
-        let context = &self.context;
         Footprint {
             instance_count: self.instances.len(),
-            timer_count: context.timers.get_count(),
-            fetch_count: context.fetcher.get_count(),
-            manifest_count: context.blocks.get_manifest_count(),
-            pool_entry_count: context.pool.get_entry_count(),
-            pool_bytes: context.pool.get_byte_count(),
+            timer_count: self.outbox.timers.get_count(),
+            fetch_count: self.store.fetcher.get_count(),
+            manifest_count: self.store.blocks.get_manifest_count(),
+            pool_entry_count: self.store.pool.get_entry_count(),
+            pool_bytes: self.store.pool.get_byte_count(),
             pending_bytes: self.origin.get_pending_bytes(),
         }
     }
@@ -161,21 +155,21 @@ impl Replica {
     }
 
     fn mark_all_slots_dirty(&mut self) {
-        self.context.dirty_slots.extend(self.instances.keys());
+        self.outbox.dirty_slots.extend(self.instances.keys());
     }
 
     /// Returns the slots whose escalation is due. Other components check their own deadlines.
     fn expire_timers(&mut self) -> Vec<Slot> {
         let mut escalations = Vec::new();
         while let Some(timer) = self
-            .context
+            .outbox
             .timers
             .pop_expired(self.context.now.monotonic_ms)
         {
-            self.context.outbox.count_event(Event::TimerFired);
+            self.outbox.count_event(Event::TimerFired);
             match timer {
                 Timer::Slot(slot, SlotTimer::Escalation) => escalations.push(slot),
-                Timer::Slot(slot, _) => _ = self.context.dirty_slots.insert(slot),
+                Timer::Slot(slot, _) => _ = self.outbox.dirty_slots.insert(slot),
                 _ => {}
             }
         }
@@ -183,93 +177,110 @@ impl Replica {
     }
 
     fn run_components(&mut self) {
-        while let Some(message) = self.context.outbox.loopback.pop_front() {
+        while let Some(message) = self.outbox.loopback.pop_front() {
             self.handle_message(self.context.own_index, message);
         }
-        if self.rejoin.try_finish(&mut self.context) {
+        if let Some(floor) = self.rejoin.try_finish(&self.context, &mut self.outbox) {
+            self.context.signs_above = Some(floor);
             self.status_schedule.expedite_broadcast();
             self.mark_all_slots_dirty();
         }
         if self.rejoin.is_ready {
             let get_proposer =
                 |context: &Context, slot| get_expected_proposer(&self.instances, context, slot);
-            self.origin
-                .seal_due_batches(&mut self.context, get_proposer);
+            self.origin.seal_due_batches(
+                &self.context,
+                &mut self.store.pool,
+                &mut self.outbox,
+                get_proposer,
+            );
         }
-        while let Some(slot) = self.context.dirty_slots.pop_first() {
+        while let Some(slot) = self.outbox.dirty_slots.pop_first() {
             self.advance_slot(slot);
         }
         self.deliver_blocks();
-        let context = &mut self.context;
-        self.relay.forward_due_offers(context);
-        self.verification.start_jobs(context);
-        fetch_finalized_blocks(context);
-        send_due_requests(context);
+        let context = &self.context;
+        self.relay
+            .forward_due_offers(context, &self.store.pool, &mut self.outbox);
+        self.verification
+            .start_jobs(context, &mut self.store, &mut self.outbox);
+        fetch_finalized_blocks(context, &mut self.store);
+        send_due_requests(context, &mut self.store, &mut self.outbox);
         self.state_exchange
-            .send_requested_state(context, &self.instances);
-        let is_halted = context.now.monotonic_ms >= self.last_finalized_ms + HALT_THRESHOLD_MS;
-        if self.status_schedule.broadcast_if_due(context)
+            .send_requested_state(context, &mut self.outbox, &self.instances);
+        let is_halted =
+            context.now.monotonic_ms >= self.last_finalized_ms + timing::HALT_THRESHOLD_MS;
+        if self
+            .status_schedule
+            .broadcast_if_due(context, &self.store.blocks, &mut self.outbox)
             && is_halted
             && context.signs_above.is_some()
         {
-            let vote = self.checkpoints.get_own_vote(context);
-            context.outbox.send_message(context.get_all_peers(), vote);
+            let vote = self.checkpoints.sign_own_vote(context, &mut self.outbox);
+            self.outbox.send_message(context.get_all_peers(), vote);
         }
     }
 
     fn advance_slot(&mut self, slot: Slot) {
         let context = &mut self.context;
         let Some(instance) = self.instances.get_mut(&slot) else {
-            let certificate = context
+            let certificate = self
+                .store
                 .blocks
                 .get_certificate(slot)
                 .filter(|_| slot > context.chain.delivered);
             if let Some(block_hash) = certificate.map(|certificate| certificate.block_hash)
-                && !context.blocks.is_complete(slot)
+                && !self.store.blocks.is_complete(slot)
             {
-                context.store_certified_block(slot, block_hash);
+                self.store
+                    .store_certified_block(context, &mut self.outbox, slot, block_hash);
             }
             return;
         };
         if let Some(certificate) = instance.commit_certificate.take() {
             return self.handle_commit_certificate(certificate);
         }
-        instance.apply_rules(context);
+        instance.apply_rules(context, &mut self.store, &mut self.outbox);
+        context
+            .view_durations
+            .add_samples(instance.samples.drain(..));
         for emission in mem::take(&mut instance.emissions) {
             if let Emission::ToAggregate(Message::Vote(Vote { statement, .. })) = &emission
                 && statement.kind == VoteKind::Commit
             {
-                let vote = self.checkpoints.get_own_vote(context);
-                context
-                    .outbox
+                let vote = self.checkpoints.sign_own_vote(context, &mut self.outbox);
+                self.outbox
                     .send_after_sync(Router::get_vote_recipients(context, slot), vote);
             }
-            self.router.route_emission(context, slot, emission);
+            self.router
+                .route_emission(context, &mut self.outbox, slot, emission);
         }
     }
 
     /// Requests one fsync for all that this poll logged and withheld (V1).
     fn request_sync(&mut self) {
-        let context = &mut self.context;
+        let context = &self.context;
         let is_confirmation_due = !self.unconfirmed_submissions.is_empty()
-            && context.check_deadline(Timer::Sync, self.confirmation_deadline_ms);
-        if !is_confirmation_due && !context.outbox.is_sync_required() {
+            && self
+                .outbox
+                .timers
+                .poll_deadline(Timer::Sync, self.confirmation_deadline_ms, context.now)
+                .is_ready();
+        if !is_confirmation_due && !self.outbox.is_sync_required() {
             return;
         }
-        context.timers.cancel_timer(Timer::Sync);
+        self.outbox.timers.cancel_timer(Timer::Sync);
         for id in self.unconfirmed_submissions.drain(..) {
-            context
-                .outbox
-                .emit_after_sync(Action::ConfirmSubmission(id));
+            self.outbox.emit_after_sync(Action::ConfirmSubmission(id));
         }
-        self.rejoin.log_peer_watermarks(context);
-        let watermark = mem::take(&mut context.is_watermark_stale)
-            .then(|| self.rejoin.advance_watermark(context));
-        let id = context
+        self.rejoin.log_peer_watermarks(context, &mut self.outbox);
+        let watermark = mem::take(&mut self.outbox.is_watermark_stale)
+            .then(|| self.rejoin.advance_watermark(context, &mut self.outbox));
+        let id = self
             .outbox
             .request_sync(watermark, context.now.monotonic_ms);
         if context.config.is_mutated(Mutation::SendBeforeSync) {
-            context.outbox.release_messages(id);
+            self.outbox.release_messages(id);
         }
     }
 }

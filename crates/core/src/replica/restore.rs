@@ -9,7 +9,8 @@ use crate::agreement::Instance;
 use crate::chain::Chain;
 use crate::checkpoints::Checkpoints;
 use crate::context::Context;
-use crate::data::{Origin, Relay, Verification};
+use crate::data::{DataStore, Origin, Relay, Verification};
+use crate::outbox::Outbox;
 use crate::recovery::{Rejoin, Server, StateExchange, StatusSchedule};
 use crate::routing::Router;
 use crate::{Now, Record, Setup};
@@ -33,12 +34,13 @@ impl Restorer {
             .iter()
             .for_each(|certificate| rejoin.record_certificate(certificate));
         let chain = Chain::new(&setup.genesis, links);
+        let (store, outbox) = (DataStore::new(&setup), Outbox::new(setup.index));
         let context = Context::new(setup, chain, now);
         let replica = Replica {
             instances: BTreeMap::new(),
             router: Router::default(),
             origin: Origin::new(now.monotonic_ms),
-            relay: Relay::new(&context),
+            relay: Relay::new(context.genesis.get_validator_count(), &store.pool),
             verification: Verification::default(),
             server: Server::new(&context),
             state_exchange: StateExchange::default(),
@@ -49,6 +51,8 @@ impl Restorer {
             confirmation_deadline_ms: 0,
             last_finalized_ms: now.monotonic_ms,
             context,
+            store,
+            outbox,
         };
         Self {
             replica,
@@ -57,16 +61,18 @@ impl Restorer {
     }
 
     /// Replays the next record, in WAL order.
-    pub fn apply(&mut self, record: Record) {
+    pub fn replay_record(&mut self, record: Record) {
         let Replica {
             context,
+            store,
+            outbox,
             rejoin,
             instances,
             ..
         } = &mut self.replica;
         let slot = get_slot(&record);
         if slot.is_some_and(|slot| {
-            slot <= context.chain.get_finalized() || context.blocks.get_certificate(slot).is_some()
+            slot <= context.chain.get_finalized() || store.blocks.get_certificate(slot).is_some()
         }) && !matches!(record, Record::Manifest(_))
         {
             return;
@@ -77,14 +83,14 @@ impl Restorer {
             Record::Batch(batch, retain_through)
                 if retain_through > context.chain.get_finalized() =>
             {
-                context
+                store
                     .pool
                     .insert_valid(context.own_index, &batch, retain_through);
             }
             Record::Manifest(manifest)
                 if manifest.get_header().slot > context.chain.get_finalized() =>
             {
-                context.restore_manifest(&manifest);
+                store.restore_manifest(&manifest);
             }
             Record::Batch(..) | Record::Manifest(_) => {}
             Record::Commit(certificate) => {
@@ -102,7 +108,7 @@ impl Restorer {
                 instances
                     .entry(slot)
                     .or_insert_with(|| Instance::new(slot))
-                    .restore_record(context, record);
+                    .restore_record(context, store, outbox, record);
             }
         }
     }
@@ -118,19 +124,21 @@ impl Restorer {
             mut replica,
             mut submitted,
         } = self;
-        let context = &mut replica.context;
+        let context = &replica.context;
         if is_wal_damaged {
-            replica.rejoin.mark_state_lost(context);
+            replica.rejoin.mark_state_lost(context, &mut replica.outbox);
         }
         let mut seen = BTreeSet::new();
         submitted.retain(|transfer| {
             seen.insert(transfer.as_ref().as_bytes().to_vec()) && is_pending(transfer)
         });
         if !submitted.is_empty() {
-            replica.origin.submit_transfers(context, submitted.clone());
+            replica
+                .origin
+                .submit_transfers(context, &mut replica.outbox, submitted.clone());
         }
         let finalized = context.chain.get_finalized();
-        context.pool.remove_expired(finalized);
+        replica.store.pool.remove_expired(finalized);
         replica.open_slots(finalized.next());
         (replica, submitted)
     }

@@ -48,9 +48,9 @@ fn recover_from_halt() -> Verdict<Recovery> {
     scenario.parameters.max_block_bytes = MAX_BLOCK_BYTES;
     let mut simulation = start_network(scenario, 3_000)?;
     simulation.set_load_running(false);
-    let (all, victims) = (simulation.get_all(), simulation.get_minority(1));
-    let halt = simulation.start_fault(Fault::Crash(victims, Crash::Kill))?;
-    let origins = all - victims;
+    let (all, faulty) = (simulation.get_all(), simulation.get_minority(1));
+    let halt = simulation.start_fault(Fault::Crash(faulty, Crash::Kill))?;
+    let origins = all - faulty;
     submit_backlog(&mut simulation, origins);
     simulation.run_for(HALT_MS)?;
     let mut peak_pool_bytes = get_max_pool_bytes(&simulation);

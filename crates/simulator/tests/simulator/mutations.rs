@@ -119,7 +119,7 @@ fn use_coin_views_only(mut scenario: Scenario) -> Scenario {
 /// move the window, and no link resets afterwards.
 fn deliver_messages_above_the_window(scenario: Scenario) -> Verdict {
     let mut simulation = start_network(use_coin_views_only(scenario), BOOT_MS)?;
-    let (all, laggard, victim) = (
+    let (all, laggard, faulty) = (
         simulation.get_all(),
         ValidatorIndex(0).into(),
         ValidatorIndex(1).into(),
@@ -127,24 +127,24 @@ fn deliver_messages_above_the_window(scenario: Scenario) -> Verdict {
     simulation.start_fault(Fault::Pause(laggard))?;
     simulation.run_for(5_000)?;
     simulation.start_fault(drop_selected(
-        victim,
+        faulty,
         all,
         Selector::new(&[PrepareVote, LockVote]),
     ))?;
     simulation.run_for(3_000)?;
-    simulation.replace_faults(Fault::Crash(victim, Crash::PowerLoss))?;
-    simulation.require_progress(all - victim)
+    simulation.replace_faults(Fault::Crash(faulty, Crash::PowerLoss))?;
+    simulation.require_progress(all - faulty)
 }
 
 /// A proposer whose proposal the coin needs loses its peers' votes in a restart.
 fn restart_coin_view_proposer(scenario: Scenario) -> Verdict {
     let mut simulation = start_network(use_coin_views_only(scenario), BOOT_MS)?;
-    let (all, proposer, victim) = (
+    let (all, proposer, faulty) = (
         simulation.get_all(),
         ValidatorIndex(0).into(),
         ValidatorIndex(1).into(),
     );
-    simulation.start_fault(Fault::Crash(victim, Crash::PowerLoss))?;
+    simulation.start_fault(Fault::Crash(faulty, Crash::PowerLoss))?;
     let effect = LinkEffect::HoldFromSelected(Selector::new(&[PrepareVote]));
     let hold = simulation.start_fault(Fault::Link {
         from: all,
@@ -154,7 +154,7 @@ fn restart_coin_view_proposer(scenario: Scenario) -> Verdict {
     simulation.run_for(2_000)?;
     simulation.run_with_fault(Fault::Crash(proposer, Crash::Kill), 500)?;
     simulation.end_fault(hold)?;
-    simulation.require_progress(all - victim)
+    simulation.require_progress(all - faulty)
 }
 
 /// View 0 stays open while its leader loses its disk and returns.

@@ -94,14 +94,14 @@ fn uncalibrated_proposer_does_not_stamp_its_wrong_clock() -> Verdict {
         let mut scenario = Scenario::new(seed, 4);
         scenario.parameters.backup_views = 0;
         let mut simulation = start_network(scenario, 0)?;
-        let [victim, absent] = [0, 3].map(|index| ValidatorSet::from(ValidatorIndex(index)));
+        let [faulty, absent] = [0, 3].map(|index| ValidatorSet::from(ValidatorIndex(index)));
         simulation.start_fault(Fault::Crash(absent, Crash::Kill))?;
         simulation.run_for(3_500)?;
         let step = simulation.start_fault(Fault::ClockStep {
-            validators: victim,
+            validators: faulty,
             offset_ms: 3_600_000,
         })?;
-        simulation.run_with_fault(Fault::Crash(victim, Crash::PowerLoss), 10)?;
+        simulation.run_with_fault(Fault::Crash(faulty, Crash::PowerLoss), 10)?;
         simulation.run_for(1_000)?;
         simulation.end_fault(step)?;
         simulation.require_progress(simulation.get_all() - absent)?;
@@ -123,10 +123,10 @@ fn proposes_an_overdue_batch_although_an_earlier_slot_is_always_unknown() -> Ver
             scenario.max_region_delay_ms,
         ) = (2, 2, 130);
         let mut simulation = start_network(scenario, BOOT_MS)?;
-        let (all, victim) = (simulation.get_all(), ValidatorIndex(0).into());
-        simulation.start_fault(Fault::Crash(victim, Crash::Kill))?;
+        let (all, faulty) = (simulation.get_all(), ValidatorIndex(0).into());
+        simulation.start_fault(Fault::Crash(faulty, Crash::Kill))?;
         simulation.run_with_fault(drop_selected(all, all, Selector::new(&[Data])), 2_000)?;
-        simulation.require_progress(all - victim)?;
+        simulation.require_progress(all - faulty)?;
     }
     Ok(())
 }

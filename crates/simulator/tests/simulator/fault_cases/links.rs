@@ -8,9 +8,9 @@ use crate::support::{SLOT_MS, Steps, start_default_network};
 #[test]
 fn vanished_validator_restarts_at_once_and_signs_within_seconds() -> Verdict {
     let mut simulation = start_default_network()?;
-    let victim = ValidatorIndex(0).into();
-    simulation.run_with_fault(Fault::Crash(victim, Crash::PowerLoss), 0)?;
-    simulation.wait_for_signing(victim, 2_000)?;
+    let faulty = ValidatorIndex(0).into();
+    simulation.run_with_fault(Fault::Crash(faulty, Crash::PowerLoss), 0)?;
+    simulation.wait_for_signing(faulty, 2_000)?;
     simulation.require_full_recovery()
 }
 

@@ -8,9 +8,9 @@ use crate::support::{
     Steps, configure_validators, create_scenario, start_default_network, start_network,
 };
 
-const VICTIM: ValidatorIndex = ValidatorIndex(0);
+const FAULTY: ValidatorIndex = ValidatorIndex(0);
 
-/// The quorum needs the victim, so it restarts inside open views. Small segments make many syncs
+/// The quorum needs the faulty validator, so it restarts inside open views. Small segments make many syncs
 /// create a file.
 #[test]
 fn power_loss_during_writes_and_recovery_never_yields_a_conflicting_signature() -> Verdict {
@@ -22,16 +22,16 @@ fn power_loss_during_writes_and_recovery_never_yields_a_conflicting_signature() 
     ) = (256, 4, 1);
     let mut simulation = start_network(scenario, 1_000)?;
     simulation.start_fault(Fault::Crash(
-        simulation.get_minority(1) - VICTIM.into(),
+        simulation.get_minority(1) - FAULTY.into(),
         Crash::Kill,
     ))?;
     simulation.start_fault(Fault::SlowDisk {
-        validators: VICTIM.into(),
+        validators: FAULTY.into(),
         delay_ms: 30,
     })?;
     for uptime_ms in 0..600 {
         simulation.run_for(uptime_ms)?;
-        simulation.run_with_fault(Fault::Crash(VICTIM.into(), Crash::PowerLoss), 1)?;
+        simulation.run_with_fault(Fault::Crash(FAULTY.into(), Crash::PowerLoss), 1)?;
     }
     let injections = simulation.get_summary().injections;
     assert!(
@@ -66,12 +66,12 @@ fn block_survives_a_power_loss_of_all_validators_just_after_it_is_published() ->
     Ok(())
 }
 
-/// Requires that the victim sets a floor above all that it signed, signs nothing until the chain
+/// Requires that the faulty validator sets a floor above all that it signed, signs nothing until the chain
 /// reaches that floor, and is ready only once it has caught up.
 fn require_recovery_through_floor(simulation: &mut Simulation) -> Verdict {
-    let (highest_signed, tip) = (simulation.get_highest_signed(VICTIM), simulation.get_tip());
-    simulation.run_until("the victim sets a floor", 60_000, |simulation| {
-        let report = simulation.get_report(VICTIM).unwrap();
+    let (highest_signed, tip) = (simulation.get_highest_signed(FAULTY), simulation.get_tip());
+    simulation.run_until("the faulty validator sets a floor", 60_000, |simulation| {
+        let report = simulation.get_report(FAULTY).unwrap();
         assert!(
             !report.is_ready || report.finalized + 1 >= tip,
             "ready at slot {} of {tip}",
@@ -79,21 +79,21 @@ fn require_recovery_through_floor(simulation: &mut Simulation) -> Verdict {
         );
         report.signing_floor > highest_signed
     })?;
-    let floor = simulation.get_report(VICTIM).unwrap().signing_floor;
-    simulation.run_until("the victim signs again", 60_000, |simulation| {
-        simulation.get_highest_signed(VICTIM) > highest_signed
+    let floor = simulation.get_report(FAULTY).unwrap().signing_floor;
+    simulation.run_until("the faulty validator signs again", 60_000, |simulation| {
+        simulation.get_highest_signed(FAULTY) > highest_signed
     })?;
-    assert!(simulation.get_highest_signed(VICTIM) > floor);
+    assert!(simulation.get_highest_signed(FAULTY) > floor);
     simulation.require_full_recovery()
 }
 
 #[test]
 fn validator_with_a_flipped_wal_byte_never_votes_past_the_damage() -> Verdict {
     let mut simulation = start_default_network()?;
-    let crash = simulation.start_fault(Fault::Crash(VICTIM.into(), Crash::Kill))?;
+    let crash = simulation.start_fault(Fault::Crash(FAULTY.into(), Crash::Kill))?;
     // One flip may hit padding or a pruned record.
     for _ in 0..16 {
-        simulation.lose_disk(VICTIM, DiskLoss::FlipByte)?;
+        simulation.lose_disk(FAULTY, DiskLoss::FlipByte)?;
     }
     simulation.end_fault(crash)?;
     assert_eq!(simulation.get_event_count(Event::StateLost), 1);
@@ -103,7 +103,7 @@ fn validator_with_a_flipped_wal_byte_never_votes_past_the_damage() -> Verdict {
 #[test]
 fn damaged_archive_slot_is_repaired_from_peers() -> Verdict {
     let mut simulation = start_network(create_scenario(), 20_000)?;
-    simulation.damage_archive(VICTIM, Slot(3));
+    simulation.damage_archive(FAULTY, Slot(3));
     simulation.require_full_recovery()?;
     assert_eq!(simulation.get_event_count(Event::BlockRepaired), 1);
     Ok(())
@@ -113,9 +113,9 @@ fn damaged_archive_slot_is_repaired_from_peers() -> Verdict {
 fn wiped_or_restored_validator_catches_up_before_it_votes_or_answers() -> Verdict {
     for loss in [DiskLoss::Wipe, DiskLoss::Rollback] {
         let mut simulation = start_default_network()?;
-        simulation.create_backup(VICTIM);
+        simulation.create_backup(FAULTY);
         simulation.run_for(20_000)?;
-        simulation.lose_disk(VICTIM, loss)?;
+        simulation.lose_disk(FAULTY, loss)?;
         require_recovery_through_floor(&mut simulation)?;
     }
     Ok(())

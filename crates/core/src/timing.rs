@@ -1,0 +1,253 @@
+//! The timing policy: every wait and deadline of the core, as a function of named measurements.
+//! Nothing here affects safety.
+
+use delmora_types::View;
+
+use crate::message::Item;
+
+// Clocks and timestamps (S3, S7).
+
+/// A block stamped further ahead of the clock than this is not prepared yet.
+pub(crate) const MAX_TIMESTAMP_LEAD_MS: u64 = 2_000;
+/// A proposer stamps at most this far ahead of its wall clock.
+pub(crate) const MAX_OWN_TIMESTAMP_LEAD_MS: u64 = MAX_TIMESTAMP_LEAD_MS / 2;
+/// The calibrated clock ignores smaller corrections.
+pub(crate) const CLOCK_HYSTERESIS_MS: u64 = 2;
+/// A larger correction of the calibrated clock needs `2f + 1` samples that call for it. A sample
+/// outlives the step that made it wrong, so `f + 1` can be wrong while only `f` clocks are.
+pub(crate) const MAX_MEDIAN_CORRECTION_MS: u64 = 1_000;
+/// A clock sample expires after this many status periods. Otherwise clocks that were wrong at
+/// different times would add up to more than `f` wrong samples.
+pub(crate) const CLOCK_SAMPLE_PERIODS: u64 = 2;
+
+// Statuses and failure detection (L4, R4, D6).
+
+/// A validator receives one periodic status per this interval, whatever the network's size.
+const STATUS_SPACING_MS: u64 = 20;
+const MIN_STATUS_PERIOD_MS: u64 = 500;
+/// Allowance for queueing before an overdue message makes its sender a suspect.
+pub(crate) const SILENCE_SLACK_MS: u64 = 250;
+/// The round trip to a peer until it is measured.
+pub(crate) const DEFAULT_ROUND_TRIP_MS: u64 = 100;
+pub(crate) const MAX_ROUND_TRIP_MS: u64 = 10_000;
+/// Allowance for jitter before a round trip sample is an outlier.
+const ROUND_TRIP_JITTER_MS: u64 = 30;
+pub(crate) const MAX_QUEUEING_DELAY_MS: u64 = 250;
+/// A slot's leaders send every peer a status this long before the slot starts.
+pub(crate) const BEACON_LEAD_MS: u64 = 900;
+/// Suspected leaders are timed out from this long before the slot starts.
+pub(crate) const EARLY_TIMEOUT_LEAD_MS: u64 = 1_000;
+/// Without a finalized slot for this long, checkpoint votes accompany statuses (R7).
+pub(crate) const HALT_THRESHOLD_MS: u64 = 500;
+
+// Views (L3, D5).
+
+/// Allowance for a leader's verification and fsync.
+const PROPOSAL_SLACK_MS: u64 = 150;
+/// Allowance for the voters' verification and fsyncs.
+const COMMIT_SLACK_MS: u64 = 200;
+/// Each backup view waits this much longer, since its leader may enter it later than its voters.
+const VIEW_INCREMENT_MS: u64 = 100;
+/// Allowance for fsyncs and queueing while a collector gathers a quorum.
+const ESCALATION_SLACK_MS: u64 = 150;
+const BACKLOG_ALLOWANCE_MS_PER_SLOT: u64 = 15;
+
+// The data path (D1-D4).
+
+/// Submissions share the next fsync, or get their own after this long.
+pub(crate) const MAX_CONFIRMATION_DELAY_MS: u64 = 100;
+/// A relay gathers offers for this long and forwards them in one write per peer.
+const LINGER_MS: u64 = 5;
+/// A standby forwards a batch if the relay's copy has not arrived after this long.
+const STANDBY_WAIT_MS: u64 = 30;
+/// How long after the slot's start a proposer waits for late origins.
+pub(crate) const MAX_ARRIVAL_WAIT_MS: u64 = 30;
+/// How long after the view's beginning a proposer waits for the verification of what has arrived.
+pub(crate) const MAX_VERIFICATION_WAIT_MS: u64 = 40;
+/// Verification starts this long before the proposal is expected.
+pub(crate) const VOTER_VERIFICATION_LEAD_MS: u64 = 12;
+/// The proposer itself starts earlier, since everyone waits for it.
+pub(crate) const PROPOSER_VERIFICATION_LEAD_MS: u64 = 60;
+/// A batch that arrives later than that still waits this long for the rest of its group.
+pub(crate) const MIN_VERIFICATION_DELAY_MS: u64 = 2;
+pub(crate) const MAX_VERIFICATION_DELAY_MS: u64 = 500;
+
+// Requests (R4, R5).
+
+/// A missing batch or manifest usually arrives by itself within this time.
+const DATA_REQUEST_DELAY_MS: u64 = 8;
+const CERTIFICATE_REQUEST_DELAY_MS: u64 = 40;
+/// The first backoff of a request for a whole block, and for any other item.
+const BLOCK_BACKOFF_MS: u64 = 500;
+const ITEM_BACKOFF_MS: u64 = 25;
+const MAX_BACKOFF_MS: u64 = 2_000;
+/// The rate at which replies to outstanding requests are expected.
+const REPLIES_PER_MS: u64 = 4;
+const MIN_STATE_INTERVAL_MS: u64 = 20;
+const STATE_INTERVAL_MS_PER_MESSAGE: u64 = 2;
+
+pub(crate) fn get_status_period_ms(validator_count: usize) -> u64 {
+    (validator_count as u64 * STATUS_SPACING_MS).max(MIN_STATUS_PERIOD_MS)
+}
+
+/// Returns how long a missing `item` may take to arrive without a request.
+pub(crate) fn get_first_request_delay_ms(item: Item) -> u64 {
+    match item {
+        Item::Block => 0,
+        Item::Batch(_) | Item::Manifest(_) => DATA_REQUEST_DELAY_MS,
+        Item::Certificate => CERTIFICATE_REQUEST_DELAY_MS,
+    }
+}
+
+/// Returns how long a peer's next state request is deferred after a reply of `message_count` messages.
+pub(crate) fn get_state_interval_ms(message_count: usize) -> u64 {
+    MIN_STATE_INTERVAL_MS + message_count as u64 * STATE_INTERVAL_MS_PER_MESSAGE
+}
+
+/// The delays that statuses measure.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Delays {
+    /// The round trip to the farthest member of the nearest responsive quorum.
+    pub quorum_round_trip_ms: u64,
+    /// Near 0 unless machines are saturated, when whatever repeats work after a timeout must wait
+    /// longer (D6).
+    pub queueing_delay_ms: u64,
+}
+
+impl Default for Delays {
+    fn default() -> Self {
+        Self {
+            quorum_round_trip_ms: DEFAULT_ROUND_TRIP_MS,
+            queueing_delay_ms: 0,
+        }
+    }
+}
+
+impl Delays {
+    /// Returns the queueing allowance for a message that is already on its way.
+    fn get_message_allowance_ms(self) -> u64 {
+        2 * self.queueing_delay_ms
+    }
+
+    /// Returns the queueing allowance for a message that another validator must first process.
+    fn get_processing_allowance_ms(self) -> u64 {
+        4 * self.queueing_delay_ms
+    }
+
+    /// Returns how long a message may be overdue before its sender is suspected.
+    pub fn get_silence_slack_ms(self) -> u64 {
+        SILENCE_SLACK_MS + self.get_message_allowance_ms()
+    }
+
+    pub fn is_round_trip_outlier(self, sample_ms: u64, estimate_ms: u64) -> bool {
+        sample_ms > estimate_ms + estimate_ms / 4 + ROUND_TRIP_JITTER_MS + self.queueing_delay_ms
+    }
+
+    /// L4: returns whether a backup view is quicker than a leader at `round_trip_ms`.
+    pub fn is_leader_slow(self, round_trip_ms: u64) -> bool {
+        round_trip_ms > 2 * self.quorum_round_trip_ms + SILENCE_SLACK_MS
+    }
+
+    /// Returns whether a quorum forms without a peer at `round_trip_ms`.
+    pub fn is_beyond_quorum(self, round_trip_ms: u64) -> bool {
+        round_trip_ms > self.quorum_round_trip_ms + self.quorum_round_trip_ms / 4
+    }
+}
+
+/// The inputs of one leader view's deadline.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LeaderView {
+    pub view: View,
+    pub has_proposal: bool,
+    pub leader_round_trip_ms: u64,
+    /// How long recent views took until their proposal, and until their commit certificate.
+    pub recent_proposal_ms: u64,
+    pub recent_commit_ms: u64,
+}
+
+/// The inputs of one request's retry delay.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct FetchAttempt {
+    pub item: Item,
+    /// The number of earlier requests for `item`.
+    pub attempt: u32,
+    /// The round trip to the farthest peer that is asked.
+    pub round_trip_ms: u64,
+    /// The number of outstanding fetches.
+    pub fetch_count: usize,
+}
+
+/// The measurements that all adaptive waits depend on.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Timing {
+    pub delays: Delays,
+    /// How many more unfinalized slots have started than in a healthy network.
+    pub overdue_slot_count: u64,
+}
+
+impl Timing {
+    /// Returns extra time for deadlines while many overdue slots compete for the same machines.
+    pub fn get_backlog_allowance_ms(self) -> u64 {
+        self.overdue_slot_count * BACKLOG_ALLOWANCE_MS_PER_SLOT
+    }
+
+    /// Returns extra time for a wait that ends in repeating another validator's work.
+    fn get_load_allowance_ms(self) -> u64 {
+        self.delays.get_processing_allowance_ms() + self.get_backlog_allowance_ms()
+    }
+
+    /// L3: returns how long after its beginning a leader view times out.
+    pub fn get_view_timeout_ms(self, view: LeaderView) -> u64 {
+        let network_ms = view.leader_round_trip_ms
+            + PROPOSAL_SLACK_MS
+            + self.delays.get_processing_allowance_ms();
+        let proposal_ms = network_ms.max(2 * view.recent_proposal_ms)
+            + u64::from(view.view.0) * VIEW_INCREMENT_MS;
+        if !view.has_proposal {
+            return proposal_ms;
+        }
+        let voting_ms = 3 * self.delays.quorum_round_trip_ms
+            + COMMIT_SLACK_MS
+            + self.get_backlog_allowance_ms();
+        (proposal_ms + voting_ms).max(2 * view.recent_commit_ms)
+    }
+
+    /// D5: returns how long collectors may take before a message is sent to all.
+    pub fn get_escalation_delay_ms(self) -> u64 {
+        2 * self.delays.quorum_round_trip_ms + ESCALATION_SLACK_MS + self.get_load_allowance_ms()
+    }
+
+    /// D2: returns how long a relay gathers offers.
+    pub fn get_linger_ms(self) -> u64 {
+        LINGER_MS + self.delays.queueing_delay_ms / 4
+    }
+
+    /// D2: returns how long a standby waits for the relay's copy.
+    pub fn get_standby_wait_ms(self) -> u64 {
+        STANDBY_WAIT_MS + self.get_load_allowance_ms()
+    }
+
+    /// Returns how long a block's missing batch may still come from a relay. After a halt, relays
+    /// need time to deliver what they queued.
+    pub fn get_relay_wait_ms(self) -> u64 {
+        self.get_backlog_allowance_ms() / 2 + self.delays.get_message_allowance_ms()
+    }
+
+    /// Returns how long a certificate that a status claims may still come from a collector.
+    pub fn get_certificate_wait_ms(self) -> u64 {
+        self.delays.get_message_allowance_ms()
+    }
+
+    /// R4: returns how long after a request it is repeated. A large backlog takes longer to arrive,
+    /// and asking again would only add to it.
+    pub fn get_retry_delay_ms(self, fetch: FetchAttempt) -> u64 {
+        let first_backoff_ms = match fetch.item {
+            Item::Block => BLOCK_BACKOFF_MS,
+            _ => ITEM_BACKOFF_MS,
+        };
+        fetch.round_trip_ms
+            + fetch.fetch_count as u64 / REPLIES_PER_MS
+            + self.delays.get_message_allowance_ms()
+            + (first_backoff_ms << fetch.attempt.min(8)).min(MAX_BACKOFF_MS)
+    }
+}
