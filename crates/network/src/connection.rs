@@ -4,10 +4,12 @@ use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::mem;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use mio::net::TcpStream;
 
 use crate::Event;
 use crate::framing::{Decoder, Encoder};
+use crate::greeting::Greeting;
 use crate::handle::SharedState;
 use crate::link::LinkId;
 use crate::permit::ReceiveWindow;
@@ -24,6 +26,9 @@ pub(crate) struct Connection {
     decoder: Decoder,
     /// Ciphertext that was read but not decrypted, because the receive window became full.
     deferred_input: Vec<u8>,
+    /// The own greeting, until it is encrypted.
+    unsent_greeting: Option<Greeting>,
+    has_received_greeting: bool,
     is_readable: bool,
     is_writable: bool,
     is_read_closed: bool,
@@ -32,7 +37,12 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(link: LinkId, socket: TcpStream, mut tls: rustls::Connection) -> Self {
+    pub fn new(
+        link: LinkId,
+        socket: TcpStream,
+        mut tls: rustls::Connection,
+        greeting: Greeting,
+    ) -> Self {
         // `send_messages` encrypts at most one chunk ahead of the socket.
         tls.set_buffer_limit(None);
         Self {
@@ -42,6 +52,8 @@ impl Connection {
             encoder: Encoder::default(),
             decoder: Decoder::default(),
             deferred_input: Vec::new(),
+            unsent_greeting: Some(greeting),
+            has_received_greeting: false,
             is_readable: true,
             is_writable: true,
             is_read_closed: false,
@@ -101,15 +113,7 @@ impl Connection {
                     let consumed_bytes = available_bytes - plaintext.len();
                     reader.consume(consumed_bytes);
                     if let Some(payload) = message {
-                        let LinkId { peer, lane } = self.link;
-                        let permit = window.acquire_permit(payload.len());
-                        events.push(Event::Message {
-                            peer,
-                            lane,
-                            payload,
-                            permit,
-                        });
-                        shared.counters.lock_row(self.link).messages_received += 1;
+                        events.extend(self.accept_payload(payload, shared, window)?);
                     }
                 }
                 Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
@@ -124,9 +128,40 @@ impl Connection {
         Ok(false)
     }
 
+    /// Returns the event for `payload`, unless it is the greeting.
+    fn accept_payload(
+        &mut self,
+        payload: Bytes,
+        shared: &SharedState,
+        window: &Arc<ReceiveWindow>,
+    ) -> io::Result<Option<Event>> {
+        let LinkId { peer, lane } = self.link;
+        if !mem::replace(&mut self.has_received_greeting, true) {
+            shared.record_greeting(peer, Greeting::from_bytes(&payload)?);
+            return Ok(None);
+        }
+        shared.counters.lock_row(self.link).messages_received += 1;
+        let counters = &mut shared.lock_peer(peer).counters;
+        counters.messages_received += 1;
+        counters.bytes_received += payload.len() as u64;
+        let permit = window.acquire_permit(payload.len());
+        Ok(Some(Event::Message {
+            peer,
+            lane,
+            payload,
+            permit,
+        }))
+    }
+
     /// Encrypts at most one chunk of queued messages and writes it with one system call.
     /// Returns whether another call can make progress without a new notification.
     pub fn send_messages(&mut self, shared: &SharedState, chunk: &mut Vec<u8>) -> io::Result<bool> {
+        if let Some(greeting) = self.unsent_greeting.take() {
+            let mut payload = Some(greeting.to_bytes().into());
+            self.encoder
+                .fill_chunk(chunk, CHUNK_BYTES, || payload.take());
+            self.tls.writer().write_all(chunk)?;
+        }
         if !self.flush_ciphertext(shared)? {
             return Ok(false);
         }

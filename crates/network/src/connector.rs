@@ -15,6 +15,7 @@ use slab::Slab;
 
 use crate::Lane;
 use crate::handshake::Handshake;
+use crate::handshake_limit::HandshakeLimit;
 use crate::link::LinkId;
 use crate::resolver::Resolver;
 use crate::socket::start_connect;
@@ -66,6 +67,7 @@ pub(crate) struct Connector {
     /// The number of pending accepted handshakes per source address.
     accepted_counts: HashMap<IpAddr, usize>,
     max_accepted_count: usize,
+    handshake_limit: HandshakeLimit,
     period_accept_count: usize,
     has_accept_backlog: bool,
     timer_deadline: Option<Instant>,
@@ -90,6 +92,7 @@ impl Connector {
                 attempts: Vec::new(),
             })
             .collect();
+        let max_accepted_count = dial_states.len() + SPARE_HANDSHAKE_COUNT;
         Ok(Self {
             registry,
             listener,
@@ -97,7 +100,8 @@ impl Connector {
             resolver,
             source_ip,
             handshakes: Slab::new(),
-            max_accepted_count: dial_states.len() + SPARE_HANDSHAKE_COUNT,
+            max_accepted_count,
+            handshake_limit: HandshakeLimit::new(max_accepted_count),
             dial_states,
             is_unreachable: vec![false; validator_count],
             accepted_counts: HashMap::new(),
@@ -135,6 +139,7 @@ impl Connector {
             self.fail_handshake(key, &ErrorKind::TimedOut.into());
         }
         self.period_accept_count = 0;
+        self.handshake_limit.remove_full_buckets(now);
         if self.has_accept_backlog {
             self.accept_connections();
         }
@@ -150,9 +155,9 @@ impl Connector {
         }
     }
 
-    /// Starts dialing `link` within one `TIMER_PERIOD`.
-    pub fn start_dialing(&mut self, link: LinkId) {
-        self.dial_states[link.to_index()].next_dial_at = Some(Instant::now());
+    /// Starts dialing `link` within one `TIMER_PERIOD` of `start_time`.
+    pub fn start_dialing(&mut self, link: LinkId, start_time: Instant) {
+        self.dial_states[link.to_index()].next_dial_at = Some(start_time);
         self.arm_timer();
     }
 
@@ -167,10 +172,10 @@ impl Connector {
         {
             return;
         }
-        state.next_dial_at = Some(now + DIAL_INTERVAL);
         let Some(address) = self.resolver.select_address(link.peer) else {
             return;
         };
+        state.next_dial_at = Some(now + DIAL_INTERVAL);
         let result = start_connect(address, self.source_ip)
             .and_then(|socket| self.insert_handshake(Handshake::new(socket, address, Some(link))));
         if let Err(error) = result {
@@ -189,6 +194,12 @@ impl Connector {
         while self.period_accept_count < self.max_accepted_count {
             self.period_accept_count += 1;
             let result = self.listener.accept().and_then(|(socket, address)| {
+                if !self
+                    .handshake_limit
+                    .is_allowed(address.ip(), Instant::now())
+                {
+                    return Ok(());
+                }
                 self.evict_excess_handshake();
                 self.insert_handshake(Handshake::new(socket, address, None))
             });
@@ -243,6 +254,9 @@ impl Connector {
     fn remove_handshake(&mut self, key: usize) -> Handshake {
         let handshake = self.handshakes.remove(key);
         let ip = handshake.address.ip();
+        if handshake.dialed_link.is_none() && handshake.received_bytes > 0 {
+            self.handshake_limit.charge_handshake(ip, Instant::now());
+        }
         if let Some(link) = handshake.dialed_link {
             self.dial_states[link.to_index()]
                 .attempts

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use delmora_types::{Genesis, ValidatorIndex};
 use mio::Waker;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::counters::CounterTable;
+use crate::greeting::Greeting;
 use crate::link::{LinkId, ReadyLinks};
+use crate::peer_state::{PeerCounters, PeerState};
 use crate::send_queue::{PushOutcome, SendQueue};
 use crate::{Counters, Lane, Outgoing, get_max_message_bytes};
 
@@ -30,6 +33,8 @@ pub(crate) struct SharedState {
     pub counters: CounterTable,
     pub connected_peer_count: AtomicUsize,
     pub is_stopping: AtomicBool,
+    process_id: u64,
+    peers: Vec<Mutex<PeerState>>,
     queues: Vec<Mutex<SendQueue>>,
 }
 
@@ -45,9 +50,37 @@ impl SharedState {
             counters: CounterTable::new(genesis, own_index),
             connected_peer_count: AtomicUsize::new(0),
             is_stopping: AtomicBool::new(false),
+            process_id: rand::random(),
+            peers: (0..validator_count).map(|_| Mutex::default()).collect(),
             queues: LinkId::iter_all(validator_count)
                 .map(|link| Mutex::new(SendQueue::new(link.lane, max_message_bytes)))
                 .collect(),
+        }
+    }
+
+    pub fn lock_peer(&self, peer: ValidatorIndex) -> MutexGuard<'_, PeerState> {
+        self.peers[peer.to_usize()].lock()
+    }
+
+    pub fn build_greeting(&self, peer: ValidatorIndex) -> Greeting {
+        Greeting {
+            process_id: self.process_id,
+            is_recipient_duplicated: self.lock_peer(peer).get_counters().has_duplicate_key,
+        }
+    }
+
+    pub fn record_greeting(&self, peer: ValidatorIndex, greeting: Greeting) {
+        let mut state = self.lock_peer(peer);
+        let previous = state.get_counters();
+        state.counters.connection_count += 1;
+        state.greetings.record_greeting(greeting, Instant::now());
+        let current = state.get_counters();
+        drop(state);
+        if current.has_duplicate_key && !previous.has_duplicate_key {
+            tracing::warn!(%peer, "two processes use this peer's key");
+        }
+        if current.reports_own_duplicate_key && !previous.reports_own_duplicate_key {
+            tracing::warn!(%peer, "a peer reports a second process with this validator's key");
         }
     }
 
@@ -106,6 +139,22 @@ impl Handle {
         }
         shared.ready_links.add_links(&scheduled_links);
         result
+    }
+
+    /// Closes all lanes to `peer`, and neither dials nor accepts it for `duration`.
+    pub fn ban_peer(&self, peer: ValidatorIndex, duration: Duration) {
+        let mut state = self.0.lock_peer(peer);
+        state.banned_until = state.banned_until.max(Some(Instant::now() + duration));
+        state.counters.ban_count += 1;
+        drop(state);
+        let links = Lane::ALL.map(|lane| LinkId { lane, peer });
+        self.0.ready_links.add_links(&links);
+    }
+
+    /// Returns the counters of every validator, by index. Those of the local validator are zero.
+    pub fn get_peer_counters(&self) -> Vec<PeerCounters> {
+        let peers = self.0.peers.iter();
+        peers.map(|state| state.lock().get_counters()).collect()
     }
 
     /// Returns the counters of every lane and scope.

@@ -23,7 +23,7 @@ pub(crate) struct Handshake {
     pub started_at: Instant,
     /// `None` until the TCP connection is established.
     pub session: Option<Box<rustls::Connection>>,
-    received_bytes: usize,
+    pub received_bytes: usize,
 }
 
 impl Handshake {

@@ -11,7 +11,7 @@ use mio::{Poll, Waker};
 use crate::connector::Connector;
 use crate::handle::SharedState;
 use crate::reactor::{Reactor, WAKER_TOKEN};
-use crate::resolver::Resolver;
+use crate::resolver::{Resolver, create_system_lookup};
 use crate::tls::TlsContext;
 use crate::{Config, Event, Handle, StartError, socket};
 
@@ -70,7 +70,10 @@ impl Network {
             poll.registry().try_clone()?,
             socket::prepare_listener(listener)?,
             TlsContext::new(genesis, secret_key)?,
-            Resolver::start(config.get_addresses(genesis)?, config.source_ip)?,
+            Resolver::new(
+                config.get_addresses(genesis)?,
+                create_system_lookup(config.source_ip),
+            )?,
             config.source_ip,
             own_index,
             genesis.get_validator_count(),

@@ -142,6 +142,9 @@ impl Reactor {
             return Ok(false);
         };
         let shared = &self.shared;
+        if shared.lock_peer(id.peer).is_banned() {
+            return Err(io::Error::other("the peer is banned"));
+        }
         let can_read = connection.receive_messages(
             shared,
             &link.window,
@@ -174,6 +177,9 @@ impl Reactor {
             is_dialed,
             started_at,
         } = authenticated;
+        if self.shared.lock_peer(id.peer).is_banned() {
+            return self.start_dialing(id);
+        }
         let link = &mut self.links[id.to_index()];
         let is_simultaneous = link
             .dialed_at
@@ -183,9 +189,10 @@ impl Reactor {
         }
         link.has_timed_out = false;
         link.dialed_at = is_dialed.then(Instant::now);
+        let greeting = self.shared.build_greeting(id.peer);
         let previous = link
             .connection
-            .replace(Box::new(Connection::new(id, socket, session)));
+            .replace(Box::new(Connection::new(id, socket, session, greeting)));
         if id.lane == Lane::Consensus {
             if previous.is_none() {
                 self.shared
@@ -219,7 +226,13 @@ impl Reactor {
             tracing::debug!(peer = %id.peer, lane = id.lane.as_str(), %error, "lane disconnected");
         }
         self.update_queues(id);
-        self.connector.start_dialing(id);
+        self.start_dialing(id);
+    }
+
+    fn start_dialing(&mut self, id: LinkId) {
+        let banned_until = self.shared.lock_peer(id.peer).banned_until;
+        self.connector
+            .start_dialing(id, banned_until.unwrap_or_else(Instant::now));
     }
 
     /// Opens or closes the peer's queues. All lanes queue while the consensus lane is up, so that

@@ -1,33 +1,45 @@
-//! Peer addresses. Host names are resolved on a separate thread, because lookups block.
+//! Peer addresses. Lookups block, so each runs on a thread of its own, and a name that is slow to
+//! resolve delays no other.
 
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
-use std::sync::{Arc, Weak};
-use std::thread;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use delmora_types::ValidatorIndex;
 use parking_lot::Mutex;
 
 use crate::StartError;
 
-/// The pause between rounds of lookups. A round covers only the peers dialed since the last one.
+/// The least time between the end of a name's lookup and the start of its next one.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Resolves `host:port`, and may block.
+pub(crate) type Lookup = Arc<dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync>;
+
+/// Returns the system's resolver, restricted to the address family of `source_ip`.
+pub(crate) fn create_system_lookup(source_ip: Option<IpAddr>) -> Lookup {
+    let has_source_family =
+        move |address: &SocketAddr| source_ip.is_none_or(|ip| ip.is_ipv4() == address.is_ipv4());
+    Arc::new(move |name| Ok(name.to_socket_addrs()?.filter(has_source_family).collect()))
+}
+
 struct Entry {
-    /// `host:port`, or `None` for an IP address literal.
-    name: Option<String>,
+    name: String,
     candidates: Vec<SocketAddr>,
-    needs_lookup: bool,
+    /// `None` for an IP address literal, and while a lookup runs.
+    next_lookup_at: Option<Instant>,
     dial_count: usize,
 }
 
 pub(crate) struct Resolver {
-    entries: Arc<Vec<Mutex<Entry>>>,
+    entries: Vec<Arc<Mutex<Entry>>>,
+    lookup: Lookup,
 }
 
 impl Resolver {
-    /// Validates `addresses`, and starts the lookup thread if one of them has a host name.
-    pub fn start(addresses: Vec<String>, source_ip: Option<IpAddr>) -> Result<Self, StartError> {
+    /// Validates `addresses`, which are `host:port` by validator index.
+    pub fn new(addresses: Vec<String>, lookup: Lookup) -> Result<Self, StartError> {
         let mut entries = Vec::new();
         for (index, address) in addresses.into_iter().enumerate() {
             let parts = address.rsplit_once(':');
@@ -35,50 +47,76 @@ impl Resolver {
                 return Err(StartError::InvalidAddress { index, address });
             }
             let literal = address.parse().ok();
-            entries.push(Mutex::new(Entry {
-                name: literal.is_none().then_some(address),
+            entries.push(Arc::new(Mutex::new(Entry {
+                name: address,
                 candidates: Vec::from_iter(literal),
-                needs_lookup: true,
+                next_lookup_at: literal.is_none().then(Instant::now),
                 dial_count: 0,
-            }));
+            })));
         }
-        let entries = Arc::new(entries);
-        if entries.iter().any(|entry| entry.lock().name.is_some()) {
-            let entries = Arc::downgrade(&entries);
-            thread::Builder::new()
-                .name("resolver".into())
-                .spawn(move || run_lookups(&entries, source_ip))?;
-        }
-        Ok(Self { entries })
+        Ok(Self { entries, lookup })
     }
 
-    /// Returns the address for the next dial, rotating through the addresses of a host name.
+    /// Returns the address for the next dial, rotating through the addresses of a host name, and
+    /// starts a lookup of that name if one is due.
     pub fn select_address(&self, peer: ValidatorIndex) -> Option<SocketAddr> {
-        let mut entry = self.entries[peer.to_usize()].lock();
-        entry.needs_lookup = true;
+        let shared_entry = &self.entries[peer.to_usize()];
+        let mut entry = shared_entry.lock();
+        if (entry.next_lookup_at).is_some_and(|time| time <= Instant::now()) {
+            match self.spawn_lookup(entry.name.clone(), Arc::clone(shared_entry)) {
+                Ok(()) => entry.next_lookup_at = None,
+                Err(error) => tracing::debug!(%error, "cannot start a resolver thread"),
+            }
+        }
         entry.dial_count += 1;
         let index = entry.dial_count.checked_rem(entry.candidates.len())?;
         Some(entry.candidates[index])
     }
+
+    /// A failed lookup keeps the previous addresses.
+    fn spawn_lookup(&self, name: String, entry: Arc<Mutex<Entry>>) -> io::Result<()> {
+        let lookup = Arc::clone(&self.lookup);
+        let run_lookup = move || {
+            let result = lookup(&name)
+                .inspect_err(|error| tracing::debug!(name, %error, "cannot resolve peer address"));
+            let mut entry = entry.lock();
+            entry.next_lookup_at = Some(Instant::now() + LOOKUP_INTERVAL);
+            if let Ok(candidates) = result {
+                entry.candidates = candidates;
+            }
+        };
+        let builder = thread::Builder::new().name("resolver".into());
+        builder.spawn(run_lookup).map(drop)
+    }
 }
 
-/// Runs until the `Resolver` is dropped. A failed lookup keeps the previous addresses.
-fn run_lookups(entries: &Weak<Vec<Mutex<Entry>>>, source_ip: Option<IpAddr>) {
-    let has_source_family =
-        |address: &SocketAddr| source_ip.is_none_or(|ip| ip.is_ipv4() == address.is_ipv4());
-    while let Some(entries) = entries.upgrade() {
-        for entry in entries.iter() {
-            let name = {
-                let mut entry = entry.lock();
-                std::mem::take(&mut entry.needs_lookup).then(|| entry.name.clone())
-            };
-            let Some(name) = name.flatten() else { continue };
-            match name.to_socket_addrs() {
-                Ok(found) => entry.lock().candidates = found.filter(has_source_family).collect(),
-                Err(error) => tracing::debug!(name, %error, "cannot resolve peer address"),
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use parking_lot::RwLock;
+
+    use super::*;
+    use crate::tests::harness::wait_until;
+
+    #[test]
+    fn blocked_lookups_delay_no_other_name_and_are_not_repeated() {
+        let (lock, lookup_count) = (Arc::new(RwLock::new(())), Arc::new(AtomicUsize::new(0)));
+        let _blocking_guard = lock.write();
+        let address = SocketAddr::from(([127, 0, 0, 1], 7000));
+        let (lookup_lock, counter) = (Arc::clone(&lock), Arc::clone(&lookup_count));
+        let lookup: Lookup = Arc::new(move |name| {
+            if name.starts_with("blocked") {
+                counter.fetch_add(1, Ordering::Relaxed);
+                drop(lookup_lock.read());
             }
-        }
-        drop(entries);
-        thread::sleep(LOOKUP_INTERVAL);
+            Ok(vec![address])
+        });
+        let names = ["blocked-0:7000", "blocked-1:7000", "responsive:7000"];
+        let resolver = Resolver::new(names.map(String::from).into(), lookup).unwrap();
+        wait_until("only the third name is resolved", || {
+            let addresses = [0, 1, 2].map(|peer| resolver.select_address(ValidatorIndex(peer)));
+            addresses == [None, None, Some(address)] && lookup_count.load(Ordering::Relaxed) == 2
+        });
     }
 }

@@ -26,7 +26,7 @@ use crate::Lane;
 use crate::link::LinkId;
 
 /// The version of the framing and of the peer messages. Different versions do not connect.
-const PROTOCOL_VERSION: u32 = 1;
+const PROTOCOL_VERSION: u32 = 2;
 /// The DER bytes that precede an Ed25519 public key in a SubjectPublicKeyInfo (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// The DER bytes that precede an Ed25519 seed in a PKCS #8 document (RFC 8410).

@@ -120,3 +120,39 @@ fn timed_out_lane_retains_nothing_while_the_consensus_lane_stays_up() {
     ));
     exchange_on_all_lanes(&mut sender, &mut frozen, b"resumed");
 }
+
+#[test]
+fn banned_peer_is_disconnected_until_its_ban_ends() {
+    let cluster = Cluster::new();
+    let [mut local, mut banned] = cluster.start_connected();
+    local.handle.ban_peer(banned.index, Duration::from_secs(1));
+    wait_until("the ban ends", || {
+        !local.handle.get_peer_counters()[1].is_banned
+    });
+    exchange_on_all_lanes(&mut local, &mut banned, b"after the ban");
+
+    local.handle.ban_peer(banned.index, 10 * TIMEOUT);
+    wait_until("the peer is disconnected", || {
+        local.handle.get_connected_peer_count() == 0
+    });
+    while local.receive_event(SILENCE).is_some() {}
+    banned.wait_for_event(|event| matches!(event, Event::Reset { .. }));
+    banned.send_messages(local.index, Lane::Consensus, ["during the ban".into()]);
+    local.assert_no_event();
+    let counters = local.handle.get_peer_counters()[1];
+    assert_eq!((counters.is_banned, counters.ban_count), (true, 2));
+}
+
+#[test]
+fn two_processes_with_one_key_are_reported_to_the_peer_and_to_both() {
+    let cluster = Cluster::new();
+    let [observer, first, second] = [0, 1, 1].map(|index| cluster.start_validator(index));
+    wait_until("all three processes know of the duplicate key", || {
+        let is_informed =
+            |process: &Validator| process.handle.get_peer_counters()[0].reports_own_duplicate_key;
+        observer.handle.get_peer_counters()[1].has_duplicate_key
+            && is_informed(&first)
+            && is_informed(&second)
+    });
+    assert!(!first.handle.get_peer_counters()[0].has_duplicate_key);
+}

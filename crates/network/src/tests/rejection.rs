@@ -29,10 +29,12 @@ fn assert_closed(mut stream: &TcpStream) {
     }
 }
 
-/// Completes a handshake on the consensus lane as the owner of `key`, and sends `plaintext`.
+/// Completes a handshake on the consensus lane as the owner of `key`, and sends a greeting and
+/// `plaintext`.
 fn send_plaintext(cluster: &Cluster, stream: &mut TcpStream, key: &SecretKey, plaintext: &[u8]) {
     let context = TlsContext::new(&cluster.dealt.genesis, key).unwrap();
     let mut session = context.create_client_session(Lane::Consensus).unwrap();
+    session.writer().write_all(b"\0\0\0\x09process1\0").unwrap();
     session.writer().write_all(plaintext).unwrap();
     session.complete_io(stream).unwrap();
 }

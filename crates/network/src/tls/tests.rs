@@ -100,15 +100,15 @@ fn other_network_other_version_and_missing_protocol_are_rejected() {
     );
     let expected = Err(Error::NoApplicationProtocol);
     assert_eq!(
-        offer_protocols(&[format!("delmora/1/{own_id}/batch")]),
+        offer_protocols(&[format!("delmora/2/{own_id}/batch")]),
         Ok(())
     );
     assert_eq!(
-        offer_protocols(&[format!("delmora/1/{other_id}/batch")]),
+        offer_protocols(&[format!("delmora/2/{other_id}/batch")]),
         expected
     );
     assert_eq!(
-        offer_protocols(&[format!("delmora/2/{own_id}/batch")]),
+        offer_protocols(&[format!("delmora/1/{own_id}/batch")]),
         expected
     );
     assert_eq!(offer_protocols(&[]), expected);
