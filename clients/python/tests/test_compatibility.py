@@ -34,7 +34,7 @@ def test_reference_ids_and_receipt_files_match_the_command_line(devnet, tmp_path
     rows = [{"id": reference, "creditor_member": 1, "amount_minor": 5, "currency": "EUR"} for reference in references]
     input_path, receipts_path = tmp_path / "payments.jsonl", tmp_path / "receipts.jsonl"
     input_path.write_text("\n".join(map(json.dumps, rows)))
-    devnet.run_command("transfer", "submit", input_path, "--receipts", receipts_path)
+    devnet.run_command("transfer", "submit", input_path, "--ignore-leading-zeros", "--receipts", receipts_path)
     proofs = list(read_receipts(devnet.genesis, receipts_path))
     assert [transfer.decode_body().id for transfer, _ in proofs] == list(map(derive_transfer_id, references))
 

@@ -1,9 +1,13 @@
 //! Exact conversion between amount text and integer minor units.
 
+use std::collections::BTreeMap;
 use std::str::FromStr;
 
+use delmora_types::TransferRef;
+use delmora_types::currency::get_decimal_count;
+
 /// The decimal separator that a file uses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DecimalSeparator {
     /// `1,234.56`
     Point,
@@ -25,11 +29,22 @@ impl FromStr for DecimalSeparator {
 
 const GROUP_SEPARATORS: [char; 7] = ['.', ',', ' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
 
-/// Returns the number of decimal digits of an ISO 4217 currency, or `None` for any other code.
-pub fn get_decimal_count(currency: &str) -> Option<usize> {
-    iso_currency::Currency::from_code(currency)?
-        .exponent()
-        .map(usize::from)
+impl DecimalSeparator {
+    pub(crate) fn get_character(self) -> char {
+        match self {
+            Self::Point => '.',
+            Self::Comma => ',',
+        }
+    }
+
+    /// Returns the separator of `text` if it can only mark decimals, as in `0.500` but not in `1.500`.
+    pub(crate) fn find_in_amount(text: &str) -> Option<Self> {
+        match (split_number(text, '.'), split_number(text, ',')) {
+            (Some((_, fraction)), None) if !fraction.is_empty() => Some(Self::Point),
+            (None, Some((_, fraction))) if !fraction.is_empty() => Some(Self::Comma),
+            _ => None,
+        }
+    }
 }
 
 /// Parses `text` as an amount with at most `decimal_count` decimals and returns it in minor units.
@@ -50,8 +65,7 @@ pub fn parse_amount(
         ));
     }
     let (integer_digits, fraction) = match separator {
-        Some(DecimalSeparator::Point) => split_number(text, '.'),
-        Some(DecimalSeparator::Comma) => split_number(text, ','),
+Some(separator) => split_number(text, separator.get_character()),
         None => match (split_number(text, '.'), split_number(text, ',')) {
             (Some(with_point), Some(with_comma)) if with_point != with_comma => {
                 return Err(format!("{text:?} is ambiguous: the separator may mark decimals or thousands; pass --decimal-separator point or comma"));
@@ -108,6 +122,28 @@ pub fn describe_amount(amount_minor: i128, currency: &str) -> String {
     match get_decimal_count(currency) {
         Some(decimal_count) => format!("{currency} {}", format_amount(amount_minor, decimal_count)),
         None => format!("{currency} {amount_minor} minor units"),
+    }
+}
+
+/// The sum of each currency, displayed as `EUR 12.50, JPY 300`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Totals(BTreeMap<String, i128>);
+
+impl Totals {
+    pub(crate) fn add_transfer(&mut self, transfer: TransferRef<'_>) {
+        *self.0.entry(transfer.get_currency().into()).or_default() +=
+            i128::from(transfer.get_amount_minor());
+    }
+}
+
+impl std::fmt::Display for Totals {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let amounts: Vec<_> = self
+            .0
+            .iter()
+            .map(|(currency, total)| describe_amount(*total, currency))
+            .collect();
+        formatter.write_str(&amounts.join(", "))
     }
 }
 

@@ -8,16 +8,19 @@ use anyhow::Result;
 use delmora_types::{MemberId, Slot, TransferKey, TransferRef};
 use uuid::Uuid;
 
-use crate::input::{Column, Row, TransferFile};
+use crate::input::{Column, Row, TransferFile, normalize_line_endings};
 use crate::output::escape_cell;
 
 /// Yields each of `columns` that differs, with its value in the file and in the ledger.
+///
+/// The expiry is no part of a payment, and text equals its form in a CSV export.
 pub(crate) fn iter_differences<'a>(
     columns: impl Iterator<Item = Column>,
     in_file: TransferRef<'a>,
     in_ledger: TransferRef<'a>,
 ) -> impl Iterator<Item = (Column, Cow<'a, str>, Cow<'a, str>)> {
     columns
+        .filter(|column| *column != Column::ExpiresAtMs)
         .map(move |column| {
             (
                 column,
@@ -25,7 +28,10 @@ pub(crate) fn iter_differences<'a>(
                 column.format_value(in_ledger),
             )
         })
-        .filter(|(_, file_value, ledger_value)| file_value != ledger_value)
+        .filter(|(_, file_value, ledger_value)| {
+            file_value != ledger_value
+                && *file_value != normalize_line_endings(escape_cell(ledger_value)).trim()
+        })
 }
 
 /// The number of transfers in each category of a comparison.
@@ -73,6 +79,7 @@ impl<'a> Comparison<'a> {
             "field",
             "file_value",
             "ledger_value",
+            "reference",
         ])?;
         let columns = Column::iter_body_fields()
             .filter(|column| *column == Column::AmountMinor || file.columns.contains(column))
@@ -107,7 +114,7 @@ impl<'a> Comparison<'a> {
             ) {
                 is_different = true;
                 self.write_difference(
-                    ("different", Some(row.line), Some(slot)),
+                    ("different", Some(row), Some(slot)),
                     transfer,
                     [column.get_name(), &file_value, &ledger_value],
                 )?;
@@ -129,7 +136,7 @@ impl<'a> Comparison<'a> {
         self.counts.missing = missing_rows.len() as u64;
         for row in missing_rows {
             self.write_difference(
-                ("missing", Some(row.line), None),
+                ("missing", Some(row), None),
                 row.unsigned.as_ref(),
                 ["", "", ""],
             )?;
@@ -140,10 +147,12 @@ impl<'a> Comparison<'a> {
 
     fn write_difference(
         &mut self,
-        location: (&str, Option<u64>, Option<Slot>),
+        (kind, row, slot): (&str, Option<&Row>, Option<Slot>),
         transfer: TransferRef<'_>,
         field: [&str; 3],
     ) -> Result<()> {
+        let location = (kind, row.map(|row| row.line), slot);
+        let reference = row.map(|row| escape_cell(&row.reference));
         let content = (
             transfer.get_debtor_member(),
             Uuid::from_bytes(transfer.get_id()),
@@ -153,6 +162,6 @@ impl<'a> Comparison<'a> {
         );
         Ok(self
             .writer
-            .serialize((location, content, field.map(escape_cell)))?)
+            .serialize((location, content, field.map(escape_cell), reference))?)
     }
 }

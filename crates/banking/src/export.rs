@@ -6,13 +6,13 @@ use std::pin::pin;
 use anyhow::Result;
 use delmora_client::ChainEvidence;
 use delmora_types::file::FormatVersion;
-use delmora_types::{FinalizedBlock, Outcome, Slot};
+use delmora_types::{FinalizedBlock, Header, Outcome, Slot, TransferRef};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::input::Column;
 use crate::network::Network;
-use crate::output::escape_cell;
+use crate::output::{OutputKind, escape_cell};
 use crate::range::{Range, RangeReader};
 
 /// The format of an export.
@@ -22,6 +22,22 @@ pub enum ExportFormat {
     JsonLines,
     /// One applied transfer per line, safe to open in a spreadsheet.
     Csv,
+}
+
+impl ExportFormat {
+    /// Returns the type of a file in this format.
+    pub fn get_output_kind(self) -> OutputKind {
+        match self {
+            Self::JsonLines => OutputKind {
+                prefix: "{\"slot\":",
+                is_evidence: true,
+            },
+            Self::Csv => OutputKind {
+                prefix: "slot,timestamp,",
+                is_evidence: false,
+            },
+        }
+    }
 }
 
 /// The last line of a JSON Lines export. Its absence reveals a truncated file.
@@ -90,8 +106,7 @@ pub async fn export_blocks(
     let mut reader = RangeReader::open(&network.start_client()?, range).await?;
     let (mut coverage, mut stop) = (Coverage::default(), pin!(stop));
     if format == ExportFormat::Csv {
-        let names: Vec<_> = Column::iter_body_fields().map(Column::get_name).collect();
-        writeln!(writer, "slot,timestamp,{}", names.join(","))?;
+        write_csv_header(&mut writer)?;
     }
     let mut buffer = Vec::new();
     while let Some(block) =
@@ -101,7 +116,10 @@ pub async fn export_blocks(
         match format {
             ExportFormat::JsonLines => append_json_line(&block, &mut buffer)?,
             ExportFormat::Csv if range.contains_timestamp(&block) => {
-                append_csv_rows(&block, &mut buffer)?
+                let applied = block.iter_outcomes().filter_map(|(transfer, outcome)| {
+                    (outcome == Outcome::Applied).then_some(transfer)
+                });
+                write_csv_rows(block.block.get_header(), applied, &mut buffer)?
             }
             ExportFormat::Csv => continue,
         }
@@ -134,8 +152,18 @@ fn append_json_line(value: &impl Serialize, buffer: &mut Vec<u8>) -> Result<()> 
     Ok(())
 }
 
-fn append_csv_rows(block: &FinalizedBlock, buffer: &mut Vec<u8>) -> Result<()> {
-    let header = block.block.get_header();
+pub(crate) fn write_csv_header(mut writer: impl Write) -> Result<()> {
+    let names: Vec<_> = Column::iter_body_fields().map(Column::get_name).collect();
+    let prefix = ExportFormat::Csv.get_output_kind().prefix;
+    Ok(writeln!(writer, "{prefix}{}", names.join(","))?)
+}
+
+/// Appends one row for each of `transfers`, which were applied in the block of `header`.
+pub(crate) fn write_csv_rows<'a>(
+    header: &Header,
+    transfers: impl IntoIterator<Item = TransferRef<'a>>,
+    buffer: &mut Vec<u8>,
+) -> Result<()> {
     let (slot, timestamp) = (
         header.slot.to_string(),
         format!(
@@ -144,10 +172,7 @@ fn append_csv_rows(block: &FinalizedBlock, buffer: &mut Vec<u8>) -> Result<()> {
         ),
     );
     let mut writer = csv::Writer::from_writer(buffer);
-    for (transfer, _) in block
-        .iter_outcomes()
-        .filter(|(_, outcome)| *outcome == Outcome::Applied)
-    {
+    for transfer in transfers {
         writer.write_field(&slot)?;
         writer.write_field(&timestamp)?;
         for column in Column::iter_body_fields() {

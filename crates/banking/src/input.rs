@@ -6,6 +6,7 @@ mod identity;
 mod json_lines;
 mod row;
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::path::Path;
 
@@ -24,7 +25,8 @@ const MAX_FILE_BYTES: u64 = 2 << 30;
 pub struct InputOptions {
     /// The debtor of rows without `debtor_member`.
     pub member: Option<MemberId>,
-    /// Separates the derived ids of this file from those of files with the same rows.
+    /// The identity of a file whose rows have no ids. An empty one names a file that was paid
+    /// before an identity was required.
     pub batch_id: Option<String>,
     /// Resolves amounts such as `1,234`.
     pub decimal_separator: Option<DecimalSeparator>,
@@ -32,6 +34,10 @@ pub struct InputOptions {
     pub encoding: Option<String>,
     /// Columns to skip. Any other unknown column is an error, since it may be a misspelled one.
     pub ignored_columns: Vec<String>,
+    /// Accepts numeric references with leading zeros, which have the id of the same number without them.
+    pub ignores_leading_zeros: bool,
+    /// The rows are looked up and not paid, so they may be an export and have any currency code.
+    pub is_lookup: bool,
 }
 
 /// One validated row.
@@ -39,6 +45,8 @@ pub struct InputOptions {
 pub struct Row {
     /// The line on which the row starts, from 1.
     pub line: u64,
+    /// The `id` value as written, or empty.
+    pub reference: Box<str>,
     /// The row's content, with an all-zero signature.
     pub unsigned: Transfer,
 }
@@ -103,23 +111,18 @@ impl TransferFile {
                 || str::from_utf8(bytes).is_err(),
             "the file is valid UTF-8, which --encoding {label} would garble; omit --encoding"
         );
-        // One line ending, so that line numbers and multi-line text do not depend on the platform.
-        let text = if text.contains('\r') {
-            text.replace("\r\n", "\n").replace('\r', "\n").into()
-        } else {
-            text
-        };
-        let mut collector = RowCollector::new(genesis, options);
+        let text = normalize_line_endings(text);
         ensure!(
             !text.trim_start().starts_with('['),
             "this is a JSON array; expected JSON Lines, with one object on each line"
         );
-        if text.trim_start().starts_with('{') {
-            json_lines::read_rows(&text, &mut collector);
-        } else {
-            csv_file::read_rows(&text, &mut collector)?;
-        }
-        collector.finish()
+        RowCollector::collect_rows(genesis, options, |collector| {
+            if text.trim_start().starts_with('{') {
+                json_lines::read_rows(&text, collector);
+                return Ok(());
+            }
+            csv_file::read_rows(&text, collector)
+        })
     }
 
     /// Validates one transfer that is given as column values, such as command line arguments.
@@ -128,10 +131,19 @@ impl TransferFile {
         genesis: &Genesis,
         options: &InputOptions,
     ) -> Result<Self> {
-        let mut collector = RowCollector::new(genesis, options);
-        collector
-            .add_fields(1, fields.iter().copied())
-            .map_err(|error| anyhow!(error))?;
-        collector.finish()
+        RowCollector::collect_rows(genesis, options, |collector| {
+            collector
+                .add_fields(1, fields.iter().copied())
+                .map_err(|error| anyhow!(error))
+        })
+    }
+}
+
+/// Converts to one line ending, so that line numbers and multi-line text do not depend on the platform.
+pub(crate) fn normalize_line_endings(text: Cow<'_, str>) -> Cow<'_, str> {
+    if text.contains('\r') {
+        text.replace("\r\n", "\n").replace('\r', "\n").into()
+    } else {
+        text
     }
 }

@@ -1,12 +1,14 @@
 //! The work behind `delmora transfer`, `blocks`, `reconcile` and `verify`.
 
 pub mod amount;
+pub mod batch_record;
 mod comparison;
 pub mod export;
 pub mod input;
 pub mod network;
 pub mod output;
 pub mod range;
+mod receipt_file;
 pub mod reconcile;
 pub mod results;
 pub mod status;

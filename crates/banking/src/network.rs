@@ -17,6 +17,8 @@ pub struct Network {
     pub client_config: ClientConfig,
     /// The available signing keys. The first belongs to the default member.
     pub member_keys: Vec<MemberKey>,
+    /// Where the commands keep what they remember between runs.
+    pub state_directory: PathBuf,
 }
 
 #[derive(Deserialize)]
@@ -26,6 +28,7 @@ struct ConfigFile {
     key_file: Option<PathBuf>,
     endpoints: Vec<Endpoint>,
     tls: Option<TlsConfig>,
+    state_directory: Option<PathBuf>,
 }
 
 impl Network {
@@ -40,6 +43,7 @@ impl Network {
             genesis,
             client_config: ClientConfig::new(endpoints),
             member_keys: members,
+            state_directory: directory.join("client-state"),
         })
     }
 
@@ -51,13 +55,19 @@ impl Network {
             )?)?)
         };
         let file = parse_file().with_context(|| path.display().to_string())?;
-        let resolve_path = |relative: PathBuf| path.with_file_name(relative);
-        let genesis = Genesis::load(resolve_path(file.genesis_file))?;
-        let member_key = file
-            .key_file
-            .map(resolve_path)
-            .map(MemberKey::load)
-            .transpose()?;
+        let resolve_path = |setting: &str, relative: PathBuf| {
+            ensure!(
+                !relative.as_os_str().is_empty(),
+                "{}: {setting} is empty; expected a path",
+                path.display()
+            );
+            Ok(path.with_file_name(relative))
+        };
+        let genesis = Genesis::load(resolve_path("genesis_file", file.genesis_file)?)
+            .context("genesis_file")?;
+        let load_key =
+            |relative| MemberKey::load(resolve_path("key_file", relative)?).context("key_file");
+        let member_key = file.key_file.map(load_key).transpose()?;
         if let Some(MemberKey { id, secret_key }) = &member_key {
             let public_key = genesis
                 .find_member_index(*id)
@@ -67,11 +77,18 @@ impl Network {
                 "key_file is not the key of member {id} in genesis_file"
             );
         }
-        let tls = file.tls.map(|tls| TlsConfig {
-            ca_file: resolve_path(tls.ca_file),
-            certificate_file: resolve_path(tls.certificate_file),
-            key_file: resolve_path(tls.key_file),
-        });
+        let resolve_tls = |tls: TlsConfig| {
+            anyhow::Ok(TlsConfig {
+                ca_file: resolve_path("tls.ca_file", tls.ca_file)?,
+                certificate_file: resolve_path("tls.certificate_file", tls.certificate_file)?,
+                key_file: resolve_path("tls.key_file", tls.key_file)?,
+            })
+        };
+        let tls = file.tls.map(resolve_tls).transpose()?;
+        let state_directory = file
+            .state_directory
+            .or_else(|| Some(dirs::state_dir()?.join("delmora")))
+            .unwrap_or_else(|| "client-state".into());
         Ok(Self {
             genesis,
             client_config: ClientConfig {
@@ -79,6 +96,7 @@ impl Network {
                 ..ClientConfig::new(file.endpoints)
             },
             member_keys: member_key.into_iter().collect(),
+            state_directory: resolve_path("state_directory", state_directory)?,
         })
     }
 

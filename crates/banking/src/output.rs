@@ -1,31 +1,46 @@
 //! Output files, spreadsheet-safe text and progress bars.
 
 use std::borrow::Cow;
-use std::io::{self, BufWriter, Write};
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tempfile::NamedTempFile;
 
-const BUFFER_BYTES: usize = 256 << 10;
+pub(crate) const BUFFER_BYTES: usize = 256 << 10;
 const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+
+/// A type of output. A file is replaced only by one of its own type.
+#[derive(Clone, Copy, Debug)]
+pub struct OutputKind {
+    /// The first bytes of every such file.
+    pub prefix: &'static str,
+    /// The file holds proofs, so a replaced one is kept as `NAME.~1~`, `NAME.~2~` and so on.
+    pub is_evidence: bool,
+}
 
 /// A file that appears, with mode 0600, only when it is complete.
 pub struct OutputFile {
     writer: BufWriter<NamedTempFile>,
     path: PathBuf,
+    kind: OutputKind,
 }
 
 impl OutputFile {
-    /// Prepares to replace `path`, which must not be `input` or a special file.
-    pub fn create(path: &Path, input: Option<&Path>) -> Result<Self> {
+    /// Prepares to create `path`, or to replace it if it is empty or of the same `kind`.
+    pub fn create(path: &Path, kind: OutputKind) -> Result<Self> {
         let name = path.display();
         if let Ok(metadata) = path.symlink_metadata() {
             ensure!(metadata.is_file(), "output {name} is not a regular file");
+            let mut prefix = Vec::new();
+            File::open(path)
+                .and_then(|file| file.take(kind.prefix.len() as u64).read_to_end(&mut prefix))
+                .with_context(|| format!("cannot read {name}"))?;
             ensure!(
-                input.and_then(|input| input.canonicalize().ok()) != Some(path.canonicalize()?),
-                "output {name} is also the input file"
+                prefix.is_empty() || prefix == kind.prefix.as_bytes(),
+                "output {name} exists and is not an earlier output of this type; choose another path"
             );
         }
         let path = std::path::absolute(path)?;
@@ -34,6 +49,7 @@ impl OutputFile {
         Ok(Self {
             writer: BufWriter::with_capacity(BUFFER_BYTES, file),
             path,
+            kind,
         })
     }
 
@@ -42,12 +58,30 @@ impl OutputFile {
         let persist_file = || {
             let file = self.writer.into_inner()?;
             file.as_file().sync_all()?;
+            if self.kind.is_evidence
+                && self
+                    .path
+                    .metadata()
+                    .is_ok_and(|metadata| metadata.len() > 0)
+            {
+                let mut backups =
+                    (1..).map(|number| self.path.with_added_extension(format!("~{number}~")));
+                let backup = backups
+                    .find(|backup| !backup.exists())
+                    .expect("the range is unbounded");
+                fs::rename(&self.path, &backup)?;
+                eprintln!("the previous file is now {}", backup.display());
+            }
             file.persist(&self.path)?;
-            let directory = self.path.parent().unwrap_or(&self.path);
-            anyhow::Ok(std::fs::File::open(directory)?.sync_all()?)
+            sync_parent_directory(&self.path)
         };
         persist_file().with_context(|| format!("cannot write {}", self.path.display()))
     }
+}
+
+pub(crate) fn sync_parent_directory(path: &Path) -> Result<()> {
+    let path = std::path::absolute(path)?;
+    Ok(File::open(path.parent().unwrap_or(&path))?.sync_all()?)
 }
 
 impl Write for OutputFile {
@@ -125,15 +159,32 @@ mod tests {
     }
 
     #[test]
-    fn output_appears_only_on_commit_and_never_replaces_the_input() {
+    fn output_appears_on_commit_and_destroys_no_other_file() {
         let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("results.csv");
-        let mut file = OutputFile::create(&path, None).unwrap();
-        file.write_all(b"complete").unwrap();
-        assert!(!path.exists());
-        file.commit().unwrap();
-        assert_eq!(std::fs::read(&path).unwrap(), b"complete");
-        assert!(OutputFile::create(&path, Some(&directory.path().join("./results.csv"))).is_err());
-        assert!(OutputFile::create(directory.path(), None).is_err());
+        let path = directory.path().join("blocks.jsonl");
+        let kind = OutputKind {
+            prefix: "block",
+            is_evidence: true,
+        };
+        for content in ["block 1", "block 2", "block 3"] {
+            let mut file = OutputFile::create(&path, kind).unwrap();
+            file.write_all(content.as_bytes()).unwrap();
+            assert_ne!(fs::read_to_string(&path).unwrap_or_default(), content);
+            file.commit().unwrap();
+        }
+        let contents = ["jsonl.~1~", "jsonl.~2~", "jsonl"]
+            .map(|extension| fs::read_to_string(path.with_extension(extension)).unwrap());
+        assert_eq!(contents, ["block 1", "block 2", "block 3"]);
+        assert!(
+            OutputFile::create(
+                &path,
+                OutputKind {
+                    prefix: "line",
+                    ..kind
+                }
+            )
+            .is_err()
+        );
+        assert!(OutputFile::create(directory.path(), kind).is_err());
     }
 }

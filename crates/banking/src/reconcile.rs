@@ -4,13 +4,21 @@ use std::collections::{BTreeMap, HashMap};
 use std::io::Write;
 
 use anyhow::Result;
+use delmora_types::currency::get_decimal_count;
 use delmora_types::{MemberId, Outcome, TransferRef};
 
-use crate::amount::{describe_amount, format_amount, get_decimal_count};
+use crate::amount::{describe_amount, format_amount};
 pub use crate::comparison::{Comparison, ComparisonCounts};
 use crate::export::Coverage;
 use crate::network::Network;
+use crate::output::OutputKind;
 use crate::range::{Range, RangeReader};
+
+/// The CSV file of [`Positions::write_csv`].
+pub const POSITIONS_OUTPUT: OutputKind = OutputKind {
+    prefix: "member,currency,sent_count,sent_minor,received_count,received_minor,net_minor,net",
+    is_evidence: false,
+};
 
 /// A count and a sum of minor units. An overflow would take 2^63 transfers of the largest amount.
 #[derive(Clone, Copy, Default)]
@@ -73,10 +81,7 @@ impl Positions {
 
     /// Writes one CSV row per member and currency, for `only_member` or for all. Net is received minus sent.
     pub fn write_csv(&self, only_member: Option<MemberId>, mut writer: impl Write) -> Result<()> {
-        writeln!(
-            writer,
-            "member,currency,sent_count,sent_minor,received_count,received_minor,net_minor,net"
-        )?;
+        writeln!(writer, "{}", POSITIONS_OUTPUT.prefix)?;
         for ((member, currency), Position { sent, received }) in self.sort_positions() {
             if only_member.is_none_or(|only_member| only_member == member) {
                 let net_minor = received.amount_minor - sent.amount_minor;

@@ -4,17 +4,21 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use delmora_client::Finality;
-use delmora_types::file::FormatVersion;
-use delmora_types::{Receipt, Slot, Transfer, TransferKey};
+use delmora_types::{Receipt, Slot, Transfer, TransferKey, TransferRef};
 use indicatif::ProgressBar;
-use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::output::{OutputFile, create_progress_bar, escape_cell};
+use crate::amount::describe_amount;
+use crate::output::{OutputFile, OutputKind, create_progress_bar, escape_cell};
+use crate::receipt_file::ReceiptAppender;
 
-const MAX_LISTED_ROW_COUNT: usize = 20;
+pub(crate) const MAX_LISTED_ROW_COUNT: usize = 20;
+const RESULTS_OUTPUT: OutputKind = OutputKind {
+    prefix: "line,debtor_member,id,status,slot,reason",
+    is_evidence: false,
+};
 
 /// The state of one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,12 +61,22 @@ impl RowStatus {
     }
 }
 
-/// One line of a receipts file.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ReceiptLine {
-    pub version: FormatVersion<1>,
-    pub transfer: Transfer,
-    pub receipt: Receipt,
+pub(crate) fn describe_key(key: TransferKey) -> String {
+    format!(
+        "transfer {} of member {}",
+        Uuid::from_bytes(key.id),
+        key.debtor_member
+    )
+}
+
+pub(crate) fn describe_content(transfer: TransferRef<'_>) -> String {
+    format!(
+        "{} to member {}, account {:?}, remittance {:?}",
+        describe_amount(transfer.get_amount_minor().into(), transfer.get_currency()),
+        transfer.get_creditor_member(),
+        transfer.get_creditor_account(),
+        transfer.get_remittance()
+    )
 }
 
 pub(crate) struct RowResult {
@@ -97,7 +111,7 @@ impl RowResult {
 pub struct ResultPaths {
     /// CSV with one line per row.
     pub results: Option<PathBuf>,
-    /// JSON Lines with the transfer and receipt of each finalized row.
+    /// JSON Lines with the transfer and receipt of each finalized row. An existing file is extended.
     pub receipts: Option<PathBuf>,
 }
 
@@ -111,6 +125,13 @@ pub struct Summary {
 }
 
 impl Summary {
+    /// Returns whether a row may still be paid, so that the command has to be run again.
+    pub fn has_open_rows(&self) -> bool {
+        [RowStatus::Pending, RowStatus::NotSent]
+            .iter()
+            .any(|status| self.counts.contains_key(status))
+    }
+
     /// Returns the number of rows that no receipt proves.
     pub fn count_unfinalized(&self) -> u64 {
         self.counts
@@ -138,6 +159,7 @@ impl std::fmt::Display for Summary {
 /// A row's result without its proof.
 struct Record {
     line: u64,
+    reference: Box<str>,
     key: TransferKey,
     status: RowStatus,
     slot: Option<Slot>,
@@ -157,10 +179,13 @@ impl Record {
             .map(|slot| format!(" in slot {slot}"))
             .unwrap_or_default();
         let separator = if reason.is_empty() { "" } else { ": " };
+        let reference = match &*self.reference {
+            text if text.is_empty() || Uuid::try_parse(text).is_ok() => String::new(),
+            text => format!("reference {text:?}, "),
+        };
         format!(
-            "transfer {} of member {}: {}{slot}{separator}{reason}",
-            Uuid::from_bytes(key.id),
-            key.debtor_member,
+            "{reference}{}: {}{slot}{separator}{reason}",
+            describe_key(*key),
             status.get_name()
         )
     }
@@ -170,26 +195,31 @@ impl Record {
 pub struct ResultWriter {
     records: Vec<Record>,
     results: Option<OutputFile>,
-    receipts: Option<OutputFile>,
+    receipts: Option<ReceiptAppender>,
     progress: ProgressBar,
 }
 
 impl ResultWriter {
-    /// Opens the result files for `row_count` rows. Neither may be `input`.
-    pub fn create(paths: &ResultPaths, input: Option<&Path>, row_count: usize) -> Result<Self> {
-        ensure!(
-            paths.results.is_none() || paths.results != paths.receipts,
-            "--output and --receipts name the same file"
-        );
-        let create_file = |path: &Option<PathBuf>| {
-            path.as_ref()
-                .map(|path| OutputFile::create(path, input))
-                .transpose()
+    /// Opens the result files for `row_count` rows.
+    pub fn create(paths: &ResultPaths, row_count: usize) -> Result<Self> {
+        let open_receipts = |path: &Path| {
+            let appender = ReceiptAppender::open(path)
+                .with_context(|| format!("--receipts {}", path.display()))?;
+            let results_path = paths
+                .results
+                .as_ref()
+                .and_then(|path| path.canonicalize().ok());
+            ensure!(
+                results_path != Some(path.canonicalize()?),
+                "--output and --receipts name the same file"
+            );
+            Ok(appender)
         };
+        let create_results = |path| OutputFile::create(path, RESULTS_OUTPUT);
         Ok(Self {
             records: Vec::with_capacity(row_count),
-            results: create_file(&paths.results)?,
-            receipts: create_file(&paths.receipts)?,
+            results: paths.results.as_deref().map(create_results).transpose()?,
+            receipts: paths.receipts.as_deref().map(open_receipts).transpose()?,
             progress: create_progress_bar(row_count as u64, "transfers"),
         })
     }
@@ -197,6 +227,7 @@ impl ResultWriter {
     pub(crate) fn write_result(
         &mut self,
         line: u64,
+        reference: &str,
         key: TransferKey,
         result: RowResult,
     ) -> Result<()> {
@@ -208,6 +239,7 @@ impl ResultWriter {
         } = result;
         self.records.push(Record {
             line,
+            reference: reference.into(),
             key,
             status,
             slot,
@@ -215,26 +247,20 @@ impl ResultWriter {
         });
         self.progress.inc(1);
         if let (Some(receipts), Some((transfer, receipt))) = (&mut self.receipts, proof) {
-            serde_json::to_writer(
-                &mut *receipts,
-                &ReceiptLine {
-                    version: FormatVersion,
-                    transfer,
-                    receipt,
-                },
-            )?;
-            receipts.write_all(b"\n")?;
+            receipts.append_receipt(transfer, receipt)?;
         }
         Ok(())
     }
 
     pub(crate) fn finish(mut self) -> Result<Summary> {
+        self.receipts.map(ReceiptAppender::sync_file).transpose()?;
         self.records.sort_unstable_by_key(|record| record.line);
         if let Some(file) = &mut self.results {
+            writeln!(file, "{},reference", RESULTS_OUTPUT.prefix)?;
             let mut writer = csv::Writer::from_writer(file);
-            writer.write_record(["line", "debtor_member", "id", "status", "slot", "reason"])?;
             for Record {
                 line,
+                reference,
                 key,
                 status,
                 slot,
@@ -248,14 +274,12 @@ impl ResultWriter {
                     status.get_name(),
                     slot,
                     escape_cell(reason),
+                    escape_cell(reference),
                 ))?;
             }
             writer.flush()?;
         }
-        self.results
-            .into_iter()
-            .chain(self.receipts)
-            .try_for_each(OutputFile::commit)?;
+        self.results.map(OutputFile::commit).transpose()?;
         let mut counts = BTreeMap::new();
         for record in &self.records {
             *counts.entry(record.status).or_default() += 1;

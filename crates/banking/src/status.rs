@@ -4,15 +4,15 @@ use anyhow::Result;
 use delmora_client::{Client, Lookup};
 use delmora_types::{Transfer, TransferKey};
 
-use crate::amount::describe_amount;
 use crate::comparison::iter_differences;
 use crate::input::{Column, Row};
 use crate::network::Network;
-use crate::results::{ResultWriter, RowResult, RowStatus, Summary};
+use crate::results::{ResultWriter, RowResult, RowStatus, Summary, describe_content};
 
 /// Looks up one key and describes the finalized content.
 pub async fn look_up_key(
     network: &Network,
+    reference: &str,
     key: TransferKey,
     mut writer: ResultWriter,
 ) -> Result<Summary> {
@@ -21,16 +21,9 @@ pub async fn look_up_key(
         None,
     );
     if let Some((transfer, _)) = &result.proof {
-        let transfer = transfer.as_ref();
-        let amount = describe_amount(transfer.get_amount_minor().into(), transfer.get_currency());
-        result.reason = format!(
-            "{amount} to member {}, account {:?}, remittance {:?}",
-            transfer.get_creditor_member(),
-            transfer.get_creditor_account(),
-            transfer.get_remittance()
-        );
+        result.reason = describe_content(transfer.as_ref());
     }
-    writer.write_result(1, key, result)?;
+    writer.write_result(1, reference, key, result)?;
     writer.finish()
 }
 
@@ -44,7 +37,7 @@ pub async fn look_up_rows(
     let write_lookup = |index: usize, lookup| {
         let row = &rows[index];
         let result = convert_lookup(lookup, Some(&row.unsigned));
-        writer.write_result(row.line, keys[index], result)
+        writer.write_result(row.line, &row.reference, keys[index], result)
     };
     connect_client(network)
         .await?

@@ -10,7 +10,7 @@ use delmora_client::{Client, ClientConfig, Error, Resolution};
 use delmora_types::{MemberId, SecretKey, Slot, Transfer};
 use futures_util::{StreamExt, stream};
 
-use crate::amount::describe_amount;
+use crate::amount::Totals;
 use crate::input::{Column, Row};
 use crate::network::Network;
 use crate::results::{ResultWriter, RowResult, RowStatus, Summary};
@@ -35,18 +35,13 @@ pub fn write_rows(rows: &[Row], mut writer: impl Write) -> Result<()> {
     Ok(writer.flush()?)
 }
 
-/// Returns the total of each currency, such as `EUR 12.50, JPY 300`.
-pub fn describe_totals(rows: &[Row]) -> String {
-    let mut totals = BTreeMap::<&str, i128>::new();
-    for transfer in rows.iter().map(|row| row.unsigned.as_ref()) {
-        *totals.entry(transfer.get_currency()).or_default() +=
-            i128::from(transfer.get_amount_minor());
+/// Returns the total of each currency.
+pub fn compute_totals(rows: &[Row]) -> Totals {
+    let mut totals = Totals::default();
+    for row in rows {
+        totals.add_transfer(row.unsigned.as_ref());
     }
     totals
-        .into_iter()
-        .map(|(currency, total)| describe_amount(total, currency))
-        .collect::<Vec<_>>()
-        .join(", ")
 }
 
 /// Returns the key of every debtor in `rows`, or names the first row whose key is not available.
@@ -112,7 +107,7 @@ pub async fn submit_rows(
     let mut remaining_rows = rows.iter();
     while let Some(results) = chunks.next().await {
         for (result, row) in results?.into_iter().zip(&mut remaining_rows) {
-            writer.write_result(row.line, row.get_key(), result)?;
+            writer.write_result(row.line, &row.reference, row.get_key(), result)?;
         }
     }
     writer.finish()
@@ -137,7 +132,7 @@ async fn skip_finalized_rows<'a>(
             return Ok(());
         }
         let result = RowResult::from_finality(RowStatus::AlreadyFinalized, transfer, finality);
-        writer.write_result(row.line, keys[index], result)
+        writer.write_result(row.line, &row.reference, keys[index], result)
     };
     let mut indices = client.find_finalized_transfers(&keys, report_row).await?;
     indices.extend(changed_indices);

@@ -1,11 +1,10 @@
 //! Audits: data directories, exports and receipts offline, and running validators against the proved chain.
 
 mod live;
+mod receipts;
 mod source;
 
 use std::collections::HashMap;
-use std::fs::File;
-use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -19,10 +18,10 @@ use delmora_types::{
 use url::Url;
 
 pub use self::live::{ValidatorCheck, compare_validators};
-use self::source::{Item, Source, read_line};
+pub use self::receipts::{ReceiptReport, verify_receipts};
+use self::source::{Item, Source};
 use crate::export::Coverage;
 use crate::output::create_progress_bar;
-use crate::results::ReceiptLine;
 
 /// What the audit of one data directory or export established.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -233,23 +232,4 @@ pub fn audit_chains(
         ..report
     };
     Ok(audits.into_iter().map(finish_audit).collect())
-}
-
-/// Verifies every line of a receipts file against `genesis` and returns their number.
-pub fn verify_receipts(genesis: &Genesis, path: &Path) -> Result<u64> {
-    let verifier = ProofVerifier::new(genesis.clone());
-    let mut reader = BufReader::new(File::open(path).with_context(|| path.display().to_string())?);
-    let (mut receipt_count, mut line_count, mut line) = (0, 0, Vec::new());
-    while read_line(&mut reader, &mut line, &mut line_count, genesis)? {
-        receipt_count += 1;
-        let verify_line = || {
-            let ReceiptLine {
-                transfer, receipt, ..
-            } = serde_json::from_slice(&line)?;
-            anyhow::Ok(verifier.verify_receipt(&transfer, &receipt)?)
-        };
-        verify_line().with_context(|| format!("{}: line {line_count}", path.display()))?;
-    }
-    ensure!(receipt_count > 0, "{} has no receipts", path.display());
-    Ok(receipt_count)
 }

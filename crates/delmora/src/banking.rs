@@ -16,6 +16,20 @@ use delmora_banking::network::Network;
 use delmora_banking::range::{Range, TimeMs};
 use delmora_types::{Genesis, MemberId, Slot};
 
+/// The error of a command whose transfers may still take effect. It has its own exit status.
+#[derive(Debug)]
+pub struct OutcomeOpen(String);
+
+impl OutcomeOpen {
+    pub const EXIT_STATUS: u8 = 3;
+}
+
+impl std::fmt::Display for OutcomeOpen {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
 #[derive(Args)]
 #[command(next_help_heading = "Network")]
 struct NetworkArguments {
@@ -65,7 +79,7 @@ struct InputArguments {
     /// The paying member [default: the configured key's member, or a devnet's first].
     #[arg(long, value_name = "ID")]
     member: Option<u32>,
-    /// Makes rows without an id distinct from equal rows of other files, such as last month's payroll.
+    /// The unique name of a file whose rows have no id, such as payroll-2027-01.
     #[arg(long, value_name = "NAME")]
     batch_id: Option<String>,
     /// Resolves amounts such as 1,234.
@@ -77,9 +91,13 @@ struct InputArguments {
     /// Skips a column. May be repeated.
     #[arg(long, value_name = "NAME")]
     ignore_column: Vec<String>,
+    /// States that references such as 000777 and 777 name the same payment.
+    #[arg(long)]
+    ignore_leading_zeros: bool,
 }
 
 impl InputArguments {
+    /// Returns the options for rows that are looked up and not paid.
     fn into_options(self, network: &Network) -> InputOptions {
         InputOptions {
             member: self.member.map(MemberId).or(network.get_default_member()),
@@ -87,6 +105,8 @@ impl InputArguments {
             decimal_separator: self.decimal_separator,
             encoding: self.encoding,
             ignored_columns: self.ignore_column,
+            ignores_leading_zeros: self.ignore_leading_zeros,
+            is_lookup: true,
         }
     }
 }

@@ -65,7 +65,11 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            if error.is::<banking::OutcomeOpen>() {
+                banking::OutcomeOpen::EXIT_STATUS.into()
+            } else {
+                ExitCode::FAILURE
+            }
         }
     }
 }

@@ -5,6 +5,8 @@ use std::borrow::Cow;
 use delmora_types::TransferRef;
 use uuid::Uuid;
 
+use super::InputOptions;
+
 /// A CSV column or JSON key. All but `Amount` are fields of the transfer body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 
@@ -90,12 +92,14 @@ impl Column {
     /// Resolves the names of a header or JSON object; `None` marks an ignored one.
     pub(super) fn resolve_names<'a>(
         names: impl Iterator<Item = &'a str>,
-        ignored_names: &[String],
+        options: &InputOptions,
     ) -> Result<Vec<Option<Self>>, String> {
         let mut columns = Vec::new();
         for name in names {
             let is_ignored = name == "signature"
-                || ignored_names
+                || (options.is_lookup && matches!(name, "slot" | "timestamp"))
+                || options
+                    .ignored_columns
                     .iter()
                     .any(|ignored| is_same_name(ignored, name));
             let column = Self::find_by_name(name).filter(|_| !is_ignored);

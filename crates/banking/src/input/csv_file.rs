@@ -14,11 +14,12 @@ const MIN_ROW_FIELD_COUNT: usize = 3;
 
 pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<()> {
     let (title_line_count, offset, delimiter) = find_header(text)?;
+    collector.csv_delimiter = Some(delimiter);
     let table = &text[offset..];
     let mut reader = create_reader(table, delimiter);
     let (mut header, mut record) = (StringRecord::new(), StringRecord::new());
     reader.read_record(&mut header)?;
-    let columns = Column::resolve_names(header.iter(), &collector.options.ignored_columns)
+    let columns = Column::resolve_names(header.iter(), collector.options)
         .map_err(|error| anyhow!("line {}: {error}", title_line_count + 1))?;
     let named_count = header
         .iter()
@@ -37,7 +38,15 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
             + position.line()
             + source.bytes().take_while(|byte| *byte == b'\n').count() as u64;
         let is_unnamed = |index: usize| header.get(index).is_none_or(|name| name.trim().is_empty());
-        let result = if let Some((index, value)) = record
+        let is_multiline = record.as_slice().contains('\n');
+        let result = if is_multiline && source.matches('"').count() % 2 == 1 {
+            Err("a quotation mark is not closed".into())
+        } else if is_multiline && count_row_lines(source, delimiter, named_count) > 1 {
+            Err(format!(
+                "a quoted value runs through line {} and contains what looks like another row; remove the stray quotation mark, or use JSON Lines for such text",
+                line + record.as_slice().matches('\n').count() as u64
+            ))
+        } else if let Some((index, value)) = record
             .iter()
             .enumerate()
             .find(|(index, value)| is_unnamed(*index) && !value.trim().is_empty())
@@ -52,10 +61,6 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
                 "expected {named_count} fields, found {}",
                 record.len()
             ))
-        } else if record.iter().any(|value| value.contains('\n'))
-            && source.matches('"').count() % 2 == 1
-        {
-            Err("a quotation mark is not closed".into())
         } else {
             collector.add_fields(
                 line,
@@ -68,6 +73,17 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
         collector.record_result(line, result);
     }
     Ok(())
+}
+
+/// Counts the lines of one record that could be rows if its quotation marks were text: they have
+/// enough fields, and a number among them.
+fn count_row_lines(source: &str, delimiter: u8, field_count: usize) -> usize {
+    let is_row = |line: &&str| {
+        let mut fields = line.split(char::from(delimiter));
+        fields.clone().count() >= field_count
+            && fields.any(|field| field.trim_matches([' ', '"']).parse::<u32>().is_ok())
+    };
+    source.lines().filter(is_row).count()
 }
 
 fn create_reader(text: &str, delimiter: u8) -> Reader<&[u8]> {

@@ -26,19 +26,29 @@ const MONTHS: [&str; 12] = [
 ];
 
 /// Returns the id that an `id` value names: a UUID itself, or the hash of any other reference.
-pub fn parse_id(text: &str) -> Result<[u8; 16], String> {
+///
+/// `0777` and `777` have one id, so the first is refused unless `ignores_leading_zeros`.
+pub fn parse_id(text: &str, ignores_leading_zeros: bool) -> Result<[u8; 16], String> {
     if let Ok(uuid) = Uuid::try_parse(text) {
         return Ok(uuid.into_bytes());
     }
-    if is_rewritable(text) {
-        return Err(format!(
-            "{text:?} looks like a date or number that a spreadsheet would rewrite into another id; add a prefix such as REF-"
-        ));
+    if !ignores_leading_zeros {
+        check_leading_zeros(text)?;
     }
     Ok(build_uuid(&Hash::compute_in_domain(
         "delmora/v1/reference-id",
         &[normalize_text(text).as_bytes()],
     )))
+}
+
+pub(super) fn check_leading_zeros(text: &str) -> Result<(), String> {
+    if !(is_integer(text) && text.len() > 1 && text.starts_with('0')) {
+        return Ok(());
+    }
+    Err(format!(
+        "{text:?} is ambiguous: leading zeros are not part of an id, so it names the same payment as {:?}. If that is intended, as for a file that was submitted before, pass --ignore-leading-zeros; otherwise add a prefix such as REF-",
+        normalize_text(text)
+    ))
 }
 
 /// Derives ids from content. Identical rows are numbered, so each is paid once in any row order.

@@ -47,7 +47,7 @@ fn read_row(line: u64, source: &str, collector: &mut RowCollector<'_>) -> Result
         })?;
     let columns = Column::resolve_names(
         entries.iter().map(|(name, _)| name.as_str()),
-        &collector.options.ignored_columns,
+        collector.options,
     )?;
     let mut fields = Vec::with_capacity(entries.len());
     for (column, (name, value)) in columns.into_iter().zip(&entries) {

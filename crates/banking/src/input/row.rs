@@ -2,14 +2,19 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
+use delmora_types::currency::{check_currency_code, get_decimal_count};
 use delmora_types::{Genesis, MemberId, Signature, TransferBody, TransferKey};
+use uuid::Uuid;
 
-use super::identity::{ContentIds, is_rewritable, is_scientific_notation, parse_id};
+use super::identity::{
+    ContentIds, check_leading_zeros, is_rewritable, is_scientific_notation, parse_id,
+};
 use super::{Column, InputOptions, Row, TransferFile};
-use crate::amount::{get_decimal_count, parse_amount};
+use crate::amount::{DecimalSeparator, parse_amount};
 
 const MAX_LISTED_ERROR_COUNT: usize = 20;
+const DIGIT_GROUP_LENGTH: usize = 3;
 const TEXT_COLUMNS: [Column; 3] = [
     Column::DebtorAccount,
     Column::CreditorAccount,
@@ -49,6 +54,13 @@ impl<'a> Fields<'a> {
 pub(super) struct RowCollector<'a> {
     genesis: &'a Genesis,
     pub options: &'a InputOptions,
+    /// Set for CSV, which a spreadsheet may have saved or may save again.
+    pub csv_delimiter: Option<u8>,
+    /// The decimal separators of the unambiguous amounts, collected only if an amount needs them.
+    observed_separators: Option<BTreeSet<DecimalSeparator>>,
+    /// The decimal separator that resolves amounts such as KWD `1.250`.
+    inferred_separator: Option<DecimalSeparator>,
+    needs_separator: bool,
     rows: Vec<Row>,
     columns: BTreeSet<Column>,
     lines_by_key: HashMap<TransferKey, u64>,
@@ -60,10 +72,47 @@ pub(super) struct RowCollector<'a> {
 }
 
 impl<'a> RowCollector<'a> {
-    pub fn new(genesis: &'a Genesis, options: &'a InputOptions) -> Self {
+    /// Validates the rows that `read_rows` adds. If an amount depends on the decimal separator of
+    /// the other rows, two more passes find and apply it.
+    pub fn collect_rows(
+        genesis: &'a Genesis,
+        options: &'a InputOptions,
+        read_rows: impl Fn(&mut Self) -> Result<()>,
+    ) -> Result<TransferFile> {
+        let run_pass = |observed_separators, inferred_separator| {
+            let mut collector = Self {
+                observed_separators,
+                inferred_separator,
+                ..Self::new(genesis, options)
+            };
+            (read_rows(&mut collector), collector)
+        };
+        let (mut result, mut collector) = run_pass(None, None);
+        if collector.needs_separator {
+            drop(collector);
+            let separator = run_pass(Some(BTreeSet::new()), None).1.infer_separator();
+            (result, collector) = run_pass(None, separator);
+        }
+        result.and_then(|()| collector.finish())
+    }
+
+    /// Without evidence in the amounts, only CSV with another delimiter may have decimal commas.
+    fn infer_separator(&self) -> Option<DecimalSeparator> {
+        match Vec::from_iter(self.observed_separators.as_ref()?)[..] {
+            [separator] => Some(*separator),
+            [] if matches!(self.csv_delimiter, None | Some(b',')) => Some(DecimalSeparator::Point),
+            _ => None,
+        }
+    }
+
+    fn new(genesis: &'a Genesis, options: &'a InputOptions) -> Self {
         Self {
             genesis,
             options,
+            csv_delimiter: None,
+            observed_separators: None,
+            inferred_separator: None,
+            needs_separator: false,
             rows: Vec::new(),
             columns: BTreeSet::new(),
             lines_by_key: HashMap::new(),
@@ -95,7 +144,11 @@ impl<'a> RowCollector<'a> {
                 fields.get_text(Column::Id)
             ));
         }
-        self.rows.push(Row { line, unsigned });
+        self.rows.push(Row {
+            line,
+            reference: fields.get_text(Column::Id).into(),
+            unsigned,
+        });
         Ok(())
     }
 
@@ -107,7 +160,7 @@ impl<'a> RowCollector<'a> {
         }
     }
 
-    pub fn finish(self) -> Result<TransferFile> {
+    fn finish(self) -> Result<TransferFile> {
         if self.error_count > 0 {
             let omission = if self.error_count > self.errors.len() {
                 format!(" (the first {} follow)", self.errors.len())
@@ -121,17 +174,23 @@ impl<'a> RowCollector<'a> {
             );
         }
         ensure!(!self.rows.is_empty(), "the file has no transfer rows");
-        ensure!(
-            self.options.batch_id.is_none() || self.has_ids == Some(false),
-            "--batch-id applies only to rows without an id"
-        );
+        match (&self.options.batch_id, self.has_ids) {
+            (Some(_), Some(true)) => bail!("--batch-id applies only to rows without an id"),
+            (None, Some(false)) => bail!(
+                "the rows have no id, so they cannot be told from equal rows of another file, such as last month's rent. Add an id column, or name this file with --batch-id. A file that was already submitted without either needs --batch-id '', because any other identity would pay it again"
+            ),
+            (Some(batch_id), _) if !self.options.ignores_leading_zeros => {
+                check_leading_zeros(batch_id).map_err(|reason| anyhow!("--batch-id: {reason}"))?;
+            }
+            _ => {}
+        }
         Ok(TransferFile {
             rows: self.rows,
             columns: self.columns,
         })
     }
 
-    fn parse_body(&self, fields: &Fields<'_>) -> Result<TransferBody, String> {
+    fn parse_body(&mut self, fields: &Fields<'_>) -> Result<TransferBody, String> {
         let debtor_member = match self.options.member {
             Some(member) if fields.get_text(Column::DebtorMember).is_empty() => self
                 .check_member(member)
@@ -140,9 +199,12 @@ impl<'a> RowCollector<'a> {
         };
         let currency =
             fields.parse_required(Column::Currency, |text| Ok(text.to_ascii_uppercase()))?;
+        if !self.options.is_lookup {
+            check_currency_code(&currency).map_err(|error| error.to_string())?;
+        }
         let [debtor_account, creditor_account, remittance] = TEXT_COLUMNS.map(|column| {
             fields
-                .parse_optional(column, parse_text)
+                .parse_optional(column, |text| self.parse_text(text))
                 .map(Option::unwrap_or_default)
         });
         Ok(TransferBody {
@@ -172,10 +234,20 @@ impl<'a> RowCollector<'a> {
             .ok_or_else(|| format!("member {member} is not in genesis"))
     }
 
-    fn parse_amount_minor(&self, fields: &Fields<'_>, currency: &str) -> Result<u64, String> {
+    fn parse_amount_minor(&mut self, fields: &Fields<'_>, currency: &str) -> Result<u64, String> {
         let separator = self.options.decimal_separator;
         let major = fields.parse_optional(Column::Amount, |text| {
             let decimal_count = get_decimal_count(currency).ok_or_else(|| format!("currency {currency:?} has no ISO 4217 minor unit; correct it or use amount_minor"))?;
+            if let Some(separators) = &mut self.observed_separators {
+                separators.extend(DecimalSeparator::find_in_amount(text));
+            }
+            let result = parse_amount(text, decimal_count, separator);
+            if result.is_ok() || separator.is_some() || decimal_count < DIGIT_GROUP_LENGTH {
+                return result;
+            }
+            // Inference selects only the decimal reading, never the one that is 1,000 times larger.
+            self.needs_separator = true;
+            let separator = self.inferred_separator.filter(|separator| text.contains(separator.get_character()));
             parse_amount(text, decimal_count, separator)
         })?;
         let minor = fields.parse_optional(Column::AmountMinor, |text| {
@@ -202,12 +274,34 @@ impl<'a> RowCollector<'a> {
         }
     }
 
+    fn is_rewritable(&self, text: &str) -> bool {
+        self.csv_delimiter.is_some() && is_rewritable(text)
+    }
+
+    fn parse_text(&self, text: &str) -> Result<String, String> {
+        if self.csv_delimiter.is_some() && is_scientific_notation(text) {
+            return Err(format!(
+                "{text:?} is a number that a spreadsheet has rounded; format the column as text and restore its digits"
+            ));
+        }
+        Ok(text.to_owned())
+    }
+
+    fn parse_reference(&self, text: &str) -> Result<[u8; 16], String> {
+        if Uuid::try_parse(text).is_err() && self.is_rewritable(text) {
+            return Err(format!(
+                "{text:?} looks like a date or number that a spreadsheet would rewrite into another id; add a prefix such as REF-, or use JSON Lines"
+            ));
+        }
+        parse_id(text, self.options.ignores_leading_zeros)
+    }
+
     fn determine_id(
         &mut self,
         fields: &Fields<'_>,
         body: &TransferBody,
     ) -> Result<[u8; 16], String> {
-        let id = fields.parse_optional(Column::Id, parse_id)?;
+        let id = fields.parse_optional(Column::Id, |text| self.parse_reference(text))?;
         if *self.has_ids.get_or_insert(id.is_some()) != id.is_some() {
             return Err("id: some rows have an id and others do not".into());
         }
@@ -216,7 +310,7 @@ impl<'a> RowCollector<'a> {
         }
         if let Some(column) = TEXT_COLUMNS
             .into_iter()
-            .find(|column| is_rewritable(fields.get_text(*column)))
+            .find(|column| self.is_rewritable(fields.get_text(*column)))
         {
             let (name, text) = (column.get_name(), fields.get_text(column));
             return Err(format!(
@@ -236,13 +330,4 @@ fn parse_integer<T: std::str::FromStr>(text: &str) -> Result<T, String> {
             8 * size_of::<T>()
         )
     })
-}
-
-fn parse_text(text: &str) -> Result<String, String> {
-    if is_scientific_notation(text) {
-        return Err(format!(
-            "{text:?} is a number that a spreadsheet has rounded; format the column as text and restore its digits"
-        ));
-    }
-    Ok(text.to_owned())
 }

@@ -1,7 +1,6 @@
 //! Stored blocks: a validator's archive or an export.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -9,6 +8,7 @@ use delmora_storage::{ArchiveReader, ColdStoreConfig};
 use delmora_types::{FinalizedBlock, Genesis, Slot};
 
 use crate::export::Trailer;
+use crate::receipt_file::iter_lines;
 
 /// JSON needs up to 6 bytes for each byte of text.
 const JSON_EXPANSION: usize = 8;
@@ -25,9 +25,7 @@ pub(super) enum Source {
         last_slot: Slot,
     },
     Export {
-        reader: BufReader<File>,
-        line_count: u64,
-        genesis: Genesis,
+        lines: Box<dyn Iterator<Item = Result<(u64, Vec<u8>)>>>,
     },
 }
 
@@ -39,16 +37,20 @@ impl Source {
     ) -> Result<Self> {
         if path.metadata()?.is_dir() {
             let reader = ArchiveReader::open(path, cold_store)?;
+            let first_slot = reader.read_first_local_slot()?;
+            ensure!(
+                cold_store.is_some() || first_slot == Slot(1),
+                "the blocks before slot {first_slot} are not in this directory; pass the validator's cold store with --cold-store URL"
+            );
             return Ok(Self::Archive {
                 last_slot: reader.read_last_slot()?,
                 reader,
                 next_slot: Slot(1),
             });
         }
+        let max_line_bytes = JSON_EXPANSION * genesis.get_parameters().max_block_bytes + (1 << 20);
         Ok(Self::Export {
-            reader: BufReader::new(File::open(path)?),
-            line_count: 0,
-            genesis: genesis.clone(),
+            lines: Box::new(iter_lines(File::open(path)?, max_line_bytes)),
         })
     }
 
@@ -76,18 +78,11 @@ impl Source {
                 *next_slot = next_slot.next();
                 Ok(Some(Item::Block(block)))
             }
-            Self::Export {
-                reader,
-                line_count,
-                genesis,
-            } => {
-                let mut line = Vec::new();
-                let mut parse_line = || {
-                    read_line(reader, &mut line, line_count, genesis)?
-                        .then(|| parse_item(&line))
-                        .transpose()
+            Self::Export { lines } => {
+                let parse_line = |(number, line): (u64, Vec<u8>)| {
+                    parse_item(&line).with_context(|| format!("line {number}"))
                 };
-                parse_line().with_context(|| format!("line {line_count}"))
+                lines.next().transpose()?.map(parse_line).transpose()
             }
         }
     }
@@ -109,27 +104,5 @@ fn parse_item(line: &[u8]) -> Result<Item> {
                 }
             },
         )?)),
-    }
-}
-
-/// Reads the next line that is not blank into `line`, and returns false at the end of the file.
-pub(super) fn read_line(
-    reader: &mut impl BufRead,
-    line: &mut Vec<u8>,
-    line_count: &mut u64,
-    genesis: &Genesis,
-) -> Result<bool> {
-    let max_bytes = JSON_EXPANSION * genesis.get_parameters().max_block_bytes + (1 << 20);
-    loop {
-        line.clear();
-        *line_count += 1;
-        let byte_count = reader.take(max_bytes as u64).read_until(b'\n', line)?;
-        ensure!(
-            byte_count < max_bytes,
-            "the line exceeds the limit of {max_bytes} bytes"
-        );
-        if byte_count == 0 || !line.trim_ascii().is_empty() {
-            return Ok(byte_count > 0);
-        }
     }
 }

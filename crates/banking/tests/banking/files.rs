@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
+use delmora_banking::input::Column;
 use delmora_banking::submit::write_rows;
 use delmora_types::Parameters;
 use delmora_types::dealer::deal_network;
@@ -58,7 +59,7 @@ fn reads_the_values_and_lines_of_a_plain_file() {
 
 #[test]
 fn saved_reordered_and_converted_files_yield_the_same_transfers() {
-    let options = get_default_options();
+    let options = get_batch_options("january");
     let expected = collect_transfers(PLAIN.as_bytes(), &options);
     assert_eq!(expected.len(), 3);
     let spreadsheet = "\u{feff}sep=;\r\nPayments;;;;;\r\n\r\nCurrency;Creditor Member; Amount ;Remittance;Creditor account;\r\n\
@@ -74,11 +75,14 @@ fn saved_reordered_and_converted_files_yield_the_same_transfers() {
         {"creditor_member": 2, "amount_minor": 3, "currency": "JPY", "creditor_account": "A"}"#;
     let mut dry_run = Vec::new();
     write_rows(&parse_text(&GENESIS, PLAIN).rows, &mut dry_run).unwrap();
+    assert_eq!(
+        collect_transfers(&dry_run, &get_default_options()),
+        expected
+    );
     for variant in [
         spreadsheet.as_bytes(),
         &utf16,
         json_lines.as_bytes(),
-        &dry_run,
         PLAIN.replace('\n', "\r").as_bytes(),
     ] {
         assert_eq!(collect_transfers(variant, &options), expected);
@@ -101,7 +105,7 @@ fn saved_reordered_and_converted_files_yield_the_same_transfers() {
 
 #[test]
 fn ids_survive_lossy_saving_and_change_with_the_batch_id() {
-    let options = get_default_options();
+    let options = get_batch_options("january");
     let expected = collect_ids(PLAIN, &options);
     assert_eq!(
         collect_ids(
@@ -137,7 +141,7 @@ fn the_point_of_a_json_number_is_always_decimal() {
     );
     let options = InputOptions {
         decimal_separator: Some("comma".parse().unwrap()),
-        ..get_default_options()
+        ..get_batch_options("january")
     };
     assert!(TransferFile::parse(text.as_bytes(), &GENESIS, &options).is_err());
 }
@@ -145,18 +149,19 @@ fn the_point_of_a_json_number_is_always_decimal() {
 /// A change of these values would pay every old file again.
 #[test]
 fn id_derivations_are_pinned() {
-    let get_id = |text| {
-        collect_ids(text, &get_default_options())
-            .first()
-            .unwrap()
-            .to_string()
-    };
+    let get_id = |text, options| collect_ids(text, &options).first().unwrap().to_string();
     assert_eq!(
-        get_id("creditor_member,amount,currency\n1,5,EUR"),
+        get_id(
+            "creditor_member,amount,currency\n1,5,EUR",
+            get_batch_options("")
+        ),
         "a53bc521-f6a3-82ae-a701-0a44ff14977b"
     );
     assert_eq!(
-        get_id("id,creditor_member,amount,currency\nINV-7,1,5,EUR"),
+        get_id(
+            "id,creditor_member,amount,currency\nINV-7,1,5,EUR",
+            get_default_options()
+        ),
         "9b4dbd67-7833-803b-a3dd-ce69c5eb7131"
     );
 }
@@ -174,14 +179,17 @@ fn bad_input_is_named_by_line_and_field() {
             "A,1,5.5,JPY,",
             "line 2: amount: \"5.5\" has more than 0 decimals",
         ),
-        ("A,1,5,EUX,", "line 2: amount: currency \"EUX\""),
+        (
+            "A,1,5,EUX,",
+            "line 2: invalid currency: \"EUX\" is not an ISO 4217 code",
+        ),
         (
             "A,9,5,EUR,",
             "line 2: creditor_member: member 9 is not in genesis",
         ),
         ("A,1,,EUR,", "line 2: amount: a value is required"),
         (
-            "01,1,5,EUR,\n1,1,6,EUR,",
+            "1,1,5,EUR,\n1,1,6,EUR,",
             "line 3: id: \"1\" repeats the id of line 2",
         ),
         ("A,1,5,EUR,\n,1,5,EUR,", "line 3: id: some rows have an id"),
@@ -211,9 +219,23 @@ fn bad_input_is_named_by_line_and_field() {
             "line 2: invalid remittance: 4097 bytes",
         ),
         ("", "no transfer rows"),
+        (",1,5,EUR,Rent", "the rows have no id"),
+        ("000777,1,5,EUR,", "line 2: id: \"000777\" is ambiguous"),
+        (
+            "A,1,1,EUR,\"Monitor 27\nB,1,2,EUR,rent\nC,1,3,EUR,Monitor 24\"",
+            "line 2: a quoted value runs through line 4",
+        ),
+        (
+            "\"A,1,1,EUR,x\nB\",1,2,EUR,y",
+            "line 2: a quoted value runs through line 3",
+        ),
     ];
     let file_cases = [
         ("", "no header"),
+        (
+            "id,creditor_member,amount_minor,currency\nA,1,5,ERU",
+            "line 2: invalid currency",
+        ),
         ("PK\u{3}\u{4}", "save the sheet as CSV"),
         (
             "creditor_member,amount,currency,remitance\n1,5,EUR,x",
@@ -259,11 +281,51 @@ fn bad_input_is_named_by_line_and_field() {
     }
 }
 
+#[test]
+fn three_decimals_follow_the_separator_of_the_file() {
+    for (delimiter, amounts, expected) in [
+        (",", &["1.250", "0.500", "1234.500"][..], Some(1250)),
+        (",", &["1.250"], Some(1250)),
+        (";", &["1,250", "0,500"], Some(1250)),
+        (";", &["1.250", "0.500"], Some(1250)),
+        (";", &["1.250"], None),
+        (";", &["1.250", "0,500"], None),
+        (";", &["1.250", "0,500", "0.500"], None),
+        (",", &["\"1,250\""], None),
+    ] {
+        let mut text = ["creditor_member", "currency", "amount"].join(delimiter);
+        text.extend(
+            amounts
+                .iter()
+                .map(|amount| ["\n1", "KWD", amount].join(delimiter)),
+        );
+        let file = TransferFile::parse(text.as_bytes(), &GENESIS, &get_batch_options("january"));
+        let amount_minor = file
+            .ok()
+            .map(|file| file.rows[0].unsigned.as_ref().get_amount_minor());
+        assert_eq!(amount_minor, expected, "{text}");
+    }
+}
+
+#[test]
+fn spreadsheet_rules_do_not_apply_to_arguments() {
+    for id in ["2027-01", "12345678901234567890"] {
+        let fields = [
+            (Column::Id, id),
+            (Column::CreditorMember, "1"),
+            (Column::Amount, "1.250"),
+            (Column::Currency, "KWD"),
+        ];
+        let file = TransferFile::from_fields(&fields, &GENESIS, &get_default_options()).unwrap();
+        assert_eq!(file.rows[0].unsigned.as_ref().get_amount_minor(), 1250);
+    }
+}
+
 proptest::proptest! {
     #[test]
     fn arbitrary_rows_yield_transfers_or_an_error(rows in "([0-2]|EUR|[,;\"\n\r .é{}]){0,40}") {
         let text = format!("creditor_member,amount,currency,remittance\n{rows}");
-        if let Ok(file) = TransferFile::parse(text.as_bytes(), &GENESIS, &get_default_options()) {
+        if let Ok(file) = TransferFile::parse(text.as_bytes(), &GENESIS, &get_batch_options("january")) {
             assert!(file.rows.iter().all(|row| row.unsigned.as_ref().get_currency() == "EUR"));
         }
     }

@@ -2,6 +2,7 @@
 
 mod files;
 mod payments;
+mod samples;
 mod settlement;
 
 use delmora_banking::input::{InputOptions, TransferFile};
@@ -17,8 +18,21 @@ fn get_default_options() -> InputOptions {
     }
 }
 
+fn get_batch_options(batch_id: &str) -> InputOptions {
+    InputOptions {
+        batch_id: Some(batch_id.into()),
+        ..get_default_options()
+    }
+}
+
+/// Parses a file whose first column is `id`, or else one with a batch id.
 fn parse_text(genesis: &Genesis, text: &str) -> TransferFile {
-    TransferFile::parse(text.as_bytes(), genesis, &get_default_options()).unwrap()
+    let options = if text.starts_with("id") {
+        get_default_options()
+    } else {
+        get_batch_options("january")
+    };
+    TransferFile::parse(text.as_bytes(), genesis, &options).unwrap()
 }
 
 async fn start_network() -> (MockNetwork, Network) {
@@ -27,6 +41,7 @@ async fn start_network() -> (MockNetwork, Network) {
         genesis: mock.keys.genesis.clone(),
         client_config: ClientConfig::new(mock.endpoints.clone()),
         member_keys: mock.keys.member_keys.clone(),
+        state_directory: env!("CARGO_TARGET_TMPDIR").into(),
     };
     (mock, network)
 }

@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use delmora_banking::batch_record::record_batch;
 use delmora_banking::results::{ResultPaths, ResultWriter, RowStatus, Summary};
 use delmora_banking::status::look_up_rows;
 use delmora_banking::submit::submit_rows;
@@ -16,12 +17,7 @@ async fn submit_text(
     paths: &ResultPaths,
 ) -> anyhow::Result<Summary> {
     let rows = parse_text(&network.genesis, text).rows;
-    submit_rows(
-        network,
-        &rows,
-        ResultWriter::create(paths, None, rows.len())?,
-    )
-    .await
+    submit_rows(network, &rows, ResultWriter::create(paths, rows.len())?).await
 }
 
 #[tokio::test]
@@ -114,10 +110,20 @@ async fn result_files_hold_statuses_and_receipts_that_verify_offline() {
             .collect::<Vec<_>>(),
         ["status", "finalized", "expired"]
     );
-    assert_eq!(verify_receipts(&network.genesis, &receipts).unwrap(), 1);
+    assert_eq!(
+        verify_receipts(&network.genesis, &receipts, None)
+            .unwrap()
+            .transfer_count,
+        1
+    );
     let padded = format!(" \n{}\r\n", std::fs::read_to_string(&receipts).unwrap());
     std::fs::write(&receipts, padded).unwrap();
-    assert_eq!(verify_receipts(&network.genesis, &receipts).unwrap(), 1);
+    assert_eq!(
+        verify_receipts(&network.genesis, &receipts, None)
+            .unwrap()
+            .transfer_count,
+        1
+    );
     std::fs::write(
         &receipts,
         std::fs::read_to_string(&receipts)
@@ -125,7 +131,7 @@ async fn result_files_hold_statuses_and_receipts_that_verify_offline() {
             .replace("\"500\"", "\"501\""),
     )
     .unwrap();
-    assert!(verify_receipts(&network.genesis, &receipts).is_err());
+    assert!(verify_receipts(&network.genesis, &receipts, None).is_err());
 }
 
 #[tokio::test]
@@ -149,13 +155,9 @@ async fn status_needs_no_key_and_names_the_field_of_a_conflict() {
             .starts_with("line 2: debtor_member")
     );
     let rows = parse_text(&network.genesis, edited).rows;
-    let summary = look_up_rows(
-        &network,
-        &rows,
-        ResultWriter::create(&paths, None, 3).unwrap(),
-    )
-    .await
-    .unwrap();
+    let summary = look_up_rows(&network, &rows, ResultWriter::create(&paths, 3).unwrap())
+        .await
+        .unwrap();
     assert_eq!(
         summary.counts,
         BTreeMap::from([
@@ -178,7 +180,7 @@ async fn status_fails_with_the_genesis_of_another_network() {
     network.genesis = MockNetwork::start(4).await.keys.genesis;
     network.set_timeout(Duration::from_millis(300));
     let rows = parse_text(&network.genesis, "creditor_member,amount,currency\n1,5,EUR").rows;
-    let writer = ResultWriter::create(&ResultPaths::default(), None, 1).unwrap();
+    let writer = ResultWriter::create(&ResultPaths::default(), 1).unwrap();
     let error = look_up_rows(&network, &rows, writer).await.unwrap_err();
     assert!(error.to_string().contains("not in the genesis"), "{error}");
 }
@@ -241,6 +243,8 @@ async fn a_config_file_resolves_relative_paths_and_checks_the_key() {
         load_config("key.json").unwrap().get_default_member(),
         Some(MemberId(1))
     );
+    let error = load_config("").err().unwrap().to_string();
+    assert!(error.contains("key_file is empty"), "{error}");
     assert!(
         load_config("wrong.json")
             .err()
@@ -248,4 +252,83 @@ async fn a_config_file_resolves_relative_paths_and_checks_the_key() {
             .to_string()
             .contains("not the key of member 2")
     );
+}
+
+#[tokio::test]
+async fn a_receipts_file_only_grows_and_each_payment_counts_once() {
+    let (_mock, network) = start_network().await;
+    let directory = tempfile::tempdir().unwrap();
+    let (path, results) = (
+        directory.path().join("receipts.jsonl"),
+        directory.path().join("results.csv"),
+    );
+    let paths = ResultPaths {
+        results: Some(results.clone()),
+        receipts: Some(path.clone()),
+    };
+    let text = "id,creditor_member,amount,currency\n=A,1,5,EUR";
+    submit_text(&network, text, &paths).await.unwrap();
+    assert!(
+        std::fs::read_to_string(&results)
+            .unwrap()
+            .ends_with(",'=A\n")
+    );
+    let saved = std::fs::read_to_string(&path).unwrap();
+
+    let other_rows = parse_text(&network.genesis, &text.replace("=A", "C")).rows;
+    let writer = ResultWriter::create(&paths, 1).unwrap();
+    look_up_rows(&network, &other_rows, writer).await.unwrap();
+    for (results, receipts) in [(Some(path.clone()), None), (None, Some(results))] {
+        assert!(ResultWriter::create(&ResultPaths { results, receipts }, 1).is_err());
+    }
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), saved);
+
+    // The second content is what a killed run leaves.
+    for content in [
+        saved.trim_end().to_owned(),
+        format!("{saved}{}", &saved[..50]),
+    ] {
+        std::fs::write(&path, content).unwrap();
+        submit_text(&network, &format!("{text}\nB,1,7,EUR"), &paths)
+            .await
+            .unwrap();
+        let extended = std::fs::read_to_string(&path).unwrap();
+        assert!(extended.starts_with(&saved) && extended.lines().count() == 2);
+        std::fs::write(&path, extended + &saved).unwrap();
+        let mut listing = Vec::new();
+        let report = verify_receipts(&network.genesis, &path, Some(&mut listing)).unwrap();
+        assert_eq!((report.transfer_count, report.repeat_count), (2, 1));
+        assert_eq!(report.totals.to_string(), "EUR 12.00");
+        assert_eq!(str::from_utf8(&listing).unwrap().lines().count(), 3);
+    }
+}
+
+#[tokio::test]
+async fn a_batch_may_be_resumed_or_extended_but_not_edited() {
+    let (_mock, mut network) = start_network().await;
+    let directory = tempfile::tempdir().unwrap();
+    network.state_directory = directory.path().into();
+    for (batch_id, rows, expected_error) in [
+        ("january", "1,5,EUR\n2,7,EUR", None),
+        ("january", "2,7,EUR\n1,5,EUR\n2,9,EUR", None),
+        ("january", "2,7,EUR\n2,9,EUR", None),
+        (
+            "january",
+            "2,7,EUR\n2,9,EUR\n1,6,EUR",
+            Some("line 4 is new, and 1 rows"),
+        ),
+        ("february", "1,6,EUR", None),
+        ("", "1,6,EUR", Some("an empty --batch-id")),
+    ] {
+        let text = format!("creditor_member,amount,currency\n{rows}");
+        let result = record_batch(
+            &network,
+            batch_id,
+            &parse_text(&network.genesis, &text).rows,
+        );
+        match expected_error {
+            None => result.unwrap(),
+            Some(expected) => assert!(result.unwrap_err().to_string().starts_with(expected)),
+        }
+    }
 }

@@ -144,13 +144,13 @@ async fn a_comparison_finds_missing_extra_and_different_transfers() {
             format!("{HEADER}A,0,1,5,EUR,x\nB,0,1,5,EUR,y\nF,0,1,5,EUR,"),
             false,
             (1, 1, 1, 1),
-            ",remittance,y,'=1+1\n",
+            ",remittance,y,'=1+1,B\n",
         ),
         (
             "id,creditor_member,amount,currency\nA,1,0.05,EUR\nB,1,0.05,EUR\nC,1,0.06,EUR".into(),
             true,
             (2, 0, 1, 1),
-            ",amount_minor,6,5\n",
+            ",amount_minor,6,5,C\n",
         ),
     ] {
         let (file, mut csv) = (parse_text(&network.genesis, &text), Vec::new());
@@ -177,6 +177,23 @@ async fn a_csv_export_lists_applied_transfers_without_formulas() {
     let csv = export_text(&network, Range::default(), ExportFormat::Csv).await;
     assert_eq!(csv.lines().count(), 2);
     assert!(csv.ends_with(",1,5,EUR,0,,,'=SUM(A1)\n"), "{csv}");
+    let options = InputOptions {
+        is_lookup: true,
+        ..get_default_options()
+    };
+    let file = TransferFile::parse(csv.as_bytes(), &network.genesis, &options).unwrap();
+    let mut differences = Vec::new();
+    let comparison = Comparison::new(&file, MemberId(0), false, &mut differences).unwrap();
+    let result = reconcile_range(&network, Range::default(), Some(comparison))
+        .await
+        .unwrap();
+    assert_eq!(
+        result.comparison,
+        Some(ComparisonCounts {
+            matched: 1,
+            ..Default::default()
+        })
+    );
 }
 
 #[tokio::test]

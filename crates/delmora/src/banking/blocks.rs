@@ -51,7 +51,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         _ => ExportFormat::JsonLines,
     };
     let result = if let Some(path) = arguments.output {
-        let mut file = OutputFile::create(&path, None)?;
+        let mut file = OutputFile::create(&path, format.get_output_kind())?;
         let coverage = run_until_interrupt(
             export_blocks(&network, range, format, &mut file, pending::<()>()),
             "interrupted; no file was written",

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use delmora_banking::input::TransferFile;
 use delmora_banking::output::OutputFile;
-use delmora_banking::reconcile::{Comparison, ComparisonCounts, reconcile_range};
+use delmora_banking::reconcile::{Comparison, ComparisonCounts, POSITIONS_OUTPUT, reconcile_range};
 use delmora_types::MemberId;
 
 use super::{InputArguments, NetworkArguments, RangeArguments, run_until_interrupt};
@@ -48,7 +48,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         .transpose()?;
     let output = arguments
         .output
-        .map(|path| OutputFile::create(&path, arguments.compare.as_deref()))
+        .map(|path| OutputFile::create(&path, POSITIONS_OUTPUT))
         .transpose()?;
     let mut differences = stdout();
     let comparison = match &file {

@@ -5,12 +5,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
-use delmora_banking::input::{Column, TransferFile, parse_id};
+use delmora_banking::batch_record::record_batch;
+use delmora_banking::input::{Column, InputOptions, TransferFile, parse_id};
 use delmora_banking::results::{ResultPaths, ResultWriter, RowStatus, Summary};
 use delmora_banking::{status, submit};
 use delmora_types::TransferKey;
 
-use super::{InputArguments, NetworkArguments, run_until_interrupt};
+use super::{InputArguments, NetworkArguments, OutcomeOpen, run_until_interrupt};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -104,11 +105,14 @@ pub fn run_command(command: Command) -> Result<()> {
         return Ok(());
     };
     println!("{summary}");
+    let message = format!("transfers not finalized: {}", summary.count_unfinalized());
     ensure!(
-        summary.count_unfinalized() == 0,
-        "transfers not finalized: {}",
-        summary.count_unfinalized()
+        !summary.has_open_rows(),
+        OutcomeOpen(format!(
+            "{message}; some may still take effect, so do not pay them in another way"
+        ))
     );
+    ensure!(summary.count_unfinalized() == 0, message);
     Ok(())
 }
 
@@ -120,11 +124,17 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
         single,
     } = arguments;
     let network = common.network.load_network()?;
-    let options = common.input.into_options(&network);
+    let options = InputOptions {
+        is_lookup: false,
+        ..common.input.into_options(&network)
+    };
     let id = single
         .id
-        .filter(|id| !id.trim().is_empty())
         .unwrap_or_else(|| uuid::Uuid::now_v7().to_string());
+    ensure!(
+        !id.trim().is_empty(),
+        "--id is empty; expected a UUID or a reference"
+    );
     let fields = [
         (Column::Id, Some(&id)),
         (Column::CreditorMember, single.to.as_ref()),
@@ -153,7 +163,7 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
     let description = format!(
         "transfers: {}, total: {}",
         file.rows.len(),
-        submit::describe_totals(&file.rows)
+        submit::compute_totals(&file.rows)
     );
     if dry_run {
         submit::write_rows(&file.rows, BufWriter::new(stdout()))?;
@@ -165,16 +175,21 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
             results: common.output,
             receipts: common.receipts,
         },
-        path.as_deref(),
         file.rows.len(),
     )?;
+    if let Some(batch_id) = &options.batch_id {
+        record_batch(&network, batch_id, &file.rows)?;
+    }
     eprintln!("{description}; to retry safely, {retry_hint}");
-    let interrupt_message =
-        format!("interrupted; sent transfers may still take effect; to finish, {retry_hint}");
     let summary = run_until_interrupt(
         submit::submit_rows(&network, &file.rows, writer),
-        &interrupt_message,
-    )?;
+        "interrupted",
+    )
+    .with_context(|| {
+        OutcomeOpen(format!(
+            "the submission is incomplete; to finish, {retry_hint}"
+        ))
+    })?;
     if path.is_some() && summary.counts.contains_key(&RowStatus::AlreadyFinalized) {
         eprintln!(
             "already_finalized rows were not paid again; to pay equal rows anew, give them new ids or a new --batch-id"
@@ -197,20 +212,27 @@ fn run_status(arguments: StatusArguments) -> Result<Summary> {
     };
     if let Some(path) = path {
         let file = TransferFile::read(&path, &network.genesis, &options)?;
-        let writer = ResultWriter::create(&result_paths, Some(&path), file.rows.len())?;
+        let writer = ResultWriter::create(&result_paths, file.rows.len())?;
         return run_until_interrupt(
             status::look_up_rows(&network, &file.rows, writer),
             "interrupted",
         );
     }
+    let reference = id.as_deref().unwrap_or_default().trim();
     let key = TransferKey {
         debtor_member: options
             .member
             .context("--member is required, because the config file has no key_file")?,
-        id: parse_id(id.unwrap_or_default().trim()).map_err(|reason| anyhow!("--id: {reason}"))?,
+        id: parse_id(reference, options.ignores_leading_zeros)
+            .map_err(|reason| anyhow!("--id: {reason}"))?,
     };
     run_until_interrupt(
-        status::look_up_key(&network, key, ResultWriter::create(&result_paths, None, 1)?),
+        status::look_up_key(
+            &network,
+            reference,
+            key,
+            ResultWriter::create(&result_paths, 1)?,
+        ),
         "interrupted",
     )
 }

@@ -1,9 +1,12 @@
 //! `delmora verify`.
 
-use std::path::PathBuf;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
+use delmora_banking::export::ExportFormat;
+use delmora_banking::output::OutputFile;
 use delmora_banking::verify::{
     AuditOptions, ValidatorCheck, audit_chains, compare_validators, verify_receipts,
 };
@@ -19,6 +22,14 @@ pub struct Arguments {
     /// Verifies a file from `delmora transfer submit --receipts` offline.
     #[arg(long, value_name = "FILE", group = "offline")]
     receipts: Option<PathBuf>,
+    /// Lists every payment that --receipts proves in this CSV file.
+    #[arg(
+        long,
+        value_name = "FILE",
+        requires = "receipts",
+        conflicts_with = "paths"
+    )]
+    output: Option<PathBuf>,
     /// The trusted genesis [default: that of --config or --devnet].
     #[arg(long, value_name = "FILE", requires = "offline", conflicts_with_all = ["config", "devnet"])]
     genesis: Option<PathBuf>,
@@ -41,11 +52,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         None => arguments.network.load_genesis()?,
     };
     if let Some(path) = arguments.receipts {
-        println!(
-            "{}: valid receipts: {}",
-            path.display(),
-            verify_receipts(&genesis, &path)?
-        );
+        return print_receipt_report(&genesis, &path, arguments.output.as_deref());
     }
     let options = AuditOptions {
         replay: arguments.replay,
@@ -74,6 +81,30 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             arguments.paths.len()
         );
     }
+    Ok(())
+}
+
+fn print_receipt_report(genesis: &Genesis, path: &Path, output: Option<&Path>) -> Result<()> {
+    let create_file = |path| OutputFile::create(path, ExportFormat::Csv.get_output_kind());
+    let mut output = output.map(create_file).transpose()?;
+    let listing = output.as_mut().map(|file| file as &mut dyn Write);
+    let report =
+        verify_receipts(genesis, path, listing).with_context(|| path.display().to_string())?;
+    output.map(OutputFile::commit).transpose()?;
+    report.details.iter().for_each(|line| println!("{line}"));
+    let unlisted_count = report.transfer_count - report.details.len() as u64;
+    if unlisted_count > 0 {
+        println!("and {unlisted_count} more; --output FILE lists all");
+    }
+    if report.repeat_count > 0 {
+        println!("repeated lines, not counted: {}", report.repeat_count);
+    }
+    println!("total: {}", report.totals);
+    println!(
+        "{}: valid receipts: {}",
+        path.display(),
+        report.transfer_count
+    );
     Ok(())
 }
 

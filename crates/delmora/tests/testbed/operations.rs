@@ -224,7 +224,7 @@ fn restored_backup_rejoins_above_a_floor_and_a_file_is_paid_once() {
     network.wait_until_ready(0);
     fs::write(
         bank.join("payments.csv"),
-        "creditor_member;amount;currency\r\n1;12,50;EUR\r\n1;3;JPY\r\n",
+        "id;creditor_member;amount;currency\r\nA;1;12,50;EUR\r\nB;1;3;JPY\r\n",
     )
     .unwrap();
     let submit = format!("transfer submit payments.csv {BANK_FLAG}");

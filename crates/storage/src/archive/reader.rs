@@ -87,6 +87,12 @@ impl ArchiveReader {
         })
     }
 
+    /// Returns the first slot of the oldest local segment. Earlier blocks can only be in a cold store.
+    pub fn read_first_local_slot(&self) -> Result<Slot> {
+        let number = self.list_segments()?.first().copied().unwrap_or(0);
+        Ok(Slot(number * SLOTS_PER_SEGMENT + 1))
+    }
+
     /// Returns the last archived slot, or 0.
     pub fn read_last_slot(&self) -> Result<Slot> {
         let Some(&number) = self.list_segments()?.last() else {

@@ -1,0 +1,66 @@
+//! Files that earlier releases wrote, in one directory per format version.
+
+use std::path::{Path, PathBuf};
+
+use delmora_banking::verify::{AuditOptions, audit_chains, verify_receipts};
+use uuid::Uuid;
+
+use super::*;
+
+fn load_sample(version: &str) -> (PathBuf, Genesis) {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/samples")
+        .join(version);
+    let genesis = Genesis::load(directory.join("genesis.json")).unwrap();
+    (directory, genesis)
+}
+
+#[test]
+fn a_version_1_export_verifies() {
+    let (directory, genesis) = load_sample("v1");
+    let options = AuditOptions {
+        replay: true,
+        ..AuditOptions::default()
+    };
+    let reports = audit_chains(&genesis, &[directory.join("export.jsonl")], &options).unwrap();
+    assert_eq!(reports[0].coverage.applied_count, 6);
+}
+
+#[test]
+fn a_version_1_receipts_file_opens() {
+    let (directory, genesis) = load_sample("v1");
+    let report = verify_receipts(&genesis, &directory.join("receipts.jsonl"), None).unwrap();
+    assert_eq!(report.transfer_count, 2);
+}
+
+#[test]
+fn files_that_version_1_paid_keep_their_ids() {
+    let (directory, genesis) = load_sample("v1");
+    let read_ids = |name: &str, options| {
+        let file = TransferFile::read(&directory.join(name), &genesis, &options).unwrap();
+        Vec::from_iter(
+            file.rows
+                .iter()
+                .map(|row| Uuid::from_bytes(row.get_key().id)),
+        )
+    };
+    let ids = [
+        read_ids(
+            "references.csv",
+            InputOptions {
+                ignores_leading_zeros: true,
+                ..get_default_options()
+            },
+        ),
+        read_ids("without-ids.csv", get_batch_options("")),
+        read_ids("without-ids.csv", get_batch_options("january")),
+    ];
+    let paid_ids = read_ids(
+        "export.csv",
+        InputOptions {
+            is_lookup: true,
+            ..get_default_options()
+        },
+    );
+    assert_eq!(ids.concat(), paid_ids);
+}
