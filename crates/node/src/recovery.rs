@@ -1,7 +1,7 @@
 //! Rebuilds the core from the archive and the WAL.
 
 use delmora_core::{Record, Replica, Restorer, Setup};
-use delmora_storage::{DataDirectory, DiskFileSystem, Ledger, StorageError, Wal, WalOptions};
+use delmora_storage::{DataDirectory, Ledger, StorageError, Wal, WalOptions};
 use delmora_types::{ChainLink, Transfer};
 
 use crate::Error;
@@ -33,7 +33,8 @@ pub(crate) fn recover_replica(
     };
     let mut restorer = Restorer::new(setup.clone(), &links, last_certificate, clock.get_now());
 
-    let path = directory.get_wal_path();
+    let wal_directory = directory.create_wal_directory()?;
+    let path = wal_directory.get_path().to_owned();
     let stager = ledger.create_stager();
     let (mut record_count, mut lost_batch_count, mut failure) = (0_u64, 0_u64, None);
     let apply_record = |_, payload: &[u8]| {
@@ -52,8 +53,7 @@ pub(crate) fn recover_replica(
             }
         }
     };
-    let wal_directory = DiskFileSystem::get_directory(&path)?;
-    wal_directory.create_durably()?;
+
     let (wal, recovery) =
         Wal::open(wal_directory, WalOptions::default(), apply_record).map_err(|cause| {
             Error::Wal {

@@ -1,38 +1,78 @@
 //! The exclusive lock and the identity of a validator's data directory.
 
-use std::fs::{File, TryLockError};
-use std::path::{Path, PathBuf};
+use std::fmt;
+use std::fs::{self, TryLockError};
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_types::file::{FileMode, FormatVersion, create_json, load_json};
 use delmora_types::{Hash, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::error::WithPath;
-use crate::{Result, StorageError, files};
+use crate::{Directory, DiskFileSystem, OpenMode, Result, StorageError};
 
 const IDENTITY_FILE: &str = "identity.json";
+const TEMPORARY_IDENTITY_FILE: &str = "identity.tmp";
+/// The version of the directory layout. A release refuses a higher one.
+pub(crate) const LAYOUT_VERSION: u32 = 1;
 /// A killed process holds its lock until its last thread has exited, so a restart waits up to 2 s.
 const LOCK_RETRY_COUNT: u32 = 100;
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
 
-/// The content of the identity file. Its version covers the directory layout and the archive format.
+/// The content of the identity file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Identity {
-    version: FormatVersion<1>,
+    pub version: u32,
     pub network_id: Hash,
     pub public_key: PublicKey,
 }
 
 impl Identity {
-    pub fn load(directory: &Path) -> Result<Self> {
-        load_json(&directory.join(IDENTITY_FILE)).map_err(StorageError::IdentityFile)
+    pub fn load(root: &Directory) -> Result<Self> {
+        let file = root.open_file(IDENTITY_FILE, OpenMode::Read)?;
+        match serde_json::from_slice::<Self>(&file.read_all()?) {
+            Ok(Self { version, .. }) if !(1..=LAYOUT_VERSION).contains(&version) => {
+                Err(io::Error::other(format!(
+                    "expected a version from 1 to {LAYOUT_VERSION}, found {version}"
+                )))
+            }
+            result => result.map_err(io::Error::other),
+        }
+        .with_path(file.get_path())
+    }
+
+    /// Replaces the file atomically and durably.
+    pub fn save(&self, root: &Directory) -> Result<()> {
+        let text = serde_json::to_string_pretty(self).expect("an identity is encodable") + "\n";
+        let file = root.create_file(TEMPORARY_IDENTITY_FILE)?;
+        file.write_at(0, text.as_bytes())?;
+        file.set_length(text.len() as u64)?;
+        file.sync_data()?;
+        root.rename_file(TEMPORARY_IDENTITY_FILE, IDENTITY_FILE)?;
+        root.sync_entries()
     }
 }
 
-#[derive(Debug)]
-struct DirectoryLock(File);
+struct DirectoryLock(fs::File);
+
+impl DirectoryLock {
+    /// The directory itself is locked, so there is no lock file to remove by mistake.
+    fn acquire(path: &Path) -> Result<Self> {
+        let file = fs::File::open(path).with_path(path)?;
+        for _ in 0..LOCK_RETRY_COUNT {
+            match file.try_lock() {
+                Ok(()) => return Ok(Self(file)),
+                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_DELAY),
+                Err(TryLockError::Error(error)) => return Err(error).with_path(path),
+            }
+        }
+        Err(StorageError::Locked {
+            directory: path.to_owned(),
+        })
+    }
+}
 
 impl Drop for DirectoryLock {
     fn drop(&mut self) {
@@ -42,39 +82,48 @@ impl Drop for DirectoryLock {
 }
 
 /// A locked data directory. The lock is released when the last clone is dropped or the process ends.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct DataDirectory {
-    path: PathBuf,
-    _lock: Arc<DirectoryLock>,
+    root: Directory,
+    _lock: Option<Arc<DirectoryLock>>,
+}
+
+impl fmt::Debug for DataDirectory {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_tuple("DataDirectory")
+            .field(&self.get_path())
+            .finish()
+    }
 }
 
 impl DataDirectory {
     /// Creates `path` if it is missing, locks it, and requires that it belongs to this network and validator.
     pub fn open(path: &Path, network_id: &Hash, public_key: &PublicKey) -> Result<Self> {
-        files::create_directory(path).with_path(path)?;
-        // The directory itself is locked, so there is no lock file to remove by mistake.
-        let lock = File::open(path).with_path(path)?;
-        match acquire_lock(&lock) {
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) => {
-                return Err(StorageError::Locked {
-                    directory: path.to_owned(),
-                });
-            }
-            Err(TryLockError::Error(error)) => return Err(error).with_path(path),
-        }
-        let lock = DirectoryLock(lock);
-        let identity_path = path.join(IDENTITY_FILE);
-        if !identity_path.try_exists().with_path(&identity_path)? {
+        let root = DiskFileSystem::get_directory(path)?;
+        root.create_durably()?;
+        let lock = DirectoryLock::acquire(path)?;
+        Ok(Self {
+            _lock: Some(Arc::new(lock)),
+            ..Self::open_unlocked(root, network_id, public_key)?
+        })
+    }
+
+    /// Like [`Self::open`], for an existing directory that no other process can reach.
+    pub fn open_unlocked(
+        root: Directory,
+        network_id: &Hash,
+        public_key: &PublicKey,
+    ) -> Result<Self> {
+        if root.find_file(IDENTITY_FILE, OpenMode::Read)?.is_none() {
             let identity = Identity {
-                version: FormatVersion,
+                version: LAYOUT_VERSION,
                 network_id: *network_id,
                 public_key: *public_key,
             };
-            create_json(&identity_path, &identity, FileMode::Public)
-                .map_err(StorageError::IdentityFile)?;
+            identity.save(&root)?;
         }
-        let identity = Identity::load(path)?;
+        let identity = Identity::load(&root)?;
         for (field, stored, configured) in [
             (
                 "network_id",
@@ -89,36 +138,28 @@ impl DataDirectory {
         ] {
             if stored != configured {
                 return Err(StorageError::WrongIdentity {
-                    directory: path.to_owned(),
+                    directory: root.get_path().to_owned(),
                     field,
                     stored,
                     configured,
                 });
             }
         }
-        Ok(Self {
-            path: path.to_owned(),
-            _lock: Arc::new(lock),
-        })
+        Ok(Self { root, _lock: None })
     }
 
-    /// Returns the path that was passed to [`Self::open`].
+    /// Returns the directory.
+    pub fn get_root(&self) -> &Directory {
+        &self.root
+    }
+
+    /// Returns its absolute path.
     pub fn get_path(&self) -> &Path {
-        &self.path
+        self.root.get_path()
     }
 
-    /// Returns the directory of the WAL.
-    pub fn get_wal_path(&self) -> PathBuf {
-        self.path.join("wal")
+    /// Returns the directory for [`crate::Wal::open`], which is created if it is missing.
+    pub fn create_wal_directory(&self) -> Result<Directory> {
+        self.root.create_subdirectory("wal")
     }
-}
-
-fn acquire_lock(file: &File) -> Result<(), TryLockError> {
-    for _ in 0..LOCK_RETRY_COUNT {
-        match file.try_lock() {
-            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_DELAY),
-            result => return result,
-        }
-    }
-    file.try_lock()
 }

@@ -27,9 +27,6 @@ pub enum StorageError {
         stored: String,
         configured: String,
     },
-    /// The identity file cannot be read or written.
-    #[error("data directory identity: {0}")]
-    IdentityFile(delmora_types::Error),
     /// The slot is 0 or above the last one.
     #[error("slot {slot} is not in the ledger")]
     NotFound { slot: Slot },

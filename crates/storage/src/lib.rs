@@ -10,11 +10,12 @@ mod file_system;
 mod files;
 mod index;
 mod ledger;
+mod operation_tracker;
 mod wal;
 mod worker;
 
 pub use archive::{ArchiveReader, SLOTS_PER_SEGMENT, StagedBatch};
-pub use cold_store::ColdStoreConfig;
+pub use cold_store::{ColdStore, ColdStoreConfig, ColdStoreStatus};
 pub use data_directory::DataDirectory;
 pub use error::{Result, StorageError};
 pub use file_system::{

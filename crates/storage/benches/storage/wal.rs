@@ -102,7 +102,7 @@ pub fn run_benchmark(arguments: &Arguments) {
 fn run_child(arguments: &Arguments, directory: &Path) {
     let genesis = build_genesis();
     let data_directory = open_data_directory(directory, &genesis);
-    let mut write_and_sync = open_log(arguments.method, data_directory.get_wal_path());
+    let mut write_and_sync = open_log(arguments.method, directory.join("wal"));
     let slot_count = WARM_UP_SLOT_COUNT + arguments.slots;
     // Processes act at the same times, up to 30 ms apart, as validators do.
     let start = Duration::from_millis(arguments.start_ms + rand::random_range(0..30));

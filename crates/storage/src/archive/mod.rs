@@ -11,5 +11,5 @@ pub(crate) use reader::LocalSegment;
 pub use staging::StagedBatch;
 pub(crate) use staging::Staging;
 pub use table::SLOTS_PER_SEGMENT;
-pub(crate) use table::{SlotTable, TABLE_BYTES, format_segment_name, get_segment_number};
+pub(crate) use table::{format_segment_name, get_segment_number};
 pub(crate) use writer::ArchiveWriter;

@@ -62,7 +62,11 @@ impl Source<'_> {
     fn read_range(&self, slot: Slot, offset: u64, length: usize) -> Result<Bytes> {
         match self {
             Self::Local(segment) => segment.read_range(offset, length),
-            Self::Cold(store) => store.read_range(get_segment_number(slot), offset, length),
+            Self::Cold(store) => store.read_range(
+                &format_segment_name(get_segment_number(slot)),
+                offset,
+                length,
+            ),
         }
     }
 }
@@ -79,7 +83,7 @@ impl ArchiveReader {
     /// Opens the archive of `data_directory`. Blocks that were moved to a cold store are readable
     /// only with its `cold_store` configuration.
     pub fn open(data_directory: &Path, cold_store: Option<&ColdStoreConfig>) -> Result<Self> {
-        let identity = Identity::load(data_directory)?;
+        let identity = Identity::load(&crate::DiskFileSystem::get_directory(data_directory)?)?;
         let cold_store = cold_store.map(|config| ColdStore::open(config, &identity));
         Ok(Self {
             directory: data_directory.join("archive"),
@@ -198,9 +202,12 @@ impl ArchiveReader {
         }
         let number = get_segment_number(slot);
         if let Some(store) = &self.cold_store
-            && let Some(entry) = store
-                .read_table(number)?
-                .and_then(|table| table.get_entry(slot))
+            && let Some(entry) = SlotTable::decode(&store.read_range(
+                &format_segment_name(number),
+                0,
+                2 * TABLE_BYTES,
+            )?)
+            .and_then(|table| table.get_entry(slot))
         {
             return Ok((entry, Source::Cold(store)));
         }

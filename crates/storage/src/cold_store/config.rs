@@ -11,13 +11,15 @@ use serde::{Deserialize, Serialize};
 use url::Url;
 
 use super::build_error;
+use super::s3_settings::resolve_settings;
 use crate::Result;
 
 /// Where archive segments go when they exceed the local budget (R8).
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ColdStoreConfig {
-    /// `file:///DIRECTORY`, which must exist, or `s3://BUCKET/PREFIX`.
+    /// `file:///DIRECTORY`, which must exist, or `s3://BUCKET/PREFIX`. The query
+    /// `?credentials=instance` permits S3 credentials from the instance metadata service.
     pub url: Url,
     /// Local segments beyond this size are moved, oldest first. The two newest always stay.
     pub local_budget_bytes: u64,
@@ -55,16 +57,17 @@ impl ColdStoreConfig {
                     retry_timeout: Duration::from_secs(10),
                     ..RetryConfig::default()
                 };
-                let mut builder = AmazonS3Builder::from_env()
-                    .with_bucket_name(bucket)
-                    .with_retry(retry)
-                    .with_config(
-                        AmazonS3ConfigKey::Client(ClientConfigKey::ConnectTimeout),
-                        "2s",
-                    );
-                for (key, value) in &self.options {
-                    builder = builder.with_config(key.parse().map_err(build_error)?, value);
+                let environment = std::env::vars_os().filter_map(|(name, value)| {
+                    Some((name.into_string().ok()?, value.into_string().ok()?))
+                });
+                let mut builder = AmazonS3Builder::new().with_config(
+                    AmazonS3ConfigKey::Client(ClientConfigKey::ConnectTimeout),
+                    "2s",
+                );
+                for (key, value) in resolve_settings(self, environment)? {
+                    builder = builder.with_config(key, value);
                 }
+                let builder = builder.with_bucket_name(bucket).with_retry(retry);
                 Arc::new(builder.build().map_err(build_error)?)
             }
             _ => {

@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::operation_tracker::OperationTracker;
 use super::{Directory, FileHandle, FileSystem, OpenMode, ReadRequest, SyncSite, parallel_read};
 use crate::Result;
 use crate::error::WithPath;
+use crate::operation_tracker::OperationTracker;
 
 /// Alignment of the memory address, file offset and length of direct I/O.
 const BLOCK_BYTES: usize = 4096;

@@ -9,7 +9,6 @@ mod disk;
 mod file;
 #[cfg(feature = "memory-file-system")]
 mod memory;
-mod operation_tracker;
 mod parallel_read;
 
 use std::any::Any;

@@ -20,7 +20,7 @@ pub(super) fn evict_segments(
     writer: &Mutex<ArchiveWriter>,
     flushed_slot: Slot,
 ) -> Result<()> {
-    store.check_directory()?;
+    store.check_access()?;
     let mut sizes = Vec::new();
     for number in archive.list_segments()? {
         let path = archive.get_segment_path(number);
@@ -31,7 +31,7 @@ pub(super) fn evict_segments(
     sizes.retain(|(number, _)| *number < get_segment_number(flushed_slot.max(Slot(1))));
     let mut result = Ok(());
     for (number, segment_bytes) in sizes {
-        if local_bytes <= store.local_budget_bytes {
+        if local_bytes <= store.get_local_budget_bytes() {
             break;
         }
         // An incomplete file holds repairs of a cold segment, which it must not replace.
@@ -48,7 +48,9 @@ pub(super) fn evict_segments(
             }
             other => other?,
         }
-        store.upload_segment(number, &segment)?;
+        let name = crate::archive::format_segment_name(number);
+        let directory = crate::DiskFileSystem::get_directory(&segment.path.with_file_name(""))?;
+        store.upload_file(&name, &directory.open_file(&name, crate::OpenMode::Read)?)?;
         writer.lock().remove_segment(number, &segment)?;
         tracing::info!(path = %segment.path.display(), segment_bytes, "moved an archive segment to the cold store");
         local_bytes -= segment_bytes;

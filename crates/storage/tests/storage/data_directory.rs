@@ -28,8 +28,8 @@ fn second_open_wrong_identity_and_unknown_version_are_refused() {
     let identity = std::fs::read_to_string(&identity_path).unwrap();
     std::fs::write(
         identity_path,
-        identity.replace("\"version\": 1", "\"version\": 2"),
+        identity.replace("\"version\": 1", "\"version\": 3"),
     )
     .unwrap();
-    assert!(get_error(1, 2).contains("expected 1, found 2"));
+    assert!(get_error(1, 2).contains("found 3"));
 }

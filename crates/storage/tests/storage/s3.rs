@@ -7,6 +7,8 @@ use std::process::{Child, Command, Stdio};
 
 use delmora_storage::StorageError;
 use delmora_types::Slot;
+use object_store::ObjectStoreExt;
+use object_store::aws::AmazonS3Builder;
 
 use crate::cold_store::{build_s3_config, open_evicted_ledger};
 use crate::fixture::{Fixture, wait_until};
@@ -21,7 +23,6 @@ const PORT_FLAGS: [&str; 8] = [
     "filer.port",
     "filer.port.grpc",
 ];
-/// An administrator's first upload creates the bucket.
 const IDENTITIES: &str = r#"{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
     "credentials": [{"accessKey": "test-key", "secretKey": "test-secret"}]}]}"#;
 
@@ -73,6 +74,23 @@ impl Drop for S3Server {
     }
 }
 
+/// An administrator's first upload creates the bucket.
+fn create_bucket(port: u16) {
+    let mut builder = AmazonS3Builder::new().with_bucket_name("archive");
+    for (key, value) in build_s3_config(port).options {
+        builder = builder.with_config(key.parse().unwrap(), value);
+    }
+    let (client, runtime) = (
+        builder.build().unwrap(),
+        tokio::runtime::Runtime::new().unwrap(),
+    );
+    wait_until(|| {
+        runtime
+            .block_on(client.put(&"first".into(), "content".into()))
+            .is_ok()
+    });
+}
+
 #[test]
 #[ignore = "needs SeaweedFS's `weed` on PATH; .ci/run installs it"]
 fn segments_move_to_s3_and_survive_its_outage() {
@@ -80,6 +98,7 @@ fn segments_move_to_s3_and_survive_its_outage() {
     let listeners = PORT_FLAGS.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
     let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
     let server = S3Server::start(server_directory.path(), ports);
+    create_bucket(ports[0]);
     let mut fixture = Fixture::new();
     // 256 blocks of 350 transfers make an upload of three parts.
     let mut ledger = open_evicted_ledger(&mut fixture, &build_s3_config(ports[0]), 350);

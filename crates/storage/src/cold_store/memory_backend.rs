@@ -1,0 +1,57 @@
+//! A simulated object store. It is unreachable while its file system has crashed.
+
+use bytes::Bytes;
+
+use super::{Backend, build_error};
+use crate::{MemoryFileSystem, OpenMode, Result};
+
+const UPLOAD_NAME: &str = "upload.tmp";
+
+pub(super) struct MemoryBackend(pub MemoryFileSystem);
+
+fn get_file_name(object_name: &str) -> String {
+    object_name.replace('/', "%2F")
+}
+
+impl Backend for MemoryBackend {
+    fn read_range(&self, name: &str, offset: u64, length: usize) -> Result<Bytes> {
+        self.check_access()?;
+        let file = self
+            .0
+            .get_root()
+            .find_file(&get_file_name(name), OpenMode::Read)?;
+        file.map_or(Ok(Bytes::new()), |file| file.read_at(offset, length))
+            .map_err(build_error)
+    }
+
+    fn write_object(
+        &self,
+        name: &str,
+        parts: &mut dyn Iterator<Item = Result<Bytes>>,
+    ) -> Result<()> {
+        let (root, content) = (
+            self.0.get_root(),
+            parts.collect::<Result<Vec<_>>>()?.concat(),
+        );
+        let write_file = || {
+            let file = root.create_file(UPLOAD_NAME)?;
+            file.write_at(0, &content)?;
+            file.set_length(content.len() as u64)?;
+            root.rename_file(UPLOAD_NAME, &get_file_name(name))
+        };
+        write_file().map_err(build_error)
+    }
+
+    fn remove_object(&self, name: &str) -> Result<()> {
+        (self.0.get_root().remove_file(&get_file_name(name))).map_err(build_error)
+    }
+
+    fn check_access(&self) -> Result<()> {
+        match self.0.has_crashed() {
+            true => Err(build_error("injected outage")),
+            false => Ok(()),
+        }
+    }
+
+    fn cancel_requests(&self) {}
+}

@@ -1,0 +1,137 @@
+//! Merges the configured S3 options with the `AWS_*` environment variables.
+
+use std::collections::HashMap;
+
+use object_store::aws::AmazonS3ConfigKey as Key;
+
+use super::{ColdStoreConfig, build_error};
+use crate::Result;
+
+/// The URL query that permits credentials from the instance metadata service.
+const INSTANCE_CREDENTIALS_QUERY: &str = "credentials=instance";
+/// Each source of credentials, with the keys that select it.
+const CREDENTIAL_SOURCES: [&[Key]; 5] = [
+    &[Key::AccessKeyId, Key::SecretAccessKey],
+    &[Key::WebIdentityTokenFile, Key::RoleArn],
+    &[Key::ContainerCredentialsRelativeUri],
+    &[
+        Key::ContainerCredentialsFullUri,
+        Key::ContainerAuthorizationTokenFile,
+    ],
+    &[Key::SkipSignature],
+];
+/// An option, and the variables of other names that the client would prefer to it or combine with it.
+const OVERRIDDEN_KEYS: [(Key, &[Key]); 3] = [
+    (Key::Endpoint, &[Key::S3Endpoint]),
+    (Key::SecretAccessKey, &[Key::Token]),
+    (
+        Key::WebIdentityTokenFile,
+        &[Key::AccessKeyId, Key::SecretAccessKey],
+    ),
+];
+
+/// Returns the client's settings. Options win over the names and values of `environment`.
+pub(super) fn resolve_settings(
+    config: &ColdStoreConfig,
+    environment: impl Iterator<Item = (String, String)>,
+) -> Result<HashMap<Key, String>> {
+    let mut options = HashMap::<Key, _>::new();
+    for (name, value) in &config.options {
+        options.insert(name.parse().map_err(build_error)?, value.clone());
+    }
+    let is_overridden = |key: &Key| {
+        (OVERRIDDEN_KEYS.iter())
+            .any(|(option, keys)| options.contains_key(option) && keys.contains(key))
+    };
+    let mut settings: HashMap<_, _> = environment
+        .filter(|(name, _)| name.starts_with("AWS_"))
+        .filter_map(|(name, value)| Some((name.to_ascii_lowercase().parse().ok()?, value)))
+        .filter(|(key, _)| !is_overridden(key))
+        .collect();
+    settings.extend(options);
+
+    let is_set = |key: &Key| match key {
+        Key::SkipSignature => settings.get(key).is_some_and(|value| value == "true"),
+        _ => settings.contains_key(key),
+    };
+    match config.url.query() {
+        Some(INSTANCE_CREDENTIALS_QUERY) => Ok(settings),
+        None if CREDENTIAL_SOURCES
+            .iter()
+            .any(|keys| keys.iter().all(is_set)) =>
+        {
+            Ok(settings)
+        }
+        None => Err(build_error(format!(
+            "no S3 credentials: set the options access_key_id and secret_access_key, or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY; to use the machine's IAM role, append ?{INSTANCE_CREDENTIALS_QUERY} to the url"
+        ))),
+        Some(query) => Err(build_error(format!(
+            "expected the url query {INSTANCE_CREDENTIALS_QUERY} or none, found {query}"
+        ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    type Pairs<'a> = &'a [(&'a str, &'a str)];
+
+    fn resolve_pairs(
+        url: &str,
+        options: Pairs<'_>,
+        environment: Pairs<'_>,
+    ) -> Result<HashMap<Key, String>> {
+        let convert_pair = |(name, value): &(&str, &str)| (name.to_string(), value.to_string());
+        let config = ColdStoreConfig {
+            url: url.parse().unwrap(),
+            local_budget_bytes: 0,
+            options: options.iter().map(convert_pair).collect(),
+        };
+        resolve_settings(&config, environment.iter().map(convert_pair))
+    }
+
+    #[test]
+    fn options_override_variables_of_other_names() {
+        let options = [
+            ("endpoint", "configured"),
+            ("access_key_id", "id"),
+            ("secret_access_key", "secret"),
+        ];
+        let environment = [
+            ("AWS_ENDPOINT_URL_S3", "other"),
+            ("AWS_ENDPOINT_URL", "other"),
+            ("AWS_SESSION_TOKEN", "other"),
+            ("AWS_REGION", "region"),
+        ];
+        let expected = [
+            (Key::Endpoint, "configured"),
+            (Key::AccessKeyId, "id"),
+            (Key::SecretAccessKey, "secret"),
+            (Key::Region, "region"),
+        ];
+        assert_eq!(
+            resolve_pairs("s3://bucket", &options, &environment).unwrap(),
+            expected.map(|(key, value)| (key, value.to_owned())).into()
+        );
+    }
+
+    #[test]
+    fn instance_credentials_must_be_requested() {
+        for options in [
+            &[][..],
+            &[("access_key_id", "id")],
+            &[("skip_signature", "false")],
+        ] {
+            let error = resolve_pairs("s3://bucket", options, &[]).unwrap_err();
+            assert!(error.to_string().contains("no S3 credentials"), "{error}");
+        }
+        resolve_pairs("s3://bucket?credentials=other", &[], &[]).unwrap_err();
+        resolve_pairs("s3://bucket?credentials=instance", &[], &[]).unwrap();
+        let environment = [
+            ("AWS_ACCESS_KEY_ID", "id"),
+            ("AWS_SECRET_ACCESS_KEY", "secret"),
+        ];
+        resolve_pairs("s3://bucket", &[], &environment).unwrap();
+    }
+}
