@@ -93,9 +93,7 @@ fn write_http_seeds(request: &SubmitRequest, lookup: &LookupRequest) {
 
 fn main() {
     let (block, transfer) = (build_example_block(), sign_transfer(2));
-    let receipt = ReceiptBuilder::new(&block.block, &block.certificate)
-        .build_receipt(1)
-        .unwrap();
+    let receipt = build_receipt(&block, 1);
     let checkpoint = ChainProof::Checkpoint(sign_checkpoint(&block.link, &[0, 1]));
     let anchor = ChainProof::Anchor {
         header: receipt.header,

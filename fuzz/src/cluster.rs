@@ -115,8 +115,7 @@ pub enum Step {
 struct Node {
     ingress: Ingress,
     replica: Replica,
-    link: ChainLink,
-    index: HashMap<TransferKey, IndexEntry>,
+    ledger: MemoryLedger,
 }
 
 pub struct Cluster {
@@ -157,8 +156,7 @@ impl Cluster {
             Node {
                 ingress,
                 replica,
-                link,
-                index: HashMap::new(),
+                ledger: MemoryLedger::new(&NETWORK.genesis),
             }
         };
         let links = (0..replica_count).flat_map(|index| (0..4).map(move |peer| (index, peer)));
@@ -217,7 +215,10 @@ impl Cluster {
         let Some(node) = self.nodes.get_mut(index) else {
             return;
         };
-        for (_, result) in node.ingress.verify(vec![(sender, message)], node.link.slot) {
+        for (_, result) in node
+            .ingress
+            .verify(vec![(sender, message)], node.ledger.state.get_link().slot)
+        {
             self.inputs
                 .extend(result.map(|message| (index, Input::Message(sender, message))));
         }
@@ -260,10 +261,7 @@ impl Cluster {
     }
 
     fn execute_block(&mut self, index: usize, block: CertifiedBlock) {
-        let (node, parameters) = (&mut self.nodes[index], NETWORK.genesis.get_parameters());
-        let Ok(FinalizedBlock { link, .. }) =
-            execute_block(parameters, &node.link, block, &mut node.index);
-        node.link = link;
+        let link = self.nodes[index].ledger.append_block(block).link;
         let expected = *self
             .chain_hashes
             .entry(link.slot)

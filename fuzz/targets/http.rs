@@ -53,21 +53,19 @@ impl Backend for HaltedBackend {
         &self,
         keys: &[TransferKey],
     ) -> Result<Vec<Option<IndexEntry>>, BackendError> {
-        let find_entry = |key: &TransferKey| {
-            let (transfer, _) = (BLOCK.iter_outcomes()).find(|(transfer, outcome)| {
-                transfer.get_key() == *key && *outcome == Outcome::Applied
-            })?;
-            Some(IndexEntry::new(
-                BLOCK.link.slot,
-                &transfer.compute_body_hash(),
-            ))
-        };
+        let updates = BLOCK.list_index_updates(NETWORK.genesis.get_parameters());
+        let find_entry =
+            |key: &TransferKey| Some(updates.iter().find(|update| update.key == *key)?.entry);
         Ok(keys.iter().map(find_entry).collect())
     }
 
     fn read_block(&self, slot: Slot) -> Result<Arc<FinalizedBlock>, BackendError> {
         assert_eq!(slot, BLOCK.link.slot, "read of an unpublished block");
         Ok(BLOCK.clone())
+    }
+
+    fn request_attestations(&self, _: Assertion) -> oneshot::Receiver<SignatureSet> {
+        oneshot::channel().1
     }
 
     fn get_latest_checkpoint(&self) -> Option<Checkpoint> {

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::BackendError;
 use crate::error::ApiError;
-use crate::pending::{Decision, PendingTransfer, TransferIdentity};
+use crate::pending::{Decision, PendingTransfer, Resolution, TransferIdentity};
 use crate::scheduler::{Connection, WorkClass};
 use crate::state::State;
 
@@ -56,11 +56,11 @@ impl Admission {
         }
     }
 
-    /// Returns the current result. One that came from the index has no receipt yet.
-    pub fn into_result(self) -> TransferResult {
-        match self {
+    /// Returns the current result.
+    pub fn into_resolution(self) -> Resolution {
+        let result = match self {
             Self::Pending(entry) => match entry.result.get() {
-                Some(result) => TransferResult::clone(result),
+                Some(resolution) => return Resolution::clone(resolution),
                 None => TransferResult::new(entry.identity.key, TransferStatus::Pending),
             },
             Self::OverQuota(key) => TransferResult {
@@ -75,8 +75,11 @@ impl Admission {
                 reason: Some(malformed.reason),
                 receipt: None,
                 transfer: None,
+                repeat_receipt: None,
+                absence: None,
             },
-        }
+        };
+        result.into()
     }
 }
 

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use delmora_types::api::Status;
-use delmora_types::{Checkpoint, FinalizedBlock, IndexEntry, Slot, Transfer, TransferKey};
+use delmora_types::{
+    Assertion, Checkpoint, FinalizedBlock, IndexEntry, SignatureSet, Slot, Transfer, TransferKey,
+};
 use tokio::sync::oneshot;
 
 /// A storage failure. The API logs it and answers with a retryable error.
@@ -53,6 +55,10 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Reads a published block. Called on the blocking thread pool.
     fn read_block(&self, slot: Slot) -> Result<Arc<FinalizedBlock>, BackendError>;
+
+    /// Asks all validators to check and sign `assertion` (R9). The result has `f + 1` signatures.
+    /// Its sender is dropped if they do not arrive within a few seconds.
+    fn request_attestations(&self, assertion: Assertion) -> oneshot::Receiver<SignatureSet>;
 
     /// Returns the checkpoint with the highest slot (R7).
     fn get_latest_checkpoint(&self) -> Option<Checkpoint>;

@@ -19,6 +19,7 @@ mod receipts;
 mod routes;
 mod scheduler;
 mod server;
+mod slot_proofs;
 mod state;
 mod tls;
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use delmora_types::api::{TransferResult, TransferStatus};
 use delmora_types::{
-    FinalizedBlock, IndexEntry, Outcome, Parameters, ReceiptBuilder, Signature, Slot, TransferKey,
-    TransferRef,
+    FinalizedBlock, Fingerprints, IndexEntry, Outcome, Parameters, ReceiptBuilder, ReceiptPaths,
+    Signature, Slot, TransferKey, TransferRef,
 };
 use futures_util::future::Shared;
 use parking_lot::Mutex;
@@ -28,7 +28,7 @@ pub(crate) type Persistence = Shared<oneshot::Receiver<()>>;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct TransferIdentity {
     pub key: TransferKey,
-    fingerprint: [u8; 16],
+    fingerprint: Fingerprints,
     signature: Signature,
     expires_at_ms: u64,
     byte_size: usize,
@@ -38,7 +38,7 @@ impl TransferIdentity {
     pub fn new(transfer: TransferRef<'_>) -> Self {
         Self {
             key: transfer.get_key(),
-            fingerprint: IndexEntry::new(Slot(0), &transfer.compute_body_hash()).fingerprint,
+            fingerprint: Fingerprints::compute(transfer),
             signature: transfer.get_signature(),
             expires_at_ms: transfer.get_expires_at_ms(),
             byte_size: transfer.as_bytes().len(),
@@ -47,7 +47,7 @@ impl TransferIdentity {
 
     /// Returns this transfer's result, without a receipt, given that `applied` holds its key.
     fn build_result(&self, applied: IndexEntry) -> TransferResult {
-        let status = if applied.fingerprint == self.fingerprint {
+        let status = if applied.classify_repeat(&self.fingerprint) == Outcome::Duplicate {
             TransferStatus::Finalized
         } else {
             TransferStatus::Conflict
@@ -59,17 +59,34 @@ impl TransferIdentity {
     }
 }
 
+/// A result whose receipt, if it has a slot, is still incomplete.
+#[derive(Clone)]
+pub(crate) struct Resolution {
+    pub result: TransferResult,
+    /// Absent if the slot's block must be read first.
+    pub paths: Option<ReceiptPaths>,
+}
+
+impl From<TransferResult> for Resolution {
+    fn from(result: TransferResult) -> Self {
+        Self {
+            result,
+            paths: None,
+        }
+    }
+}
+
 /// One admitted transfer, shared by every request that waits for it.
 pub(crate) struct PendingTransfer {
     pub identity: TransferIdentity,
     pub persistence: Persistence,
     /// Set once, by whoever removes the entry from the table.
-    pub result: SetOnce<Box<TransferResult>>,
+    pub result: SetOnce<Box<Resolution>>,
 }
 
 impl PendingTransfer {
-    fn set_result(&self, result: TransferResult) {
-        let outcome = self.result.set(Box::new(result));
+    fn set_result(&self, result: impl Into<Resolution>) {
+        let outcome = self.result.set(Box::new(result.into()));
         debug_assert!(outcome.is_ok(), "an entry is resolved once");
     }
 }
@@ -93,7 +110,7 @@ struct Inner {
     entries: HashMap<TransferKey, Vec<Arc<PendingTransfer>>>,
     quota: Quota,
     /// `(expires_at_ms, key, fingerprint)` of the entries whose index lookup found nothing.
-    expiries: BTreeSet<(u64, TransferKey, [u8; 16])>,
+    expiries: BTreeSet<(u64, TransferKey, Fingerprints)>,
     finalized_slot: Slot,
     /// `start(slot + window)` of the last `window` slots.
     window_starts_ms: VecDeque<u64>,
@@ -232,15 +249,21 @@ impl PendingTable {
             return;
         }
         // Receipts are built here, outside the lock, so that waiting requests pin no block.
-        let builder = ReceiptBuilder::new(&finalized.block, &finalized.certificate);
+        let builder = ReceiptBuilder::new(finalized);
         for (entry, index, transfer) in applied {
-            let applied = IndexEntry::new(finalized.link.slot, &transfer.compute_body_hash());
-            let mut result = entry.identity.build_result(applied);
-            result.receipt = builder.build_receipt(index);
-            if result.status == TransferStatus::Conflict {
-                result.transfer = Some(transfer.to_transfer());
-            }
-            entry.set_result(result);
+            let (applied, submitted) =
+                (Fingerprints::compute(transfer), entry.identity.fingerprint);
+            let status = match applied.undated == submitted.undated {
+                true => TransferStatus::Finalized,
+                false => TransferStatus::Conflict,
+            };
+            let result = TransferResult {
+                slot: Some(finalized.link.slot),
+                transfer: (applied != submitted).then(|| transfer.to_transfer()),
+                ..TransferResult::new(entry.identity.key, status)
+            };
+            let paths = builder.build_paths(index);
+            entry.set_result(Resolution { result, paths });
         }
     }
 
@@ -252,7 +275,7 @@ impl PendingTable {
     }
 }
 
-fn get_expiry_key(identity: &TransferIdentity) -> (u64, TransferKey, [u8; 16]) {
+fn get_expiry_key(identity: &TransferIdentity) -> (u64, TransferKey, Fingerprints) {
     (identity.expires_at_ms, identity.key, identity.fingerprint)
 }
 
@@ -272,7 +295,11 @@ impl Inner {
             && self.entries.get(&identity.key).map_or(0, Vec::len) < MAX_BODIES_PER_KEY
     }
 
-    fn find_entry(&self, key: TransferKey, fingerprint: [u8; 16]) -> Option<&Arc<PendingTransfer>> {
+    fn find_entry(
+        &self,
+        key: TransferKey,
+        fingerprint: Fingerprints,
+    ) -> Option<&Arc<PendingTransfer>> {
         let mut entries = self.entries.get(&key)?.iter();
         entries.find(|entry| entry.identity.fingerprint == fingerprint)
     }

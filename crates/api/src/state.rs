@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use delmora_types::api::{Status, ValidatorState};
-use delmora_types::{FinalizedBlock, Genesis, Slot, Transfer, Verifier};
+use delmora_types::{ExecutionCertificate, FinalizedBlock, Genesis, Slot, Transfer, Verifier};
 use prometheus_client::registry::Registry;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -15,6 +15,7 @@ use crate::metrics::Metrics;
 use crate::pending::PendingTable;
 use crate::quota::Quota;
 use crate::scheduler::Scheduler;
+use crate::slot_proofs::SlotProofCache;
 use crate::{Backend, BackendError, Limits, admission, block_stream};
 
 pub(crate) struct State {
@@ -23,6 +24,7 @@ pub(crate) struct State {
     pub backend: Arc<dyn Backend>,
     pub limits: Limits,
     pub chain: Chain,
+    pub slot_proofs: SlotProofCache,
     pub pending: PendingTable,
     pub scheduler: Arc<Scheduler>,
     pub stream_permits: Arc<Semaphore>,
@@ -82,6 +84,7 @@ impl Api {
         let quota = Quota::new(&limits, genesis.get_members().len());
         let state = State {
             chain: Chain::new(backend.clone(), finalized_slot),
+            slot_proofs: SlotProofCache::default(),
             pending: PendingTable::new(
                 quota,
                 genesis.get_parameters().clone(),
@@ -118,6 +121,11 @@ impl Api {
     /// Opens the transfer and block endpoints. Call it when the rejoin (R6.1) is done.
     pub fn set_ready(&self) {
         self.state.is_ready.store(true, Ordering::Release);
+    }
+
+    /// Completes the receipts of a decided block, which need not be published yet.
+    pub fn publish_execution_certificate(&self, certificate: ExecutionCertificate) {
+        self.state.slot_proofs.insert_certificate(certificate);
     }
 
     /// Makes `block` readable and answers the requests that wait for its transfers.

@@ -4,7 +4,6 @@ mod live;
 mod receipts;
 mod source;
 
-use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,8 +11,8 @@ use anyhow::{Context, Result, ensure};
 use delmora_client::{ChainVerifier, ProofVerifier};
 use delmora_storage::ColdStoreConfig;
 use delmora_types::{
-    CertifiedBlock, ChainLink, FinalizedBlock, Genesis, GenesisVerifier, Hash, IndexEntry, Slot,
-    TransferKey, Verifier, execute_block,
+    CertifiedBlock, ChainLink, FinalizedBlock, Genesis, GenesisVerifier, Hash, MemoryLedger, Slot,
+    Verifier,
 };
 use url::Url;
 
@@ -45,25 +44,21 @@ pub struct AuditOptions {
 
 /// Recomputes the outcomes from slot 1 (R7) and checks every transfer's signature (S2).
 struct Replay {
-    genesis: Genesis,
     signatures: GenesisVerifier,
-    link: ChainLink,
-    index: HashMap<TransferKey, IndexEntry>,
+    ledger: MemoryLedger,
 }
 
 impl Replay {
     fn new(genesis: &Genesis) -> Self {
         Self {
-            genesis: genesis.clone(),
             signatures: GenesisVerifier::new(genesis),
-            link: ChainLink::from_genesis(genesis),
-            index: HashMap::new(),
+            ledger: MemoryLedger::new(genesis),
         }
     }
 
     fn check_block(&mut self, block: &FinalizedBlock) -> Result<()> {
         ensure!(
-            block.link.slot == self.link.slot.next(),
+            block.link.slot == self.ledger.state.get_link().slot.next(),
             "--replay needs the chain from slot 1"
         );
         let transfers: Vec<_> = block.block.iter_transfers().collect();
@@ -75,19 +70,14 @@ impl Replay {
             block: block.block.clone(),
             certificate: block.certificate.clone(),
         };
-        let Ok(executed) = execute_block(
-            self.genesis.get_parameters(),
-            &self.link,
-            certified,
-            &mut self.index,
-        );
+        let executed = self.ledger.append_block(certified);
         ensure!(
             executed.link == block.link,
             "the replay yields chain hash {}, not {}",
             executed.link.chain_hash,
             block.link.chain_hash
         );
-        self.link = executed.link;
+
         Ok(())
     }
 }

@@ -101,7 +101,7 @@ impl Roster {
     }
 
     pub(crate) fn get_threshold(&self) -> usize {
-        Genesis::compute_max_faults(self.validator_count()) + 1
+        delmora_types::Configuration::compute_max_faults(self.validator_count()) + 1
     }
 
     pub(crate) fn iter_validators(

@@ -31,10 +31,6 @@ pub struct Finality {
 
 /// The permanent outcome of a submission. Up to f lying validators cannot falsify it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "the large variant is the common one"
-)]
 pub enum Resolution {
     /// The transfer takes effect exactly once, provided that its debtor signs one transfer per id.
     Finalized(Finality),

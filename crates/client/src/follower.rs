@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use delmora_types::api::BlockStreamItem;
-use delmora_types::{ChainStep, FinalizedBlock, Slot, ValidatorIndex};
+use delmora_types::{ChainStep, FinalizedBlock, Slot};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::time::Instant;
@@ -101,11 +101,6 @@ impl BlockFollower {
             steps: proved_blocks.map(ChainStep::from).collect(),
             proof: self.chain.get_proof()?.clone(),
         })
-    }
-
-    /// Returns the validator that supplies the blocks.
-    pub(crate) fn get_validator(&self) -> ValidatorIndex {
-        self.pool.connections[self.get_endpoint()].validator
     }
 
     fn get_endpoint(&self) -> EndpointIndex {

@@ -1,8 +1,8 @@
 //! Offline verification of receipts against genesis.
 
-use delmora_types::{
-    CommitCertificate, Genesis, GenesisVerifier, Receipt, Result, Transfer, Verifier,
-};
+use std::sync::Arc;
+
+use delmora_types::{Genesis, GenesisVerifier, Receipt, Result, SlotProof, Transfer, Verifier};
 use parking_lot::Mutex;
 
 const CACHED_SLOT_COUNT: u64 = 1024;
@@ -13,7 +13,7 @@ pub struct ProofVerifier {
     pub(crate) signatures: GenesisVerifier,
     /// Verified certificates by slot modulo the length. An entry stays locked during its
     /// verification, so concurrent responses for one slot wait for one check.
-    certificates: Vec<Mutex<Option<CommitCertificate>>>,
+    certificates: Vec<Mutex<Option<Arc<SlotProof>>>>,
 }
 
 impl ProofVerifier {
@@ -34,10 +34,10 @@ impl ProofVerifier {
 
     /// Requires that `receipt` proves the inclusion of `transfer`'s body in a finalized block (R7).
     pub fn verify_receipt(&self, transfer: &Transfer, receipt: &Receipt) -> Result<()> {
-        if self.accept_receipt(transfer, receipt.clone())?.certificate == receipt.certificate {
+        if self.accept_receipt(transfer, receipt.clone())?.slot_proof == receipt.slot_proof {
             return Ok(());
         }
-        receipt.certificate.verify(&self.genesis, &self.signatures)
+        receipt.slot_proof.verify(&self.genesis, &self.signatures)
     }
 
     /// Returns `receipt` with a verified certificate. If the block's certificate is cached, that one
@@ -51,14 +51,15 @@ impl ProofVerifier {
         let mut cached =
             self.certificates[(receipt.header.slot.0 % CACHED_SLOT_COUNT) as usize].lock();
         match &*cached {
-            Some(certificate) if certificate.block_hash == receipt.certificate.block_hash => {
-                receipt.certificate = certificate.clone()
+            Some(proof)
+                if proof.header == receipt.header
+                    && proof.get_outcomes_root() == receipt.get_outcomes_root() =>
+            {
+                receipt.slot_proof = proof.clone()
             }
             _ => {
-                receipt
-                    .certificate
-                    .verify(&self.genesis, &self.signatures)?;
-                *cached = Some(receipt.certificate.clone());
+                receipt.slot_proof.verify(&self.genesis, &self.signatures)?;
+                *cached = Some(receipt.slot_proof.clone());
             }
         }
         Ok(receipt)

@@ -89,6 +89,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 max_block_bytes,
                 window,
                 backup_views,
+                ..DEFAULTS
             };
             print_roster(&create_roster(&exchange, parameters)?);
         }

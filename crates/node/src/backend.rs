@@ -98,6 +98,13 @@ impl Backend for RuntimeBackend {
         Ok(self.state.reader.read_block(slot)?)
     }
 
+    fn request_attestations(
+        &self,
+        _: delmora_types::Assertion,
+    ) -> oneshot::Receiver<delmora_types::SignatureSet> {
+        oneshot::channel().1
+    }
+
     fn get_latest_checkpoint(&self) -> Option<Checkpoint> {
         self.state.checkpoint.lock().clone()
     }

@@ -2,10 +2,9 @@
 //! match it, so each validator's archive and transfer index are a prefix of it.
 
 use delmora_types::{
-    CertifiedBlock, ChainLink, Checkpoint, FinalizedBlock, IndexEntry, Outcome, Slot, TransferKey,
-    execute_block,
+    CertifiedBlock, ChainLink, Checkpoint, FinalizedBlock, MemoryLedger, Outcome, Slot, TransferKey,
 };
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use crate::Verdict;
 use crate::crypto::Keyring;
@@ -14,8 +13,8 @@ use crate::violation::require;
 pub(crate) struct Chain {
     genesis_link: ChainLink,
     blocks: Vec<FinalizedBlock>,
-    index: FxHashMap<TransferKey, IndexEntry>,
-    /// Kept apart from `index`, so that P6 is not checked by the code that implements it.
+    ledger: MemoryLedger,
+    /// Kept apart from `ledger`, so that P6 is not checked by the code that implements it.
     applied_keys: FxHashSet<TransferKey>,
 }
 
@@ -24,7 +23,7 @@ impl Chain {
         Self {
             genesis_link: ChainLink::from_genesis(&keyring.genesis),
             blocks: Vec::new(),
-            index: FxHashMap::default(),
+            ledger: MemoryLedger::new(&keyring.genesis),
             applied_keys: FxHashSet::default(),
         }
     }
@@ -48,7 +47,10 @@ impl Chain {
 
     /// Returns whether `key` took effect at or before `slot`.
     pub fn is_applied_through(&self, key: TransferKey, slot: Slot) -> bool {
-        self.index.get(&key).is_some_and(|entry| entry.slot <= slot)
+        self.ledger
+            .index
+            .get(&key)
+            .is_some_and(|entry| entry.slot <= slot)
     }
 
     /// S5, for a slot at most one window after the tip.
@@ -87,13 +89,7 @@ impl Chain {
             return Ok(());
         }
         self.check_validity(keyring, &certified, max_timestamp_ms)?;
-        let parent = self.get_link(self.get_tip());
-        let Ok(finalized) = execute_block(
-            keyring.genesis.get_parameters(),
-            &parent,
-            certified,
-            &mut self.index,
-        );
+        let finalized = self.ledger.append_block(certified);
         for (transfer, _) in finalized
             .iter_outcomes()
             .filter(|(_, outcome)| *outcome == Outcome::Applied)

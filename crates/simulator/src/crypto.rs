@@ -86,7 +86,8 @@ impl Verifier for KeyedHash {
             .collect();
         let signers: BTreeSet<_> = shares.iter().map(|(signer, _)| signer).collect();
         if invalid_signers.is_empty()
-            && signers.len() > Genesis::compute_max_faults(self.validator_count)
+            && signers.len()
+                > delmora_types::Configuration::compute_max_faults(self.validator_count)
         {
             Ok(Coin(self.compute_tag(Purpose::Coin, message)))
         } else {

@@ -1,7 +1,7 @@
 //! The fixed properties of one simulated network.
 
 use delmora_core::{BatchRouting, Config, VoteRouting};
-use delmora_types::{Genesis, Parameters, ValidatorIndex};
+use delmora_types::{Parameters, ValidatorIndex};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -174,7 +174,7 @@ impl Scenario {
     }
 
     pub fn get_max_faults(&self) -> usize {
-        Genesis::compute_max_faults(self.validator_count)
+        delmora_types::Configuration::compute_max_faults(self.validator_count)
     }
 
     pub fn get_quorum(&self) -> usize {

@@ -58,9 +58,11 @@ impl Simulation {
 
     fn create_body(&mut self) -> TransferBody {
         self.workload.next_id += 1;
+        let parameters = self.keyring.genesis.get_parameters();
         TransferBody {
             debtor_member: MemberId(self.random.random_range(0..MEMBER_COUNT)),
             id: u128::from(self.workload.next_id).to_be_bytes(),
+            expires_at_ms: parameters.genesis_time_ms + parameters.get_deduplication_window_ms(),
             amount_minor: 1,
             currency: "EUR".to_owned(),
             remittance: "x".repeat(self.random.random_range(0..100)),

@@ -124,17 +124,24 @@ fn measure_certificates(criterion: &mut Criterion) {
         .map(|(index, keys)| (index, keys.sign_coin_share(&message)))
         .collect();
     let coin = verifier.combine_coin(&message, &shares).unwrap();
-    let builder = ReceiptBuilder::new(&block, &certificate);
-    let receipt = builder.build_receipt(0).unwrap();
+    let finalized = MemoryLedger::new(genesis).append_block(CertifiedBlock {
+        block,
+        certificate: certificate.clone(),
+    });
+    let builder = ReceiptBuilder::new(&finalized);
+    let receipt = builder
+        .build_paths(0)
+        .unwrap()
+        .into_receipt(network.prove_slot(&finalized));
 
     let operations: [(&str, &dyn Fn()); 7] = [
         ("vote/sign", &|| _ = black_box(keys[0].sign(&message))),
         ("certificate/verify", &|| {
             certificate.verify(genesis, &verifier).unwrap()
         }),
-        ("receipt/build", &|| _ = black_box(builder.build_receipt(0))),
+        ("receipt/build", &|| _ = black_box(builder.build_paths(0))),
         ("receipt/verify_inclusion", &|| {
-            receipt.verify_inclusion(transfers[0].as_ref()).unwrap()
+            receipt.find_outcome(transfers[0].as_ref()).unwrap();
         }),
         ("coin/sign_share", &|| {
             _ = black_box(keys[0].sign_coin_share(&message))

@@ -3,15 +3,18 @@
 
 mod request;
 mod result;
+mod result_encoding;
 mod seal_schedule;
 mod status;
 mod stream;
+mod verdict;
 
 pub use request::{LookupRequest, MalformedTransfer, SubmitRequest};
 pub use result::{SubmitResponse, TransferResult, TransferStatus};
 pub use seal_schedule::SealSchedule;
 pub use status::{BlockSummary, PeerStatus, Problem, SlotAtTime, Status, ValidatorState};
 pub use stream::BlockStreamItem;
+pub use verdict::{EvidenceVerifier, Verdict};
 
 /// The `Content-Type` of binary bodies. In `Accept`, it selects a binary response.
 pub const BINARY_CONTENT_TYPE: &str = "application/vnd.delmora.v1";

@@ -7,8 +7,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::error::ensure;
 use crate::{
-    Batch, Block, ChainLink, CommitCertificate, Error, FinalizedBlock, Hash, Header, Outcome,
-    Result, SignatureSet, Slot, Transfer, ValidatorIndex, View,
+    Batch, Block, ChainLink, CommitCertificate, Error, ExecutionRecord, FinalizedBlock, Hash,
+    Header, Outcome, Result, SignatureSet, Slot, Transfer, ValidatorIndex, View,
 };
 
 #[derive(Serialize, Deserialize, utoipa::ToSchema)]
@@ -28,6 +28,9 @@ struct BlockJson<T> {
     #[schema(value_type = Vec<SkippedJson<String>>, inline)]
     skipped: Vec<SkippedJson<T>>,
     certificate: CertificateJson,
+    /// Absent in a slot of protocol version 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    execution: Option<ExecutionRecord>,
 }
 
 #[derive(Serialize, Deserialize, utoipa::ToSchema)]
@@ -90,6 +93,7 @@ impl Serialize for FinalizedBlock {
             transfers,
             skipped,
             certificate: CertificateJson { view, signatures },
+            execution: self.execution.clone(),
         };
         json.serialize(serializer)
     }
@@ -139,6 +143,7 @@ impl BlockJson<Transfer> {
                 signatures,
             },
             outcomes,
+            execution: self.execution,
             parent_chain_hash,
             link: ChainLink {
                 slot,

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::ensure;
 use crate::{
-    Block, Genesis, Hash, Header, Result, SignatureSet, Slot, Verifier, View, build_signed_message,
+    Block, Configuration, Hash, Header, Result, SignatureSet, Slot, Verifier, View,
+    build_signed_message,
 };
 
 /// Returns the bytes that a commit vote signs (L2, C6).
@@ -28,6 +29,36 @@ pub fn build_commit_message(
 pub fn build_checkpoint_message(network_id: &Hash, slot: Slot, chain_hash: &Hash) -> Vec<u8> {
     let parts = [&network_id.0[..], &slot.0.to_be_bytes(), &chain_hash.0];
     build_signed_message("delmora/v1/checkpoint", &parts)
+}
+
+/// Returns the bytes that an execution vote signs: if `block_hash` is decided in `slot`, the slot's
+/// chain hash is `chain_hash` (R7).
+pub fn build_execution_message(
+    network_id: &Hash,
+    slot: Slot,
+    block_hash: &Hash,
+    chain_hash: &Hash,
+) -> Vec<u8> {
+    let parts = [
+        &network_id.0[..],
+        &slot.0.to_be_bytes(),
+        &block_hash.0,
+        &chain_hash.0,
+    ];
+    build_signed_message("delmora/v2/execution", &parts)
+}
+
+/// `f + 1` execution votes. They prove `chain_hash` together with the block's commit certificate.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ExecutionCertificate {
+    /// The executed slot.
+    pub slot: Slot,
+    /// The executed block, which is not necessarily the decided one.
+    pub block_hash: Hash,
+    /// The chain hash after that block.
+    pub chain_hash: Hash,
+    /// Signatures on [`build_execution_message`].
+    pub signatures: SignatureSet,
 }
 
 /// A quorum of commit votes, which decides a slot.
@@ -55,15 +86,15 @@ pub struct CommitCertificate {
 
 impl CommitCertificate {
     /// Requires a quorum of valid signatures.
-    pub fn verify(&self, genesis: &Genesis, verifier: &dyn Verifier) -> Result<()> {
+    pub fn verify(&self, configuration: &Configuration, verifier: &dyn Verifier) -> Result<()> {
         let message = build_commit_message(
-            &genesis.get_network_id(),
+            &configuration.get_network_id(),
             self.slot,
             self.view,
             &self.block_hash,
         );
         self.signatures
-            .verify(&message, genesis.get_quorum(), verifier)
+            .verify(&message, configuration.get_quorum(), verifier)
     }
 
     /// Requires that this certificate names `header`'s slot and hash. Signatures are not checked.
@@ -91,9 +122,9 @@ pub struct CertifiedBlock {
 
 impl CertifiedBlock {
     /// Requires a valid certificate for this block.
-    pub fn verify(&self, genesis: &Genesis, verifier: &dyn Verifier) -> Result<()> {
+    pub fn verify(&self, configuration: &Configuration, verifier: &dyn Verifier) -> Result<()> {
         self.certificate.check_header(self.block.get_header())?;
-        self.certificate.verify(genesis, verifier)
+        self.certificate.verify(configuration, verifier)
     }
 }
 
@@ -120,11 +151,11 @@ pub struct Checkpoint {
 
 impl Checkpoint {
     /// Requires `f + 1` valid signatures.
-    pub fn verify(&self, genesis: &Genesis, verifier: &dyn Verifier) -> Result<()> {
+    pub fn verify(&self, configuration: &Configuration, verifier: &dyn Verifier) -> Result<()> {
         let message =
-            build_checkpoint_message(&genesis.get_network_id(), self.slot, &self.chain_hash);
+            build_checkpoint_message(&configuration.get_network_id(), self.slot, &self.chain_hash);
         self.signatures
-            .verify(&message, genesis.get_max_faults() + 1, verifier)
+            .verify(&message, configuration.get_max_faults() + 1, verifier)
     }
 }
 
@@ -155,10 +186,14 @@ pub enum ChainProof {
 
 impl ChainProof {
     /// Verifies the proof and returns the proved slot and chain hash.
-    pub fn verify(&self, genesis: &Genesis, verifier: &dyn Verifier) -> Result<(Slot, Hash)> {
+    pub fn verify(
+        &self,
+        configuration: &Configuration,
+        verifier: &dyn Verifier,
+    ) -> Result<(Slot, Hash)> {
         match self {
             Self::Checkpoint(checkpoint) => {
-                checkpoint.verify(genesis, verifier)?;
+                checkpoint.verify(configuration, verifier)?;
                 Ok((checkpoint.slot, checkpoint.chain_hash))
             }
             Self::Anchor {
@@ -166,9 +201,11 @@ impl ChainProof {
                 certificate,
             } => {
                 certificate.check_header(header)?;
-                certificate.verify(genesis, verifier)?;
+                certificate.verify(configuration, verifier)?;
                 Ok((
-                    header.slot.saturating_sub(genesis.get_parameters().window),
+                    header
+                        .slot
+                        .saturating_sub(configuration.get_parameters().window),
                     header.anchor,
                 ))
             }

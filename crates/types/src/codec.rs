@@ -18,13 +18,21 @@ pub(crate) fn read_u64<R: Read>(reader: &mut R) -> Result<u64> {
     BorshDeserialize::deserialize_reader(reader).map(u64::from_be_bytes)
 }
 
+pub(crate) fn write_u32<W: Write>(value: &u32, writer: &mut W) -> Result<()> {
+    writer.write_all(&value.to_be_bytes())
+}
+
+pub(crate) fn read_u32<R: Read>(reader: &mut R) -> Result<u32> {
+    BorshDeserialize::deserialize_reader(reader).map(u32::from_be_bytes)
+}
+
 pub(crate) fn write_length<W: Write>(length: usize, writer: &mut W) -> Result<()> {
     let length = u32::try_from(length).map_err(|error| Error::reject_field("length", error))?;
     writer.write_all(&length.to_be_bytes())
 }
 
 fn read_length<R: Read>(reader: &mut R) -> Result<usize> {
-    Ok(u32::from_be_bytes(BorshDeserialize::deserialize_reader(reader)?) as usize)
+    Ok(read_u32(reader)? as usize)
 }
 
 pub(crate) fn write_bytes<W: Write>(bytes: &[u8], writer: &mut W) -> Result<()> {

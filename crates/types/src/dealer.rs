@@ -1,10 +1,14 @@
 //! A trusted dealer for devnets and tests. It knows every secret, so production networks use the
 //! genesis ceremony instead.
 
+use std::sync::Arc;
+
 use crate::coin::SecretPolynomial;
 use crate::{
-    Genesis, Hash, MemberId, MemberInfo, MemberKey, Parameters, Result, SecretKey, ValidatorIndex,
-    ValidatorInfo, ValidatorKeys,
+    Assertion, ChainLink, Configuration, ExecutionCertificate, ExecutionProof, FinalizedBlock,
+    Genesis, Hash, MemberId, MemberInfo, MemberKey, Parameters, Result, SecretKey, SignatureSet,
+    Signer, SlotProof, ValidatorIndex, ValidatorInfo, ValidatorKeys, build_attestation_message,
+    build_execution_message,
 };
 
 /// A genesis with all of its secret keys.
@@ -16,6 +20,68 @@ pub struct DealtNetwork {
     pub validator_keys: Vec<ValidatorKeys>,
     /// Secret keys by member id.
     pub member_keys: Vec<MemberKey>,
+}
+
+impl DealtNetwork {
+    /// Signs `message` with the first `signer_count` validators.
+    pub fn sign_message(&self, message: &[u8], signer_count: usize) -> SignatureSet {
+        let signers = (0..).map(ValidatorIndex).zip(&self.validator_keys);
+        signers
+            .take(signer_count)
+            .map(|(index, keys)| (index, keys.sign(message)))
+            .collect()
+    }
+
+    /// Returns `f + 1` attestations of `assertion`, without checking it.
+    pub fn attest_assertion(&self, assertion: &Assertion) -> SignatureSet {
+        let message =
+            build_attestation_message(&self.genesis.get_network_id(), &assertion.compute_digest());
+        self.sign_message(&message, self.genesis.get_max_faults() + 1)
+    }
+
+    /// Returns `f + 1` execution votes for `finalized`.
+    pub fn certify_execution(&self, finalized: &FinalizedBlock) -> ExecutionCertificate {
+        let ChainLink {
+            slot, chain_hash, ..
+        } = finalized.link;
+        let block_hash = finalized.block.get_block_hash();
+        let message = build_execution_message(
+            &self.genesis.get_network_id(),
+            slot,
+            &block_hash,
+            &chain_hash,
+        );
+        let signatures = self.sign_message(&message, self.genesis.get_max_faults() + 1);
+        ExecutionCertificate {
+            slot,
+            block_hash,
+            chain_hash,
+            signatures,
+        }
+    }
+
+    /// Returns the proof that the receipts of `finalized` share.
+    pub fn prove_slot(&self, finalized: &FinalizedBlock) -> Arc<SlotProof> {
+        let execution = match finalized.get_commitment() {
+            Some(commitment) => ExecutionProof::Votes {
+                commitment,
+                signatures: self.certify_execution(finalized).signatures,
+            },
+            None => {
+                let (slot, outcomes_root) =
+                    (finalized.link.slot, finalized.compute_outcomes_root());
+                let signatures = self.attest_assertion(&Assertion::Outcomes {
+                    slot,
+                    outcomes_root,
+                });
+                ExecutionProof::Attestation {
+                    outcomes_root,
+                    signatures,
+                }
+            }
+        };
+        Arc::new(SlotProof::new(finalized, execution))
+    }
 }
 
 /// Derives a network from `seed`. `validators` holds `(region, address)` pairs; member ids count
@@ -34,7 +100,7 @@ pub fn deal_network(
         ];
         Hash::compute_in_domain("delmora/v1/dealer", &parts).0
     };
-    let threshold = Genesis::compute_max_faults(validators.len()) + 1;
+    let threshold = Configuration::compute_max_faults(validators.len()) + 1;
     let polynomial = SecretPolynomial::from_seed(&derive_seed("coin", 0), threshold);
     let deal_validator = |(index, (region, address)): (u16, (&str, &str))| {
         let secret_key = SecretKey::from_seed(derive_seed("validator", index.into()));

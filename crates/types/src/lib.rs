@@ -4,49 +4,66 @@
 //! layout of `docs/encodings.md`, so peer messages, WAL records and the public API agree.
 
 pub mod api;
+mod attestation;
 mod batch;
 mod block;
 mod block_json;
 mod certificate;
 mod chain;
+mod chain_state;
 pub mod clock;
 mod codec;
 pub mod coin;
+mod configuration;
 pub mod currency;
 pub mod dealer;
+mod deduplication;
 pub mod ed25519;
 mod error;
 pub mod file;
+mod finalized_block;
 mod genesis;
 mod keys;
+mod memory_ledger;
 mod merkle;
+mod outcomes;
+mod parameters;
 mod primitives;
 mod receipt;
 mod schema;
 mod signature_set;
+mod slot_proof;
+mod statement;
 mod transfer;
 mod verifier;
 
+pub use attestation::{AbsenceCertificate, AbsenceClaim, Assertion, build_attestation_message};
 pub use batch::Batch;
 pub use block::{Block, Header, Manifest};
 pub use certificate::{
-    CertifiedBlock, ChainProof, Checkpoint, CommitCertificate, build_checkpoint_message,
-    build_commit_message,
+    CertifiedBlock, ChainProof, Checkpoint, CommitCertificate, ExecutionCertificate,
+    build_checkpoint_message, build_commit_message, build_execution_message,
 };
-pub use chain::{
-    Candidate, ChainLink, ChainStep, FinalizedBlock, IndexEntry, Outcome, TransferIndex,
-    execute_block,
-};
+pub use chain::{ChainLink, ChainStep, ExecutionSummary, SlotCommitment, StepResult};
+pub use chain_state::{ChainSnapshot, ChainState, ExecutedBlock};
 pub use coin::{Coin, CoinPublicKey, CoinSecretShare, CoinShare};
+pub use configuration::{Configuration, MemberInfo, ValidatorInfo, validate_participants};
+pub use deduplication::{Fingerprints, IndexEntry, IndexUpdate, TransferIndex};
 pub use ed25519::SecretKey;
 pub use error::{Error, Result};
-pub use genesis::{Genesis, MemberInfo, Parameters, ValidatorInfo, validate_participants};
+pub use finalized_block::{ExecutionRecord, FinalizedBlock};
+pub use genesis::Genesis;
 pub use keys::{MemberKey, Signer, ValidatorKeys};
+pub use memory_ledger::MemoryLedger;
 pub use merkle::Sibling;
+pub use outcomes::{Outcome, OutcomeProof, SkippedTransfer};
+pub use parameters::Parameters;
 pub use primitives::{
     Hash, MemberId, PublicKey, Signature, Slot, ValidatorIndex, View, build_signed_message,
 };
-pub use receipt::{InclusionProof, Receipt, ReceiptBuilder};
+pub use receipt::{InclusionProof, Receipt, ReceiptBuilder, ReceiptPaths};
 pub use signature_set::SignatureSet;
+pub use slot_proof::{ExecutionProof, SlotProof};
+pub use statement::{StatementHead, StatementStep, StatementTree};
 pub use transfer::{Transfer, TransferBody, TransferKey, TransferRef};
 pub use verifier::{Claim, GenesisVerifier, Verifier, find_invalid};

@@ -1,4 +1,4 @@
-//! The two Merkle trees of a block: transfers in a batch, and batches in a block.
+//! Merkle trees over transfers, batches, outcomes, statement heads and absence claims.
 //!
 //! Adjacent nodes are paired from the left, and an unpaired last node moves up unchanged. Leaves
 //! and inner nodes of each tree have their own tag byte.
@@ -12,14 +12,16 @@ use crate::error::ensure;
 use crate::{Hash, Signature, TransferRef, codec};
 
 const TRANSFER_LEAF_TAG: u8 = 0;
-const BATCH_LEAF_TAG: u8 = 2;
 const EMPTY_TREE_TAG: u8 = 4;
 
-/// Selects a tree; the discriminant is the tag of its inner nodes.
-#[derive(Clone, Copy)]
+/// Selects a tree; the discriminant is the tag of its inner nodes, and one above that of its leaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum TreeKind {
     Transfers = 1,
     Batches = 3,
+    Outcomes = 6,
+    Statements = 8,
+    Absences = 10,
 }
 
 fn build_transfer_leaf(body_hash: &Hash, signature: &Signature) -> [u8; 97] {
@@ -49,10 +51,28 @@ pub(crate) fn hash_transfer_leaves<'a>(
 }
 
 pub(crate) fn hash_batch_leaf(digest: &Hash) -> Hash {
-    Hash::compute(&[&[BATCH_LEAF_TAG], &digest.0])
+    TreeKind::Batches.hash_leaf(&digest.0)
+}
+
+/// Returns the index of the leaf that `path` starts from in a tree of `leaf_count` leaves, or
+/// `None` if no leaf has a path of that shape.
+pub(crate) fn find_leaf_index(leaf_count: u32, path: &[Sibling]) -> Option<u32> {
+    let (mut index, mut count) = (0, leaf_count);
+    for sibling in path.iter().rev() {
+        let left_count = 1 << count.checked_sub(1)?.checked_ilog2()?;
+        (index, count) = match sibling {
+            Sibling::Left(_) => (index + left_count, count - left_count),
+            Sibling::Right(_) => (index, left_count),
+        };
+    }
+    (count == 1).then_some(index)
 }
 
 impl TreeKind {
+    pub(crate) fn hash_leaf(self, content: &[u8]) -> Hash {
+        Hash::compute(&[&[self as u8 - 1], content])
+    }
+
     fn build_inner_node(self, [left, right]: &[Hash; 2]) -> [u8; 65] {
         let mut message = [self as u8; 65];
         message[1..33].copy_from_slice(&left.0);
@@ -131,7 +151,9 @@ pub(crate) fn read_path<R: Read>(reader: &mut R) -> io::Result<Vec<Sibling>> {
 }
 
 /// All nodes of a tree below its root, from which paths are read without hashing.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct MerkleTree {
+    kind: TreeKind,
     levels: Vec<Vec<Hash>>,
 }
 
@@ -141,7 +163,33 @@ impl MerkleTree {
         while let Some(nodes) = levels.last().filter(|nodes| nodes.len() > 2) {
             levels.push(kind.compute_parents(nodes));
         }
-        Self { levels }
+        Self { kind, levels }
+    }
+
+    pub(crate) fn compute_root(&self) -> Hash {
+        let top_nodes = self.levels.last().expect("a tree has a level of leaves");
+        self.kind.compute_root(top_nodes.clone())
+    }
+
+    /// Replaces `leaves`, given as ascending `(index, hash)`, and hashes only their ancestors.
+    pub(crate) fn replace_leaves(&mut self, leaves: Vec<(usize, Hash)>) {
+        let mut changes = leaves;
+        for nodes in &mut self.levels {
+            changes
+                .iter()
+                .for_each(|&(index, hash)| nodes[index] = hash);
+            changes.dedup_by_key(|(index, _)| *index / 2);
+            let (pairs, _) = nodes.as_chunks();
+            let messages: Vec<_> = (changes.iter())
+                .filter_map(|(index, _)| pairs.get(index / 2))
+                .map(|pair| self.kind.build_inner_node(pair))
+                .collect();
+            // Only the last change can be an unpaired node, which keeps its hash.
+            let mut parents = Hash::compute_many(&messages).into_iter();
+            for (index, hash) in &mut changes {
+                (*index, *hash) = (*index / 2, parents.next().unwrap_or(*hash));
+            }
+        }
     }
 
     /// Returns the siblings from leaf `leaf_index` up to the root.

@@ -1,17 +1,20 @@
-//! Receipts: proofs that a certified block includes a transfer (R7).
+//! Receipts: proofs of a transfer's outcome in a certified block (R7).
 
-use std::sync::OnceLock;
+use std::ops::Deref;
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::error::ensure;
 use crate::merkle::{self, MerkleTree, TreeKind, hash_batch_leaf, hash_transfer_leaf};
+use crate::outcomes::OutcomeTree;
 use crate::{
-    Block, CommitCertificate, Genesis, Header, Result, Sibling, Signature, TransferRef, Verifier,
+    Block, Configuration, FinalizedBlock, Hash, Header, Outcome, OutcomeProof, Result, Sibling,
+    Signature, SlotProof, TransferRef, Verifier,
 };
 
-/// The part of a receipt that differs between the transfers of one block.
+/// The link from a transfer to a header. Alone, it does not show that the transfer took effect.
 #[derive(
     Clone,
     Debug,
@@ -41,8 +44,42 @@ pub struct InclusionProof {
     pub batch_path: Vec<Sibling>,
 }
 
-/// A proof of inclusion. If its debtor signed only one body for the id, the transfer takes effect
-/// exactly once, in `header.slot` or earlier.
+impl InclusionProof {
+    /// Requires that the block of `header` includes the body of `transfer`, and returns the digest
+    /// of its batch.
+    pub fn verify(&self, transfer: TransferRef<'_>, header: &Header) -> Result<Hash> {
+        let leaf = hash_transfer_leaf(&transfer.compute_body_hash(), &self.signature);
+        let digest = TreeKind::Transfers.fold_path(leaf, &self.transfer_path);
+        let root = TreeKind::Batches.fold_path(hash_batch_leaf(&digest), &self.batch_path);
+        ensure!(
+            root == header.batches_root,
+            "receipt",
+            "the Merkle paths lead to {root}, not to batches_root {}",
+            header.batches_root
+        );
+        Ok(digest)
+    }
+}
+
+/// The part of a receipt that differs between the transfers of one block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReceiptPaths {
+    proof: InclusionProof,
+    outcome: OutcomeProof,
+}
+
+impl ReceiptPaths {
+    /// Completes the receipt with the proof of its slot.
+    pub fn into_receipt(self, slot_proof: Arc<SlotProof>) -> Receipt {
+        Receipt {
+            proof: self.proof,
+            outcome: self.outcome,
+            slot_proof,
+        }
+    }
+}
+
+/// A proof that a transfer took effect in `header.slot`. It dereferences to its [`SlotProof`].
 #[derive(
     Clone,
     Debug,
@@ -55,59 +92,61 @@ pub struct InclusionProof {
     utoipa::ToSchema,
 )]
 pub struct Receipt {
-    /// The link from the transfer to `header`.
+    /// The link from the transfer to the header.
     #[serde(flatten)]
     pub proof: InclusionProof,
-    /// The header of the including block.
-    pub header: Header,
-    /// The commit certificate of that block.
-    pub certificate: CommitCertificate,
+    /// The outcomes of the transfer's batch.
+    pub outcome: OutcomeProof,
+    /// The proof of the block and its results.
+    #[serde(flatten)]
+    #[schema(value_type = SlotProof)]
+    pub slot_proof: Arc<SlotProof>,
+}
+
+impl Deref for Receipt {
+    type Target = SlotProof;
+
+    fn deref(&self) -> &SlotProof {
+        &self.slot_proof
+    }
 }
 
 impl Receipt {
-    /// Verifies the whole receipt for the body of `transfer`.
+    /// Requires that the body of `transfer` was applied in `header.slot`.
     pub fn verify(
         &self,
         transfer: TransferRef<'_>,
-        genesis: &Genesis,
+        configuration: &Configuration,
         verifier: &dyn Verifier,
     ) -> Result<()> {
         self.verify_inclusion(transfer)?;
-        self.certificate.verify(genesis, verifier)
+        self.slot_proof.verify(configuration, verifier)
     }
 
-    /// Verifies everything but the certificate's signatures, which a client with many receipts
-    /// checks once per `certificate.block_hash` with [`CommitCertificate::verify`].
+    /// Verifies everything but `slot_proof`, which a client with many receipts checks once per slot
+    /// with [`SlotProof::verify`].
     pub fn verify_inclusion(&self, transfer: TransferRef<'_>) -> Result<()> {
-        let Self {
-            proof,
-            header,
-            certificate,
-        } = self;
-        let leaf = hash_transfer_leaf(&transfer.compute_body_hash(), &proof.signature);
-        let digest = TreeKind::Transfers.fold_path(leaf, &proof.transfer_path);
-        let root = TreeKind::Batches.fold_path(hash_batch_leaf(&digest), &proof.batch_path);
+        let outcome = self.find_outcome(transfer)?;
         ensure!(
-            root == header.batches_root,
+            outcome == Outcome::Applied,
             "receipt",
-            "the Merkle paths lead to {root}, not to batches_root {}",
-            header.batches_root
+            "slot {} did not apply this transfer: its outcome is {outcome:?}",
+            self.header.slot
         );
-        ensure!(
-            !transfer.is_expired_at(header.timestamp_ms),
-            "receipt",
-            "expires_at_ms {} is before the block's timestamp_ms {}",
-            transfer.get_expires_at_ms(),
-            header.timestamp_ms
-        );
-        certificate.check_header(header)
+        Ok(())
+    }
+
+    /// Verifies the Merkle paths, and returns the outcome of `transfer` according to `slot_proof`.
+    pub fn find_outcome(&self, transfer: TransferRef<'_>) -> Result<Outcome> {
+        let digest = self.proof.verify(transfer, &self.header)?;
+        (self.outcome).verify_outcome(&digest, &self.proof.transfer_path, self.get_outcomes_root())
     }
 }
 
 /// Builds receipts for one block. The tree of a batch is hashed once, on first use.
 pub struct ReceiptBuilder<'a> {
     block: &'a Block,
-    certificate: &'a CommitCertificate,
+    outcome_tree: OutcomeTree,
     /// The block index that follows each batch's last transfer.
     batch_ends: Vec<usize>,
     batch_tree: MerkleTree,
@@ -115,8 +154,9 @@ pub struct ReceiptBuilder<'a> {
 }
 
 impl<'a> ReceiptBuilder<'a> {
-    /// Hashes the tree of batches.
-    pub fn new(block: &'a Block, certificate: &'a CommitCertificate) -> Self {
+    /// Hashes the trees of batches and outcomes.
+    pub fn new(finalized: &'a FinalizedBlock) -> Self {
+        let block = &finalized.block;
         let batch_ends = block.get_batches().iter().scan(0, |end, batch| {
             *end += batch.get_transfer_count();
             Some(*end)
@@ -129,7 +169,7 @@ impl<'a> ReceiptBuilder<'a> {
             .collect();
         Self {
             block,
-            certificate,
+            outcome_tree: OutcomeTree::new(block, &finalized.outcomes),
             batch_ends: batch_ends.collect(),
             batch_tree: MerkleTree::new(TreeKind::Batches, leaves),
             transfer_trees: block
@@ -140,8 +180,8 @@ impl<'a> ReceiptBuilder<'a> {
         }
     }
 
-    /// Returns the receipt of the transfer at `index` of [`Block::iter_transfers`], if any.
-    pub fn build_receipt(&self, index: usize) -> Option<Receipt> {
+    /// Returns the paths of the transfer at `index` of [`Block::iter_transfers`], if any.
+    pub fn build_paths(&self, index: usize) -> Option<ReceiptPaths> {
         let batch_index = self.batch_ends.partition_point(|end| *end <= index);
         let batch = self.block.get_batches().get(batch_index)?;
         let leaf_index = index + batch.get_transfer_count() - self.batch_ends[batch_index];
@@ -156,10 +196,7 @@ impl<'a> ReceiptBuilder<'a> {
             transfer_path: transfer_tree.build_path(leaf_index),
             batch_path: self.batch_tree.build_path(batch_index),
         };
-        Some(Receipt {
-            proof,
-            header: *self.block.get_header(),
-            certificate: self.certificate.clone(),
-        })
+        let outcome = self.outcome_tree.build_proof(batch_index);
+        Some(ReceiptPaths { proof, outcome })
     }
 }

@@ -104,7 +104,8 @@ pub struct TransferBody {
     pub amount_minor: u64,
     /// Three ASCII capital letters.
     pub currency: String,
-    /// The last block timestamp at which the transfer can take effect; 0 means no expiry.
+    /// The last block timestamp at which the transfer can take effect. With 0, the deadline follows
+    /// from `id`, which must then be a UUIDv7.
     pub expires_at_ms: u64,
     /// At most 255 bytes.
     pub debtor_account: String,
@@ -157,13 +158,46 @@ pub(crate) fn build_transfer_message(network_id: &Hash, body: &[u8]) -> Vec<u8> 
 
 /// The identity under which a transfer takes effect at most once (R7).
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+    utoipa::ToSchema,
 )]
 pub struct TransferKey {
     /// The paying member.
     pub debtor_member: MemberId,
     /// The UUID chosen by that member.
+    #[serde(with = "json::uuid_text")]
+    #[schema(value_type = uuid::Uuid)]
     pub id: [u8; 16],
+}
+
+impl TransferKey {
+    /// Returns the Unix time in `id`, if it is a UUIDv7.
+    #[inline]
+    pub fn get_time_ms(&self) -> Option<u64> {
+        let is_uuid_v7 = self.id[6] >> 4 == 7 && self.id[8] >> 6 == 2;
+        is_uuid_v7.then(|| (u128::from_be_bytes(self.id) >> 80) as u64)
+    }
+
+    /// Returns the deadline of a body with this key and `expires_at_ms` (R7). That of a UUIDv7
+    /// leaves an eighth of the window for a debtor's clock that runs ahead.
+    #[inline]
+    pub fn get_deadline_ms(&self, expires_at_ms: u64, deduplication_window_ms: u64) -> Option<u64> {
+        match expires_at_ms {
+            0 => Some(self.get_time_ms()? + deduplication_window_ms - deduplication_window_ms / 8),
+            _ => Some(expires_at_ms),
+        }
+    }
 }
 
 /// The wire bytes of a well-formed transfer. The signature is not necessarily valid.
@@ -309,7 +343,25 @@ impl<'a> TransferRef<'a> {
         u64::from_be_bytes(self.read_array(EXPIRY_OFFSET))
     }
 
-    /// Returns whether a block stamped `timestamp_ms` skips this transfer as expired (R7).
+    /// Returns the last block timestamp at which this transfer can take effect (R7). Without one
+    /// it never does.
+    #[inline]
+    pub fn get_deadline_ms(self, deduplication_window_ms: u64) -> Option<u64> {
+        (self.get_key()).get_deadline_ms(self.get_expires_at_ms(), deduplication_window_ms)
+    }
+
+    /// Returns the consecutive parts of the body with `expires_at_ms` set to 0.
+    pub(crate) fn get_undated_body(self) -> [&'a [u8]; 3] {
+        let body = self.get_body();
+        [&body[..EXPIRY_OFFSET], &[0; 8], &body[TEXT_OFFSET..]]
+    }
+
+    /// Returns whether the bodies are equal apart from `expires_at_ms`.
+    pub fn is_same_payment(self, other: TransferRef<'_>) -> bool {
+        self.get_undated_body() == other.get_undated_body()
+    }
+
+    /// Returns whether `expires_at_ms` is set and before `timestamp_ms`.
     #[inline]
     pub fn is_expired_at(self, timestamp_ms: u64) -> bool {
         (1..timestamp_ms).contains(&self.get_expires_at_ms())

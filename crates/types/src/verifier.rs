@@ -1,9 +1,9 @@
-//! Signature verification against a genesis.
+//! Signature verification against a configuration.
 
 use crate::ed25519::{Backend, SignedMessage};
 use crate::transfer::build_transfer_message;
 use crate::{
-    Coin, CoinShare, Genesis, MemberId, PublicKey, Signature, TransferRef, ValidatorIndex,
+    Coin, CoinShare, Configuration, MemberId, PublicKey, Signature, TransferRef, ValidatorIndex,
 };
 
 /// A validator's signature on a message, not verified yet.
@@ -38,26 +38,26 @@ pub trait Verifier: Send + Sync {
 /// The production [`Verifier`].
 #[derive(Clone, Debug)]
 pub struct GenesisVerifier {
-    genesis: Genesis,
+    configuration: Configuration,
     /// The signed bytes that precede a transfer's body.
     transfer_prefix: Vec<u8>,
 }
 
 impl GenesisVerifier {
-    /// Returns the verifier for the keys of `genesis`.
-    pub fn new(genesis: &Genesis) -> Self {
+    /// Returns the verifier for the keys of `configuration`.
+    pub fn new(configuration: &Configuration) -> Self {
         Self {
-            genesis: genesis.clone(),
-            transfer_prefix: build_transfer_message(&genesis.get_network_id(), &[]),
+            configuration: configuration.clone(),
+            transfer_prefix: build_transfer_message(&configuration.get_network_id(), &[]),
         }
     }
 
     fn find_member_key(&self, id: MemberId) -> Option<&PublicKey> {
-        let index = self.genesis.find_member_index(id)?;
-        Some(&self.genesis.get_members()[index].public_key)
+        let index = self.configuration.find_member_index(id)?;
+        Some(&self.configuration.get_members()[index].public_key)
     }
 
-    /// Returns `None` if a signer, debtor or creditor is not in the genesis.
+    /// Returns `None` if a signer, debtor or creditor is not in the configuration.
     fn verify_known_signers(
         &self,
         claims: &[Claim<'_>],
@@ -71,7 +71,7 @@ impl GenesisVerifier {
         } in claims
         {
             let public_key = &self
-                .genesis
+                .configuration
                 .get_validators()
                 .get(signer.to_usize())?
                 .public_key;
@@ -107,7 +107,9 @@ impl Verifier for GenesisVerifier {
     }
 
     fn verify_coin(&self, message: &[u8], coin: &Coin) -> bool {
-        self.genesis.coin_keys.verify_coin(message, coin)
+        self.configuration
+            .get_coin_keys()
+            .verify_coin(message, coin)
     }
 
     fn combine_coin(
@@ -115,7 +117,9 @@ impl Verifier for GenesisVerifier {
         message: &[u8],
         shares: &[(ValidatorIndex, CoinShare)],
     ) -> Result<Coin, Vec<ValidatorIndex>> {
-        self.genesis.coin_keys.combine_coin(message, shares)
+        self.configuration
+            .get_coin_keys()
+            .combine_coin(message, shares)
     }
 }
 

@@ -80,8 +80,7 @@ proptest! {
 
     #[test]
     fn corrupted_receipt_never_verifies(index: Index, mask in 1..=255u8) {
-        let FinalizedBlock { block, certificate, .. } = build_example_block();
-        let receipt = ReceiptBuilder::new(&block, &certificate).build_receipt(1).unwrap();
+        let receipt = build_receipt(&build_example_block(), 1);
         let mut bytes = borsh::to_vec(&receipt).unwrap();
         *index.get_mut(&mut bytes) ^= mask;
         let is_accepted = borsh::from_slice::<Receipt>(&bytes).is_ok_and(|receipt| {
@@ -112,9 +111,7 @@ fn blocks_and_proofs_round_trip() {
         borsh::object_length(block.get_header()).unwrap(),
         Header::BYTE_SIZE
     );
-    let receipt = ReceiptBuilder::new(&block, &certificate)
-        .build_receipt(1)
-        .unwrap();
+    let receipt = build_receipt(&build_example_block(), 1);
     assert_binary_round_trip(&receipt);
     assert_json_round_trip(&receipt);
     let anchor = ChainProof::Anchor {

@@ -14,7 +14,7 @@ fn invalid_genesis_is_rejected_with_the_cause() {
     let get_value = |pointer| original.pointer(pointer).unwrap().clone();
     let identity = format!("01{}", "00".repeat(31));
     for (pointer, value, expected) in [
-        ("/version", json!(2), "expected 1, found 2"),
+        ("/version", json!(1), "expected 2, found 1"),
         (
             "/parameters/window",
             json!(65),

@@ -2,54 +2,18 @@
 
 mod common;
 
-use Outcome::{Applied, Conflict, Duplicate, Expired};
 use common::*;
 use delmora_types::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
 #[test]
-fn transfer_takes_effect_once_across_slots() {
-    assert_eq!(
-        build_example_block().outcomes,
-        [Applied, Applied, Duplicate, Conflict, Expired, Applied]
-    );
-    let expiring = sign_body(&TransferBody {
-        expires_at_ms: 100,
-        ..build_body(1)
-    });
-    let other_member = sign_body(&TransferBody {
-        debtor_member: MemberId(1),
-        ..build_body(1)
-    });
-    let resigned = expiring
-        .as_ref()
-        .to_body()
-        .with_signature(Signature([1; 64]))
-        .unwrap();
-    let mut ledger = Ledger::from_genesis();
-    for (timestamp_ms, transfer, expected) in [
-        (101, &expiring, Expired),
-        (100, &expiring, Applied),
-        (100, &resigned, Duplicate),
-        (101, &expiring, Expired),
-        (101, &sign_transfer(1), Conflict),
-        (101, &other_member, Applied),
-    ] {
-        assert_eq!(
-            ledger
-                .append_block(timestamp_ms, &[vec![transfer.clone()]])
-                .outcomes,
-            [expected]
-        );
-    }
-    assert_eq!(ledger.index[&expiring.as_ref().get_key()].slot, Slot(2));
-}
-
-#[test]
 fn slot_clock_moves_forward_only_after_a_long_delay() {
     let mut ledger = Ledger::from_genesis();
-    assert_eq!(ledger.link.window_start_ms, GENESIS_TIME_MS + 63 * 250);
+    assert_eq!(
+        ledger.0.state.get_link().window_start_ms,
+        GENESIS_TIME_MS + 63 * 250
+    );
     for (delay_ms, expected_ms) in [(15_999, 16_000), (60_000, 60_000), (500, 60_250)] {
         let link = ledger.append_block(GENESIS_TIME_MS + delay_ms, &[]).link;
         assert_eq!(link.window_start_ms, GENESIS_TIME_MS + expected_ms);
@@ -57,15 +21,93 @@ fn slot_clock_moves_forward_only_after_a_long_delay() {
 }
 
 #[test]
-fn receipt_of_an_expired_transfer_is_rejected() {
-    let FinalizedBlock {
-        block, certificate, ..
-    } = build_example_block();
-    let receipt = ReceiptBuilder::new(&block, &certificate)
-        .build_receipt(4)
-        .unwrap();
-    let transfer = block.iter_transfers().nth(4).unwrap();
-    assert_error_contains(receipt.verify_inclusion(transfer), "expires_at_ms");
+fn only_an_applied_transfer_has_a_valid_receipt() {
+    let finalized = build_example_block();
+    for (index, (transfer, outcome)) in finalized.iter_outcomes().enumerate() {
+        let mut receipt = build_receipt(&finalized, index);
+        assert_eq!(receipt.find_outcome(transfer), Ok(outcome));
+        let result = receipt.verify(transfer, &NETWORK.genesis, &*VERIFIER);
+        if outcome == Outcome::Applied {
+            assert_eq!(result, Ok(()));
+            continue;
+        }
+        assert_error_contains(result, "did not apply this transfer");
+        receipt.outcome.skipped.clear();
+        assert_error_contains(receipt.verify_inclusion(transfer), "outcomes_root");
+    }
+}
+
+#[test]
+fn slot_proof_needs_an_honest_signer_and_the_decided_block() {
+    let mut ledger = Ledger::from_genesis();
+    let finalized = ledger.append_block(GENESIS_TIME_MS, &[vec![sign_transfer(1)]]);
+    let next = ledger.append_block(GENESIS_TIME_MS + 250, &[]);
+    let (commitment, outcomes_root) = (
+        finalized.get_commitment().unwrap(),
+        finalized.compute_outcomes_root(),
+    );
+    let verify_proof =
+        |execution| SlotProof::new(&finalized, execution).verify(&NETWORK.genesis, &*VERIFIER);
+    let take_first = |signatures: &SignatureSet| {
+        signatures
+            .iter()
+            .take(1)
+            .map(|(signer, signature)| (signer, *signature))
+            .collect()
+    };
+
+    let votes = NETWORK.certify_execution(&finalized).signatures;
+    let signatures = take_first(&votes);
+    assert_error_contains(
+        verify_proof(ExecutionProof::Votes {
+            commitment,
+            signatures,
+        }),
+        "at least 2",
+    );
+    assert_eq!(
+        verify_proof(ExecutionProof::Votes {
+            commitment,
+            signatures: votes
+        }),
+        Ok(())
+    );
+    let undecided = NETWORK.prove_slot(&build_example_block());
+    assert_error_contains(verify_proof(undecided.execution.clone()), "does not verify");
+
+    let build_chain_proof = |steps| ExecutionProof::Chain {
+        commitment,
+        steps,
+        proof: Box::new(ChainProof::Checkpoint(sign_checkpoint(&next.link, &[1, 2]))),
+    };
+    assert_eq!(
+        verify_proof(build_chain_proof(vec![(&next).into()])),
+        Ok(())
+    );
+    assert_error_contains(verify_proof(build_chain_proof(vec![])), "the steps yield");
+
+    for (slot, expected) in [(Slot(1), true), (Slot(2), false)] {
+        let signatures = NETWORK.attest_assertion(&Assertion::Outcomes {
+            slot,
+            outcomes_root,
+        });
+        let first = take_first(&signatures);
+        assert_eq!(
+            verify_proof(ExecutionProof::Attestation {
+                outcomes_root,
+                signatures
+            })
+            .is_ok(),
+            expected
+        );
+        assert!(
+            verify_proof(ExecutionProof::Attestation {
+                outcomes_root,
+                signatures: first
+            })
+            .is_err()
+        );
+    }
 }
 
 #[test]
@@ -213,18 +255,19 @@ proptest! {
 
     #[test]
     fn receipt_proves_exactly_its_transfer(batch_sizes in vec(1..40usize, 0..7)) {
-        let mut transfers = (0..).map(sign_transfer);
+        let mut transfers = (0..).map(|index| sign_transfer(index * index % 101));
         let batches: Vec<Vec<_>> =
             batch_sizes.iter().map(|size| transfers.by_ref().take(*size).collect()).collect();
-        let absent = transfers.next().unwrap();
+        let absent = sign_transfer(101);
         let finalized = Ledger::from_genesis().append_block(GENESIS_TIME_MS, &batches);
-        let builder = ReceiptBuilder::new(&finalized.block, &finalized.certificate);
-        for (index, transfer) in finalized.block.iter_transfers().enumerate() {
-            let receipt = builder.build_receipt(index).unwrap();
-            prop_assert_eq!(receipt.verify_inclusion(transfer), Ok(()));
+        let builder = ReceiptBuilder::new(&finalized);
+        let slot_proof = NETWORK.prove_slot(&finalized);
+        for (index, (transfer, outcome)) in finalized.iter_outcomes().enumerate() {
+            let receipt = builder.build_paths(index).unwrap().into_receipt(slot_proof.clone());
+            prop_assert_eq!(receipt.find_outcome(transfer), Ok(outcome));
             prop_assert!(receipt.verify_inclusion(absent.as_ref()).is_err());
         }
-        prop_assert_eq!(builder.build_receipt(finalized.block.get_transfer_count()), None);
+        prop_assert_eq!(builder.build_paths(finalized.block.get_transfer_count()), None);
     }
 
     #[test]

@@ -4,17 +4,40 @@
 mod common;
 
 use common::*;
+use delmora_types::api::{SubmitResponse, TransferResult, TransferStatus};
 use delmora_types::*;
 use serde_json::{Value, json};
 
 #[test]
 fn encodings_match_the_published_vector() {
     let finalized = build_example_block();
-    let builder = ReceiptBuilder::new(&finalized.block, &finalized.certificate);
-    let receipt = builder.build_receipt(1).unwrap();
+    let receipt = build_receipt(&finalized, 1);
     let chain_proof = ChainProof::Checkpoint(sign_checkpoint(&finalized.link, &[1, 2]));
     let transfer = sign_transfer(2);
+    let expired = finalized.block.iter_transfers().nth(4).unwrap();
+    let claims = vec![
+        AbsenceClaim {
+            expires_at_ms: 1,
+            ..expired.into()
+        },
+        expired.into(),
+    ];
+    let signatures = NETWORK.attest_assertion(&Assertion::Absences(claims.clone()));
+    let absence = AbsenceCertificate::build_all(&claims, &signatures).pop();
+    let results = vec![
+        TransferResult {
+            slot: Some(Slot(1)),
+            receipt: Some(receipt.clone()),
+            ..TransferResult::new(transfer.as_ref().get_key(), TransferStatus::Finalized)
+        },
+        TransferResult {
+            absence: absence.clone(),
+            ..TransferResult::new(expired.get_key(), TransferStatus::Expired)
+        },
+    ];
     let actual = json!({
+        "absence": absence,
+        "results_hex": hex::encode(SubmitResponse { results }.encode()),
         "genesis": NETWORK.genesis,
         "member_key": NETWORK.member_keys[0],
         "transfer": transfer,
@@ -27,6 +50,9 @@ fn encodings_match_the_published_vector() {
         "chain_proof": chain_proof,
         "chain_proof_hex": hex::encode(borsh::to_vec(&chain_proof).unwrap()),
     });
+    if let Some(path) = std::env::var_os("DELMORA_VECTOR_OUTPUT") {
+        std::fs::write(path, format!("{actual:#}\n")).unwrap();
+    }
     let expected: Value = serde_json::from_str(include_str!("vector.json")).unwrap();
     assert_eq!(actual, expected);
 }
@@ -49,4 +75,20 @@ fn documentation_quotes_the_vector() {
     ] {
         assert!(text.contains(&hex::encode(value)), "{}", hex::encode(value));
     }
+}
+
+#[test]
+fn version_1_genesis_and_block_keep_their_hashes() {
+    let vector: Value = serde_json::from_str(include_str!("vector-v1.json")).unwrap();
+    let genesis: Genesis = serde_json::from_value(vector["genesis"].clone()).unwrap();
+    assert_eq!(json!(genesis), vector["genesis"]);
+    let FinalizedBlock {
+        block, certificate, ..
+    } = serde_json::from_value(vector["block"].clone()).unwrap();
+    let executed = MemoryLedger::new(&genesis).append_block(CertifiedBlock { block, certificate });
+    assert_eq!(json!(executed), vector["block"]);
+    assert_eq!(
+        executed.verify(&genesis, &GenesisVerifier::new(&genesis)),
+        Ok(())
+    );
 }

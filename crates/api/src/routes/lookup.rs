@@ -20,7 +20,8 @@ use super::response_body::encode_results;
 use crate::admission::PERSISTENCE_TIMEOUT;
 use crate::error::ApiError;
 use crate::format::Format;
-use crate::receipts::{Purpose, attach_receipts};
+use crate::pending::Resolution;
+use crate::receipts::attach_receipts;
 use crate::scheduler::WorkClass;
 
 /// Reserved per key for its result, which is far larger than the key.
@@ -114,13 +115,16 @@ async fn look_up_keys(
         } else {
             TransferStatus::Unknown
         };
-        results.push(TransferResult {
+        results.push(Resolution::from(TransferResult {
             slot,
             ..TransferResult::new(key, status)
-        });
+        }));
     }
     if has_receipts {
-        attach_receipts(state, connection, &mut results, Purpose::Lookup).await?;
+        attach_receipts(state, connection, &mut results, WorkClass::Query).await?;
     }
-    Ok(results)
+    Ok(results
+        .into_iter()
+        .map(|resolution| resolution.result)
+        .collect())
 }

@@ -1,16 +1,12 @@
 //! `POST /v1/transfers`.
 
-use std::time::Duration;
-
 use axum::extract::Request;
 use axum::http::{HeaderName, HeaderValue, header};
 use axum::response::Response;
-use delmora_types::api::{
-    SealSchedule, SubmitRequest, SubmitResponse, TransferResult, TransferStatus,
-};
+use delmora_types::api::{SealSchedule, SubmitRequest, SubmitResponse, TransferStatus};
 use delmora_types::clock::get_unix_time_ms;
 use serde::Deserialize;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use utoipa::IntoParams;
 
 use super::extract::{Context, Query};
@@ -20,14 +16,13 @@ use super::response_body::encode_results;
 use crate::admission::{Admission, admit_transfers, wait_for_results};
 use crate::error::ApiError;
 use crate::format::Format;
-use crate::receipts::{Purpose, attach_receipts};
+use crate::pending::Resolution;
+use crate::receipts::attach_receipts;
 use crate::scheduler::WorkClass;
 
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 /// Bodies up to this size are decoded on the I/O thread.
 const MAX_INLINE_BODY_BYTES: usize = 64 << 10;
-/// How long a submission waits for the blocks of transfers that were finalized earlier.
-const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -72,12 +67,17 @@ pub(super) async fn submit_transfers(
     let admissions = admit_transfers(state, connection, candidates).await?;
     let admitted_at_ms = get_unix_time_ms();
     wait_for_results(state, &admissions, deadline).await?;
-    let mut results: Vec<_> = admissions.into_iter().map(Admission::into_result).collect();
-    if parameters.receipts == Some(false) {
-        results.iter_mut().for_each(|result| result.receipt = None);
-    } else {
-        require_receipts(&context, &mut results).await;
+    let mut resolutions: Vec<_> = admissions
+        .into_iter()
+        .map(Admission::into_resolution)
+        .collect();
+    if parameters.receipts != Some(false) {
+        require_receipts(&context, &mut resolutions).await;
     }
+    let results: Vec<_> = resolutions
+        .into_iter()
+        .map(|resolution| resolution.result)
+        .collect();
     state.metrics.count_results(&results);
     let mut response = encode_results(&context, WorkClass::Submit, results, reservation).await?;
     let schedule = SealSchedule {
@@ -93,15 +93,14 @@ pub(super) async fn submit_transfers(
 
 /// Adds the missing receipts. A result whose block cannot be read in time becomes `overloaded`,
 /// so that the client retries instead of trusting an unproved `finalized`.
-async fn require_receipts(context: &Context, results: &mut [TransferResult]) {
+async fn require_receipts(context: &Context, resolutions: &mut [Resolution]) {
     let (state, connection) = (&context.state, &context.connection);
-    let attaching = attach_receipts(state, connection, results, Purpose::Submission);
-    let reason = match timeout(RECEIPT_TIMEOUT, attaching).await {
-        Ok(Ok(())) => return,
-        Ok(Err(error)) => error.to_string(),
-        Err(_) => format!("the receipt's block was not read within {RECEIPT_TIMEOUT:?}"),
+    let Err(error) = attach_receipts(state, connection, resolutions, WorkClass::Submit).await
+    else {
+        return;
     };
-    for result in results {
+    let reason = error.to_string();
+    for Resolution { result, .. } in resolutions {
         if result.receipt.is_none() && result.slot.take().is_some() {
             result.status = TransferStatus::Overloaded;
             result.reason = Some(reason.clone());

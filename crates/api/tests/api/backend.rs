@@ -1,14 +1,15 @@
 //! An in-memory ledger with injectable storage faults.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use delmora_api::{Backend, BackendError};
 use delmora_types::api::{PeerStatus, Status, ValidatorState};
 use delmora_types::{
-    Checkpoint, Claim, Coin, CoinShare, FinalizedBlock, GenesisVerifier, Hash, IndexEntry, Slot,
-    Transfer, TransferKey, TransferRef, ValidatorIndex, Verifier,
+    Assertion, Checkpoint, Claim, Coin, CoinShare, FinalizedBlock, GenesisVerifier, Hash,
+    IndexEntry, MemoryLedger, SignatureSet, Slot, Transfer, TransferKey, TransferRef,
+    ValidatorIndex, Verifier,
 };
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -17,7 +18,7 @@ use tokio::sync::{RwLock, oneshot};
 #[derive(Default)]
 pub struct Ledger {
     pub blocks: Vec<Arc<FinalizedBlock>>,
-    pub index: HashMap<TransferKey, IndexEntry>,
+    pub executor: Option<MemoryLedger>,
     pub checkpoint: Option<Checkpoint>,
     pub submitted: Vec<Transfer>,
     /// `Some` defers the persistence signals and collects them.
@@ -84,7 +85,9 @@ impl Backend for MemoryBackend {
         if ledger.is_index_corrupt {
             return Err("injected index failure".into());
         }
-        let entries = keys.iter().map(|key| ledger.index.get(key).copied());
+        let entries = keys
+            .iter()
+            .map(|key| ledger.executor.as_ref()?.index.get(key).copied());
         let entries = entries.collect();
         let hook = ledger.lookup_hook.take();
         drop(ledger);
@@ -111,6 +114,10 @@ impl Backend for MemoryBackend {
 
     fn get_seal_times_ms(&self) -> Vec<u64> {
         self.ledger.lock().seal_times_ms.clone()
+    }
+
+    fn request_attestations(&self, _: Assertion) -> oneshot::Receiver<SignatureSet> {
+        oneshot::channel().1
     }
 
     fn get_latest_checkpoint(&self) -> Option<Checkpoint> {

@@ -12,9 +12,8 @@ use delmora_types::api::{
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::{
     Batch, Block, CertifiedBlock, ChainLink, Checkpoint, CommitCertificate, FinalizedBlock,
-    GenesisVerifier, Manifest, MemberId, Parameters, SignatureSet, Signer, Slot, Transfer,
-    TransferBody, ValidatorIndex, View, build_checkpoint_message, build_commit_message,
-    execute_block,
+    GenesisVerifier, Manifest, MemberId, MemoryLedger, Parameters, SignatureSet, Signer, Slot,
+    Transfer, TransferBody, ValidatorIndex, View, build_checkpoint_message, build_commit_message,
 };
 use parking_lot::Mutex;
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
@@ -79,6 +78,9 @@ impl Fixture {
         let slot = Slot(backend.ledger.lock().blocks.len() as u64);
         let genesis = network.genesis.clone();
         let api = Api::new(genesis, verifier.clone(), backend.clone(), limits, slot);
+        for block in &backend.ledger.lock().blocks {
+            api.publish_execution_certificate(network.certify_execution(block));
+        }
         api.register_metrics(&mut backend.ledger.lock().registry);
         let scheme = if tls.is_some() { "https" } else { "http" };
         let listen = "127.0.0.1:0".parse().unwrap();
@@ -157,12 +159,12 @@ impl Fixture {
             signatures: self.sign_by_quorum(&message),
         };
         let certified = CertifiedBlock { block, certificate };
-        let Ok(finalized) = execute_block(
-            genesis.get_parameters(),
-            &parent,
-            certified,
-            &mut ledger.index,
-        );
+        let executor = ledger
+            .executor
+            .get_or_insert_with(|| MemoryLedger::new(genesis));
+        let finalized = executor.append_block(certified);
+        self.api
+            .publish_execution_certificate(self.network.certify_execution(&finalized));
         let finalized = Arc::new(finalized);
         ledger.blocks.push(finalized.clone());
         finalized
@@ -277,6 +279,7 @@ pub fn build_body(member: u32, id: u128) -> TransferBody {
         creditor_member: MemberId(3),
         amount_minor: 100,
         currency: "EUR".to_owned(),
+        expires_at_ms: GENESIS_TIME_MS + 3_600_000,
         remittance: "r".repeat(200 - Transfer::MIN_BYTE_SIZE),
         ..TransferBody::default()
     }

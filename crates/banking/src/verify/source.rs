@@ -13,6 +13,7 @@ use crate::receipt_file::iter_lines;
 /// JSON needs up to 6 bytes for each byte of text.
 const JSON_EXPANSION: usize = 8;
 
+#[expect(clippy::large_enum_variant, reason = "most items are blocks")]
 pub(super) enum Item {
     Block(FinalizedBlock),
     Trailer(Trailer),

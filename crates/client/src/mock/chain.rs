@@ -8,9 +8,8 @@ use delmora_types::api::{TransferResult, TransferStatus};
 use delmora_types::dealer::DealtNetwork;
 use delmora_types::{
     Batch, Block, CertifiedBlock, ChainLink, ChainProof, Checkpoint, CommitCertificate,
-    FinalizedBlock, IndexEntry, Manifest, ReceiptBuilder, SignatureSet, Signer, Slot, Transfer,
-    TransferKey, ValidatorIndex, View, build_checkpoint_message, build_commit_message,
-    execute_block,
+    FinalizedBlock, Manifest, MemoryLedger, Outcome, ReceiptBuilder, Slot, Transfer, TransferKey,
+    ValidatorIndex, View, build_checkpoint_message, build_commit_message,
 };
 use parking_lot::Mutex;
 
@@ -21,7 +20,7 @@ pub(super) struct State {
     pub is_halted: bool,
     blocks: Vec<FinalizedBlock>,
     pending: Vec<Transfer>,
-    index: HashMap<TransferKey, IndexEntry>,
+    ledger: Option<MemoryLedger>,
     results: HashMap<TransferKey, TransferResult>,
 }
 
@@ -69,20 +68,21 @@ impl Chain {
             .collect();
         let certified =
             self.certify_block(parent.slot.next(), anchor, batches, genesis.get_quorum());
-        let Ok(finalized) = execute_block(
-            genesis.get_parameters(),
-            &parent,
-            certified,
-            &mut state.index,
-        );
-        for result in build_results(&finalized.block, &finalized.certificate) {
+        let ledger = state
+            .ledger
+            .get_or_insert_with(|| MemoryLedger::new(genesis));
+        let finalized = ledger.append_block(certified);
+        for (result, outcome) in build_results(&self.keys, &finalized)
+            .into_iter()
+            .zip(&finalized.outcomes)
+        {
             let key = result
                 .transfer
                 .as_ref()
                 .expect("results hold their transfer")
                 .as_ref()
                 .get_key();
-            if state.index.contains_key(&key) {
+            if *outcome == Outcome::Applied {
                 state.results.entry(key).or_insert(result);
             }
         }
@@ -100,7 +100,7 @@ impl Chain {
         let manifest = Manifest::new(slot, ValidatorIndex(0), get_time_ms(), anchor, digests)
             .expect("there is at most one batch");
         let (view, block_hash) = (View(0), manifest.get_block_hash());
-        let signatures = self.sign_message(
+        let signatures = self.keys.sign_message(
             &build_commit_message(&self.keys.genesis.get_network_id(), slot, view, &block_hash),
             signer_count,
         );
@@ -119,7 +119,7 @@ impl Chain {
         let ChainLink {
             slot, chain_hash, ..
         } = link;
-        let signatures = self.sign_message(
+        let signatures = self.keys.sign_message(
             &build_checkpoint_message(&self.keys.genesis.get_network_id(), slot, &chain_hash),
             signer_count,
         );
@@ -128,13 +128,6 @@ impl Chain {
             chain_hash,
             signatures,
         })
-    }
-
-    fn sign_message(&self, message: &[u8], signer_count: usize) -> SignatureSet {
-        (0..)
-            .zip(&self.keys.validator_keys[..signer_count])
-            .map(|(index, keys)| (ValidatorIndex(index), keys.sign(message)))
-            .collect()
     }
 
     /// Returns the slot that will hold `transfers`.
@@ -161,15 +154,20 @@ impl Chain {
     }
 }
 
-/// Returns a `finalized` result for every transfer of `block`.
-pub(super) fn build_results(block: &Block, certificate: &CommitCertificate) -> Vec<TransferResult> {
-    let receipts = ReceiptBuilder::new(block, certificate);
-    let results = block
+/// Returns a `finalized` result for every transfer of `finalized`.
+pub(super) fn build_results(
+    keys: &DealtNetwork,
+    finalized: &FinalizedBlock,
+) -> Vec<TransferResult> {
+    let (builder, slot_proof) = (ReceiptBuilder::new(finalized), keys.prove_slot(finalized));
+    let results = finalized
+        .block
         .iter_transfers()
         .enumerate()
         .map(|(index, transfer)| TransferResult {
-            slot: Some(certificate.slot),
-            receipt: receipts.build_receipt(index),
+            slot: Some(finalized.link.slot),
+            receipt: (builder.build_paths(index))
+                .map(|paths| paths.into_receipt(slot_proof.clone())),
             transfer: Some(transfer.to_transfer()),
             ..TransferResult::new(transfer.get_key(), TransferStatus::Finalized)
         });

@@ -10,8 +10,8 @@ use delmora_types::api::{
     ValidatorState,
 };
 use delmora_types::{
-    Batch, ChainStep, FinalizedBlock, GenesisVerifier, Outcome, Slot, Transfer, ValidatorIndex,
-    Verifier,
+    Batch, ChainStep, FinalizedBlock, GenesisVerifier, MemoryLedger, Outcome, Slot, Transfer,
+    ValidatorIndex, Verifier,
 };
 use futures_util::stream;
 use http::{Request, Response, StatusCode};
@@ -177,12 +177,13 @@ impl Validator {
             Behavior::ShortCertificates => {
                 let batches = Batch::from_transfers(&transfers).into_iter().collect();
                 let forged = self.chain.certify_block(
-                    self.chain.get_finalized_slot(),
+                    Slot(1),
                     genesis.get_network_id(),
                     batches,
                     genesis.get_quorum() - 1,
                 );
-                return build_results(&forged.block, &forged.certificate);
+                let forged = MemoryLedger::new(genesis).append_block(forged);
+                return build_results(&self.chain.keys, &forged);
             }
             _ => {}
         }
@@ -263,6 +264,10 @@ impl Validator {
                         Outcome::Applied
                     }
                 });
+                let outcomes_root = block.compute_outcomes_root();
+                if let Some(execution) = &mut block.execution {
+                    execution.summary.outcomes_root = outcomes_root;
+                }
                 block.link.chain_hash =
                     ChainStep::from(&block).compute_chain_hash(&block.parent_chain_hash);
             }

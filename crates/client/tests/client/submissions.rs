@@ -42,7 +42,9 @@ async fn a_cached_certificate_validates_neither_another_transfer_nor_another_cer
             .verify_receipt(&create_transfer(&network), &receipt)
             .is_err()
     );
-    receipt.certificate.signatures = receipt
+    std::sync::Arc::make_mut(&mut receipt.slot_proof)
+        .certificate
+        .signatures = receipt
         .certificate
         .signatures
         .iter()

@@ -34,6 +34,7 @@ pub(super) fn encode_record(
         block,
         certificate,
         outcomes,
+        execution,
         parent_chain_hash,
         link,
     } = finalized;
@@ -43,7 +44,11 @@ pub(super) fn encode_record(
     };
     let parts = block.get_batches().iter().map(build_part);
     let parts = parts.collect::<io::Result<Vec<_>>>()?;
-    let trailer = borsh::to_vec(&(certificate, block.get_header(), parent_chain_hash, outcomes))?;
+    let mut trailer =
+        borsh::to_vec(&(certificate, block.get_header(), parent_chain_hash, outcomes))?;
+    if let Some(execution) = execution {
+        execution.serialize(&mut trailer)?;
+    }
     let block_bytes = borsh::object_length(&(block.get_header(), &parts))?;
     let mut record = Vec::with_capacity(block_bytes + trailer.len());
     (block.get_header(), parts).serialize(&mut record)?;
@@ -105,12 +110,15 @@ impl Record {
     }
 
     pub fn decode_block(&self) -> Option<FinalizedBlock> {
+        let mut input = &self.bytes[..];
         let (block, certificate, _, parent_chain_hash, outcomes): (_, _, Header, _, _) =
-            borsh::from_slice(&self.bytes).ok()?;
+            BorshDeserialize::deserialize(&mut input).ok()?;
+        let execution = (!input.is_empty()).then(|| borsh::from_slice(input));
         Some(FinalizedBlock {
             block,
             certificate,
             outcomes,
+            execution: execution.transpose().ok()?,
             parent_chain_hash,
             link: self.entry.link,
         })

@@ -92,6 +92,7 @@ pub(super) fn find_entry(entries: &[EncodedEntry], id: u128) -> Option<IndexEntr
     Some(IndexEntry {
         slot: get_slot(entry),
         fingerprint: get_array(entry, 24),
+        retain_until_ms: IndexEntry::PERMANENT,
     })
 }
 

@@ -1,17 +1,16 @@
 //! Lookups in the transfer index, and the execution of a block against it.
 
-use delmora_types::{Candidate, IndexEntry, Outcome, Slot, TransferIndex, TransferKey};
+use delmora_types::{IndexEntry, Slot, TransferIndex, TransferKey};
 
 use super::entry::{StagedEntry, count_lower_ids, find_entry, iter_partitions};
 use super::{Caller, DiskIndex, Entries};
 use crate::{Result, StorageError};
 
-/// The index as it was after one slot. Insertions are staged, so a failed execution changes nothing.
+/// The index as it was after one slot.
 pub(crate) struct IndexView<'a> {
     index: &'a DiskIndex,
     caller: Caller,
     last_slot: Slot,
-    staged_entries: Entries,
 }
 
 impl<'a> IndexView<'a> {
@@ -21,7 +20,6 @@ impl<'a> IndexView<'a> {
             index,
             caller,
             last_slot,
-            staged_entries: Entries::default(),
         }
     }
 
@@ -35,10 +33,6 @@ impl<'a> IndexView<'a> {
             entries[position] = Some(entry);
         }
         Ok(entries)
-    }
-
-    pub fn into_staged_entries(self) -> Entries {
-        self.staged_entries
     }
 
     /// Returns the position of each of `queries` whose key is in the view, with the key's entry.
@@ -95,39 +89,7 @@ impl<'a> IndexView<'a> {
 impl TransferIndex for IndexView<'_> {
     type Error = StorageError;
 
-    fn insert_candidates(
-        &mut self,
-        candidates: impl Iterator<Item = Candidate>,
-    ) -> Result<Vec<(usize, Outcome)>> {
-        let mut staged = Entries::from_unsorted(candidates.map(|candidate| {
-            StagedEntry::new(
-                candidate.position,
-                &candidate.key,
-                candidate.entry.fingerprint,
-            )
-        }));
-        let originals: ahash::AHashMap<_, _> = self.find_originals(&staged)?.into_iter().collect();
-        let mut repeats = Vec::new();
-        let mut last_applied: Option<StagedEntry> = None;
-        staged.0.retain(|entry| {
-            let original_fingerprint = match originals.get(&entry.position) {
-                Some(original) => Some(original.fingerprint),
-                None => last_applied
-                    .filter(|applied| {
-                        (applied.id, applied.partition) == (entry.id, entry.partition)
-                    })
-                    .map(|applied| applied.fingerprint),
-            };
-            match &original_fingerprint {
-                Some(original) => repeats.push((
-                    entry.position,
-                    Outcome::classify_repeat(original, &entry.fingerprint),
-                )),
-                None => last_applied = Some(*entry),
-            }
-            original_fingerprint.is_none()
-        });
-        self.staged_entries = staged;
-        Ok(repeats)
+    fn find_entries(&self, keys: &[TransferKey]) -> Result<Vec<Option<IndexEntry>>> {
+        IndexView::find_entries(self, keys)
     }
 }

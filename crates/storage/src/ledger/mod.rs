@@ -10,7 +10,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_types::{CertifiedBlock, ChainLink, FinalizedBlock, Genesis, Slot};
+use delmora_types::{
+    CertifiedBlock, ChainLink, ChainState, ExecutedBlock, FinalizedBlock, Genesis, Slot,
+};
 use parking_lot::{Mutex, RwLock};
 pub use reader::LedgerReader;
 use shared::{Shared, Tail};
@@ -18,7 +20,7 @@ pub use stager::BatchStager;
 
 use crate::archive::{ArchiveWriter, SLOTS_PER_SEGMENT, Staging, get_segment_number};
 use crate::error::WithPath;
-use crate::index::{Caller, DiskIndex, Entries, IndexView};
+use crate::index::{Caller, DiskIndex, IndexView};
 use crate::worker::Worker;
 use crate::{ArchiveReader, ColdStoreConfig, DataDirectory, Result, StorageError};
 
@@ -50,6 +52,7 @@ impl Default for LedgerOptions {
 /// blocks durable; dropping the ledger stops them without a final sync.
 pub struct Ledger {
     shared: Arc<Shared>,
+    state: ChainState,
     _workers: Vec<Worker>,
 }
 
@@ -107,6 +110,7 @@ impl Ledger {
             )?);
         }
         Ok(Self {
+            state: shared.read_state(durable_slot)?,
             shared,
             _workers: workers,
         })
@@ -157,16 +161,20 @@ impl Ledger {
             shared.restore_index()?;
             let index = shared.get_index()?;
             shared.reserve_index_memory(&index)?;
-            let (finalized, entries) =
-                shared.execute_block(&index, Caller::Execution, &parent, certified)?;
-            index.insert_slot(finalized.link, entries);
-            Ok(Arc::new(finalized))
+            let (finalized, executed) =
+                shared.execute_block(&index, Caller::Execution, &self.state, certified)?;
+            index.insert_slot(
+                finalized.link,
+                replay::collect_applied_entries(&finalized, &executed.index_updates),
+            );
+            Ok((Arc::new(finalized), executed.state))
         };
-        let finalized = match index_block(certified.clone()) {
+        let (finalized, state) = match index_block(certified.clone()) {
             // The first attempt found damage, so the second rebuilds the index.
             Err(StorageError::IndexUnavailable) => index_block(certified),
             result => result,
         }?;
+        self.state = state;
         let mut tail = shared.tail.write();
         if tail.links.len() as u64 == shared.genesis.get_parameters().window {
             tail.links.pop_front();
@@ -206,24 +214,37 @@ impl Shared {
         &self,
         index: &DiskIndex,
         caller: Caller,
-        parent: &ChainLink,
+        parent: &ChainState,
         certified: CertifiedBlock,
-    ) -> Result<(FinalizedBlock, Entries)> {
+    ) -> Result<(FinalizedBlock, ExecutedBlock)> {
         let header = certified.block.get_header();
         if certified.certificate.check_header(header).is_err() {
             return Err(StorageError::WrongBlock { slot: header.slot });
         }
-        if index.get_link().slot < parent.slot {
+        if index.get_link().slot < parent.get_link().slot {
             return Err(StorageError::IndexUnavailable);
         }
-        let mut view = IndexView::new(index, caller, parent.slot);
-        let finalized = delmora_types::execute_block(
-            self.genesis.get_parameters(),
-            parent,
-            certified,
-            &mut view,
-        )?;
-        Ok((finalized, view.into_staged_entries()))
+        let view = IndexView::new(index, caller, parent.get_link().slot);
+        let executed = parent.execute_block(&certified.block, &view)?;
+        Ok((executed.to_finalized(certified.certificate), executed))
+    }
+
+    /// Returns the state after the archived `slot`.
+    fn read_state(&self, slot: Slot) -> Result<ChainState> {
+        if self.genesis.get_protocol_version() == 1 {
+            let first_slot = slot.saturating_sub(self.genesis.get_parameters().window - 1);
+            let links = (first_slot.0..=slot.0).map(|slot| self.read_link(Slot(slot)));
+            return Ok(ChainState::from_version_1_links(
+                &self.genesis,
+                links.collect::<Result<_>>()?,
+            ));
+        }
+        (1..=slot.0)
+            .map(Slot)
+            .try_fold(ChainState::from_genesis(&self.genesis), |state, slot| {
+                let executed = state.replay_block(&*self.read_block(slot)?);
+                Ok(executed.map_err(|_| StorageError::Diverged { slot })?.state)
+            })
     }
 
     fn evict_segments(&self) -> Result<()> {

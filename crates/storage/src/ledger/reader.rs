@@ -112,9 +112,12 @@ impl LedgerReader {
                 .restore_index()
                 .or_else(|error| is_index_ready().then_some(()).ok_or(error))?;
         }
-        let (finalized, _) =
-            self.0
-                .execute_block(&*self.0.get_index()?, Caller::Client, &parent, certified)?;
+        let (finalized, _) = self.0.execute_block(
+            &*self.0.get_index()?,
+            Caller::Client,
+            &self.0.read_state(parent.slot)?,
+            certified,
+        )?;
         if self
             .0
             .read_link(slot)

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use delmora_types::{Batch, ChainLink, FinalizedBlock, IndexEntry, Outcome, Slot};
+use delmora_types::{ChainLink, FinalizedBlock, IndexUpdate, Outcome, Slot};
 use parking_lot::{MappedRwLockReadGuard, RwLockReadGuard};
 
 use super::shared::Shared;
@@ -51,7 +51,11 @@ impl Shared {
         for slot in index.get_link().slot.0 + 1..=self.get_last_link().slot.0 {
             self.reserve_index_memory(&index)?;
             let finalized = self.read_block(Slot(slot))?;
-            index.insert_slot(finalized.link, collect_applied_entries(&finalized));
+            let updates = finalized.list_index_updates(self.genesis.get_parameters());
+            index.insert_slot(
+                finalized.link,
+                collect_applied_entries(&finalized, &updates),
+            );
         }
         Ok(())
     }
@@ -77,19 +81,15 @@ impl Shared {
     }
 }
 
-fn collect_applied_entries(finalized: &FinalizedBlock) -> Entries {
-    let body_hashes = finalized
-        .block
-        .get_batches()
-        .iter()
-        .flat_map(Batch::get_body_hashes);
-    (finalized.iter_outcomes().zip(body_hashes))
-        .filter(|((_, outcome), _)| *outcome == Outcome::Applied)
-        .map(|((transfer, _), body_hash)| {
-            (
-                transfer.get_key(),
-                IndexEntry::new(finalized.link.slot, body_hash),
-            )
-        })
+pub(super) fn collect_applied_entries(
+    finalized: &FinalizedBlock,
+    updates: &[IndexUpdate],
+) -> Entries {
+    let outcomes = finalized.outcomes.iter();
+    let applied = outcomes
+        .filter(|outcome| **outcome == Outcome::Applied)
+        .zip(updates);
+    applied
+        .map(|(_, update)| (update.key, update.entry))
         .collect()
 }

@@ -15,9 +15,11 @@ pub fn build_genesis() -> Genesis {
     let validators: Vec<_> = (1..=4)
         .map(|port| ("region", format!("127.0.0.1:{port}")))
         .collect();
-    deal_network(1, Parameters::new(GENESIS_TIME_MS), &validators, 2)
-        .unwrap()
-        .genesis
+    let parameters = Parameters {
+        deduplication_window_ms: None,
+        ..Parameters::new(GENESIS_TIME_MS)
+    };
+    deal_network(1, parameters, &validators, 2).unwrap().genesis
 }
 
 pub fn open_data_directory(path: &Path, genesis: &Genesis) -> DataDirectory {

@@ -1,6 +1,5 @@
 //! A ledger in a temporary directory, and an in-memory model of what it must hold.
 
-use std::collections::HashMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -8,8 +7,7 @@ use std::time::{Duration, Instant};
 
 use delmora_storage::{ColdStoreConfig, Ledger, LedgerOptions, LedgerReader, StorageError};
 use delmora_types::{
-    CertifiedBlock, ChainLink, FinalizedBlock, Genesis, Hash, IndexEntry, Slot, TransferBody,
-    TransferKey, execute_block,
+    CertifiedBlock, FinalizedBlock, Genesis, Hash, MemoryLedger, Slot, TransferBody,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -28,7 +26,7 @@ pub struct Fixture {
     pub genesis: Genesis,
     /// The expected blocks, from slot 1.
     pub blocks: Vec<FinalizedBlock>,
-    index: HashMap<TransferKey, IndexEntry>,
+    model: MemoryLedger,
     used_ids: Vec<(u32, u128)>,
     random: SmallRng,
 }
@@ -39,7 +37,7 @@ impl Fixture {
             directory: tempfile::tempdir().unwrap(),
             genesis: build_genesis(),
             blocks: Vec::new(),
-            index: HashMap::new(),
+            model: MemoryLedger::new(&build_genesis()),
             used_ids: Vec::new(),
             random: SmallRng::seed_from_u64(1),
         }
@@ -110,19 +108,10 @@ impl Fixture {
 
     /// Extends the model by one block.
     pub fn push_block(&mut self, bodies: Vec<TransferBody>) {
-        let parent = self
-            .blocks
-            .last()
-            .map_or(ChainLink::from_genesis(&self.genesis), |block| block.link);
-        let slot = parent.slot.next();
+        let slot = self.model.state.get_link().slot.next();
         let timestamp_ms = GENESIS_TIME_MS + 250 * slot.0;
         let certified = build_block(slot, timestamp_ms, self.get_anchor(slot), bodies);
-        let Ok(finalized) = execute_block(
-            self.genesis.get_parameters(),
-            &parent,
-            certified,
-            &mut self.index,
-        );
+        let finalized = self.model.append_block(certified);
         self.blocks.push(finalized);
     }
 
@@ -197,7 +186,7 @@ impl Fixture {
         Ok(reader
             .look_up_transfers(&keys)?
             .into_iter()
-            .eq(keys.iter().map(|key| self.index.get(key).copied())))
+            .eq(keys.iter().map(|key| self.model.index.get(key).copied())))
     }
 }
 

@@ -35,6 +35,7 @@ impl ChainParameters {
             max_block_bytes: self.max_block_bytes.unwrap_or(defaults.max_block_bytes),
             window: self.window.unwrap_or(defaults.window),
             backup_views: self.backup_views.unwrap_or(defaults.backup_views),
+            ..defaults
         };
         parameters.validate_ranges()?;
         Ok(parameters)

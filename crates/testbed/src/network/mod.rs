@@ -9,7 +9,6 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use delmora_types::Genesis;
 use nix::sys::signal::Signal;
 
 pub(crate) use links::Links;
@@ -34,9 +33,9 @@ const STARTUP_MS_PER_VALIDATOR: u64 = 40;
 /// Checks the number of validators of a local network.
 pub(crate) fn validate_validator_count(validator_count: usize) -> Result<()> {
     ensure!(
-        (1..=Genesis::MAX_VALIDATORS).contains(&validator_count),
+        (1..=delmora_types::Configuration::MAX_VALIDATORS).contains(&validator_count),
         "validators is {validator_count}, expected 1 to {}",
-        Genesis::MAX_VALIDATORS
+        delmora_types::Configuration::MAX_VALIDATORS
     );
     Ok(())
 }

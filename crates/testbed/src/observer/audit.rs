@@ -149,8 +149,6 @@ impl Auditor {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashMap;
-
     use delmora_types::dealer::{DealtNetwork, deal_network};
     use delmora_types::*;
 
@@ -164,6 +162,7 @@ mod tests {
             let body = TransferBody {
                 id: [sequence as u8; 16],
                 amount_minor: 1,
+                expires_at_ms: 1,
                 currency: "EUR".into(),
                 debtor_account,
                 ..TransferBody::default()
@@ -198,13 +197,7 @@ mod tests {
                 signatures,
             },
         };
-        execute_block(
-            genesis.get_parameters(),
-            &ChainLink::from_genesis(genesis),
-            certified,
-            &mut HashMap::new(),
-        )
-        .unwrap()
+        MemoryLedger::new(genesis).append_block(certified)
     }
 
     fn deal_test_network() -> DealtNetwork {

@@ -43,7 +43,7 @@ impl SubmitRequest {
             Error::reject_field("transfers", reason)
         })?;
         let bytes = input.split_to(byte_size);
-        let key = TransferKey::deserialize(&mut &bytes[..]).ok();
+        let key = TransferKey::deserialize_reader(&mut &bytes[..]).ok();
         Ok(Transfer::decode(bytes).map_err(|error| MalformedTransfer {
             debtor_member: key.map(|key| key.debtor_member),
             id: key.map(|key| Uuid::from_bytes(key.id)),

@@ -1,19 +1,12 @@
 //! Per-transfer results of submissions and lookups.
 
-use std::collections::{BTreeMap, HashMap};
-use std::io;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::error::ensure;
-use crate::{
-    CommitCertificate, Error, Header, InclusionProof, MemberId, Receipt, Result, Slot, Transfer,
-    TransferKey, codec,
-};
+use crate::{AbsenceCertificate, MemberId, Receipt, Slot, Transfer, TransferKey};
 
-/// What a validator knows about a transfer. Only `finalized` confirms it.
+/// What a validator knows about a transfer. Only `finalized`, `conflict` and `expired` have proofs.
 #[derive(
     Clone,
     Copy,
@@ -34,9 +27,9 @@ pub enum TransferStatus {
     Finalized = 0,
     /// Its id was finalized in `slot` with other content.
     Conflict = 1,
-    /// It can no longer take effect (R7).
+    /// It never took effect and never will (R7).
     Expired = 2,
-    /// It is malformed or badly signed.
+    /// It is malformed or badly signed, or its deadline is missing or too far ahead.
     Rejected = 3,
     /// It is on this validator's disk and not final yet.
     Pending = 4,
@@ -44,6 +37,8 @@ pub enum TransferStatus {
     Overloaded = 5,
     /// This validator has no record of it. Lookups only.
     Unknown = 6,
+    /// It may have taken effect, and this validator lacks the history or the deadline to tell.
+    Indeterminate = 7,
 }
 
 /// The result of submitting or looking up one transfer.
@@ -58,15 +53,23 @@ pub struct TransferResult {
     /// The slot in which the id took effect, for `finalized` and `conflict`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub slot: Option<Slot>,
-    /// The cause of `rejected` and `overloaded`.
+    /// The cause of `rejected`, `overloaded` and `indeterminate`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
-    /// The proof that the block of `slot` includes the finalized transfer.
+    /// The proof that the finalized transfer took effect in `slot`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<Receipt>,
-    /// The finalized transfer, in lookups and for `conflict`.
+    /// The finalized transfer, in lookups and wherever its body is not the submitted one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub transfer: Option<Transfer>,
+    /// The proof that a block skipped the submitted body as a repeat, so that it can never take
+    /// effect. Needed only if its deadline is after the retention that `receipt` shows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub repeat_receipt: Option<Box<Receipt>>,
+    /// The proof of `expired`, and of a `conflict` with a body that took effect after the submitted
+    /// one's deadline.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub absence: Option<AbsenceCertificate>,
 }
 
 impl TransferResult {
@@ -80,69 +83,9 @@ impl TransferResult {
             reason: None,
             receipt: None,
             transfer: None,
+            repeat_receipt: None,
+            absence: None,
         }
-    }
-
-    fn write_binary(&self, writer: &mut Vec<u8>) -> io::Result<()> {
-        let id = self.id.map(Uuid::into_bytes);
-        let proof = self.receipt.as_ref().map(|receipt| &receipt.proof);
-        let fields = (self.status, self.debtor_member, id, self.slot);
-        BorshSerialize::serialize(&(fields, proof, &self.transfer), writer)?;
-        codec::write_bytes(self.reason.as_deref().unwrap_or("").as_bytes(), writer)
-    }
-}
-
-/// The fields of a binary result, in the order of [`TransferResult::write_binary`].
-#[derive(BorshDeserialize)]
-struct BinaryResult {
-    status: TransferStatus,
-    debtor_member: Option<MemberId>,
-    id: Option<[u8; 16]>,
-    slot: Option<Slot>,
-    proof: Option<InclusionProof>,
-    transfer: Option<Transfer>,
-    #[borsh(deserialize_with = "codec::read_bytes")]
-    reason: Vec<u8>,
-}
-
-#[derive(BorshDeserialize)]
-struct BinaryResponse {
-    #[borsh(deserialize_with = "codec::read_list")]
-    certified_headers: Vec<(Header, CommitCertificate)>,
-    #[borsh(deserialize_with = "codec::read_list")]
-    results: Vec<BinaryResult>,
-}
-
-impl BinaryResult {
-    fn into_result(
-        self,
-        certified_headers: &HashMap<Slot, (Header, CommitCertificate)>,
-    ) -> Result<TransferResult> {
-        let build_receipt = |proof| {
-            let certified = self.slot.and_then(|slot| certified_headers.get(&slot));
-            let (header, certificate) = certified.cloned().ok_or_else(|| {
-                Error::reject_field(
-                    "receipt",
-                    "the response has no header for the result's slot",
-                )
-            })?;
-            Ok::<_, Error>(Receipt {
-                proof,
-                header,
-                certificate,
-            })
-        };
-        let reason =
-            String::from_utf8(self.reason).map_err(|error| Error::reject_field("reason", error))?;
-        Ok(TransferResult {
-            debtor_member: self.debtor_member,
-            id: self.id.map(Uuid::from_bytes),
-            status: self.status,
-            slot: self.slot,
-            reason: Some(reason).filter(|reason| !reason.is_empty()),
-            receipt: self.proof.map(build_receipt).transpose()?,
-            transfer: self.transfer,
-        })
     }
 }
 
@@ -151,48 +94,4 @@ impl BinaryResult {
 pub struct SubmitResponse {
     /// One result per transfer or key, in request order.
     pub results: Vec<TransferResult>,
-}
-
-impl SubmitResponse {
-    /// Returns the binary encoding, which holds each slot's header and certificate once.
-    /// A result's `slot` must be the slot of its receipt.
-    pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        self.write_binary(&mut bytes)
-            .expect("sequence lengths fit their prefixes");
-        bytes
-    }
-
-    fn write_binary(&self, writer: &mut Vec<u8>) -> io::Result<()> {
-        let mut certified_headers = BTreeMap::new();
-        for receipt in self.results.iter().flat_map(|result| &result.receipt) {
-            certified_headers.insert(receipt.header.slot, (&receipt.header, &receipt.certificate));
-        }
-        codec::write_list(&Vec::from_iter(certified_headers.into_values()), writer)?;
-        codec::write_length(self.results.len(), writer)?;
-        self.results
-            .iter()
-            .try_for_each(|result| result.write_binary(writer))
-    }
-
-    /// Decodes the binary encoding. Receipts are not verified.
-    pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let response: BinaryResponse = codec::decode_value("response", bytes)?;
-        let mut certified_headers = HashMap::new();
-        for (header, certificate) in response.certified_headers {
-            let previous = certified_headers.insert(header.slot, (header, certificate));
-            ensure!(
-                previous.is_none(),
-                "response",
-                "slot {} has two headers",
-                header.slot
-            );
-        }
-        let results = response
-            .results
-            .into_iter()
-            .map(|result| result.into_result(&certified_headers))
-            .collect::<Result<_>>()?;
-        Ok(Self { results })
-    }
 }

@@ -10,6 +10,7 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// One frame of a binary `GET /v1/blocks` response.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "most frames are blocks")]
 pub enum BlockStreamItem {
     /// The next block.
     Block(FinalizedBlock),

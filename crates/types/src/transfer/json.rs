@@ -91,3 +91,17 @@ impl<'de> Deserialize<'de> for Transfer {
             .map_err(serde::de::Error::custom)
     }
 }
+
+/// The JSON form of an id that is held as bytes.
+pub(super) mod uuid_text {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use uuid::Uuid;
+
+    pub fn serialize<S: Serializer>(id: &[u8; 16], serializer: S) -> Result<S::Ok, S::Error> {
+        Uuid::from_bytes(*id).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 16], D::Error> {
+        Uuid::deserialize(deserializer).map(Uuid::into_bytes)
+    }
+}

@@ -1,7 +1,6 @@
 //! A four-validator network that signs transfers and finalizes blocks.
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
-use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use delmora_types::dealer::{DealtNetwork, deal_network};
@@ -26,7 +25,7 @@ pub fn build_body(id: u128) -> TransferBody {
         creditor_member: MemberId(1),
         amount_minor: 12_550,
         currency: "EUR".into(),
-        expires_at_ms: 0,
+        expires_at_ms: GENESIS_TIME_MS + 60_000,
         debtor_account: "A-1".into(),
         creditor_account: "B-2".into(),
         remittance: "café".into(),
@@ -76,39 +75,27 @@ pub fn sign_checkpoint(link: &ChainLink, signers: &[u16]) -> Checkpoint {
     }
 }
 
-pub struct Ledger {
-    pub link: ChainLink,
-    pub index: HashMap<TransferKey, IndexEntry>,
-}
+pub struct Ledger(pub MemoryLedger);
 
 impl Ledger {
     pub fn from_genesis() -> Self {
-        Self {
-            link: ChainLink::from_genesis(&NETWORK.genesis),
-            index: HashMap::new(),
-        }
+        Self(MemoryLedger::new(&NETWORK.genesis))
     }
 
     pub fn append_block(&mut self, timestamp_ms: u64, batches: &[Vec<Transfer>]) -> FinalizedBlock {
-        let genesis = &NETWORK.genesis;
         let batches: Vec<_> = batches
             .iter()
             .map(|transfers| Batch::from_transfers(transfers).unwrap())
             .collect();
         let digests = batches.iter().map(Batch::get_digest).collect();
-        let (slot, anchor) = (self.link.slot.next(), genesis.get_network_id());
+        let (slot, anchor) = (
+            self.0.state.get_link().slot.next(),
+            self.0.state.get_links()[0].chain_hash,
+        );
         let manifest = Manifest::new(slot, ValidatorIndex(2), timestamp_ms, anchor, digests);
         let block = Block::new(manifest.unwrap(), batches).unwrap();
         let certificate = certify_header(block.get_header(), &[0, 1, 3]);
-        let certified = CertifiedBlock { block, certificate };
-        let Ok(finalized) = execute_block(
-            genesis.get_parameters(),
-            &self.link,
-            certified,
-            &mut self.index,
-        );
-        self.link = finalized.link;
-        finalized
+        self.0.append_block(CertifiedBlock { block, certificate })
     }
 }
 
@@ -129,6 +116,11 @@ pub fn build_example_block() -> FinalizedBlock {
         vec![sign_transfer(4)],
     ];
     Ledger::from_genesis().append_block(GENESIS_TIME_MS + 5, &batches)
+}
+
+pub fn build_receipt(finalized: &FinalizedBlock, index: usize) -> Receipt {
+    let paths = ReceiptBuilder::new(finalized).build_paths(index).unwrap();
+    paths.into_receipt(NETWORK.prove_slot(finalized))
 }
 
 #[track_caller]

@@ -1,0 +1,162 @@
+//! Facts about the finalized chain that no Merkle path shows, proved by `f + 1` signatures (R9).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::merkle::{self, MerkleTree, TreeKind};
+use crate::{
+    Configuration, Hash, Result, Sibling, SignatureSet, Slot, TransferKey, TransferRef, Verifier,
+    build_signed_message, codec,
+};
+
+/// States that every body with this key and expiry is past its deadline on the chain, and that the
+/// key did not take effect while such a body was valid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AbsenceClaim {
+    /// The transfer's key.
+    pub key: TransferKey,
+    /// Its `expires_at_ms`; 0 stands for the deadline of a UUIDv7.
+    #[borsh(
+        serialize_with = "codec::write_u64",
+        deserialize_with = "codec::read_u64"
+    )]
+    pub expires_at_ms: u64,
+}
+
+impl AbsenceClaim {
+    /// Limit on the claims of one [`Assertion::Absences`].
+    pub const MAX_COUNT: usize = 1000;
+
+    fn hash_leaf(&self) -> Hash {
+        TreeKind::Absences.hash_leaf(&codec::encode_value(self))
+    }
+}
+
+impl From<TransferRef<'_>> for AbsenceClaim {
+    fn from(transfer: TransferRef<'_>) -> Self {
+        Self {
+            key: transfer.get_key(),
+            expires_at_ms: transfer.get_expires_at_ms(),
+        }
+    }
+}
+
+fn build_absence_tree(claims: &[AbsenceClaim]) -> MerkleTree {
+    MerkleTree::new(
+        TreeKind::Absences,
+        claims.iter().map(AbsenceClaim::hash_leaf).collect(),
+    )
+}
+
+fn compute_absences_digest(root: &Hash) -> Hash {
+    Hash::compute_in_domain("delmora/v2/absences", &[&root.0])
+}
+
+/// What a validator asks its peers to check against their own history and to sign.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Assertion {
+    /// All of these claims hold.
+    Absences(
+        #[borsh(
+            serialize_with = "codec::write_list",
+            deserialize_with = "codec::read_list"
+        )]
+        Vec<AbsenceClaim>,
+    ),
+    /// The outcomes of the block that is finalized in `slot` have this Merkle root. The chain hash
+    /// of protocol version 1 does not commit to that root.
+    Outcomes {
+        /// A finalized slot.
+        slot: Slot,
+        /// See [`crate::FinalizedBlock::compute_outcomes_root`].
+        outcomes_root: Hash,
+    },
+}
+
+impl Assertion {
+    /// Returns the hash that attestations sign.
+    pub fn compute_digest(&self) -> Hash {
+        match self {
+            Self::Absences(claims) => {
+                compute_absences_digest(&build_absence_tree(claims).compute_root())
+            }
+            Self::Outcomes {
+                slot,
+                outcomes_root,
+            } => Hash::compute_in_domain(
+                "delmora/v2/outcomes",
+                &[&slot.0.to_be_bytes(), &outcomes_root.0],
+            ),
+        }
+    }
+}
+
+/// Returns the bytes that an attestation of the [`Assertion`] with `digest` signs.
+pub fn build_attestation_message(network_id: &Hash, digest: &Hash) -> Vec<u8> {
+    build_signed_message("delmora/v2/attestation", &[&network_id.0, &digest.0])
+}
+
+pub(crate) fn verify_attestations(
+    digest: &Hash,
+    signatures: &SignatureSet,
+    configuration: &Configuration,
+    verifier: &dyn Verifier,
+) -> Result<()> {
+    let message = build_attestation_message(&configuration.get_network_id(), digest);
+    signatures.verify(&message, configuration.get_max_faults() + 1, verifier)
+}
+
+/// The proof of one [`AbsenceClaim`]: its transfer never took effect and never will.
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
+pub struct AbsenceCertificate {
+    /// The path from the claim to the root of the claims that were attested together.
+    #[borsh(
+        serialize_with = "merkle::write_path",
+        deserialize_with = "merkle::read_path"
+    )]
+    pub path: Vec<Sibling>,
+    /// `f + 1` signatures on [`build_attestation_message`].
+    pub signatures: SignatureSet,
+}
+
+impl AbsenceCertificate {
+    /// Returns the certificate of each claim, given the `signatures` on [`Assertion::Absences`].
+    pub fn build_all(claims: &[AbsenceClaim], signatures: &SignatureSet) -> Vec<Self> {
+        let tree = build_absence_tree(claims);
+        let build_certificate = |index| Self {
+            path: tree.build_path(index),
+            signatures: signatures.clone(),
+        };
+        (0..claims.len()).map(build_certificate).collect()
+    }
+
+    /// Returns the digest that `signatures` must attest for this certificate to prove `claim`.
+    pub fn compute_digest(&self, claim: &AbsenceClaim) -> Hash {
+        compute_absences_digest(&TreeKind::Absences.fold_path(claim.hash_leaf(), &self.path))
+    }
+
+    /// Requires that this certificate proves `claim`.
+    pub fn verify(
+        &self,
+        claim: &AbsenceClaim,
+        configuration: &Configuration,
+        verifier: &dyn Verifier,
+    ) -> Result<()> {
+        verify_attestations(
+            &self.compute_digest(claim),
+            &self.signatures,
+            configuration,
+            verifier,
+        )
+    }
+}

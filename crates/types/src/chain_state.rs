@@ -1,0 +1,264 @@
+//! The replicated state apart from the index, and the execution of a block on it (R7, S5).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::deduplication::{Deduplicated, Deduplicator};
+use crate::error::ensure;
+use crate::finalized_block::build_step;
+use crate::outcomes::OutcomeTree;
+use crate::{
+    Block, ChainLink, CommitCertificate, Configuration, ExecutionRecord, ExecutionSummary,
+    FinalizedBlock, Genesis, Hash, Header, IndexUpdate, MemberId, Outcome, Result, SlotCommitment,
+    StatementHead, StatementTree, TransferIndex, codec,
+};
+
+/// The stored and transferred form of a [`ChainState`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChainSnapshot {
+    #[borsh(
+        serialize_with = "codec::write_list",
+        deserialize_with = "codec::read_list"
+    )]
+    links: Vec<ChainLink>,
+    #[borsh(
+        serialize_with = "codec::write_list",
+        deserialize_with = "codec::read_list"
+    )]
+    heads: Vec<(MemberId, StatementHead)>,
+}
+
+/// The state after one slot. Its size does not depend on the chain's age.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChainState {
+    configuration: Configuration,
+    /// The links of the last `window` slots, oldest first. Slot 0 counts.
+    links: Vec<ChainLink>,
+    statements: StatementTree,
+}
+
+/// The result of [`ChainState::execute_block`]. It takes effect only if the block is decided.
+#[derive(Clone, Debug)]
+pub struct ExecutedBlock {
+    /// The block.
+    pub block: Block,
+    /// The state after it.
+    pub state: ChainState,
+    /// What to write to the index, in order.
+    pub index_updates: Vec<IndexUpdate>,
+    outcomes: Vec<Outcome>,
+    execution: Option<ExecutionRecord>,
+    parent_chain_hash: Hash,
+}
+
+impl ExecutedBlock {
+    /// Attaches `certificate`, which the caller has matched against the block.
+    pub fn to_finalized(&self, certificate: CommitCertificate) -> FinalizedBlock {
+        FinalizedBlock {
+            block: self.block.clone(),
+            certificate,
+            outcomes: self.outcomes.clone(),
+            execution: self.execution.clone(),
+            parent_chain_hash: self.parent_chain_hash,
+            link: self.state.get_link(),
+        }
+    }
+}
+
+fn hash_schedule(earlier_links: &[ChainLink]) -> Hash {
+    let mut bytes = Vec::new();
+    codec::write_list(earlier_links, &mut bytes).expect("sequence lengths fit in u32");
+    Hash::compute(&[&bytes])
+}
+
+impl ChainState {
+    /// Returns the state after slot 0.
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        let members = genesis.get_members().iter();
+        let heads = members.map(|member| (member.id, StatementHead::EMPTY));
+        Self {
+            configuration: Configuration::clone(genesis),
+            links: vec![ChainLink::from_genesis(genesis)],
+            statements: StatementTree::new(heads.collect()),
+        }
+    }
+
+    /// Restores a state. One from a peer needs [`Self::check_commitment`].
+    pub fn from_snapshot(genesis: &Genesis, snapshot: ChainSnapshot) -> Result<Self> {
+        ensure!(
+            !snapshot.links.is_empty(),
+            "snapshot",
+            "expected at least one link"
+        );
+        Ok(Self {
+            configuration: Configuration::clone(genesis),
+            links: snapshot.links,
+            statements: StatementTree::new(snapshot.heads),
+        })
+    }
+
+    /// Restores the state of a chain that has only run protocol version 1 from the links of its
+    /// last `window` slots, oldest first. Slot 0 counts.
+    pub fn from_version_1_links(genesis: &Genesis, links: Vec<ChainLink>) -> Self {
+        assert!(!links.is_empty(), "a chain has at least the link of slot 0");
+        Self {
+            links,
+            ..Self::from_genesis(genesis)
+        }
+    }
+
+    /// Returns the form that [`Self::from_snapshot`] takes.
+    pub fn to_snapshot(&self) -> ChainSnapshot {
+        ChainSnapshot {
+            links: self.links.clone(),
+            heads: self.statements.get_heads().to_vec(),
+        }
+    }
+
+    /// Requires that this is the state after the slot with `header` and `commitment`.
+    pub fn check_commitment(&self, header: &Header, commitment: &SlotCommitment) -> Result<()> {
+        let expected_link = ChainLink {
+            slot: header.slot,
+            chain_hash: commitment.compute_chain_hash(header.compute_hash()),
+            window_start_ms: commitment.window_start_ms,
+        };
+        let summary = &commitment.summary;
+        ensure!(
+            self.get_link() == expected_link
+                && hash_schedule(&self.links[..self.links.len() - 1]) == summary.schedule_hash
+                && self.statements.compute_root() == summary.statements_root
+                && self.configuration.get_hash() == summary.configuration_hash,
+            "snapshot",
+            "it is not the state that slot {} commits to",
+            header.slot
+        );
+        Ok(())
+    }
+
+    /// The configuration of the next slot.
+    pub fn get_configuration(&self) -> &Configuration {
+        &self.configuration
+    }
+
+    /// The link of the last slot.
+    pub fn get_link(&self) -> ChainLink {
+        *self.links.last().expect("a state has at least one link")
+    }
+
+    /// The links of the last `window` slots, oldest first. The first is the next block's anchor.
+    pub fn get_links(&self) -> &[ChainLink] {
+        &self.links
+    }
+
+    /// The members' statement heads.
+    pub fn get_statements(&self) -> &StatementTree {
+        &self.statements
+    }
+
+    /// The start of the next slot (S5). No later block is stamped below it.
+    pub fn get_next_start_ms(&self) -> u64 {
+        self.get_start_ms(1)
+    }
+
+    /// Returns the start of the slot `distance` after the last. `distance` is 1 to `window`.
+    fn get_start_ms(&self, distance: u64) -> u64 {
+        let parameters = self.configuration.get_parameters();
+        let position = self.links.len() as u64 - 1 + distance;
+        match position.checked_sub(parameters.window) {
+            Some(index) => self.links[index as usize].window_start_ms,
+            None => parameters.genesis_time_ms + (position - 1) * parameters.slot_interval_ms,
+        }
+    }
+
+    /// Executes the valid `block` of the next slot, and changes nothing. `index` must reflect
+    /// exactly the slots through this state's.
+    pub fn execute_block<I: TransferIndex + ?Sized>(
+        &self,
+        block: &Block,
+        index: &I,
+    ) -> Result<ExecutedBlock, I::Error> {
+        let deduplicated = self
+            .create_deduplicator(block)
+            .decide_outcomes(index, self.get_next_start_ms())?;
+        Ok(self.append_outcomes(block, deduplicated))
+    }
+
+    /// Like [`Self::execute_block`], with the stored outcomes of `finalized` in place of the index.
+    pub fn replay_block(&self, finalized: &FinalizedBlock) -> Result<ExecutedBlock> {
+        let FinalizedBlock {
+            block,
+            outcomes,
+            execution,
+            link,
+            ..
+        } = finalized;
+        let deduplicated = Deduplicated {
+            outcomes: outcomes.clone(),
+            insertions: self.create_deduplicator(block).list_insertions(outcomes),
+            extensions: (execution.iter().flat_map(|execution| &execution.extensions))
+                .copied()
+                .collect(),
+        };
+        let executed = self.append_outcomes(block, deduplicated);
+        let computed = executed.state.get_link();
+        ensure!(
+            computed == *link,
+            "chain_hash",
+            "expected {computed:?}, found {link:?}"
+        );
+        Ok(executed)
+    }
+
+    fn create_deduplicator<'a>(&self, block: &'a Block) -> Deduplicator<'a> {
+        let window_ms = self.configuration.get_parameters().deduplication_window_ms;
+        Deduplicator { block, window_ms }
+    }
+
+    fn append_outcomes(&self, block: &Block, deduplicated: Deduplicated) -> ExecutedBlock {
+        let Deduplicated {
+            outcomes,
+            insertions: mut index_updates,
+            extensions,
+        } = deduplicated;
+        index_updates.extend(&extensions);
+        let (parameters, parent) = (self.configuration.get_parameters(), self.get_link());
+        let mut state = self.clone();
+        if state.links.len() as u64 == parameters.window {
+            state.links.remove(0);
+        }
+        let execution = (self.configuration.get_protocol_version() >= 2).then(|| {
+            state.statements.append_block(block, &outcomes);
+            let summary = ExecutionSummary {
+                outcomes_root: OutcomeTree::new(block, &outcomes).compute_root(),
+                statements_root: state.statements.compute_root(),
+                index_hash: IndexUpdate::compute_list_hash(&index_updates),
+                index_retain_until_ms: (index_updates
+                    .iter()
+                    .map(|update| update.entry.retain_until_ms))
+                .fold(0, u64::max),
+                configuration_hash: self.configuration.get_hash(),
+                schedule_hash: hash_schedule(&state.links),
+                next_start_ms: self.get_start_ms(2),
+            };
+            ExecutionRecord {
+                summary,
+                extensions,
+            }
+        });
+        let earliest_ms = (parent.window_start_ms).saturating_add(parameters.slot_interval_ms);
+        let window_start_ms = earliest_ms.max(block.get_header().timestamp_ms);
+        let step = build_step(block, window_start_ms, &outcomes, execution.as_ref());
+        state.links.push(ChainLink {
+            slot: parent.slot.next(),
+            chain_hash: step.compute_chain_hash(&parent.chain_hash),
+            window_start_ms,
+        });
+        ExecutedBlock {
+            block: block.clone(),
+            state,
+            index_updates,
+            outcomes,
+            execution,
+            parent_chain_hash: parent.chain_hash,
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! A certified block with the results of its execution.
+
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::deduplication::Deduplicator;
+use crate::error::ensure;
+use crate::outcomes::OutcomeTree;
+use crate::{
+    Block, ChainLink, ChainStep, CommitCertificate, Configuration, ExecutionSummary, Hash,
+    IndexUpdate, Outcome, Parameters, Result, SlotCommitment, StepResult, TransferRef, Verifier,
+    codec,
+};
+
+/// The results of a version 2 slot that do not follow from its block and outcomes.
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+    utoipa::ToSchema,
+)]
+pub struct ExecutionRecord {
+    /// The preimage of the execution root.
+    pub summary: ExecutionSummary,
+    /// One update for each repeat that raised its index entry's retention, in block order.
+    #[borsh(
+        serialize_with = "codec::write_list",
+        deserialize_with = "codec::read_list"
+    )]
+    pub extensions: Vec<IndexUpdate>,
+}
+
+/// An executed block. Decoding checks that the fields are consistent, but no signature.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FinalizedBlock {
+    /// The block.
+    pub block: Block,
+    /// Its commit certificate.
+    pub certificate: CommitCertificate,
+    /// One outcome per transfer, in block order.
+    pub outcomes: Vec<Outcome>,
+    /// `None` in a slot of protocol version 1.
+    pub execution: Option<ExecutionRecord>,
+    /// The chain hash of the previous slot.
+    pub parent_chain_hash: Hash,
+    /// The state of the chain after this block.
+    pub link: ChainLink,
+}
+
+impl FinalizedBlock {
+    /// Returns the binary encoding, which is also the borsh encoding.
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode_value(self)
+    }
+
+    /// Decodes the binary encoding and recomputes every hash in it.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        codec::decode_value("finalized block", bytes)
+    }
+
+    /// Iterates over the transfers with their outcomes, in block order.
+    pub fn iter_outcomes(&self) -> impl Iterator<Item = (TransferRef<'_>, Outcome)> + Clone {
+        self.block
+            .iter_transfers()
+            .zip(self.outcomes.iter().copied())
+    }
+
+    /// Returns the preimage of the chain hash of a version 2 slot.
+    pub fn get_commitment(&self) -> Option<SlotCommitment> {
+        Some(SlotCommitment {
+            parent_chain_hash: self.parent_chain_hash,
+            window_start_ms: self.link.window_start_ms,
+            summary: self.execution.as_ref()?.summary,
+        })
+    }
+
+    /// Returns the Merkle root of the outcomes, also in a slot of protocol version 1.
+    pub fn compute_outcomes_root(&self) -> Hash {
+        OutcomeTree::new(&self.block, &self.outcomes).compute_root()
+    }
+
+    /// Returns what the slot wrote to the index: the applied transfers in block order, then the
+    /// extensions. `parameters` are those of this or any later slot.
+    pub fn list_index_updates(&self, parameters: &Parameters) -> Vec<IndexUpdate> {
+        let deduplicator = Deduplicator {
+            block: &self.block,
+            window_ms: self
+                .execution
+                .as_ref()
+                .and(parameters.deduplication_window_ms),
+        };
+        let mut updates = deduplicator.list_insertions(&self.outcomes);
+        updates.extend(
+            self.execution
+                .iter()
+                .flat_map(|execution| &execution.extensions),
+        );
+        updates
+    }
+
+    /// Requires that `index_hash` covers [`Self::list_index_updates`]. Decoding checks every other
+    /// field against the chain hash.
+    pub fn check_index_updates(&self, parameters: &Parameters) -> Result<()> {
+        let Some(execution) = &self.execution else {
+            return Ok(());
+        };
+        let stated = execution.summary.index_hash;
+        let computed = IndexUpdate::compute_list_hash(&self.list_index_updates(parameters));
+        ensure!(
+            stated == computed,
+            "index_hash",
+            "expected {computed}, found {stated}"
+        );
+        Ok(())
+    }
+
+    /// Requires consistent fields and a valid certificate. The outcomes are proved only by a
+    /// [`crate::ChainProof`] of this or a later chain hash.
+    pub fn verify(&self, configuration: &Configuration, verifier: &dyn Verifier) -> Result<()> {
+        self.check_consistency()?;
+        self.check_index_updates(configuration.get_parameters())?;
+        self.certificate.verify(configuration, verifier)
+    }
+
+    pub(crate) fn check_consistency(&self) -> Result<()> {
+        let Self {
+            block,
+            certificate,
+            outcomes,
+            execution,
+            parent_chain_hash,
+            link,
+        } = self;
+        certificate.check_header(block.get_header())?;
+        let (expected_count, count) = (block.get_transfer_count(), outcomes.len());
+        ensure!(
+            count == expected_count,
+            "outcomes",
+            "expected {expected_count}, found {count}"
+        );
+        if let Some(execution) = execution {
+            let (stated, computed) = (
+                execution.summary.outcomes_root,
+                self.compute_outcomes_root(),
+            );
+            ensure!(
+                stated == computed,
+                "outcomes_root",
+                "expected {computed}, found {stated}"
+            );
+        }
+        let computed = ChainLink {
+            slot: block.get_header().slot,
+            chain_hash: ChainStep::from(self).compute_chain_hash(parent_chain_hash),
+            ..*link
+        };
+        ensure!(
+            computed == *link,
+            "chain_hash",
+            "expected {computed:?}, found {link:?}"
+        );
+        Ok(())
+    }
+}
+
+impl BorshSerialize for FinalizedBlock {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (
+            &self.link,
+            &self.parent_chain_hash,
+            &self.certificate,
+            &self.block,
+        )
+            .serialize(writer)?;
+        codec::write_list(&self.outcomes, writer)?;
+        self.execution.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for FinalizedBlock {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (link, parent_chain_hash, certificate, block) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let outcomes = codec::read_list(reader)?;
+        let execution = Option::deserialize_reader(reader)?;
+        let finalized = Self {
+            block,
+            certificate,
+            outcomes,
+            execution,
+            parent_chain_hash,
+            link,
+        };
+        finalized.check_consistency()?;
+        Ok(finalized)
+    }
+}
+
+impl From<&FinalizedBlock> for ChainStep {
+    fn from(finalized: &FinalizedBlock) -> Self {
+        let FinalizedBlock {
+            block,
+            outcomes,
+            execution,
+            link,
+            ..
+        } = finalized;
+        build_step(block, link.window_start_ms, outcomes, execution.as_ref())
+    }
+}
+
+pub(crate) fn build_step(
+    block: &Block,
+    window_start_ms: u64,
+    outcomes: &[Outcome],
+    execution: Option<&ExecutionRecord>,
+) -> ChainStep {
+    let result = match execution {
+        Some(execution) => StepResult::ExecutionRoot(execution.summary.compute_root()),
+        None => {
+            let outcome_bytes: Vec<_> = outcomes.iter().map(|outcome| *outcome as u8).collect();
+            StepResult::OutcomesHash(Hash::compute(&[&outcome_bytes]))
+        }
+    };
+    ChainStep {
+        block_hash: block.get_block_hash(),
+        window_start_ms,
+        result,
+    }
+}

@@ -1,0 +1,171 @@
+//! The outcomes of a block's transfers (R7), and their Merkle tree.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::error::ensure;
+use crate::merkle::{self, MerkleTree, TreeKind};
+use crate::{Block, Error, Hash, Result, Sibling, codec};
+
+/// The effect of one transfer in a block (R7).
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+    Hash,
+)]
+#[serde(rename_all = "snake_case")]
+#[borsh(use_discriminant = true)]
+pub enum Outcome {
+    /// The transfer takes effect.
+    Applied = 0,
+    /// The same body, apart from its expiry, took effect earlier.
+    Duplicate = 1,
+    /// Another body with the same key took effect earlier.
+    Conflict = 2,
+    /// It has no deadline, or one before the block's timestamp. This proves nothing about its key.
+    Expired = 3,
+    /// Its deadline is more than one deduplication window after the block's timestamp.
+    Early = 4,
+}
+
+impl Outcome {
+    /// Returns whether an index entry had the transfer's key. That entry then covers its deadline.
+    pub fn is_repeat(self) -> bool {
+        matches!(self, Self::Duplicate | Self::Conflict)
+    }
+}
+
+/// A transfer of a batch that was not applied.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
+pub struct SkippedTransfer {
+    /// Its index in the batch.
+    #[borsh(
+        serialize_with = "codec::write_u32",
+        deserialize_with = "codec::read_u32"
+    )]
+    pub index: u32,
+    /// Its outcome.
+    pub reason: Outcome,
+}
+
+/// The outcomes of one batch, with their path to the slot's `outcomes_root`.
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
+pub struct OutcomeProof {
+    /// The number of transfers in the batch.
+    #[borsh(
+        serialize_with = "codec::write_u32",
+        deserialize_with = "codec::read_u32"
+    )]
+    pub transfer_count: u32,
+    /// Those that were not applied, in batch order.
+    #[borsh(
+        serialize_with = "codec::write_list",
+        deserialize_with = "codec::read_list"
+    )]
+    pub skipped: Vec<SkippedTransfer>,
+    /// The path from the batch's leaf to `outcomes_root`.
+    #[borsh(
+        serialize_with = "merkle::write_path",
+        deserialize_with = "merkle::read_path"
+    )]
+    pub path: Vec<Sibling>,
+}
+
+impl OutcomeProof {
+    fn hash_leaf(&self, digest: &Hash) -> Hash {
+        let mut content = [&digest.0[..], &self.transfer_count.to_be_bytes()].concat();
+        codec::write_list(&self.skipped, &mut content).expect("sequence lengths fit in u32");
+        TreeKind::Outcomes.hash_leaf(&content)
+    }
+
+    /// Returns the outcome of the transfer that `transfer_path` links to the batch `digest`.
+    pub(crate) fn verify_outcome(
+        &self,
+        digest: &Hash,
+        transfer_path: &[Sibling],
+        outcomes_root: &Hash,
+    ) -> Result<Outcome> {
+        let root = TreeKind::Outcomes.fold_path(self.hash_leaf(digest), &self.path);
+        ensure!(
+            root == *outcomes_root,
+            "outcome",
+            "the Merkle path leads to {root}, not to outcomes_root {outcomes_root}"
+        );
+        let index =
+            merkle::find_leaf_index(self.transfer_count, transfer_path).ok_or_else(|| {
+                Error::reject_field("transfer_path", "it does not fit transfer_count")
+            })?;
+        let skipped = self.skipped.iter().find(|skipped| skipped.index == index);
+        Ok(skipped.map_or(Outcome::Applied, |skipped| skipped.reason))
+    }
+}
+
+/// The tree whose root is `outcomes_root`.
+pub(crate) struct OutcomeTree {
+    /// Each batch's proof, without its path.
+    leaves: Vec<OutcomeProof>,
+    tree: MerkleTree,
+}
+
+impl OutcomeTree {
+    /// `outcomes` has one element per transfer of `block`.
+    pub fn new(block: &Block, outcomes: &[Outcome]) -> Self {
+        let mut remaining = outcomes.iter().copied();
+        let (mut leaves, mut hashes) = (Vec::new(), Vec::new());
+        for batch in block.get_batches() {
+            let transfer_count = batch.get_transfer_count() as u32;
+            let skipped = ((0..transfer_count).zip(&mut remaining))
+                .filter(|(_, outcome)| *outcome != Outcome::Applied)
+                .map(|(index, reason)| SkippedTransfer { index, reason });
+            let leaf = OutcomeProof {
+                transfer_count,
+                skipped: skipped.collect(),
+                path: Vec::new(),
+            };
+            hashes.push(leaf.hash_leaf(&batch.get_digest()));
+            leaves.push(leaf);
+        }
+        let tree = MerkleTree::new(TreeKind::Outcomes, hashes);
+        Self { leaves, tree }
+    }
+
+    pub fn compute_root(&self) -> Hash {
+        self.tree.compute_root()
+    }
+
+    pub fn build_proof(&self, batch_index: usize) -> OutcomeProof {
+        OutcomeProof {
+            path: self.tree.build_path(batch_index),
+            ..self.leaves[batch_index].clone()
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Each member's running hash over the applied transfers that it sent or received.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::merkle::{MerkleTree, TreeKind};
+use crate::{Batch, Block, Hash, MemberId, Outcome, Sibling, Slot, codec};
+
+/// A commitment to a member's whole statement through one slot.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
+pub struct StatementHead {
+    /// The number of transfers in the statement.
+    #[borsh(
+        serialize_with = "codec::write_u64",
+        deserialize_with = "codec::read_u64"
+    )]
+    pub count: u64,
+    /// The slot of the last one, or 0.
+    pub last_slot: Slot,
+    /// The hash of the previous head and the step of `last_slot`.
+    pub hash: Hash,
+}
+
+/// What one slot adds to a member's statement.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
+pub struct StatementStep {
+    /// The slot.
+    pub slot: Slot,
+    /// The timestamp of its block.
+    #[borsh(
+        serialize_with = "codec::write_u64",
+        deserialize_with = "codec::read_u64"
+    )]
+    pub timestamp_ms: u64,
+    /// The number of applied transfers whose debtor or creditor is the member; at least 1.
+    #[borsh(
+        serialize_with = "codec::write_u32",
+        deserialize_with = "codec::read_u32"
+    )]
+    pub transfer_count: u32,
+    /// SHA-256 of their concatenated body hashes, in block order.
+    pub transfers_hash: Hash,
+}
+
+impl StatementStep {
+    /// Returns the step of the transfers with `body_hashes`.
+    pub fn new(slot: Slot, timestamp_ms: u64, body_hashes: impl Iterator<Item = Hash>) -> Self {
+        let body_hashes: Vec<_> = body_hashes.map(|hash| hash.0).collect();
+        Self {
+            slot,
+            timestamp_ms,
+            transfer_count: body_hashes.len() as u32,
+            transfers_hash: Hash::compute(&[body_hashes.as_flattened()]),
+        }
+    }
+}
+
+impl StatementHead {
+    /// The head of a statement without transfers.
+    pub const EMPTY: Self = Self {
+        count: 0,
+        last_slot: Slot(0),
+        hash: Hash([0; 32]),
+    };
+
+    /// Returns the head after `step`.
+    pub fn append_step(&self, step: &StatementStep) -> Self {
+        Self {
+            count: self.count.saturating_add(step.transfer_count.into()),
+            last_slot: step.slot,
+            hash: Hash::compute_in_domain(
+                "delmora/v2/statement",
+                &[&codec::encode_value(&(self, step))],
+            ),
+        }
+    }
+
+    /// Returns the `statements_root` that `path` leads to if this is the head of `member`.
+    pub fn compute_root(&self, member: MemberId, path: &[Sibling]) -> Hash {
+        TreeKind::Statements.fold_path(hash_leaf(&(member, *self)), path)
+    }
+}
+
+fn hash_leaf(leaf: &(MemberId, StatementHead)) -> Hash {
+    TreeKind::Statements.hash_leaf(&codec::encode_value(leaf))
+}
+
+/// The heads of all members, and the tree whose root is `statements_root`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StatementTree {
+    heads: Vec<(MemberId, StatementHead)>,
+    tree: MerkleTree,
+}
+
+impl StatementTree {
+    /// Hashes `heads`, which are in ascending order of member.
+    pub fn new(heads: Vec<(MemberId, StatementHead)>) -> Self {
+        let tree = MerkleTree::new(TreeKind::Statements, heads.iter().map(hash_leaf).collect());
+        Self { heads, tree }
+    }
+
+    /// The heads, in ascending order of member.
+    pub fn get_heads(&self) -> &[(MemberId, StatementHead)] {
+        &self.heads
+    }
+
+    /// Returns `statements_root`.
+    pub fn compute_root(&self) -> Hash {
+        self.tree.compute_root()
+    }
+
+    /// Returns the head of `member` and its path to the root.
+    pub fn build_proof(&self, member: MemberId) -> Option<(StatementHead, Vec<Sibling>)> {
+        let index = self.find_index(member)?;
+        Some((self.heads[index].1, self.tree.build_path(index)))
+    }
+
+    fn find_index(&self, member: MemberId) -> Option<usize> {
+        self.heads.binary_search_by_key(&member, |head| head.0).ok()
+    }
+
+    /// Returns, sorted, each member with the block index of each applied transfer that it sent or
+    /// received. A transfer from a member to itself is listed once.
+    pub fn list_entries(block: &Block, outcomes: &[Outcome]) -> Vec<(MemberId, u32)> {
+        let mut entries = Vec::with_capacity(2 * outcomes.len());
+        for ((index, transfer), outcome) in (0..).zip(block.iter_transfers()).zip(outcomes) {
+            if *outcome == Outcome::Applied {
+                entries.push((transfer.get_debtor_member(), index));
+                entries.push((transfer.get_creditor_member(), index));
+            }
+        }
+        entries
+            .sort_unstable_by_key(|(member, index)| u64::from(member.0) << 32 | u64::from(*index));
+        entries.dedup();
+        entries
+    }
+
+    pub(crate) fn append_block(&mut self, block: &Block, outcomes: &[Outcome]) {
+        let header = block.get_header();
+        let batches = block.get_batches().iter();
+        let body_hashes: Vec<_> = batches.flat_map(Batch::get_body_hashes).collect();
+        let mut leaves = Vec::new();
+        for entries in Self::list_entries(block, outcomes).chunk_by(|left, right| left.0 == right.0)
+        {
+            // S2: a certified block names only members of its configuration.
+            let Some(index) = self.find_index(entries[0].0) else {
+                continue;
+            };
+            let hashes = entries.iter().map(|entry| *body_hashes[entry.1 as usize]);
+            let leaf = &mut self.heads[index];
+            leaf.1 = (leaf.1).append_step(&StatementStep::new(
+                header.slot,
+                header.timestamp_ms,
+                hashes,
+            ));
+            leaves.push((index, hash_leaf(leaf)));
+        }
+        self.tree.replace_leaves(leaves);
+    }
+}
