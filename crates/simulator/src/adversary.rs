@@ -8,9 +8,6 @@ use delmora_core::{Committee, Message};
 use delmora_types::{Slot, ValidatorIndex, View};
 
 use crate::crypto::Keyring;
-use crate::liveness::PROGRESS_TIMEOUT_MS;
-use crate::violation::require;
-use crate::{Fault, Scenario, Simulation, Summary, Verdict};
 
 /// Longer than every leader view's deadline.
 const LEADER_DELAY_MS: u64 = 60_000;
@@ -69,29 +66,4 @@ impl Adversary {
         };
         if is_delayed { COIN_VIEW_DELAY_MS } else { 0 }
     }
-}
-
-/// Runs `slot_count` slots under the adversarial scheduler and under load. Requires that coin views
-/// decide all of them, and that every accepted transfer is finalized.
-pub fn run_adversary(scenario: Scenario, slot_count: u64) -> Verdict<Summary> {
-    let honest = scenario.get_honest_validators();
-    let mut simulation = Simulation::start(scenario)?;
-    simulation.start_fault(Fault::Adversary)?;
-    while simulation.get_tip().0 < slot_count {
-        let tip = simulation.get_tip();
-        simulation.run_until(
-            "the next slot is finalized",
-            PROGRESS_TIMEOUT_MS,
-            |simulation| simulation.get_tip() > tip,
-        )?;
-    }
-    simulation.require_progress(honest)?;
-    let summary = simulation.get_summary();
-    let leader_slot_count = summary.slots_by_coin_view_count.get(&0);
-    require!(
-        leader_slot_count.is_none(),
-        Liveness,
-        "{leader_slot_count:?} slots finished without a coin view"
-    );
-    Ok(summary)
 }

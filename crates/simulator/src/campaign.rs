@@ -9,7 +9,11 @@ use delmora_core::Mutation;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Failure, Invariant, Scenario, Simulation, Summary, ValidatorSet, Verdict, Violation};
+use crate::liveness::PROGRESS_TIMEOUT_MS;
+use crate::violation::require;
+use crate::{
+    Failure, Fault, Invariant, Scenario, Simulation, Summary, ValidatorSet, Verdict, Violation,
+};
 
 /// Overrides of what a seed draws. A seed replays only with the same options.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
@@ -101,4 +105,29 @@ pub fn run_campaign(seeds: Range<u64>, thread_count: usize, options: SeedOptions
             .for_each(|worker| total.merge(worker.join().expect("run_seed catches panics")));
         total
     })
+}
+
+/// Runs `slot_count` slots under the adversarial scheduler and under load. Requires that coin views
+/// decide all of them, and that every accepted transfer is finalized.
+pub fn run_adversary(scenario: Scenario, slot_count: u64) -> Verdict<Summary> {
+    let honest = scenario.get_honest_validators();
+    let mut simulation = Simulation::start(scenario)?;
+    simulation.start_fault(Fault::Adversary)?;
+    while simulation.get_tip().0 < slot_count {
+        let tip = simulation.get_tip();
+        simulation.run_until(
+            "the next slot is finalized",
+            PROGRESS_TIMEOUT_MS,
+            |simulation| simulation.get_tip() > tip,
+        )?;
+    }
+    simulation.require_progress(honest)?;
+    let summary = simulation.get_summary();
+    let leader_slot_count = summary.slots_by_coin_view_count.get(&0);
+    require!(
+        leader_slot_count.is_none(),
+        Liveness,
+        "{leader_slot_count:?} slots finished without a coin view"
+    );
+    Ok(summary)
 }

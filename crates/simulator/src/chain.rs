@@ -45,12 +45,13 @@ impl Chain {
         self.applied_keys.len()
     }
 
-    /// Returns whether `key` took effect at or before `slot`.
-    pub fn is_applied_through(&self, key: TransferKey, slot: Slot) -> bool {
-        self.ledger
-            .index
-            .get(&key)
-            .is_some_and(|entry| entry.slot <= slot)
+    /// Returns the slot in which `key` took effect, if that is at or before `last`.
+    pub fn find_applied_slot(&self, key: TransferKey, last: Slot) -> Option<Slot> {
+        Some(self.ledger.index.get(&key)?.slot).filter(|slot| *slot <= last)
+    }
+
+    pub fn is_applied_through(&self, key: TransferKey, last: Slot) -> bool {
+        self.find_applied_slot(key, last).is_some()
     }
 
     /// S5, for a slot at most one window after the tip.

@@ -14,8 +14,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Scenario;
 
-pub(crate) const MEMBER_COUNT: u32 = 4;
-
 /// Dealing costs more than a small seed, so keyed-hash networks of equal shape share a genesis.
 static GENESIS_CACHE: RwLock<BTreeMap<String, Arc<Genesis>>> = RwLock::new(BTreeMap::new());
 
@@ -135,7 +133,7 @@ fn deal_keys(seed: u64, scenario: &Scenario) -> DealtNetwork {
         seed,
         scenario.parameters.clone(),
         &validators,
-        MEMBER_COUNT as usize,
+        scenario.get_member_count(),
     )
     .expect("scenario parameters are in range")
 }
@@ -163,6 +161,7 @@ impl Keyring {
             (
                 scenario.validator_count,
                 scenario.region_count,
+                scenario.get_member_count(),
                 &scenario.parameters
             )
         );

@@ -16,6 +16,8 @@ pub(crate) struct Disk {
     /// Archived slots that cannot be read.
     pub damaged_slots: BTreeSet<Slot>,
     pub wal_contents: WalContents,
+    /// The synced WAL, unless [`crate::Scenario::uses_real_storage`].
+    pub shared_entries: Vec<LogEntry>,
 }
 
 /// What the synced WAL is obliged to keep, each item with its highest `retain_through`. The real
@@ -77,6 +79,7 @@ impl Disk {
             archive_tip: Slot(0),
             archive_synced: Slot(0),
             damaged_slots: BTreeSet::new(),
+            shared_entries: Vec::new(),
             wal_contents: WalContents::default(),
         }
     }
@@ -91,6 +94,7 @@ impl Disk {
             archive_tip: self.archive_synced,
             archive_synced: self.archive_synced,
             damaged_slots: self.damaged_slots.clone(),
+            shared_entries: self.shared_entries.clone(),
             wal_contents: WalContents::default(),
         }
     }

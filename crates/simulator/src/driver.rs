@@ -7,9 +7,10 @@ use delmora_core::{Action, Input, LogEntry, Message, Now, Output, Record, Reject
 use delmora_types::{CertifiedBlock, Slot, ValidatorIndex};
 use rand::Rng;
 
+use crate::cost;
 use crate::lifecycle::append_entry;
-use crate::network::Packet;
 use crate::node::{Arrival, Process, WalWrite};
+use crate::packet::Packet;
 use crate::queue::{NodeIndex, Task, Work};
 use crate::scenario::START_WALL_MS;
 use crate::trace::describe_record;
@@ -21,7 +22,7 @@ const FULL_DISK_RETRY_MS: u64 = 100;
 const MAX_OVERDUE_POLL_COUNT: u32 = 100;
 
 impl Simulation {
-    fn get_running_process(&mut self, node: NodeIndex) -> &mut Process {
+    pub(crate) fn get_running_process(&mut self, node: NodeIndex) -> &mut Process {
         self.nodes[node]
             .process
             .as_mut()
@@ -45,9 +46,16 @@ impl Simulation {
         }
     }
 
+    /// Except for a timer, `delay_ms` counts from the end of the CPU time of the current step.
     fn schedule_work(&mut self, node: NodeIndex, delay_ms: u64, work: Work) {
+        let step_delay_ms = match work {
+            Work::FireTimer => 0,
+            _ => self.nodes[node]
+                .processor
+                .get_step_delay_ms(self.queue.now_ms),
+        };
         self.queue.schedule_after(
-            delay_ms,
+            step_delay_ms + delay_ms,
             Task::Local {
                 node,
                 incarnation: self.nodes[node].incarnation,
@@ -105,10 +113,7 @@ impl Simulation {
                 self.step_process(node)?;
             }
             Work::FireTimer => {}
-            Work::RunJob(job) => self.push_input(
-                node,
-                Input::JobDone(job.compute_result(&*self.keyring.verifier)),
-            ),
+            Work::FinishJob(result) => self.push_input(node, Input::JobDone(*result)),
             Work::CompleteWalWrite => self.complete_wal_write(node)?,
             Work::ExecuteBlocks => self.execute_blocks(node)?,
             Work::SyncArchive => {
@@ -126,10 +131,18 @@ impl Simulation {
         self.summary.step_count += 1;
         let monotonic_offset_ms = self.get_running_process(node).monotonic_offset_ms;
         let now = self.read_clocks(node, monotonic_offset_ms);
-        let mut packets = Vec::new();
+        let (mut packets, start_us) = (Vec::new(), self.meter.get_total_us());
+        let mut cost_us = cost::STEP_US;
+        self.nodes[node].processor.close_frames();
         for arrival in mem::take(&mut self.get_running_process(node).inbox) {
             match arrival {
-                Arrival::Message(sender, packet) => packets.push((sender, packet)),
+                Arrival::Message(sender, packet) => {
+                    cost_us += cost::get_message_us(
+                        packet.byte_count,
+                        self.nodes[node].processor.add_frame(sender),
+                    );
+                    packets.push((sender, packet));
+                }
                 Arrival::Input(input) => {
                     self.handle_messages(node, now, &mut packets)?;
                     let process = self.get_running_process(node);
@@ -142,6 +155,12 @@ impl Simulation {
         }
         self.handle_messages(node, now, &mut packets)?;
         let output = self.get_running_process(node).replica.poll_output(now);
+        let processor = &mut self.nodes[node].processor;
+        processor.run_foreground(
+            self.queue.now_ms * 1_000,
+            cost_us + self.meter.get_total_us() - start_us,
+        );
+        processor.close_frames();
         self.perform_output(node, output)?;
         self.run_behaviors(node, |behavior, actor| behavior.handle_step(actor));
         self.check_footprint(node)?;
@@ -271,8 +290,16 @@ impl Simulation {
                 self.send_through_behaviors(node, &recipients, message);
             }
             Action::RunJob(job) => {
-                let delay_ms = self.draw_local_delay_ms();
-                self.schedule_work(node, delay_ms, Work::RunJob(job.into()));
+                let start_us = self.meter.get_total_us();
+                let result = job.compute_result(&*self.keyring.verifier);
+                let delay_ms = if self.scenario.charges_costs {
+                    self.nodes[node]
+                        .processor
+                        .run_background(self.queue.now_ms, self.meter.get_total_us() - start_us)
+                } else {
+                    self.draw_local_delay_ms()
+                };
+                self.schedule_work(node, delay_ms, Work::FinishJob(result.into()));
             }
             Action::Finalize { block, is_logged } => {
                 let slot = block.certificate.slot;
@@ -280,6 +307,9 @@ impl Simulation {
                     "v{node} finalizes slot={slot} view={} is_logged={is_logged}",
                     block.certificate.view
                 ));
+                let execution_ms = self.nodes[node]
+                    .processor
+                    .run_background(self.queue.now_ms, cost::get_execution_us(&block.block));
                 self.check_finalization(node, block, is_logged)?;
                 let process = self.get_running_process(node);
                 process.delivered = slot;
@@ -289,7 +319,7 @@ impl Simulation {
                 } else {
                     self.draw_disk_delay_ms(node)
                 };
-                self.schedule_work(node, delay_ms, Work::ExecuteBlocks);
+                self.schedule_work(node, execution_ms + delay_ms, Work::ExecuteBlocks);
             }
             Action::Repair(block) => {
                 let slot = block.certificate.slot;
@@ -359,6 +389,7 @@ impl Simulation {
             .disk
             .file_system
             .set_full(self.is_disk_full(node));
+        let uses_real_storage = self.scenario.uses_real_storage;
         let process = self.get_running_process(node);
         process.is_wal_write_scheduled = false;
         let last_index = process
@@ -367,10 +398,12 @@ impl Simulation {
             .rposition(|write| write.sync.is_some() || write.prune_through.is_some());
         let write_count = last_index.map_or(0, |index| index + 1);
         for write in process.wal_writes.iter_mut().take(write_count) {
-            write
-                .entries
-                .iter()
-                .for_each(|entry| append_entry(&mut process.wal, entry));
+            if uses_real_storage {
+                write
+                    .entries
+                    .iter()
+                    .for_each(|entry| append_entry(&mut process.wal, entry));
+            }
             process.unsynced_entries.append(&mut write.entries);
         }
         let writes = process.wal_writes.iter().take(write_count);
@@ -384,6 +417,13 @@ impl Simulation {
         {
             process.wal_writes.drain(..write_count);
             let entries = mem::take(&mut process.unsynced_entries);
+            if !uses_real_storage {
+                let shared_entries = &mut self.nodes[node].disk.shared_entries;
+                shared_entries.extend_from_slice(&entries);
+                if let Some(slot) = prune_through {
+                    shared_entries.retain(|entry| entry.retain_through > slot);
+                }
+            }
             self.record_durable_entries(node, &entries)?;
             if entries
                 .iter()

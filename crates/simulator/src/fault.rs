@@ -3,15 +3,13 @@
 
 use std::ops::RangeInclusive;
 
-use delmora_core::Input;
-use delmora_types::{Slot, ValidatorIndex};
+use delmora_types::ValidatorIndex;
 
-use crate::queue::NodeIndex;
-use crate::{Selector, Simulation, ValidatorSet, Verdict};
+use crate::{Selector, ValidatorSet};
 
 /// Names a started fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FaultId(u64);
+pub struct FaultId(pub(crate) u64);
 
 /// How a process stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,111 +104,5 @@ impl Fault {
             }
             _ => None,
         }
-    }
-}
-
-impl Simulation {
-    /// Starts `fault`, which lasts until [`Simulation::end_fault`].
-    pub fn start_fault(&mut self, fault: Fault) -> Verdict<FaultId> {
-        self.summary.fault_count += 1;
-        let id = FaultId(self.summary.fault_count);
-        self.trace(format_args!("start {id:?} {fault:?}"));
-        self.summary.count_injection(match &fault {
-            Fault::Link { effect, .. } | Fault::Partition(_, effect) => effect.into(),
-            _ => (&fault).into(),
-        });
-        self.faults.push((id, fault));
-        self.apply_faults().map(|()| id)
-    }
-
-    pub fn end_fault(&mut self, id: FaultId) -> Verdict {
-        self.trace(format_args!("end {id:?}"));
-        self.faults.retain(|(active_id, _)| *active_id != id);
-        self.apply_faults()
-    }
-
-    pub fn end_all_faults(&mut self) -> Verdict {
-        self.trace(format_args!("end all faults"));
-        self.faults.clear();
-        self.apply_faults()
-    }
-
-    /// Runs for `duration_ms` under `fault`, then ends it.
-    pub fn run_with_fault(&mut self, fault: Fault, duration_ms: u64) -> Verdict {
-        let id = self.start_fault(fault)?;
-        self.run_for(duration_ms)?;
-        self.end_fault(id)
-    }
-
-    pub(crate) fn iter_faults(&self) -> impl Iterator<Item = &Fault> {
-        self.faults.iter().map(|(_, fault)| fault)
-    }
-
-    /// Brings processes and connections in line with the active faults.
-    pub(crate) fn apply_faults(&mut self) -> Verdict {
-        for node in 0..self.nodes.len() {
-            let validator = self.nodes[node].validator;
-            let crash = self.iter_faults().find_map(|fault| match fault {
-                Fault::Crash(validators, crash) if validators.contains(validator) => Some(*crash),
-                _ => None,
-            });
-            match (crash, self.nodes[node].process.is_some()) {
-                (Some(crash), true) => _ = self.crash_process(node, crash),
-                (None, false) => self.start_process(node)?,
-                (None, true) => self.resume_process(node),
-                (Some(_), false) => {}
-            }
-        }
-        self.refresh_links();
-        Ok(())
-    }
-
-    pub(crate) fn is_paused(&self, node: NodeIndex) -> bool {
-        let validator = self.nodes[node].validator;
-        self.iter_faults().any(
-            |fault| matches!(fault, Fault::Pause(validators) if validators.contains(validator)),
-        )
-    }
-
-    pub(crate) fn is_disk_full(&self, node: NodeIndex) -> bool {
-        let validator = self.nodes[node].validator;
-        self.iter_faults().any(
-            |fault| matches!(fault, Fault::FullDisk(validators) if validators.contains(validator)),
-        )
-    }
-
-    /// Copies `validator`'s disk for a later [`DiskLoss::Rollback`].
-    pub fn create_backup(&mut self, validator: ValidatorIndex) {
-        let node = &mut self.nodes[validator.to_usize()];
-        node.backup = Some(node.disk.create_backup());
-    }
-
-    /// Makes an archived slot unreadable until the core repairs it.
-    pub fn damage_archive(&mut self, validator: ValidatorIndex, slot: Slot) {
-        let node = validator.to_usize();
-        assert!(
-            (1..=self.nodes[node].disk.archive_synced.0).contains(&slot.0),
-            "slot {slot} is not archived"
-        );
-        self.trace(format_args!("v{validator} archive damaged at slot {slot}"));
-        self.summary.count_injection("damage_archive");
-        self.nodes[node].disk.damaged_slots.insert(slot);
-        self.push_input(node, Input::ArchiveDamaged(slot));
-    }
-
-    /// Returns the validators that count among the `f` faults: Byzantine ones, those that lost
-    /// synced data and have not recovered (R6.4), and those with a stepped clock (S3).
-    pub fn get_faulty_validators(&self) -> ValidatorSet {
-        let nodes = self.nodes.iter();
-        let faulty_nodes = nodes.filter(|node| {
-            !node.is_honest || node.is_recovering || !node.disk.damaged_slots.is_empty()
-        });
-        self.iter_faults().fold(
-            faulty_nodes.map(|node| node.validator).collect(),
-            |faulty, fault| match fault {
-                Fault::ClockStep { validators, .. } => faulty | *validators,
-                _ => faulty,
-            },
-        )
     }
 }

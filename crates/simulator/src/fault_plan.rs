@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use strum::VariantArray;
 
-use crate::scenario::draw_choice;
+use crate::random::draw_choice;
 use crate::{
     Crash, DiskLoss, Fault, LinkEffect, MessageClass, Selector, Simulation, ValidatorSet, Verdict,
 };

@@ -4,36 +4,43 @@
 //! invariants after every step, and [`Fault`]s disturb it. [`run_seed`] draws all of them from a seed.
 
 mod adversary;
+mod behavior_pipeline;
 mod byzantine;
 mod campaign;
 mod chain;
+mod cost;
 mod coverage;
 mod crypto;
 mod disk;
 mod driver;
 mod fault;
+mod fault_injection;
 mod fault_plan;
 mod invariants;
 mod lifecycle;
+mod links;
 mod liveness;
 mod network;
 mod node;
+mod packet;
 mod queue;
+mod random;
 mod scenario;
 mod selector;
+mod signing_history;
 mod simulation;
 mod soak;
+mod submissions;
 mod summary;
 mod trace;
 mod validator_set;
 mod violation;
 mod workload;
 
-pub use adversary::run_adversary;
 pub use byzantine::Misbehavior;
-pub use campaign::{SeedOptions, run_campaign, run_seed};
+pub use campaign::{SeedOptions, run_adversary, run_campaign, run_seed};
 pub use fault::{Crash, DiskLoss, Fault, FaultId, LinkEffect};
-pub use scenario::Scenario;
+pub use scenario::{BankLoad, Scenario};
 pub use selector::{MessageClass, Selector};
 pub use simulation::Simulation;
 pub use soak::{SoakPeriod, SoakReport, run_soak};

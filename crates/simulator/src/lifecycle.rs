@@ -10,7 +10,7 @@ use rand::Rng;
 use crate::disk::{Disk, WalContents};
 use crate::node::{Arrival, Process};
 use crate::queue::NodeIndex;
-use crate::scenario::draw_choice;
+use crate::random::draw_choice;
 use crate::violation::require;
 use crate::{Crash, DiskLoss, Simulation, Verdict};
 
@@ -44,7 +44,7 @@ impl Simulation {
             segment_bytes: self.scenario.wal_segment_bytes,
             ..WalOptions::default()
         };
-        let mut entries = Vec::new();
+        let mut entries = self.nodes[node].disk.shared_entries.clone();
         let (wal, recovery) = Wal::open(
             self.nodes[node].disk.file_system.get_root(),
             options,

@@ -4,100 +4,20 @@ use std::cell::OnceCell;
 use std::mem;
 use std::rc::Rc;
 
-use delmora_core::{Input, Message, Verified};
+use delmora_core::{Input, Message};
 use rand::Rng;
 
-use crate::node::{Arrival, Node};
+use crate::cost;
+use crate::links::LinkState;
+use crate::node::Arrival;
+use crate::packet::Packet;
 use crate::queue::{NodeIndex, Task};
 use crate::trace::describe_message;
-use crate::{Fault, LinkEffect, Scenario, Simulation, ValidatorSet};
+use crate::{Fault, LinkEffect, Simulation, ValidatorSet};
 
-const LANE_COUNT: usize = 3;
 const MAX_RECONNECT_DELAY_MS: u64 = 100;
 /// Under a bandwidth cap, a lane's send queue holds what it transmits in this time.
 const MAX_SEND_QUEUE_MS: u64 = 4_000;
-
-/// A message in flight, shared by all of its recipients.
-pub(crate) struct Packet {
-    pub message: Message,
-    /// The first recipient's ingress result, if [`Scenario::shares_verification`].
-    pub verified: OnceCell<Verified<Message>>,
-}
-
-/// Equal in both directions of a connection.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum LinkState {
-    #[default]
-    Closed,
-    Connecting,
-    Open,
-    /// Messages in flight still arrive, and new ones are lost.
-    Closing,
-}
-
-#[derive(Default)]
-struct Link {
-    state: LinkState,
-    generation: u32,
-    delay_ms: u64,
-    last_arrival_ms: [u64; LANE_COUNT],
-    held_messages: [Vec<Rc<Packet>>; LANE_COUNT],
-    has_dropped: bool,
-}
-
-pub(crate) struct Network {
-    /// Indexed by sender, then recipient.
-    links: Vec<Vec<Link>>,
-    /// When each node's lanes finish transmitting, under a bandwidth cap.
-    idle_at_us: Vec<[u64; LANE_COUNT]>,
-}
-
-impl Network {
-    pub fn new(scenario: &Scenario, nodes: &[Node], random: &mut impl Rng) -> Self {
-        let (region_count, max_delay_ms) = (scenario.region_count, scenario.max_region_delay_ms);
-        let delays_ms: Vec<_> = (0..region_count.pow(2))
-            .map(|_| random.random_range(max_delay_ms / 3..=max_delay_ms))
-            .collect();
-        let create_link = |from: &Node, to: &Node| {
-            let [first, second] = [from, to].map(|node| node.validator.to_usize() % region_count);
-            let index = first.min(second) * region_count + first.max(second);
-            Link {
-                delay_ms: if first == second {
-                    1
-                } else {
-                    delays_ms[index].max(1)
-                },
-                ..Link::default()
-            }
-        };
-        Self {
-            links: nodes
-                .iter()
-                .map(|from| nodes.iter().map(|to| create_link(from, to)).collect())
-                .collect(),
-            idle_at_us: vec![[0; LANE_COUNT]; nodes.len()],
-        }
-    }
-
-    fn set_state(&mut self, first: NodeIndex, second: NodeIndex, state: LinkState) {
-        self.links[first][second].state = state;
-        self.links[second][first].state = state;
-    }
-
-    fn discard_messages(&mut self, from: NodeIndex, to: NodeIndex) {
-        let link = &mut self.links[from][to];
-        *link = Link {
-            state: link.state,
-            generation: link.generation + 1,
-            delay_ms: link.delay_ms,
-            ..Link::default()
-        };
-    }
-}
-
-fn measure_message(message: &Message) -> u64 {
-    borsh::object_length(message).expect("messages are encodable") as u64
-}
 
 impl Simulation {
     pub(crate) fn send_message(
@@ -117,14 +37,19 @@ impl Simulation {
                 .and_then(|bytes| borsh::from_slice(&bytes))
                 .expect("messages decode");
         }
+        let byte_count = borsh::object_length(&message).expect("messages are encodable") as u64;
         if self.nodes[from].is_honest {
             self.summary.message_count += recipients.len() as u64;
-            self.summary.message_bytes += recipients.len() as u64 * measure_message(&message);
+            self.summary.message_bytes += recipients.len() as u64 * byte_count;
             self.count_faulty_intermediaries(from, recipients, &message);
         }
         let verified = OnceCell::new();
         let (packet, first_twin) = (
-            Rc::new(Packet { message, verified }),
+            Rc::new(Packet {
+                message,
+                byte_count,
+                verified,
+            }),
             self.scenario.validator_count,
         );
         for recipient in recipients.iter() {
@@ -182,20 +107,37 @@ impl Simulation {
         if is_held {
             return link.held_messages[lane].push(packet);
         }
-        if let Some(bytes_per_second) = bandwidth {
-            let idle_at_us = &mut self.network.idle_at_us[from][lane];
-            let start_us = (now_ms * 1_000).max(*idle_at_us);
-            if start_us > (now_ms + MAX_SEND_QUEUE_MS) * 1_000 {
-                // The send queue overflows. The reset follows once it has drained.
-                if !mem::replace(&mut link.has_dropped, true) {
-                    self.queue
-                        .schedule_after(MAX_SEND_QUEUE_MS, Task::RefreshLink(from, to));
-                }
-                return;
+        let (capped_idle_us, uplink) = (
+            &mut self.network.idle_at_us[from][lane],
+            &mut self.network.uplinks[from],
+        );
+        let idle_at_us = bandwidth.map_or(uplink.get_idle_at_us(lane), |_| *capped_idle_us);
+        if idle_at_us > (now_ms + MAX_SEND_QUEUE_MS) * 1_000 {
+            // The send queue overflows. The reset follows once it has drained.
+            if !mem::replace(&mut link.has_dropped, true) {
+                self.queue
+                    .schedule_after(MAX_SEND_QUEUE_MS, Task::RefreshLink(from, to));
             }
-            *idle_at_us = start_us + measure_message(message) * 1_000_000 / bytes_per_second;
-            delay_ms += *idle_at_us / 1_000 - now_ms;
+            return;
         }
+        let mut sent_us = now_ms * 1_000;
+        if self.scenario.charges_costs {
+            let processor = &mut self.nodes[from].processor;
+            let cost_us = cost::get_message_us(packet.byte_count, processor.add_frame(recipient));
+            sent_us = uplink
+                .transmit_bytes(
+                    lane,
+                    processor.run_foreground(sent_us, cost_us),
+                    packet.byte_count,
+                )
+                .end;
+        }
+        if let Some(bytes_per_second) = bandwidth {
+            *capped_idle_us =
+                sent_us.max(*capped_idle_us) + packet.byte_count * 1_000_000 / bytes_per_second;
+            sent_us = *capped_idle_us;
+        }
+        delay_ms += sent_us / 1_000 - now_ms;
         link.last_arrival_ms[lane] = link.last_arrival_ms[lane].max(now_ms + delay_ms);
         let (mut delay_ms, generation) = (link.last_arrival_ms[lane] - now_ms, link.generation);
         if is_adversarial {
@@ -210,6 +152,7 @@ impl Simulation {
                 to,
                 generation,
                 packet,
+                needs_downlink: self.scenario.charges_costs,
             },
         );
     }
@@ -220,8 +163,23 @@ impl Simulation {
         to: NodeIndex,
         generation: u32,
         packet: Rc<Packet>,
+        needs_downlink: bool,
     ) {
-        if self.network.links[from][to].generation == generation {
+        if needs_downlink {
+            // The uplink has charged the transmission time, so only the wait behind other senders counts.
+            let (now_ms, lane) = (self.queue.now_ms, packet.message.get_lane() as usize);
+            let interval_us =
+                self.network.downlinks[to].transmit_bytes(lane, now_ms * 1_000, packet.byte_count);
+            let task = Task::Deliver {
+                from,
+                to,
+                generation,
+                packet,
+                needs_downlink: false,
+            };
+            self.queue
+                .schedule_after(interval_us.start / 1_000 - now_ms, task);
+        } else if self.network.links[from][to].generation == generation {
             self.push_arrival(to, Arrival::Message(self.nodes[from].validator, packet));
         }
     }

@@ -9,8 +9,9 @@ use delmora_types::{Slot, ValidatorIndex};
 
 use crate::ValidatorSet;
 use crate::byzantine::Behavior;
+use crate::cost::Processor;
 use crate::disk::Disk;
-use crate::network::Packet;
+use crate::packet::Packet;
 
 pub(crate) struct Node {
     pub validator: ValidatorIndex,
@@ -19,6 +20,7 @@ pub(crate) struct Node {
     /// The validators that this node connects to. Twins differ in it.
     pub peers: ValidatorSet,
     pub clock_skew_ms: i64,
+    pub processor: Processor,
     pub disk: Disk,
     pub backup: Option<Disk>,
     /// Counts crashes.

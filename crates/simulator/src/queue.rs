@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
-use delmora_core::Job;
+use delmora_core::JobResult;
 
-use crate::network::Packet;
+use crate::packet::Packet;
 
 /// An index into the simulation's nodes. It equals the validator index, except for twins.
 pub(crate) type NodeIndex = usize;
@@ -17,6 +17,8 @@ pub(crate) enum Task {
         to: NodeIndex,
         generation: u32,
         packet: Rc<Packet>,
+        /// The packet has yet to queue at the recipient's network card.
+        needs_downlink: bool,
     },
     Connect(NodeIndex, NodeIndex),
     RefreshLink(NodeIndex, NodeIndex),
@@ -37,7 +39,7 @@ pub(crate) enum Task {
 pub(crate) enum Work {
     HandleInbox,
     FireTimer,
-    RunJob(Box<Job>),
+    FinishJob(Box<JobResult>),
     CompleteWalWrite,
     ExecuteBlocks,
     SyncArchive,

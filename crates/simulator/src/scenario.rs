@@ -5,6 +5,7 @@ use delmora_types::{Parameters, ValidatorIndex};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::random::draw_choice;
 use crate::{Misbehavior, ValidatorSet};
 
 /// The true wall clock when a simulation starts.
@@ -26,6 +27,39 @@ const VALIDATOR_COUNT_WEIGHTS: [(usize, u32); 10] = [
     (MAX_DRAWN_VALIDATOR_COUNT, 2),
 ];
 const MAX_DRAWN_VALIDATOR_COUNT: usize = 13;
+const DEFAULT_MEMBER_COUNT: usize = 4;
+
+/// Round trips between us-east, us-west, eu-west and ap-northeast.
+const REFERENCE_ROUND_TRIPS_MS: [[u64; 4]; 4] = [
+    [1, 64, 70, 146],
+    [64, 1, 120, 98],
+    [70, 120, 1, 200],
+    [146, 98, 200, 1],
+];
+
+/// An open-loop Poisson load from banks that run the client's failover logic.
+#[derive(Clone, Copy, Debug)]
+pub struct BankLoad {
+    pub transfers_per_second: f64,
+    pub bank_count: usize,
+    /// Bank `i` has a share proportional to `(i + 1)` to the power of minus this.
+    pub zipf_exponent: f64,
+    pub transfer_bytes: usize,
+    /// Validators that will fail, and so are no bank's validator in another region.
+    pub failing_validators: ValidatorSet,
+}
+
+impl Default for BankLoad {
+    fn default() -> Self {
+        Self {
+            transfers_per_second: 15_000.0,
+            bank_count: 200,
+            zipf_exponent: 1.2,
+            transfer_bytes: 200,
+            failing_validators: ValidatorSet::default(),
+        }
+    }
+}
 
 /// Everything about a simulation except its faults.
 #[derive(Clone, Debug)]
@@ -45,6 +79,15 @@ pub struct Scenario {
     /// Only the first recipient that accepts a message verifies it. Otherwise each coin view of a
     /// large network checks a cubic number of signatures.
     pub shares_verification: bool,
+    /// The production storage code runs on in-memory files. Otherwise a disk holds references to shared
+    /// records and blocks, since copies of the reference load would take 600 MB a second.
+    pub uses_real_storage: bool,
+    /// Each honest validator has two cores and each validator 1 Gbit/s, instead of no limit.
+    pub charges_costs: bool,
+    /// The regions have the delays of the reference setting instead of drawn ones.
+    pub uses_reference_delays: bool,
+    /// Replaces the random submissions.
+    pub bank_load: Option<BankLoad>,
     /// Upper bound on the one-way delay between two regions.
     pub max_region_delay_ms: u64,
     pub max_jitter_ms: u64,
@@ -58,10 +101,6 @@ pub struct Scenario {
     pub wal_segment_bytes: u64,
     /// Prints every message, record and fault to standard output.
     pub is_traced: bool,
-}
-
-pub(crate) fn draw_choice<T: Copy>(random: &mut impl Rng, choices: &[T]) -> T {
-    *choices.choose(random).expect("choices is not empty")
 }
 
 fn draw_config(random: &mut impl Rng) -> Config {
@@ -105,6 +144,10 @@ impl Scenario {
             misbehaviors: Vec::new(),
             uses_real_crypto: false,
             shares_verification: validator_count > MAX_DRAWN_VALIDATOR_COUNT,
+            uses_real_storage: true,
+            charges_costs: false,
+            uses_reference_delays: false,
+            bank_load: None,
             max_region_delay_ms: 60,
             max_jitter_ms: 2,
             max_local_delay_ms: 4,
@@ -113,6 +156,19 @@ impl Scenario {
             max_submission_transfers: 3,
             wal_segment_bytes: 16_384,
             is_traced: false,
+        }
+    }
+
+    /// Returns the reference setting: four regions, two cores a validator, and the banks' load.
+    pub fn new_reference(seed: u64, validator_count: usize) -> Self {
+        Self {
+            shares_verification: false,
+            uses_real_storage: false,
+            charges_costs: true,
+            uses_reference_delays: true,
+            bank_load: Some(BankLoad::default()),
+            max_jitter_ms: 1,
+            ..Self::new(seed, validator_count)
         }
     }
 
@@ -156,6 +212,46 @@ impl Scenario {
         scenario.submission_interval_ms = draw_choice(random, &[150, 400, 1_000]);
         scenario.wal_segment_bytes = draw_choice(random, &[1_024, 16_384]);
         scenario
+    }
+
+    /// Returns the one-way delays between regions.
+    pub(crate) fn draw_region_delays_ms(&self, random: &mut impl Rng) -> Vec<Vec<u64>> {
+        let (count, max_delay_ms) = (self.region_count, self.max_region_delay_ms);
+        let drawn_ms: Vec<_> = (0..count.pow(2))
+            .map(|_| random.random_range(max_delay_ms / 3..=max_delay_ms))
+            .collect();
+        let get_delay_ms = |first: usize, second: usize| {
+            if first == second {
+                1
+            } else if self.uses_reference_delays {
+                REFERENCE_ROUND_TRIPS_MS[first][second] / 2
+            } else {
+                drawn_ms[first.min(second) * count + first.max(second)].max(1)
+            }
+        };
+        (0..count)
+            .map(|first| {
+                (0..count)
+                    .map(|second| get_delay_ms(first, second))
+                    .collect()
+            })
+            .collect()
+    }
+
+    pub fn get_region(&self, validator: ValidatorIndex) -> usize {
+        validator.to_usize() % self.region_count
+    }
+
+    pub fn get_region_validators(&self, region: usize) -> ValidatorSet {
+        let validators = self.get_validators().iter();
+        validators
+            .filter(|validator| self.get_region(*validator) == region)
+            .collect()
+    }
+
+    pub(crate) fn get_member_count(&self) -> usize {
+        self.bank_load
+            .map_or(DEFAULT_MEMBER_COUNT, |load| load.bank_count)
     }
 
     pub fn get_validators(&self) -> ValidatorSet {

@@ -9,14 +9,15 @@ use rand::{Rng, SeedableRng};
 
 use crate::adversary::Adversary;
 use crate::chain::Chain;
+use crate::cost::{Meter, Processor};
 use crate::crypto::Keyring;
 use crate::disk::Disk;
-use crate::invariants::SigningHistory;
-use crate::network::Network;
+use crate::links::Network;
 use crate::node::{Node, Process};
 use crate::queue::{Queue, Task};
+use crate::signing_history::SigningHistory;
+use crate::submissions::Workload;
 use crate::violation::require;
-use crate::workload::Workload;
 use crate::{Fault, FaultId, Misbehavior, Scenario, Summary, ValidatorSet, Verdict};
 
 /// How often [`Simulation::run_until`] evaluates its condition.
@@ -37,6 +38,7 @@ pub struct Simulation {
     pub(crate) chain: Chain,
     pub(crate) history: SigningHistory,
     pub(crate) workload: Workload,
+    pub(crate) meter: Meter,
     /// Excludes the events of running processes.
     pub(crate) summary: Summary,
 }
@@ -60,14 +62,16 @@ fn create_nodes(scenario: &Scenario, random: &mut SmallRng) -> Vec<Node> {
             None if has_twin(&validator) => others.draw_subset(random),
             None => others,
         };
+        let is_honest = misbehaviors.clone().next().is_none();
         nodes.push(Node {
             validator,
-            is_honest: misbehaviors.clone().next().is_none(),
+            is_honest,
             behaviors: misbehaviors
                 .filter_map(|(_, misbehavior)| misbehavior.create_behavior())
                 .collect(),
             peers,
             clock_skew_ms: random.random_range(-max_skew_ms..=max_skew_ms),
+            processor: Processor::new(scenario.charges_costs && is_honest),
             disk: Disk::new(random.random()),
             backup: None,
             incarnation: 0,
@@ -83,17 +87,22 @@ impl Simulation {
     /// Starts every validator and the client load.
     pub fn start(scenario: Scenario) -> Verdict<Self> {
         let mut random = SmallRng::seed_from_u64(scenario.seed);
-        let keyring = Keyring::new(&scenario);
+        let (mut keyring, meter) = (Keyring::new(&scenario), Meter::default());
+        if scenario.charges_costs {
+            meter.attach_to(&mut keyring);
+        }
         let nodes = create_nodes(&scenario, &mut random);
+        let network = Network::new(&scenario, &nodes, &mut random);
         let mut simulation = Self {
             committee: Committee::new(keyring.genesis.clone()),
             queue: Queue::default(),
-            network: Network::new(&scenario, &nodes, &mut random),
             faults: Vec::new(),
             adversary: Adversary::default(),
             chain: Chain::new(&keyring),
             history: SigningHistory::new(&scenario),
             workload: Workload::new(&scenario),
+            network,
+            meter,
             summary: Summary::default(),
             scenario,
             keyring,
@@ -102,7 +111,8 @@ impl Simulation {
         };
         simulation.trace(format_args!("{:?}", simulation.scenario));
         simulation.apply_faults()?;
-        simulation.queue.schedule_after(0, Task::SubmitTransfers);
+        let load = Task::SubmitTransfers;
+        simulation.queue.schedule_after(0, load);
         Ok(simulation)
     }
 
@@ -116,7 +126,8 @@ impl Simulation {
                     to,
                     generation,
                     packet,
-                } => self.deliver_message(from, to, generation, packet),
+                    needs_downlink,
+                } => self.deliver_message(from, to, generation, packet, needs_downlink),
                 Task::Connect(first, second) => self.open_connection(first, second),
                 Task::Close { ends, is_silent } => self.close_connection(ends, is_silent),
                 Task::Local {

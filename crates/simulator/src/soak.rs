@@ -5,7 +5,7 @@ use std::fmt;
 use delmora_types::{Slot, ValidatorIndex};
 use rand::Rng;
 
-use crate::scenario::draw_choice;
+use crate::random::draw_choice;
 use crate::violation::require;
 use crate::{Crash, Fault, LinkEffect, Scenario, Simulation, Summary, ValidatorSet, Verdict};
 

@@ -1,54 +1,17 @@
 //! Clients: they submit fresh, repeated, conflicting and expiring transfers to random validators.
 
-use std::collections::BTreeMap;
-
 use delmora_core::Input;
 use delmora_types::{MemberId, Transfer, TransferBody, ValidatorIndex};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::crypto::MEMBER_COUNT;
 use crate::queue::Task;
 use crate::scenario::START_WALL_MS;
-use crate::{Scenario, Simulation, ValidatorSet};
+use crate::{Simulation, ValidatorSet};
 
 const RECENT_TRANSFER_COUNT: usize = 16;
 /// Stands for the API's quota: an origin with this many pending bytes accepts no more.
 const MAX_PENDING_BLOCKS: usize = 8;
-
-pub(crate) struct Workload {
-    pub is_running: bool,
-    next_id: u64,
-    pub recent_transfers: Vec<Transfer>,
-    unconfirmed: BTreeMap<u64, (ValidatorIndex, Vec<Transfer>)>,
-    /// For each origin, the transfers that it confirmed and that may still be unresolved.
-    accepted: Vec<Vec<Transfer>>,
-}
-
-impl Workload {
-    pub fn new(scenario: &Scenario) -> Self {
-        Self {
-            is_running: true,
-            next_id: 0,
-            recent_transfers: Vec::new(),
-            unconfirmed: BTreeMap::new(),
-            accepted: vec![Vec::new(); scenario.validator_count],
-        }
-    }
-
-    pub fn confirm_submission(&mut self, id: u64) {
-        let (origin, transfers) = self
-            .unconfirmed
-            .remove(&id)
-            .expect("a submission is confirmed once");
-        self.accepted[origin.to_usize()].extend(transfers);
-    }
-
-    /// An origin that lost its disk no longer answers for its transfers.
-    pub fn forget_origin(&mut self, origin: ValidatorIndex) {
-        self.accepted[origin.to_usize()].clear();
-    }
-}
 
 impl Simulation {
     /// Starts or stops the random client load.
@@ -60,7 +23,10 @@ impl Simulation {
         self.workload.next_id += 1;
         let parameters = self.keyring.genesis.get_parameters();
         TransferBody {
-            debtor_member: MemberId(self.random.random_range(0..MEMBER_COUNT)),
+            debtor_member: MemberId(
+                self.random
+                    .random_range(0..self.scenario.get_member_count() as u32),
+            ),
             id: u128::from(self.workload.next_id).to_be_bytes(),
             expires_at_ms: parameters.genesis_time_ms + parameters.get_deduplication_window_ms(),
             amount_minor: 1,

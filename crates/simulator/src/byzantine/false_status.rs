@@ -22,7 +22,7 @@ pub(super) fn draw_lie(actor: &mut Actor<'_>, truth: u64) -> u64 {
         1 << 62,
         u64::MAX,
     ];
-    crate::scenario::draw_choice(actor.random, &lies)
+    crate::random::draw_choice(actor.random, &lies)
 }
 
 impl Behavior for FalseStatus {

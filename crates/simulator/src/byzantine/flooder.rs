@@ -6,7 +6,7 @@ use delmora_types::{Hash, Slot, View};
 use rand::Rng;
 
 use super::{Actor, Behavior};
-use crate::scenario::draw_choice;
+use crate::random::draw_choice;
 
 const FLOOD_INTERVAL_MS: u64 = 50;
 const MESSAGES_PER_INTERVAL: usize = 4;

@@ -5,7 +5,7 @@ use rand::Rng;
 
 use super::{Actor, Behavior};
 use crate::ValidatorSet;
-use crate::scenario::draw_choice;
+use crate::random::draw_choice;
 
 /// Slots, views, indexes and lengths are at the front of a message.
 const PREFIX_BYTES: usize = 64;

@@ -14,8 +14,6 @@ mod lock_forger;
 mod stale_lock;
 mod withholder;
 
-use std::mem;
-
 use delmora_core::message::{
     BatchOffer, Envelope, Proposal, Route, Statement, Timeout, TimeoutCertificate, Vote,
     build_proposal_message, build_timeout_message,
@@ -30,12 +28,13 @@ use rand::seq::IndexedRandom;
 use strum::VariantArray;
 
 use self::withholder::Withholder;
-use crate::queue::NodeIndex;
-use crate::scenario::draw_choice;
-use crate::{MessageClass, Simulation, ValidatorSet};
+use crate::random::draw_choice;
+use crate::{MessageClass, ValidatorSet};
 
 /// One way in which a validator departs from the protocol.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray, strum::IntoStaticStr)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, VariantArray, strum::IntoStaticStr, clap::ValueEnum,
+)]
 #[strum(serialize_all = "snake_case")]
 pub enum Misbehavior {
     /// Two correct processes share one key, each connected to its own subset of the peers.
@@ -133,17 +132,17 @@ pub(crate) trait Behavior {
 
 /// What a mock knows and can do.
 pub(crate) struct Actor<'a> {
-    index: ValidatorIndex,
-    peers: ValidatorSet,
-    committee: &'a Committee,
-    signer: &'a dyn Signer,
-    random: &'a mut SmallRng,
-    now_ms: u64,
+    pub index: ValidatorIndex,
+    pub peers: ValidatorSet,
+    pub committee: &'a Committee,
+    pub signer: &'a dyn Signer,
+    pub random: &'a mut SmallRng,
+    pub now_ms: u64,
     /// The highest finalized slot in the network.
-    tip: Slot,
+    pub tip: Slot,
     /// Validly signed transfers that clients submitted recently.
-    known_transfers: &'a [Transfer],
-    sends: Vec<(ValidatorSet, Message)>,
+    pub known_transfers: &'a [Transfer],
+    pub sends: Vec<(ValidatorSet, Message)>,
 }
 
 impl Actor<'_> {
@@ -246,60 +245,5 @@ impl Actor<'_> {
             .with_signature(Signature([1; 64]))
             .expect("the body is well formed");
         Batch::from_transfers(&[transfer]).expect("the batch is not empty")
-    }
-}
-
-impl Simulation {
-    pub(crate) fn send_through_behaviors(
-        &mut self,
-        node: NodeIndex,
-        recipients: &[ValidatorIndex],
-        message: Message,
-    ) {
-        let recipients = recipients.iter().copied().collect();
-        if self.nodes[node].behaviors.is_empty() {
-            self.send_message(node, recipients, message);
-        } else {
-            self.run_pipeline(node, vec![(recipients, message)], |_, _| {});
-        }
-    }
-
-    /// Calls `hook` for each of the node's mocks.
-    pub(crate) fn run_behaviors(
-        &mut self,
-        node: NodeIndex,
-        hook: impl FnMut(&mut dyn Behavior, &mut Actor<'_>),
-    ) {
-        self.run_pipeline(node, Vec::new(), hook);
-    }
-
-    fn run_pipeline(
-        &mut self,
-        node: NodeIndex,
-        mut sends: Vec<(ValidatorSet, Message)>,
-        mut hook: impl FnMut(&mut dyn Behavior, &mut Actor<'_>),
-    ) {
-        let (index, peers) = (self.nodes[node].validator, self.nodes[node].peers);
-        for behavior in &mut self.nodes[node].behaviors {
-            let mut actor = Actor {
-                index,
-                peers,
-                committee: &self.committee,
-                signer: &*self.keyring.signers[index.to_usize()],
-                random: &mut self.random,
-                now_ms: self.queue.now_ms,
-                tip: self.chain.get_tip(),
-                known_transfers: &self.workload.recent_transfers,
-                sends: Vec::new(),
-            };
-            for (recipients, message) in mem::take(&mut sends) {
-                behavior.rewrite_message(&mut actor, recipients, message);
-            }
-            hook(&mut **behavior, &mut actor);
-            sends = actor.sends;
-        }
-        for (recipients, message) in sends {
-            self.send_message(node, recipients, message);
-        }
     }
 }

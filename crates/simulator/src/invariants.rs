@@ -1,12 +1,9 @@
 //! Checks of each process's output against the disks, the reference chain and the signing history.
 
-mod signing_history;
-
 use delmora_core::message::VoteKind;
 use delmora_core::{Footprint, Message, Record};
 use delmora_types::{CertifiedBlock, Slot, ValidatorIndex};
 
-pub(crate) use self::signing_history::SigningHistory;
 use crate::node::WalWrite;
 use crate::queue::NodeIndex;
 use crate::scenario::START_WALL_MS;
@@ -15,6 +12,8 @@ use crate::{Simulation, Verdict};
 
 /// S3 allows 2 s. The rest covers the error of the calibrated clock under asymmetric delays.
 const MAX_TIMESTAMP_LEAD_MS: u64 = 10_000;
+/// A footprint takes time linear in the pool, so under the banks' load one step in this many has one.
+const LOADED_FOOTPRINT_STEPS: u64 = 257;
 
 impl Simulation {
     /// S4, and R8: nothing is pruned that the archive could still lose.
@@ -162,10 +161,15 @@ impl Simulation {
 
     /// R8. The limits depend on the window and the validator count, never on the run's length.
     pub(crate) fn check_footprint(&mut self, node: NodeIndex) -> Verdict {
+        let is_sampled = self.scenario.bank_load.is_none()
+            || self
+                .summary
+                .step_count
+                .is_multiple_of(LOADED_FOOTPRINT_STEPS);
         let Some(process) = self.nodes[node]
             .process
             .as_ref()
-            .filter(|_| self.nodes[node].is_honest)
+            .filter(|_| self.nodes[node].is_honest && is_sampled)
         else {
             return Ok(());
         };

@@ -1,0 +1,212 @@
+//! CPU time and link capacity of a validator, in microseconds of one AMD EPYC core with AVX-512.
+//! `docs/simulator.md` lists which costs are measured and which are estimated.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use delmora_types::{
+    Block, Claim, Coin, CoinShare, Signature, Signer, TransferRef, ValidatorIndex, Verifier,
+};
+
+use crate::ValidatorSet;
+use crate::crypto::Keyring;
+
+pub(crate) const LANE_COUNT: usize = 3;
+/// 1 Gbit/s.
+const LINK_BYTES_PER_US: u64 = 125;
+
+const SIGN_US: u64 = 24;
+/// Signature counts of an Ed25519 batch, with the time of the whole batch.
+const VERIFICATION_US: [(u64, u64); 5] = [(0, 0), (1, 43), (38, 232), (375, 1_388), (3_750, 8_250)];
+const SIGN_COIN_SHARE_US: u64 = 183;
+const VERIFY_COIN_US: u64 = 1_270;
+const COMBINE_COIN_US: u64 = 2_470;
+/// One wake-up of the consensus thread.
+pub(crate) const STEP_US: u64 = 10;
+/// One system call and TLS record, shared by the messages of one step to or from one peer.
+const FRAME_US: u64 = 30;
+const MESSAGE_US: u64 = 3;
+/// Encryption, copies, hashing and decoding.
+const MESSAGE_BYTES_PER_US: u64 = 330;
+const EXECUTION_US_PER_TRANSFER: u64 = 1;
+
+/// Interpolates [`VERIFICATION_US`], and continues its last segment.
+fn get_verification_us(signature_count: usize) -> u64 {
+    let count = signature_count as u64;
+    let index = VERIFICATION_US
+        .partition_point(|(size, _)| *size <= count)
+        .min(VERIFICATION_US.len() - 1);
+    let ((low_count, low_us), (high_count, high_us)) =
+        (VERIFICATION_US[index - 1], VERIFICATION_US[index]);
+    low_us + (count - low_count) * (high_us - low_us) / (high_count - low_count)
+}
+
+/// Returns the cost of sending or receiving a message that adds `frame_count` frames.
+pub(crate) fn get_message_us(byte_count: u64, frame_count: u64) -> u64 {
+    frame_count * FRAME_US + MESSAGE_US + byte_count / MESSAGE_BYTES_PER_US
+}
+
+pub(crate) fn get_execution_us(block: &Block) -> u64 {
+    block.get_transfer_count() as u64 * EXECUTION_US_PER_TRANSFER
+}
+
+/// Two cores, each with a FIFO queue. The foreground core receives, verifies, handles and sends
+/// messages. The background core runs jobs, admission and execution.
+pub(crate) struct Processor {
+    /// Otherwise all work takes no time.
+    is_limited: bool,
+    foreground_idle_us: u64,
+    background_idle_us: u64,
+    /// The peers that have a frame in the current direction of the current step.
+    framed_peers: ValidatorSet,
+    pub busy_us: u64,
+}
+
+impl Processor {
+    pub fn new(is_limited: bool) -> Self {
+        Self {
+            is_limited,
+            foreground_idle_us: 0,
+            background_idle_us: 0,
+            framed_peers: ValidatorSet::default(),
+            busy_us: 0,
+        }
+    }
+
+    fn charge_time(&mut self, cost_us: u64) -> u64 {
+        let charged_us = if self.is_limited { cost_us } else { 0 };
+        self.busy_us += charged_us;
+        charged_us
+    }
+
+    /// Returns when the work ends.
+    pub fn run_foreground(&mut self, now_us: u64, cost_us: u64) -> u64 {
+        self.foreground_idle_us = self.foreground_idle_us.max(now_us) + self.charge_time(cost_us);
+        self.foreground_idle_us
+    }
+
+    /// Returns the milliseconds until the work ends.
+    pub fn run_background(&mut self, now_ms: u64, cost_us: u64) -> u64 {
+        self.background_idle_us =
+            self.background_idle_us.max(now_ms * 1_000) + self.charge_time(cost_us);
+        self.background_idle_us / 1_000 - now_ms
+    }
+
+    /// Returns the time until the foreground core is idle.
+    pub fn get_step_delay_ms(&self, now_ms: u64) -> u64 {
+        (self.foreground_idle_us / 1_000).saturating_sub(now_ms)
+    }
+
+    /// Opens a frame for `peer`, and returns 1 if it had none and 0 otherwise.
+    pub fn add_frame(&mut self, peer: ValidatorIndex) -> u64 {
+        let is_new = !self.framed_peers.contains(peer);
+        self.framed_peers.insert(peer);
+        is_new.into()
+    }
+
+    pub fn close_frames(&mut self) {
+        self.framed_peers = ValidatorSet::default();
+    }
+}
+
+/// One direction of a network card. Lanes are separate connections, so the small messages of an
+/// earlier lane do not wait for the bulk data of a later one.
+#[derive(Clone, Default)]
+pub(crate) struct Port([u64; LANE_COUNT]);
+
+impl Port {
+    pub fn get_idle_at_us(&self, lane: usize) -> u64 {
+        self.0[lane]
+    }
+
+    /// Returns the interval in which the bytes pass.
+    pub fn transmit_bytes(&mut self, lane: usize, now_us: u64, byte_count: u64) -> Range<u64> {
+        let duration_us = byte_count.div_ceil(LINK_BYTES_PER_US);
+        for idle_at_us in &mut self.0[lane..] {
+            *idle_at_us = now_us.max(*idle_at_us) + duration_us;
+        }
+        self.0[lane] - duration_us..self.0[lane]
+    }
+}
+
+/// Adds up the cost of all cryptographic calls.
+#[derive(Clone, Default)]
+pub(crate) struct Meter(Arc<AtomicU64>);
+
+impl Meter {
+    pub fn attach_to(&self, keyring: &mut Keyring) {
+        keyring.verifier = Arc::new(Metered(keyring.verifier.clone(), self.clone()));
+        for signer in &mut keyring.signers {
+            *signer = Arc::new(Metered(signer.clone(), self.clone()));
+        }
+    }
+
+    pub fn get_total_us(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+struct Metered<T: ?Sized>(Arc<T>, Meter);
+
+impl<T: ?Sized> Metered<T> {
+    fn charge_time(&self, cost_us: u64) -> &T {
+        self.1.0.fetch_add(cost_us, Ordering::Relaxed);
+        &self.0
+    }
+}
+
+impl Signer for Metered<dyn Signer> {
+    fn sign(&self, message: &[u8]) -> Signature {
+        self.charge_time(SIGN_US).sign(message)
+    }
+
+    fn sign_coin_share(&self, message: &[u8]) -> CoinShare {
+        self.charge_time(SIGN_COIN_SHARE_US)
+            .sign_coin_share(message)
+    }
+}
+
+impl Verifier for Metered<dyn Verifier> {
+    fn verify_batch(&self, claims: &[Claim<'_>], transfers: &[TransferRef<'_>]) -> bool {
+        self.charge_time(get_verification_us(claims.len() + transfers.len()))
+            .verify_batch(claims, transfers)
+    }
+
+    fn verify_coin(&self, message: &[u8], coin: &Coin) -> bool {
+        self.charge_time(VERIFY_COIN_US).verify_coin(message, coin)
+    }
+
+    fn combine_coin(
+        &self,
+        message: &[u8],
+        shares: &[(ValidatorIndex, CoinShare)],
+    ) -> Result<Coin, Vec<ValidatorIndex>> {
+        let result = self
+            .charge_time(COMBINE_COIN_US)
+            .combine_coin(message, shares);
+        if result.is_err() {
+            self.charge_time(shares.len() as u64 * VERIFY_COIN_US);
+        }
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn verification_cost_passes_through_the_measured_points() {
+        let costs_us = [0, 1, 38, 375, 3_750, 7_125].map(get_verification_us);
+        assert_eq!(costs_us, [0, 43, 232, 1_388, 8_250, 15_112]);
+    }
+
+    #[test]
+    fn a_lane_waits_only_for_itself_and_earlier_lanes() {
+        let mut port = Port::default();
+        assert_eq!(port.transmit_bytes(2, 0, 125_000), 0..1_000);
+        assert_eq!(port.transmit_bytes(0, 0, 1_250), 0..10);
+        assert_eq!(port.transmit_bytes(2, 0, 125), 1_010..1_011);
+    }
+}
