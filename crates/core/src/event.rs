@@ -12,6 +12,8 @@ pub enum Event {
     CertifiedInBackupView,
     CertifiedInCoinView,
     CertifiedWithoutBlock,
+    ExecutionVotedBeforeDecision,
+    ExecutionVotedAfterDecision,
     EnteredBackupView,
     EnteredCoinView,
     ProposedFreshBlock,

@@ -1,6 +1,9 @@
 //! What a driver gives to the core and what it gets back.
 
-use delmora_types::{CertifiedBlock, ChainLink, Checkpoint, Slot, Transfer, ValidatorIndex};
+use delmora_types::{
+    Assertion, Block, CertifiedBlock, ChainLink, Checkpoint, ExecutionCertificate, Hash,
+    SignatureSet, Slot, Transfer, ValidatorIndex,
+};
 
 use crate::{Job, JobResult, LogEntry, Message, Stage, Verified};
 
@@ -34,6 +37,15 @@ pub enum Input {
     /// Every record up to this [`Output::sync`] request is on disk. It implies all earlier requests.
     Synced(SyncId),
     JobDone(JobResult),
+    /// The result of an [`Action::Speculate`].
+    Speculated {
+        block_hash: Hash,
+        link: ChainLink,
+    },
+    /// Gather attestations, and emit [`Action::FinishAttestations`] (R9).
+    RequestAttestations(Assertion),
+    /// The result of an [`Action::CheckAssertion`]: the assertion's digest if it holds.
+    AssertionChecked(Option<Hash>),
     /// The ledger executed the next [`Action::Finalize`].
     Executed(ChainLink),
     /// The archive is fsynced through this slot, which was reported `Executed` before.
@@ -81,6 +93,19 @@ pub enum Action {
     },
     /// The transfers of this [`Input::Submit`] are on disk.
     ConfirmSubmission(u64),
+    /// Execute this undecided block of the next slot without effect, and report
+    /// [`Input::Speculated`]. Skipping it only delays receipts.
+    Speculate(Block),
+    /// The proof of a decided block's results. Its slot may be above the finalized slot.
+    PublishExecutionCertificate(ExecutionCertificate),
+    /// Check this against the finalized chain, off the consensus thread, and report
+    /// [`Input::AssertionChecked`]. One check runs at a time.
+    CheckAssertion(Assertion),
+    /// The `f + 1` attestations of the assertion with `digest`, or `None` if they did not arrive.
+    FinishAttestations {
+        digest: Hash,
+        signatures: Option<SignatureSet>,
+    },
     /// The highest checkpoint so far. Its slot may be above the finalized slot.
     PublishCheckpoint(Checkpoint),
     ObserveStage {

@@ -6,6 +6,7 @@
 //! [`Replica::get_next_deadline_ms`].
 
 mod agreement;
+mod attestations;
 mod budget;
 mod chain;
 mod checkpoints;
@@ -15,6 +16,7 @@ mod config;
 mod context;
 mod data;
 mod event;
+mod execution_votes;
 mod ingress;
 mod interface;
 mod job;

@@ -19,6 +19,7 @@ pub(crate) enum Timer {
     Beacon,
     State,
     Sync,
+    Attestation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -40,6 +40,17 @@ pub(crate) const EARLY_TIMEOUT_LEAD_MS: u64 = 1_000;
 /// Without a finalized slot for this long, checkpoint votes accompany statuses (R7).
 pub(crate) const HALT_THRESHOLD_MS: u64 = 500;
 
+// Attestations (R9).
+
+/// A request for attestations fails after this long, and a peer drops it unchecked.
+pub(crate) const ATTESTATION_TIMEOUT_MS: u64 = 5_000;
+
+/// Returns the pause after a check of `duration_ms`, so that checks take at most a fifth of a core.
+/// A long check has waited for the cold store rather than computed.
+pub(crate) fn get_attestation_pause_ms(duration_ms: u64) -> u64 {
+    (4 * (duration_ms + 1)).min(500)
+}
+
 // Views (L3, D5).
 
 /// Allowance for a leader's verification and fsync.

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use delmora_api::{Backend, BackendError};
 use delmora_types::api::{PeerStatus, Status, ValidatorState};
-use delmora_types::{Checkpoint, FinalizedBlock, IndexEntry, Slot, Transfer, TransferKey};
+use delmora_types::{
+    Assertion, Checkpoint, FinalizedBlock, IndexEntry, SignatureSet, Slot, Transfer, TransferKey,
+};
 use parking_lot::RwLock;
 use prometheus_client::encoding::text;
 use prometheus_client::registry::Registry;
@@ -98,11 +100,13 @@ impl Backend for RuntimeBackend {
         Ok(self.state.reader.read_block(slot)?)
     }
 
-    fn request_attestations(
-        &self,
-        _: delmora_types::Assertion,
-    ) -> oneshot::Receiver<delmora_types::SignatureSet> {
-        oneshot::channel().1
+    fn request_attestations(&self, assertion: Assertion) -> oneshot::Receiver<SignatureSet> {
+        let (attested, receiver) = oneshot::channel();
+        self.inbox.send_command(Command::RequestAttestations {
+            assertion,
+            attested,
+        });
+        receiver
     }
 
     fn get_latest_checkpoint(&self) -> Option<Checkpoint> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use delmora_api::Api;
 use delmora_core::{Action, Input, Message, Now, Output, Replica};
 use delmora_network::Outgoing;
-use delmora_types::{CertifiedBlock, ValidatorIndex};
+use delmora_types::{Assertion, CertifiedBlock, Hash, SignatureSet, ValidatorIndex};
 use tokio::sync::oneshot;
 
 use crate::clock::Clock;
@@ -16,7 +16,7 @@ use crate::history::HistoryServer;
 use crate::inbox::Command;
 use crate::ingress::convert_lane;
 use crate::jobs::JobPool;
-use crate::ledger::Delivery;
+use crate::ledger::LedgerTask;
 use crate::state::{CoreSnapshot, SharedState};
 use crate::wal::WalWriter;
 
@@ -31,7 +31,8 @@ pub(crate) struct Sinks {
     pub network: delmora_network::Handle,
     pub wal: WalWriter,
     pub jobs: JobPool,
-    pub ledger: Sender<Delivery>,
+    pub ledger: Sender<LedgerTask>,
+    pub attester: Sender<Assertion>,
     pub repairs: SyncSender<CertifiedBlock>,
     pub history: HistoryServer,
     pub api: Api,
@@ -45,6 +46,8 @@ pub(crate) struct ConsensusLoop {
     /// Submissions that wait for their fsync, by identifier.
     submissions: HashMap<u64, oneshot::Sender<()>>,
     submission_count: u64,
+    /// The requests that wait for attestations, by the assertion's digest.
+    attestation_requests: HashMap<Hash, Vec<oneshot::Sender<SignatureSet>>>,
     is_ready: bool,
     next_snapshot_ms: u64,
 }
@@ -58,6 +61,7 @@ impl ConsensusLoop {
             state,
             submissions: HashMap::new(),
             submission_count: 0,
+            attestation_requests: HashMap::new(),
             is_ready: false,
             next_snapshot_ms: 0,
         }
@@ -105,6 +109,15 @@ impl ConsensusLoop {
                         self.replica
                             .handle_input(now, Input::Submit { id, transfers });
                     }
+                    Command::RequestAttestations {
+                        assertion,
+                        attested,
+                    } => {
+                        let requests = self.attestation_requests.entry(assertion.compute_digest());
+                        requests.or_default().push(attested);
+                        self.replica
+                            .handle_input(now, Input::RequestAttestations(assertion));
+                    }
                     Command::Stop => return,
                 }
             }
@@ -146,7 +159,7 @@ impl ConsensusLoop {
             Action::RunJob(job) => sinks.jobs.submit_job(job),
             // The ledger thread exits first only if its disk fails during shutdown.
             Action::Finalize { block, is_logged } => {
-                drop(sinks.ledger.send(Delivery { block, is_logged }));
+                drop(sinks.ledger.send(LedgerTask::Finalize { block, is_logged }));
             }
             Action::Repair(block) => drop(sinks.repairs.try_send(block)),
             Action::ServeBlock { peer, slot } => sinks.history.request_block(peer, slot),
@@ -154,6 +167,18 @@ impl ConsensusLoop {
                 if let Some(persisted) = self.submissions.remove(&id) {
                     // An error means that the client has disconnected.
                     let _ = persisted.send(());
+                }
+            }
+            Action::Speculate(block) => drop(sinks.ledger.send(LedgerTask::Speculate(block))),
+            Action::PublishExecutionCertificate(certificate) => {
+                sinks.api.publish_execution_certificate(certificate)
+            }
+            Action::CheckAssertion(assertion) => drop(sinks.attester.send(assertion)),
+            Action::FinishAttestations { digest, signatures } => {
+                let requests = self.attestation_requests.remove(&digest);
+                if let Some((requests, signatures)) = requests.zip(signatures) {
+                    (requests.into_iter())
+                        .for_each(|attested| drop(attested.send(signatures.clone())));
                 }
             }
             Action::PublishCheckpoint(checkpoint) => {

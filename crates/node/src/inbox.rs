@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 
 use delmora_core::Input;
 use delmora_network::Permit;
-use delmora_types::Transfer;
+use delmora_types::{Assertion, SignatureSet, Transfer};
 use tokio::sync::oneshot;
 
 /// One entry of the queue.
@@ -20,6 +20,10 @@ pub(crate) enum Command {
     Submit {
         transfers: Vec<Transfer>,
         persisted: oneshot::Sender<()>,
+    },
+    RequestAttestations {
+        assertion: Assertion,
+        attested: oneshot::Sender<SignatureSet>,
     },
     Stop,
 }

@@ -11,7 +11,7 @@ use delmora_api::Api;
 use delmora_core::Input;
 use delmora_storage::Ledger;
 use delmora_types::clock::get_unix_time;
-use delmora_types::{CertifiedBlock, FinalizedBlock, Slot};
+use delmora_types::{Block, CertifiedBlock, FinalizedBlock, Slot};
 
 use crate::Error;
 use crate::health::Stopped;
@@ -24,11 +24,16 @@ const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A group of blocks that shares one fsync is closed at this size.
 const MAX_GROUP_BYTES: usize = 8 << 20;
 
-/// The next block of the chain. The core delivers at most a window of unexecuted blocks.
-pub(crate) struct Delivery {
-    pub block: CertifiedBlock,
-    /// Whether the WAL holds the block.
-    pub is_logged: bool,
+/// Work for the ledger thread.
+pub(crate) enum LedgerTask {
+    /// The next block of the chain. The core delivers at most a window of unexecuted blocks.
+    Finalize {
+        block: CertifiedBlock,
+        /// Whether the WAL holds the block.
+        is_logged: bool,
+    },
+    /// An undecided block of the next slot.
+    Speculate(Block),
 }
 
 /// Starts the thread. When the sender is dropped, it fsyncs the archive and exits.
@@ -38,7 +43,7 @@ pub(crate) fn start_ledger(
     api: &Api,
     state: &Arc<SharedState>,
     inbox: &Inbox,
-) -> Result<Sender<Delivery>, Error> {
+) -> Result<Sender<LedgerTask>, Error> {
     let (sender, receiver) = mpsc::channel();
     let mut worker = LedgerWorker {
         ledger,
@@ -67,7 +72,7 @@ struct LedgerWorker {
 }
 
 impl LedgerWorker {
-    fn run_loop(&mut self, receiver: &Receiver<Delivery>) -> Result<(), Stopped> {
+    fn run_loop(&mut self, receiver: &Receiver<LedgerTask>) -> Result<(), Stopped> {
         loop {
             match receiver.recv_timeout(IDLE_REPORT_INTERVAL) {
                 Ok(first) => self.process_group(iter::once(first).chain(receiver.try_iter()))?,
@@ -77,10 +82,21 @@ impl LedgerWorker {
         }
     }
 
-    fn process_group(&mut self, deliveries: impl Iterator<Item = Delivery>) -> Result<(), Stopped> {
+    fn process_group(&mut self, tasks: impl Iterator<Item = LedgerTask>) -> Result<(), Stopped> {
         // R1: a block that the WAL does not hold is withheld until the fsync, as are later ones.
         let (mut withheld, mut withheld_bytes) = (Vec::new(), 0);
-        for Delivery { block, is_logged } in deliveries {
+        for task in tasks {
+            let (block, is_logged) = match task {
+                LedgerTask::Finalize { block, is_logged } => (block, is_logged),
+                LedgerTask::Speculate(block) => {
+                    if let Some(link) = self.ledger.speculate_block(&block) {
+                        let block_hash = block.get_block_hash();
+                        self.inbox
+                            .send_input(Input::Speculated { block_hash, link });
+                    }
+                    continue;
+                }
+            };
             let finalized = self.execute_block(&block)?;
             if is_logged && withheld.is_empty() {
                 self.publish_blocks(vec![finalized]);

@@ -9,6 +9,7 @@
 //!
 //! `docs/operations.md` describes the configuration, and `docs/monitoring.md` the metrics.
 
+mod attester;
 mod backend;
 mod clock;
 mod config;

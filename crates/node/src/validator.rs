@@ -10,6 +10,7 @@ use delmora_storage::{DataDirectory, Ledger, LedgerOptions};
 use delmora_types::{Genesis, GenesisVerifier, ValidatorKeys, Verifier};
 use parking_lot::RwLock;
 
+use crate::attester::start_attester;
 use crate::backend::RuntimeBackend;
 use crate::clock::Clock;
 use crate::consensus::{ConsensusLoop, Sinks};
@@ -105,6 +106,7 @@ impl Validator {
             )?,
             jobs: JobPool::start(&mut threads, &verifier, &inbox, &state.watchdog)?,
             ledger: start_ledger(&mut threads, ledger, &api, &state, &inbox)?,
+            attester: start_attester(&mut threads, state.reader.clone(), inbox.clone())?,
             repairs: start_repair(&mut threads, state.reader.clone(), inbox.clone())?,
             history: HistoryServer::start(&mut threads, config, network.get_handle(), &state)?,
             api: api.clone(),

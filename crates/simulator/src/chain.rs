@@ -2,7 +2,8 @@
 //! match it, so each validator's archive and transfer index are a prefix of it.
 
 use delmora_types::{
-    CertifiedBlock, ChainLink, Checkpoint, FinalizedBlock, MemoryLedger, Outcome, Slot, TransferKey,
+    Block, CertifiedBlock, ChainLink, Checkpoint, ExecutionCertificate, FinalizedBlock, Hash,
+    MemoryLedger, Outcome, Slot, TransferKey,
 };
 use rustc_hash::FxHashSet;
 
@@ -14,6 +15,8 @@ pub(crate) struct Chain {
     genesis_link: ChainLink,
     blocks: Vec<FinalizedBlock>,
     ledger: MemoryLedger,
+    /// The last undecided block that was executed, and its link.
+    speculation: Option<(Hash, ChainLink)>,
     /// Kept apart from `ledger`, so that P6 is not checked by the code that implements it.
     applied_keys: FxHashSet<TransferKey>,
 }
@@ -23,6 +26,7 @@ impl Chain {
         Self {
             genesis_link: ChainLink::from_genesis(&keyring.genesis),
             blocks: Vec::new(),
+            speculation: None,
             ledger: MemoryLedger::new(&keyring.genesis),
             applied_keys: FxHashSet::default(),
         }
@@ -139,6 +143,35 @@ impl Chain {
             keyring.verifier.verify_batch(&[], &transfers),
             Validity,
             "slot {slot} has a forged transfer"
+        );
+        Ok(())
+    }
+
+    /// Returns the link that `block` yields, unless another block is decided.
+    pub fn speculate_block(&mut self, block: &Block) -> Option<ChainLink> {
+        let block_hash = block.get_block_hash();
+        if let Some(decided) = self.get_block(block.get_header().slot) {
+            return (decided.block.get_block_hash() == block_hash).then_some(decided.link);
+        }
+        self.speculation.take_if(|(hash, _)| *hash != block_hash);
+        let (_, link) = self.speculation.get_or_insert_with(|| {
+            let Ok(executed) = self.ledger.state.execute_block(block, &self.ledger.index);
+            (block_hash, executed.state.get_link())
+        });
+        Some(*link)
+    }
+
+    /// P6. The slot is decided, but it may not be in the chain yet.
+    pub fn check_execution_certificate(&self, certificate: &ExecutionCertificate) -> Verdict {
+        let stated = (certificate.block_hash, certificate.chain_hash);
+        let is_consistent = (self.get_block(certificate.slot)).is_none_or(|decided| {
+            (decided.block.get_block_hash(), decided.link.chain_hash) == stated
+        });
+        require!(
+            is_consistent,
+            ExactlyOnce,
+            "the execution certificate of slot {} contradicts the chain",
+            certificate.slot
         );
         Ok(())
     }

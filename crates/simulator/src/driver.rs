@@ -113,7 +113,7 @@ impl Simulation {
                 self.step_process(node)?;
             }
             Work::FireTimer => {}
-            Work::FinishJob(result) => self.push_input(node, Input::JobDone(*result)),
+            Work::DeliverInput(input) => self.push_input(node, *input),
             Work::CompleteWalWrite => self.complete_wal_write(node)?,
             Work::ExecuteBlocks => self.execute_blocks(node)?,
             Work::SyncArchive => {
@@ -299,7 +299,11 @@ impl Simulation {
                 } else {
                     self.draw_local_delay_ms()
                 };
-                self.schedule_work(node, delay_ms, Work::FinishJob(result.into()));
+                self.schedule_work(
+                    node,
+                    delay_ms,
+                    Work::DeliverInput(Input::JobDone(result).into()),
+                );
             }
             Action::Finalize { block, is_logged } => {
                 let slot = block.certificate.slot;
@@ -336,7 +340,21 @@ impl Simulation {
             Action::PublishCheckpoint(checkpoint) => {
                 self.chain.check_checkpoint(&self.keyring, &checkpoint)?
             }
-            Action::ObserveStage { .. } => {}
+            Action::Speculate(block) => {
+                if let Some(link) = self.chain.speculate_block(&block) {
+                    let block_hash = block.get_block_hash();
+                    // The CPU time is charged once, when the block is finalized.
+                    let delay_ms =
+                        cost::get_execution_us(&block) / 1_000 + self.draw_local_delay_ms();
+                    let input = Input::Speculated { block_hash, link };
+                    self.schedule_work(node, delay_ms, Work::DeliverInput(input.into()));
+                }
+            }
+            Action::PublishExecutionCertificate(certificate) => {
+                self.chain.check_execution_certificate(&certificate)?
+            }
+            Action::CheckAssertion(_) => self.push_input(node, Input::AssertionChecked(None)),
+            Action::FinishAttestations { .. } | Action::ObserveStage { .. } => {}
         }
         Ok(())
     }

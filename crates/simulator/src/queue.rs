@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
-use delmora_core::JobResult;
+use delmora_core::Input;
 
 use crate::packet::Packet;
 
@@ -39,7 +39,7 @@ pub(crate) enum Task {
 pub(crate) enum Work {
     HandleInbox,
     FireTimer,
-    FinishJob(Box<JobResult>),
+    DeliverInput(Box<Input>),
     CompleteWalWrite,
     ExecuteBlocks,
     SyncArchive,

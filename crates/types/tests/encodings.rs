@@ -181,7 +181,7 @@ fn transfer_decoding_enforces_limits() {
 #[test]
 fn block_json_with_altered_outcomes_is_rejected() {
     for (pointer, value, expected) in [
-        ("/skipped/0/reason", json!("conflict"), "chain_hash"),
+        ("/skipped/0/reason", json!("conflict"), "outcomes_root"),
         ("/skipped/0/reason", json!("applied"), "skipped"),
         ("/skipped/1/index", json!(0), "out of order"),
         ("/skipped/2/index", json!(u64::MAX), "out of order"),

@@ -47,6 +47,15 @@ pub(crate) struct BlockStore {
     slots: BTreeMap<Slot, SlotData>,
 }
 
+impl Pool {
+    /// Returns the block of a stored `manifest`.
+    pub fn assemble_block(&self, manifest: &Manifest) -> Block {
+        let digests = manifest.get_digests().iter();
+        let batches = digests.filter_map(|digest| self.get_batch(digest).cloned());
+        Block::new(manifest.clone(), batches.collect()).expect("a stored block pins its batches")
+    }
+}
+
 impl StoredBlock {
     fn release_pins(&mut self, pool: &mut Pool) {
         if self.completeness != Completeness::Invalid {
@@ -83,6 +92,13 @@ impl BlockStore {
         self.get_manifest(slot, &self.slots.get(&slot)?.expected?)
     }
 
+    /// Like [`Self::get_expected`], once that block is valid and logged.
+    pub fn get_stored_expected(&self, slot: Slot) -> Option<&Manifest> {
+        let data = self.slots.get(&slot)?;
+        let block = data.blocks.get(&data.expected?)?;
+        (block.completeness == Completeness::Stored).then_some(&block.manifest)
+    }
+
     pub fn set_synced(&mut self, block: Block) {
         let data = self.slots.entry(block.get_header().slot).or_default();
         data.synced = Some(block);
@@ -99,14 +115,9 @@ impl BlockStore {
     pub fn take_complete(&mut self, pool: &Pool, slot: Slot) -> Option<(CertifiedBlock, bool)> {
         let data = self.slots.get_mut(&slot)?;
         let synced = data.synced.take();
-        let stored = data.get_certified().map(|manifest| {
-            let batches = manifest
-                .get_digests()
-                .iter()
-                .filter_map(|digest| pool.get_batch(digest).cloned());
-            Block::new(manifest.clone(), batches.collect())
-                .expect("a stored block pins its batches")
-        });
+        let stored = data
+            .get_certified()
+            .map(|manifest| pool.assemble_block(manifest));
         let is_logged = stored.is_some();
         Some((
             CertifiedBlock {

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use delmora_types::{
-    Batch, Coin, Hash, Manifest, Signature, SignatureSet, Slot, ValidatorIndex, View,
-    build_checkpoint_message,
+    AbsenceClaim, Assertion, Batch, Coin, Hash, Manifest, Signature, SignatureSet, Slot,
+    ValidatorIndex, View, build_attestation_message, build_checkpoint_message,
+    build_execution_message,
 };
 
 use super::Rejection;
@@ -172,7 +173,39 @@ impl<'a> Validator<'a> {
                 );
                 self.require_signatures(message, checkpoint.signatures.iter())
             }
-            Message::StateRequest { .. }
+            Message::ExecutionVote(vote) => {
+                let message = build_execution_message(
+                    &self.network_id,
+                    vote.slot,
+                    &vote.block_hash,
+                    &vote.chain_hash,
+                );
+                self.require_signature(message, sender, &vote.signature)
+            }
+            Message::ExecutionCertificate(certificate) => {
+                let max_faults = self.committee.get_genesis().get_max_faults();
+                require_condition(
+                    certificate.signatures.len() > max_faults,
+                    "execution certificate has under f + 1 signers",
+                )?;
+                let message = build_execution_message(
+                    &self.network_id,
+                    certificate.slot,
+                    &certificate.block_hash,
+                    &certificate.chain_hash,
+                );
+                self.require_signatures(message, certificate.signatures.iter())
+            }
+            Message::AttestationRequest(Assertion::Absences(claims)) => require_condition(
+                claims.len() <= AbsenceClaim::MAX_COUNT,
+                "assertion exceeds AbsenceClaim::MAX_COUNT",
+            ),
+            Message::Attestation { digest, signature } => {
+                let message = build_attestation_message(&self.network_id, digest);
+                self.require_signature(message, sender, signature)
+            }
+            Message::AttestationRequest(Assertion::Outcomes { .. })
+            | Message::StateRequest { .. }
             | Message::Watermark(_)
             | Message::RejoinRequest { .. } => Ok(()),
         }?;

@@ -5,14 +5,19 @@ mod data;
 mod recovery;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use delmora_types::{Batch, CertifiedBlock, Checkpoint, Coin, CoinShare, Manifest, Slot, View};
+use delmora_types::{
+    Assertion, Batch, CertifiedBlock, Checkpoint, Coin, CoinShare, ExecutionCertificate, Hash,
+    Manifest, Signature, Slot, View,
+};
 
 pub use self::agreement::{
     Certificate, Decision, Lock, Proposal, Statement, Timeout, TimeoutCertificate, Vote, VoteKind,
     build_coin_message, build_proposal_message, build_timeout_message,
 };
 pub use self::data::{BatchOffer, Envelope, Item, MAX_BATCH_BYTES, MAX_BLOCK_BATCHES, Route};
-pub use self::recovery::{CheckpointVote, Echo, Position, RejoinAnswer, Status, Watermark};
+pub use self::recovery::{
+    CheckpointVote, Echo, ExecutionVote, Position, RejoinAnswer, Status, Watermark,
+};
 
 /// Traffic classes, each with its own queue and connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -67,6 +72,14 @@ pub enum Message {
     RejoinAnswer(Box<RejoinAnswer>),
     CheckpointVote(CheckpointVote),
     Checkpoint(Checkpoint),
+    ExecutionVote(ExecutionVote),
+    ExecutionCertificate(ExecutionCertificate),
+    /// Asks the recipient to check and sign an assertion (R9). If it cannot, it does not reply.
+    AttestationRequest(Assertion),
+    Attestation {
+        digest: Hash,
+        signature: Signature,
+    },
 }
 
 impl Message {
@@ -78,7 +91,7 @@ impl Message {
     pub fn get_lane(&self) -> Lane {
         match self {
             Self::Finalized(_) => Lane::Sync,
-            Self::BatchOffer(_) | Self::Batch(_) => Lane::Batch,
+            Self::BatchOffer(_) | Self::Batch(_) | Self::AttestationRequest(_) => Lane::Batch,
             _ => Lane::Consensus,
         }
     }

@@ -61,6 +61,15 @@ pub struct CheckpointVote {
     pub signature: Signature,
 }
 
+/// The sender's signature on the chain hash that `slot` has if `block_hash` is decided (R7).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ExecutionVote {
+    pub slot: Slot,
+    pub block_hash: Hash,
+    pub chain_hash: Hash,
+    pub signature: Signature,
+}
+
 impl Status {
     /// Returns whether the sender claims the commit certificate of `slot`.
     pub fn has_certificate(&self, slot: Slot) -> bool {

@@ -61,6 +61,12 @@ impl Replica {
     /// Ends the slot's instance and timers, and keeps only the certified block.
     pub(super) fn end_instance(&mut self, certificate: CommitCertificate) {
         let slot = certificate.slot;
+        self.execution_votes.handle_decision(
+            &self.context,
+            &mut self.outbox,
+            slot,
+            certificate.block_hash,
+        );
         self.instances.remove(&slot);
         self.router.remove_slot(slot);
         self.outbox.timers.cancel_slot(slot);
@@ -128,6 +134,8 @@ impl Replica {
         );
         context.observe_slot_stage(&mut self.outbox, Stage::SlotStartToFinalized, link.slot);
         context.chain.append(link);
+        self.execution_votes
+            .handle_executed(context, &mut self.outbox, link);
         self.store
             .blocks
             .remove_old_slots(&mut self.store.pool, link.slot);

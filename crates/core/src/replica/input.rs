@@ -69,6 +69,18 @@ impl Replica {
                     self.outbox.dirty_slots.insert(slot);
                 }
             }
+            Input::Speculated { block_hash, link } => {
+                self.execution_votes
+                    .handle_speculated(context, &mut self.outbox, block_hash, link)
+            }
+            Input::RequestAttestations(assertion) => {
+                self.attestations
+                    .request_attestations(context, &mut self.outbox, assertion)
+            }
+            Input::AssertionChecked(confirmed_digest) => {
+                self.attestations
+                    .finish_check(context, &mut self.outbox, confirmed_digest)
+            }
             Input::Executed(link) => self.handle_executed(link),
             Input::Archived(slot) => self.handle_archived(slot),
             Input::ArchiveDamaged(slot) => {
@@ -120,6 +132,24 @@ impl Replica {
             Message::Checkpoint(checkpoint) => self
                 .checkpoints
                 .handle_checkpoint(&mut self.outbox, checkpoint),
+            Message::ExecutionVote(vote) => {
+                self.execution_votes
+                    .handle_vote(context, &mut self.outbox, sender, vote)
+            }
+            Message::ExecutionCertificate(certificate) => {
+                self.execution_votes
+                    .handle_certificate(context, &mut self.outbox, certificate)
+            }
+            Message::AttestationRequest(assertion) => {
+                self.attestations.handle_request(context, sender, assertion)
+            }
+            Message::Attestation { digest, signature } => self.attestations.handle_attestation(
+                context,
+                &mut self.outbox,
+                sender,
+                digest,
+                signature,
+            ),
             message => self.handle_agreement_message(sender, message),
         }
     }

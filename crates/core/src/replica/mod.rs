@@ -11,10 +11,12 @@ use delmora_types::{Slot, ValidatorIndex, View};
 
 pub use self::restore::Restorer;
 use crate::agreement::{Emission, Instance};
+use crate::attestations::Attestations;
 use crate::chain::iter_slots;
 use crate::checkpoints::Checkpoints;
 use crate::context::Context;
 use crate::data::{DataStore, Origin, Relay, Verification};
+use crate::execution_votes::ExecutionVotes;
 use crate::message::{Vote, VoteKind};
 use crate::outbox::Outbox;
 use crate::recovery::{
@@ -40,6 +42,8 @@ pub struct Replica {
     status_schedule: StatusSchedule,
     rejoin: Rejoin,
     checkpoints: Checkpoints,
+    execution_votes: ExecutionVotes,
+    attestations: Attestations,
     /// Submissions that wait for an fsync, and when they get their own.
     unconfirmed_submissions: Vec<u64>,
     confirmation_deadline_ms: u64,
@@ -208,6 +212,9 @@ impl Replica {
         send_due_requests(context, &mut self.store, &mut self.outbox);
         self.state_exchange
             .send_requested_state(context, &mut self.outbox, &self.instances);
+        self.execution_votes
+            .start_speculation(context, &self.store, &mut self.outbox);
+        self.attestations.run_due_work(context, &mut self.outbox);
         let is_halted =
             context.now.monotonic_ms >= self.last_finalized_ms + timing::HALT_THRESHOLD_MS;
         if self
@@ -251,6 +258,12 @@ impl Replica {
                 let vote = self.checkpoints.sign_own_vote(context, &mut self.outbox);
                 self.outbox
                     .send_after_sync(Router::get_vote_recipients(context, slot), vote);
+                self.execution_votes.handle_own_commit_vote(
+                    context,
+                    &mut self.outbox,
+                    slot,
+                    statement.block_hash,
+                );
             }
             self.router
                 .route_emission(context, &mut self.outbox, slot, emission);

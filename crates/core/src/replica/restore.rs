@@ -47,6 +47,8 @@ impl Restorer {
             status_schedule: StatusSchedule::new(&context),
             rejoin,
             checkpoints: Checkpoints::new(context.genesis.get_validator_count()),
+            execution_votes: Default::default(),
+            attestations: Default::default(),
             unconfirmed_submissions: Vec::new(),
             confirmation_deadline_ms: 0,
             last_finalized_ms: now.monotonic_ms,

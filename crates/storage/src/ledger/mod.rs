@@ -1,5 +1,6 @@
 //! The finalized chain: executes certified blocks in slot order (R7) and stores them (R8).
 
+mod assertions;
 mod eviction;
 mod reader;
 mod replay;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use delmora_types::{
-    CertifiedBlock, ChainLink, ChainState, ExecutedBlock, FinalizedBlock, Genesis, Slot,
+    Block, CertifiedBlock, ChainLink, ChainState, ExecutedBlock, FinalizedBlock, Genesis, Slot,
 };
 use parking_lot::{Mutex, RwLock};
 pub use reader::LedgerReader;
@@ -132,6 +133,22 @@ impl Ledger {
             shared: self.shared.clone(),
             buffer: Default::default(),
         }
+    }
+
+    /// Returns the link that `block` would yield, or `None` unless it is the next slot's.
+    pub fn speculate_block(&mut self, block: &Block) -> Option<ChainLink> {
+        let (index, parent_slot) = (self.shared.get_index().ok()?, self.state.get_link().slot);
+        if block.get_header().slot != parent_slot.next() || index.get_link().slot < parent_slot {
+            return None;
+        }
+        let view = IndexView::new(&index, Caller::Execution, parent_slot);
+        Some(
+            self.state
+                .execute_block(block, &view)
+                .ok()?
+                .state
+                .get_link(),
+        )
     }
 
     /// Executes the verified block of the next slot. Readers see it when this returns, before it

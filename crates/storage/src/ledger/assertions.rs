@@ -1,0 +1,39 @@
+//! Checks of the assertions that peers ask this validator to attest (R9).
+
+use delmora_types::{AbsenceClaim, Assertion};
+
+use super::LedgerReader;
+use crate::Result;
+
+impl LedgerReader {
+    /// Returns whether the finalized chain shows that `assertion` holds.
+    pub fn check_assertion(&self, assertion: &Assertion) -> Result<bool> {
+        match assertion {
+            Assertion::Absences(claims) => self.check_absences(claims),
+            Assertion::Outcomes {
+                slot,
+                outcomes_root,
+            } => Ok(*slot <= self.get_last_slot()
+                && self.read_block(*slot)?.compute_outcomes_root() == *outcomes_root),
+        }
+    }
+
+    fn check_absences(&self, claims: &[AbsenceClaim]) -> Result<bool> {
+        // The state is read first, so that the lookup reflects every block before the deadlines.
+        let state = self.0.read_state(self.get_last_slot())?;
+        let window_ms = state
+            .get_configuration()
+            .get_parameters()
+            .deduplication_window_ms;
+        let is_past_deadline = |claim: &AbsenceClaim| {
+            let deadline_ms = match window_ms {
+                Some(window_ms) => claim.key.get_deadline_ms(claim.expires_at_ms, window_ms),
+                None => Some(claim.expires_at_ms).filter(|expires_at_ms| *expires_at_ms > 0),
+            };
+            deadline_ms.is_some_and(|deadline_ms| deadline_ms < state.get_next_start_ms())
+        };
+        let keys: Vec<_> = claims.iter().map(|claim| claim.key).collect();
+        Ok(claims.iter().all(is_past_deadline)
+            && self.look_up_transfers(&keys)?.iter().all(Option::is_none))
+    }
+}
