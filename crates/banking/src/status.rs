@@ -56,6 +56,8 @@ async fn connect_client(network: &Network) -> Result<Client> {
 fn convert_lookup(lookup: Lookup, expected: Option<&Transfer>) -> RowResult {
     let (transfer, finality) = match lookup {
         Lookup::Finalized { transfer, finality } => (transfer, finality),
+        Lookup::Expired => return RowResult::new(RowStatus::Expired, ""),
+        Lookup::Indeterminate { reason } => return RowResult::new(RowStatus::Pending, reason),
         Lookup::Pending => return RowResult::new(RowStatus::Pending, ""),
         Lookup::Unknown => return RowResult::new(RowStatus::Unknown, ""),
     };

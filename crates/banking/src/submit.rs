@@ -181,6 +181,7 @@ fn convert_resolution(
             } else {
                 RowStatus::Finalized
             };
+            let transfer = finality.applied_transfer.clone().unwrap_or(transfer);
             RowResult::from_finality(status, transfer, finality)
         }
         Ok(Resolution::Conflict) => RowResult::new(

@@ -5,20 +5,23 @@
 use std::sync::Arc;
 
 use delmora_types::api::MAX_KEYS_PER_LOOKUP;
-use delmora_types::{Slot, Transfer, TransferKey};
+use delmora_types::{Slot, Transfer};
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use crate::failover::timing::get_lookup_timeout;
 use crate::lookup::{look_up_keys, request_results};
-use crate::pool::{Pool, READ_ATTEMPT_TIMEOUT};
-use crate::{Error, Finality, Lookup};
+use crate::pool::Pool;
+use crate::{Error, Finality, Lookup, LookupKey};
 
 const OPEN_REQUEST_COUNT: usize = 4;
+/// One key in this many is asked for first. If none of them is finalized, too few are to justify a request for each.
+const SAMPLE_INTERVAL: usize = 250;
 
 /// Implements [`crate::Client::find_finalized_transfers`].
 pub(crate) async fn find_finalized_transfers<E: From<Error>>(
     pool: &Arc<Pool>,
-    keys: &[TransferKey],
+    keys: &[impl Into<LookupKey> + Copy + Sync],
     mut visit: impl FnMut(usize, Transfer, Finality) -> Result<(), E>,
 ) -> Result<Vec<usize>, E> {
     let mut is_found = vec![false; keys.len()];
@@ -26,6 +29,16 @@ pub(crate) async fn find_finalized_transfers<E: From<Error>>(
         (0..keys.len()).filter(|&index| !is_found[index]).collect()
     };
     let open_indices = list_open_indices(&is_found);
+    if keys.len() > MAX_KEYS_PER_LOOKUP {
+        let sample: Vec<_> = (0..keys.len()).step_by(SAMPLE_INTERVAL).collect();
+        if get_slot_hints(pool, keys, &sample)
+            .await?
+            .iter()
+            .all(Option::is_none)
+        {
+            return Ok(open_indices);
+        }
+    }
     let hints = get_slot_hints(pool, keys, &open_indices).await?;
     let mut hinted: Vec<_> = hints
         .into_iter()
@@ -48,7 +61,7 @@ pub(crate) async fn find_finalized_transfers<E: From<Error>>(
 /// Looks up the keys at `indices`, in that order.
 pub(crate) async fn look_up_indices<E: From<Error>>(
     pool: &Arc<Pool>,
-    keys: &[TransferKey],
+    keys: &[impl Into<LookupKey> + Copy + Sync],
     indices: &[usize],
     mut visit: impl FnMut(usize, Lookup) -> Result<(), E>,
 ) -> Result<(), E> {
@@ -71,12 +84,12 @@ fn request_in_chunks<
     F: Future<Output = Result<T, Error>> + Send + 'static,
 >(
     pool: &'a Arc<Pool>,
-    keys: &'a [TransferKey],
+    keys: &'a [impl Into<LookupKey> + Copy + Sync],
     indices: &'a [usize],
-    request: impl Fn(Arc<Pool>, Vec<TransferKey>) -> F + Send + 'a,
+    request: impl Fn(Arc<Pool>, Vec<LookupKey>) -> F + Send + 'a,
 ) -> BoxStream<'a, Result<T, Error>> {
     let start_request = move |chunk: &[usize]| {
-        let keys = chunk.iter().map(|&index| keys[index]).collect();
+        let keys = chunk.iter().map(|&index| keys[index].into()).collect();
         tokio::spawn(request(pool.clone(), keys))
     };
     stream::iter(indices.chunks(MAX_KEYS_PER_LOOKUP).map(start_request))
@@ -88,12 +101,14 @@ fn request_in_chunks<
 /// Returns the slot that one validator states for each key at `indices`, unverified.
 async fn get_slot_hints(
     pool: &Arc<Pool>,
-    keys: &[TransferKey],
+    keys: &[impl Into<LookupKey> + Copy + Sync],
     indices: &[usize],
 ) -> Result<Vec<Option<Slot>>, Error> {
-    let request_hints = async |pool: Arc<Pool>, keys: Vec<TransferKey>| {
+    let request_hints = async |pool: Arc<Pool>, keys: Vec<LookupKey>| {
         let read = |endpoint| request_results(&pool, endpoint, &keys, false);
-        let (_, results) = pool.read_with_failover(READ_ATTEMPT_TIMEOUT, read).await?;
+        let (_, results) = pool
+            .read_with_failover(get_lookup_timeout(keys.len()), read)
+            .await?;
         Ok(results.iter().map(|result| result.slot).collect::<Vec<_>>())
     };
     request_in_chunks(pool, keys, indices, request_hints)

@@ -3,47 +3,19 @@
 use std::sync::Arc;
 
 use delmora_types::api::{MAX_KEYS_PER_LOOKUP, Status};
-use delmora_types::{
-    CertifiedBlock, Genesis, Hash, Receipt, Slot, Transfer, TransferKey, ValidatorIndex,
-};
-use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use delmora_types::{CertifiedBlock, Genesis, Slot, Transfer, ValidatorIndex};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::connection::apply_timeout;
-use crate::monitor::{Activity, COLD_PROBE_TIMEOUT, Monitor, Route};
-use crate::pool::{HOME, Pool, READ_ATTEMPT_TIMEOUT};
-use crate::submitter::{Entry, Submitter, UnsentBytes};
-use crate::{BlockFollower, ClientConfig, Error, Lookup, ProofVerifier, bulk_lookup, lookup};
-
-/// Verified proof that a transfer is in a finalized block.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Finality {
-    /// The slot of the block.
-    pub slot: Slot,
-    /// The hash of the block.
-    pub block_hash: Hash,
-    /// The validator that supplied the receipt.
-    pub validator: ValidatorIndex,
-    /// The receipt, which [`ProofVerifier::verify_receipt`] accepts offline.
-    pub receipt: Receipt,
-}
-
-/// The permanent outcome of a submission. Up to f lying validators cannot falsify it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Resolution {
-    /// The transfer takes effect exactly once, provided that its debtor signs one transfer per id.
-    Finalized(Finality),
-    /// f+1 validators state that the id is finalized with other content.
-    Conflict,
-    /// f+1 validators state that the transfer expired before it was finalized.
-    Expired,
-    /// The client's own check shows that these signed bytes can never take effect.
-    Rejected {
-        /// The failed check.
-        reason: String,
-    },
-}
+use crate::failover::timing::{REQUEST_TIMEOUT, get_retry_delay};
+use crate::pool::Pool;
+use crate::signing::check_transfer;
+use crate::submitter::{Entry, SharedState, Submitter};
+use crate::{
+    BlockFollower, ClientConfig, Error, Finality, Lookup, LookupKey, ProofVerifier, Resolution,
+    bulk_lookup, slots,
+};
 
 /// Counters since the client was created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +26,8 @@ pub struct Statistics {
     pub resubmitted_transfer_count: u64,
     /// `overloaded` answers.
     pub overloaded_transfer_count: u64,
+    /// Status and proof requests that served failure detection.
+    pub probe_count: u64,
     /// The validator that receives submissions now.
     pub active_validator: ValidatorIndex,
 }
@@ -64,11 +38,9 @@ pub struct Statistics {
 #[derive(Clone)]
 pub struct Client {
     pool: Arc<Pool>,
-    activity: Arc<Mutex<Activity>>,
-    route: watch::Receiver<Route>,
+    shared: Arc<SharedState>,
     /// Bounded in bytes by `pending_bytes`.
     submissions: mpsc::UnboundedSender<Entry>,
-    unsent_bytes: Arc<UnsentBytes>,
     pending_bytes: Arc<Semaphore>,
     max_pending_bytes: usize,
 }
@@ -80,37 +52,16 @@ impl Client {
     /// Outside a tokio runtime.
     pub fn new(config: ClientConfig, verifier: Arc<ProofVerifier>) -> Result<Self, Error> {
         let pool = Arc::new(Pool::new(&config, verifier)?);
-        let activity = Arc::new(Mutex::new(Activity::new(Instant::now())));
-        let (route_sender, route) = watch::channel(Route {
-            endpoint: HOME,
-            drain_deadline: Instant::now(),
-        });
-        let (fault_sender, faults) = mpsc::channel(16);
-        let (submissions, submission_receiver) = mpsc::unbounded_channel();
-        let unsent_bytes = Arc::new(UnsentBytes::default());
-        let submitter = Submitter::new(
-            pool.clone(),
-            activity.clone(),
-            fault_sender,
-            unsent_bytes.clone(),
-            config.submit_timeout,
-        );
-        tokio::spawn(submitter.run(submission_receiver, route.clone()));
+        let shared = Arc::new(SharedState::default());
+        let (submissions, receiver) = mpsc::unbounded_channel();
         tokio::spawn(
-            Monitor {
-                pool: pool.clone(),
-                activity: activity.clone(),
-                route: route_sender,
-            }
-            .run(faults),
+            Submitter::new(pool.clone(), shared.clone(), &config).run_until_closed(receiver),
         );
         let max_pending_bytes = config.max_pending_bytes.min(Semaphore::MAX_PERMITS);
         Ok(Self {
             pool,
-            activity,
-            route,
+            shared,
             submissions,
-            unsent_bytes,
             pending_bytes: Arc::new(Semaphore::new(max_pending_bytes)),
             max_pending_bytes,
         })
@@ -123,16 +74,17 @@ impl Client {
 
     /// Waits, for at most `read_timeout`, until the active validator is ready, and returns it.
     pub async fn wait_until_connected(&self) -> Result<ValidatorIndex, Error> {
-        let deadline = Instant::now() + self.pool.read_timeout;
-        let mut route = self.route.clone();
-        while Instant::now() < deadline {
-            let connection = &self.pool.connections[route.borrow_and_update().endpoint];
-            if connection.probe_slot(COLD_PROBE_TIMEOUT).await.is_ok() {
-                return Ok(connection.validator);
+        let started_at = Instant::now();
+        loop {
+            let active = self.shared.statistics.lock().0;
+            let connection = &self.pool.connections[active];
+            match connection.probe_slot(REQUEST_TIMEOUT).await {
+                Ok(_) => return Ok(connection.validator),
+                Err(error) => self.pool.record_failure(active, &error),
             }
-            let _ = tokio::time::timeout(COLD_PROBE_TIMEOUT, route.changed()).await;
+            self.pool.check_retry(started_at)?;
+            tokio::time::sleep(get_retry_delay(started_at.elapsed())).await;
         }
-        Err(self.pool.build_unavailable_error())
     }
 
     /// Queues `transfer` at once and returns a future of its outcome. Dropping the future cancels nothing.
@@ -153,6 +105,9 @@ impl Client {
         transfer: Transfer,
         callback: impl FnOnce(Result<Resolution, Error>) + Send + 'static,
     ) {
+        if let Err(error) = check_transfer(&transfer, self.get_genesis()) {
+            return callback(Err(error));
+        }
         let byte_size = transfer.as_bytes().len();
         let Ok(permit) = self
             .pending_bytes
@@ -167,23 +122,25 @@ impl Client {
             transfer,
             callback: Box::new(callback),
             submitted_at: Instant::now(),
-            waiting_since: None,
             permit,
         };
         if let Err(mpsc::error::SendError(entry)) = self.submissions.send(entry) {
             return (entry.callback)(Err(Error::Closed));
         }
-        self.unsent_bytes.add_bytes(byte_size);
+        self.shared.add_unsent_bytes(byte_size);
     }
 
     /// Looks up one transfer. See [`Self::look_up_transfers`].
-    pub async fn look_up_transfer(&self, key: TransferKey) -> Result<Lookup, Error> {
-        Ok(self.look_up_transfers(&[key]).await?.remove(0))
+    pub async fn look_up_transfer(&self, key: impl Into<LookupKey>) -> Result<Lookup, Error> {
+        Ok(self.look_up_transfers(&[key.into()]).await?.remove(0))
     }
 
-    /// Looks up transfers, in order, without submitting anything. Any answer but `Finalized` comes from
-    /// f+1 validators, or from all endpoints if there are fewer.
-    pub async fn look_up_transfers(&self, keys: &[TransferKey]) -> Result<Vec<Lookup>, Error> {
+    /// Looks up transfers, in order, without submitting anything. Keys for which the first validator
+    /// has no proof are also looked up at f others, or at all that answer.
+    pub async fn look_up_transfers(
+        &self,
+        keys: &[impl Into<LookupKey> + Copy + Sync],
+    ) -> Result<Vec<Lookup>, Error> {
         let mut lookups = vec![Lookup::Unknown; keys.len()];
         self.visit_lookups(keys, |index, lookup| {
             lookups[index] = lookup;
@@ -197,7 +154,7 @@ impl Client {
     /// each index of `keys`, in any order, and stops at its first error.
     pub async fn visit_lookups<E: From<Error>>(
         &self,
-        keys: &[TransferKey],
+        keys: &[impl Into<LookupKey> + Copy + Sync],
         mut visit: impl FnMut(usize, Lookup) -> Result<(), E>,
     ) -> Result<(), E> {
         let open_indices = if keys.len() <= MAX_KEYS_PER_LOOKUP {
@@ -218,7 +175,7 @@ impl Client {
     /// Before submitting many transfers again, this is far cheaper than signing and sending them.
     pub async fn find_finalized_transfers<E: From<Error>>(
         &self,
-        keys: &[TransferKey],
+        keys: &[impl Into<LookupKey> + Copy + Sync],
         visit: impl FnMut(usize, Transfer, Finality) -> Result<(), E>,
     ) -> Result<Vec<usize>, E> {
         bulk_lookup::find_finalized_transfers(&self.pool, keys, visit).await
@@ -226,15 +183,15 @@ impl Client {
 
     /// Returns a recent slot that is proved to be decided: the highest among three validators.
     pub async fn get_finalized_slot(&self) -> Result<Slot, Error> {
-        lookup::find_finalized_slot(&self.pool).await
+        slots::find_finalized_slot(&self.pool).await
     }
 
     /// Returns the certified block of a finalized slot. For outcomes, use [`Self::follow_blocks`].
     pub async fn get_certified_block(&self, slot: Slot) -> Result<CertifiedBlock, Error> {
         Ok(self
             .pool
-            .read_with_failover(READ_ATTEMPT_TIMEOUT, |endpoint| {
-                lookup::request_block(&self.pool, endpoint, slot)
+            .read_with_failover(REQUEST_TIMEOUT, |endpoint| {
+                slots::request_block(&self.pool, endpoint, slot)
             })
             .await?
             .1)
@@ -254,7 +211,7 @@ impl Client {
             .find(|connection| connection.validator == validator);
         let connection = connection
             .ok_or_else(|| Error::Config(format!("validator {validator} is not in endpoints")))?;
-        let result = apply_timeout(READ_ATTEMPT_TIMEOUT, connection.get_status()).await;
+        let result = apply_timeout(REQUEST_TIMEOUT, connection.get_status()).await;
         result.map_err(|error| Error::Unavailable {
             last_failure: error.to_string(),
         })
@@ -262,12 +219,13 @@ impl Client {
 
     /// Returns the client's counters.
     pub fn get_statistics(&self) -> Statistics {
-        let activity = *self.activity.lock();
+        let (active, counters) = *self.shared.statistics.lock();
         Statistics {
-            failover_count: activity.failover_count,
-            resubmitted_transfer_count: activity.resubmitted_transfer_count,
-            overloaded_transfer_count: activity.overloaded_transfer_count,
-            active_validator: self.pool.connections[self.route.borrow().endpoint].validator,
+            failover_count: counters.failover_count,
+            resubmitted_transfer_count: counters.resubmitted_transfer_count,
+            overloaded_transfer_count: counters.overloaded_transfer_count,
+            probe_count: counters.probe_count,
+            active_validator: self.pool.connections[active].validator,
         }
     }
 }

@@ -1,17 +1,13 @@
 //! Client settings.
 
 use std::net::IpAddr;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use delmora_types::ValidatorIndex;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::Deserialize;
-use tokio_rustls::TlsConnector;
 
-use crate::Error;
+use crate::failover::FailoverStrategy;
 
 /// The API address of one validator.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -38,7 +34,7 @@ pub struct TlsConfig {
 /// Settings of a [`Client`](crate::Client).
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
-    /// The validators to use, the home validator first. Confirming `conflict` or `expired` needs f+1 of them.
+    /// The validators to use, nearest first. One honest, connected validator among them suffices.
     pub endpoints: Vec<Endpoint>,
     /// The local address of outgoing connections.
     pub source_ip: Option<IpAddr>,
@@ -50,6 +46,8 @@ pub struct ClientConfig {
     pub read_timeout: Duration,
     /// The bound on unresolved transfers, past which submissions end with [`Error::QueueFull`]. Default: 64 MB.
     pub max_pending_bytes: usize,
+    /// How the onset of a validator's failure is handled.
+    pub failover_strategy: FailoverStrategy,
 }
 
 impl ClientConfig {
@@ -62,42 +60,7 @@ impl ClientConfig {
             submit_timeout: Duration::from_secs(60),
             read_timeout: Duration::from_secs(30),
             max_pending_bytes: 64_000_000,
+            failover_strategy: FailoverStrategy::default(),
         }
     }
-}
-
-impl TlsConfig {
-    pub(crate) fn build_connector(&self) -> Result<TlsConnector, Error> {
-        let mut roots = rustls::RootCertStore::empty();
-        for certificate in read_certificates(&self.ca_file)? {
-            roots
-                .add(certificate)
-                .map_err(|error| build_file_error(&self.ca_file, error))?;
-        }
-        let key = PrivateKeyDer::from_pem_file(&self.key_file)
-            .map_err(|error| build_file_error(&self.key_file, error))?;
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let mut config = rustls::ClientConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .map_err(|error| Error::Config(error.to_string()))?
-            .with_root_certificates(roots)
-            .with_client_auth_cert(read_certificates(&self.certificate_file)?, key)
-            .map_err(|error| build_file_error(&self.key_file, error))?;
-        config.alpn_protocols = vec![b"h2".to_vec()];
-        Ok(Arc::new(config).into())
-    }
-}
-
-fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .map_err(|error| build_file_error(path, error))?;
-    if certificates.is_empty() {
-        return Err(build_file_error(path, "no PEM certificate found"));
-    }
-    Ok(certificates)
-}
-
-pub(crate) fn build_file_error(path: &Path, error: impl std::fmt::Display) -> Error {
-    Error::Config(format!("{}: {error}", path.display()))
 }

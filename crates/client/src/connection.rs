@@ -1,23 +1,24 @@
 //! One lazily established HTTP/2 connection to a validator.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use delmora_types::api::{BINARY_CONTENT_TYPE, Problem, Status, ValidatorState};
 use delmora_types::{Slot, ValidatorIndex};
 use http::header::{ACCEPT, CONTENT_TYPE};
-use http::{Method, Request, Response, StatusCode, Uri};
+use http::{Method, Request, Response, Uri};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use rustls::pki_types::ServerName;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio_rustls::TlsConnector;
 
+use crate::error::RequestError;
+use crate::tls::{DiagnosedStream, TlsClient};
 use crate::{Endpoint, Error};
 
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
@@ -27,34 +28,10 @@ const MAX_RESPONSE_BYTES: usize = 32 << 20;
 const TIMEOUT_STEP_COUNT: u32 = 4;
 const JSON_CONTENT_TYPE: &str = "application/json";
 
-type Sender = SendRequest<Full<Bytes>>;
-
-/// Why a request to one validator produced no usable response.
-#[derive(Clone, Debug, thiserror::Error)]
-pub(crate) enum RequestError {
-    #[error("{0}")]
-    Transport(String),
-    #[error("no response within {0:?}")]
-    Timeout(Duration),
-    #[error("HTTP {status}: {detail:?}")]
-    Http { status: StatusCode, detail: String },
-    /// The response is malformed or fails verification, which no correct validator causes.
-    #[error("invalid response: {0}")]
-    Invalid(String),
-    #[error("stopped at slot {slot} while other validators reached slot {network_slot}")]
-    Lagging { slot: Slot, network_slot: Slot },
-    #[error("left a transfer unresolved for {0:?} while the chain advanced")]
-    Withheld(Duration),
-}
-
-impl RequestError {
-    pub fn from_transport(error: impl std::fmt::Display) -> Self {
-        Self::Transport(error.to_string())
-    }
-
-    pub fn from_invalid(error: impl std::fmt::Display) -> Self {
-        Self::Invalid(error.to_string())
-    }
+#[derive(Clone)]
+struct Sender {
+    requests: SendRequest<Full<Bytes>>,
+    failure: Arc<OnceLock<RequestError>>,
 }
 
 /// Fails `request` with [`RequestError::Timeout`] after `timeout`.
@@ -78,7 +55,7 @@ pub(crate) struct Connection {
     host: String,
     port: u16,
     source_ip: Option<IpAddr>,
-    tls: Option<TlsConnector>,
+    tls: Option<TlsClient>,
     sender: parking_lot::Mutex<Option<Sender>>,
     /// Held while connecting, so that concurrent requests share one connection.
     connect_lock: tokio::sync::Mutex<()>,
@@ -88,7 +65,7 @@ impl Connection {
     pub fn new(
         endpoint: &Endpoint,
         source_ip: Option<IpAddr>,
-        tls: Option<&TlsConnector>,
+        tls: Option<&TlsClient>,
     ) -> Result<Self, Error> {
         let build_error = |reason: &str| {
             Error::Config(format!(
@@ -192,12 +169,14 @@ impl Connection {
             .method(method)
             .body(Full::new(body))
             .map_err(RequestError::from_transport)?;
-        let response = self
-            .get_sender()
-            .await?
+        let Sender {
+            mut requests,
+            failure,
+        } = self.get_sender().await?;
+        let response = requests
             .send_request(request)
             .await
-            .map_err(RequestError::from_transport)?;
+            .map_err(|error| find_cause(&failure, error))?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);
@@ -215,26 +194,18 @@ impl Connection {
             .sender
             .lock()
             .clone()
-            .filter(|sender| !sender.is_closed())
+            .filter(|sender| !sender.requests.is_closed())
         {
             return Ok(sender);
         }
+        self.tls.iter().try_for_each(TlsClient::check_validity)?;
         let stream = self
             .connect_tcp()
             .await
             .map_err(RequestError::from_transport)?;
         let sender = match &self.tls {
             None => start_http2(stream).await?,
-            Some(tls) => {
-                let name = ServerName::try_from(self.host.clone())
-                    .map_err(RequestError::from_transport)?;
-                start_http2(
-                    tls.connect(name, stream)
-                        .await
-                        .map_err(RequestError::from_transport)?,
-                )
-                .await?
-            }
+            Some(tls) => start_http2(tls.connect_stream(&self.host, stream).await?).await?,
         };
         *self.sender.lock() = Some(sender.clone());
         Ok(sender)
@@ -270,15 +241,27 @@ impl Connection {
 async fn start_http2(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
 ) -> Result<Sender, RequestError> {
-    let (sender, connection) = Builder::new(TokioExecutor::new())
+    let failure = Arc::new(OnceLock::new());
+    let stream = DiagnosedStream {
+        stream,
+        failure: failure.clone(),
+    };
+    let (requests, connection) = Builder::new(TokioExecutor::new())
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(256 << 10)
         .handshake(TokioIo::new(stream))
         .await
-        .map_err(RequestError::from_transport)?;
+        .map_err(|error| find_cause(&failure, error))?;
     tokio::spawn(connection);
-    Ok(sender)
+    Ok(Sender { requests, failure })
+}
+
+fn find_cause(failure: &OnceLock<RequestError>, error: hyper::Error) -> RequestError {
+    failure
+        .get()
+        .cloned()
+        .unwrap_or_else(|| RequestError::from_transport(error))
 }
 
 async fn read_body(body: Incoming) -> Result<Bytes, RequestError> {

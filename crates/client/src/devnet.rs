@@ -7,7 +7,7 @@ use delmora_types::{Genesis, MemberKey, ValidatorIndex};
 use serde::Deserialize;
 
 use crate::connection::{Connection, apply_timeout};
-use crate::pool::READ_ATTEMPT_TIMEOUT;
+use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::{Endpoint, Error};
 
 /// What a client needs to use a devnet.
@@ -67,7 +67,7 @@ pub async fn fetch_genesis(url: &str) -> Result<Genesis, Error> {
         None,
         None,
     )?;
-    let result = apply_timeout(READ_ATTEMPT_TIMEOUT, connection.get_json("/v1/genesis")).await;
+    let result = apply_timeout(REQUEST_TIMEOUT, connection.get_json("/v1/genesis")).await;
     result.map_err(|error| Error::Unavailable {
         last_failure: format!("{url}: {error}"),
     })

@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use http::StatusCode;
+
+use crate::failover::Failure;
+
 /// Why a client operation has no verified result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -18,6 +22,15 @@ pub enum Error {
         /// The client's most recent failure, for diagnosis.
         last_failure: String,
     },
+    /// No validator accepted the transfer or proved its outcome. It may have taken effect, or take effect later.
+    #[error("outcome unknown; do not pay it under a new id ({reason})")]
+    Indeterminate {
+        /// The first validator's explanation, unverified.
+        reason: String,
+    },
+    /// The transfer was neither signed nor sent.
+    #[error("not sent: {0}")]
+    InvalidTransfer(String),
     /// The transfer was not sent.
     #[error("not sent: unresolved transfers exceed max_pending_bytes = {max_pending_bytes}")]
     QueueFull {
@@ -30,7 +43,53 @@ pub enum Error {
         /// The most recent failure.
         last_failure: String,
     },
+    /// A certificate is invalid, or lacks a permission, at every endpoint. A transfer that was sent
+    /// before that may still take effect.
+    #[error("no validator is usable with these certificates (last failure: {last_failure})")]
+    Unauthorized {
+        /// The most recent refusal.
+        last_failure: String,
+    },
     /// The runtime shut down; the transfer may still take effect.
     #[error("outcome unknown: the client's runtime shut down")]
     Closed,
+}
+
+/// Why a request to one validator produced no usable response.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum RequestError {
+    #[error("{0}")]
+    Transport(String),
+    #[error("no response within {0:?}")]
+    Timeout(Duration),
+    #[error("HTTP {status}: {detail:?}")]
+    Http { status: StatusCode, detail: String },
+    /// The response is malformed or fails verification, which no correct validator causes.
+    #[error("invalid response: {0}")]
+    Invalid(String),
+    /// One side refuses the other's certificate.
+    #[error("{0}")]
+    Certificate(String),
+}
+
+impl RequestError {
+    pub fn classify_failure(&self) -> Failure {
+        match self {
+            Self::Invalid(_) => Failure::Invalid,
+            Self::Certificate(_)
+            | Self::Http {
+                status: StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN,
+                ..
+            } => Failure::Unauthorized,
+            _ => Failure::Unavailable,
+        }
+    }
+
+    pub fn from_transport(error: impl std::fmt::Display) -> Self {
+        Self::Transport(error.to_string())
+    }
+
+    pub fn from_invalid(error: impl std::fmt::Display) -> Self {
+        Self::Invalid(error.to_string())
+    }
 }

@@ -11,14 +11,12 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::time::Instant;
 
-use crate::connection::{RequestError, apply_timeout};
-use crate::pool::{EndpointIndex, Pool, READ_ATTEMPT_TIMEOUT};
+use crate::connection::apply_timeout;
+use crate::error::RequestError;
+use crate::failover::EndpointIndex;
+use crate::failover::timing::{REDUNDANT_PROOF_COST, REQUEST_TIMEOUT, get_transmission_time};
+use crate::pool::Pool;
 use crate::{ChainEvidence, ChainVerifier, Error};
-
-/// The waiting time that each received byte earns: 10 MB/s.
-const CREDIT_PER_BYTE: Duration = Duration::from_nanos(100);
-/// Exceeds what the bytes of a proof earn, so that repeating one cannot hold the follower.
-const REDUNDANT_PROOF_COST: Duration = Duration::from_millis(100);
 
 struct Stream {
     body: Incoming,
@@ -67,7 +65,7 @@ impl BlockFollower {
         {
             return Ok(None);
         }
-        let deadline = Instant::now() + self.pool.read_timeout;
+        let started_at = Instant::now();
         let mut failure_count = 0;
         while self.chain.get_proved_slot() < self.next_slot {
             let endpoint = self.get_endpoint();
@@ -83,9 +81,7 @@ impl BlockFollower {
                 .fail_over_reads(endpoint, &error, failure_count)
                 .await;
             failure_count += 1;
-            if Instant::now() >= deadline {
-                return Err(self.pool.build_unavailable_error());
-            }
+            self.pool.check_retry(started_at)?;
         }
         self.next_slot = self.next_slot.next();
         Ok(self.blocks.pop_front())
@@ -110,7 +106,7 @@ impl BlockFollower {
     }
 
     async fn receive_item(&mut self, endpoint: EndpointIndex) -> Result<(), RequestError> {
-        let max_credit = READ_ATTEMPT_TIMEOUT * (1 << self.slow_stream_count.min(5));
+        let max_credit = REQUEST_TIMEOUT * (1 << self.slow_stream_count.min(5));
         let stream = match &mut self.stream {
             Some((_, stream)) => stream,
             None => {
@@ -120,7 +116,7 @@ impl BlockFollower {
                     .unwrap_or_default();
                 let path = format!("/v1/blocks?proofs=true&from={}{to}", self.next_slot);
                 let body = apply_timeout(
-                    READ_ATTEMPT_TIMEOUT,
+                    REQUEST_TIMEOUT,
                     self.pool.connections[endpoint].open_stream(&path),
                 )
                 .await?;
@@ -186,10 +182,10 @@ impl Stream {
                 .map_err(RequestError::from_transport)?
                 .into_data()
                 .unwrap_or_default();
-            self.credit = (self.credit + CREDIT_PER_BYTE * data.len() as u32)
+            self.credit = (self.credit + get_transmission_time(data.len()))
                 .saturating_sub(started_at.elapsed());
             self.buffer.extend_from_slice(&data);
         }
-        Err(RequestError::Timeout(READ_ATTEMPT_TIMEOUT))
+        Err(RequestError::Timeout(REQUEST_TIMEOUT))
     }
 }

@@ -6,7 +6,7 @@
 //! ```no_run
 //! use std::sync::Arc;
 //!
-//! use delmora_client::{Client, ClientConfig, Devnet, ProofVerifier, Resolution, generate_transfer_id};
+//! use delmora_client::{Client, ClientConfig, Devnet, ProofVerifier, Resolution, generate_transfer_id, sign_transfer};
 //! use delmora_types::TransferBody;
 //!
 //! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
@@ -19,7 +19,7 @@
 //!     currency: "EUR".into(),
 //!     ..TransferBody::default()
 //! };
-//! let transfer = body.sign(&devnet.genesis.get_network_id(), &devnet.members[0].secret_key)?;
+//! let transfer = sign_transfer(body, &devnet.genesis, &devnet.members[0].secret_key)?;
 //! let client = Client::new(ClientConfig::new(devnet.endpoints), Arc::new(ProofVerifier::new(devnet.genesis)))?;
 //! if let Resolution::Finalized(finality) = client.submit_transfer(transfer).await? {
 //!     println!("finalized in slot {}", finality.slot);
@@ -28,7 +28,6 @@
 //! # }
 //! ```
 
-mod agreement;
 mod bulk_lookup;
 mod chain;
 mod client;
@@ -36,25 +35,30 @@ mod config;
 mod connection;
 mod devnet;
 mod error;
+pub mod failover;
 mod follower;
 mod lookup;
 #[cfg(feature = "mock")]
 pub mod mock;
-mod monitor;
 mod pool;
 mod proof_verifier;
-mod send_schedule;
+mod resolution;
+mod signing;
+mod slots;
 mod submit_request;
 mod submitter;
+mod tls;
 
 pub use chain::{ChainEvidence, ChainVerifier};
-pub use client::{Client, Finality, Resolution, Statistics};
+pub use client::{Client, Statistics};
 pub use config::{ClientConfig, Endpoint, TlsConfig};
 pub use devnet::{Devnet, fetch_genesis};
 pub use error::Error;
 pub use follower::BlockFollower;
-pub use lookup::Lookup;
+pub use lookup::{Lookup, LookupKey};
 pub use proof_verifier::ProofVerifier;
+pub use resolution::{Finality, Resolution};
+pub use signing::{get_default_validity_ms, sign_transfer};
 
 /// Returns a new UUIDv7. Store it before submitting: a retry under a new id pays twice.
 pub fn generate_transfer_id() -> [u8; 16] {

@@ -1,58 +1,105 @@
 //! Verified reads: transfers by key, single blocks and the finalized slot.
 
-use std::time::Duration;
-
-use delmora_types::api::{LookupRequest, TransferResult, TransferStatus};
-use delmora_types::{CertifiedBlock, FinalizedBlock, Slot, Transfer, TransferKey};
+use delmora_types::api::{EvidenceVerifier, LookupRequest, TransferResult, TransferStatus};
+use delmora_types::{AbsenceClaim, Transfer, TransferKey};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
-use crate::connection::{RequestError, apply_timeout};
-use crate::monitor::COLD_PROBE_TIMEOUT;
-use crate::pool::{EndpointIndex, Pool, READ_ATTEMPT_TIMEOUT};
-use crate::submit_request::{decode_results, verify_finality};
+use crate::connection::apply_timeout;
+use crate::error::RequestError;
+use crate::failover::EndpointIndex;
+use crate::failover::timing::get_lookup_timeout;
+use crate::pool::Pool;
+use crate::submit_request::decode_results;
 use crate::{Error, Finality};
 
-/// Each key may cost the validator one block read.
-const TIMEOUT_PER_KEY: Duration = Duration::from_millis(10);
-/// How many validators are asked for the finalized slot, and how many answers end the wait.
-const TIP_PROBE_COUNT: usize = 5;
-const TIP_ANSWER_COUNT: usize = 3;
+/// What to look up. It converts from a [`TransferKey`] or a [`&Transfer`](Transfer).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LookupKey {
+    /// The debtor and the id.
+    pub key: TransferKey,
+    /// The transfer's `expires_at_ms` field, if it is known. With it, a validator
+    /// finds a transfer of any age, or proves that it expired.
+    pub expires_at_ms: Option<u64>,
+}
 
-/// The state of one transfer key.
+impl From<TransferKey> for LookupKey {
+    fn from(key: TransferKey) -> Self {
+        Self {
+            key,
+            expires_at_ms: None,
+        }
+    }
+}
+
+impl From<&Transfer> for LookupKey {
+    fn from(transfer: &Transfer) -> Self {
+        Self {
+            key: transfer.as_ref().get_key(),
+            expires_at_ms: Some(transfer.as_ref().get_expires_at_ms()),
+        }
+    }
+}
+
+impl From<LookupKey> for AbsenceClaim {
+    fn from(LookupKey { key, expires_at_ms }: LookupKey) -> Self {
+        Self {
+            key,
+            expires_at_ms: expires_at_ms.unwrap_or(0),
+        }
+    }
+}
+
+/// The state of one transfer key. Only `Finalized` and `Expired` are proved.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lookup {
-    /// `transfer` is in a finalized block. Compare it with the expected content.
+    /// `transfer` took effect. Compare it with the expected content.
     Finalized {
         /// The finalized content.
         transfer: Transfer,
         /// The verified proof.
         finality: Box<Finality>,
     },
-    /// A validator holds the transfer but has not finalized it. This is not proved.
+    /// A transfer with this key and `expires_at_ms` never took effect and never will.
+    Expired,
+    /// A validator lacks the history, or the transfer's deadline, to tell whether it took effect.
+    Indeterminate {
+        /// That validator's explanation.
+        reason: String,
+    },
+    /// A validator holds the transfer but has not finalized it.
     Pending,
     /// No validator that answered has a record. It may still be pending elsewhere and take effect later.
     Unknown,
 }
 
-/// Asks one validator, then f more about the keys that it did not prove, so that no liar can hide a transfer.
-pub(crate) async fn look_up_keys(pool: &Pool, keys: &[TransferKey]) -> Result<Vec<Lookup>, Error> {
-    let timeout = READ_ATTEMPT_TIMEOUT + TIMEOUT_PER_KEY * keys.len() as u32;
+impl Lookup {
+    fn is_proved(&self) -> bool {
+        matches!(self, Self::Finalized { .. } | Self::Expired)
+    }
+
+    /// Orders answers so that a lie cannot make a transfer look unpaid.
+    fn get_precedence(&self) -> u8 {
+        match self {
+            Self::Unknown => 0,
+            Self::Indeterminate { .. } => 1,
+            Self::Pending => 2,
+            Self::Finalized { .. } | Self::Expired => 3,
+        }
+    }
+}
+
+/// Asks one validator, then up to f more about the keys that it did not prove, so that no liar can hide a transfer.
+pub(crate) async fn look_up_keys(pool: &Pool, keys: &[LookupKey]) -> Result<Vec<Lookup>, Error> {
+    let timeout = get_lookup_timeout(keys.len());
     let (first, mut lookups) = pool
         .read_with_failover(timeout, |endpoint| request_lookups(pool, endpoint, keys))
         .await?;
     let open_indices: Vec<_> = (0..keys.len())
-        .filter(|&index| !matches!(lookups[index], Lookup::Finalized { .. }))
+        .filter(|&index| !lookups[index].is_proved())
         .collect();
     let open_keys: Vec<_> = open_indices.iter().map(|&index| keys[index]).collect();
-    let mut missing_count = if open_keys.is_empty() {
-        0
-    } else {
-        pool.verifier
-            .get_genesis()
-            .get_max_faults()
-            .min(pool.connections.len() - 1)
-    };
+    let mut missing_count = pool.verifier.get_genesis().get_max_faults();
     let ask_endpoint = async |endpoint| {
         (
             endpoint,
@@ -65,24 +112,21 @@ pub(crate) async fn look_up_keys(pool: &Pool, keys: &[TransferKey]) -> Result<Ve
         .take(missing_count + missing_count.div_ceil(2))
         .map(ask_endpoint)
         .collect();
-    while missing_count > 0 {
-        match requests
-            .next()
-            .await
-            .ok_or_else(|| pool.build_unavailable_error())?
-        {
-            (_, Ok(answers)) => {
+    while missing_count > 0
+        && !lookups.iter().all(Lookup::is_proved)
+        && let Some((endpoint, result)) = requests.next().await
+    {
+        match result {
+            Ok(answers) => {
                 missing_count -= 1;
                 for (&index, answer) in open_indices.iter().zip(answers) {
-                    if answer != Lookup::Unknown
-                        && !matches!(lookups[index], Lookup::Finalized { .. })
-                    {
+                    if answer.get_precedence() > lookups[index].get_precedence() {
                         lookups[index] = answer;
                     }
                 }
             }
-            (endpoint, Err(error)) => {
-                pool.record_failure(endpoint, error);
+            Err(error) => {
+                pool.record_failure(endpoint, &error);
                 requests.extend(alternatives.next().map(ask_endpoint));
             }
         }
@@ -93,119 +137,72 @@ pub(crate) async fn look_up_keys(pool: &Pool, keys: &[TransferKey]) -> Result<Ve
 pub(crate) async fn request_results(
     pool: &Pool,
     endpoint: EndpointIndex,
-    keys: &[TransferKey],
+    keys: &[LookupKey],
     has_receipts: bool,
 ) -> Result<Vec<TransferResult>, RequestError> {
     let body = LookupRequest {
-        keys: keys.to_vec(),
+        keys: keys.iter().map(|key| key.key).collect(),
     }
     .encode();
     let path = format!("/v1/lookups?receipts={has_receipts}");
-    decode_results(
-        pool.connections[endpoint]
-            .post_binary(&path, body.into())
-            .await?
-            .body(),
-        keys.len(),
-    )
+    let response = pool.connections[endpoint]
+        .post_binary(&path, body.into())
+        .await?;
+    decode_results(response.body(), keys.len())
 }
 
 async fn request_lookups(
     pool: &Pool,
     endpoint: EndpointIndex,
-    keys: &[TransferKey],
+    keys: &[LookupKey],
 ) -> Result<Vec<Lookup>, RequestError> {
     let results = keys
         .iter()
         .zip(request_results(pool, endpoint, keys, true).await?);
     results
-        .map(
-            |(key, mut result)| match (result.status, result.transfer.take()) {
-                (TransferStatus::Finalized, Some(transfer))
-                    if transfer.as_ref().get_key() == *key =>
-                {
-                    let finality = Box::new(verify_finality(pool, endpoint, &transfer, result)?);
-                    if finality.receipt.proof.signature != transfer.as_ref().get_signature() {
-                        return Err(RequestError::from_invalid(
-                            "the transfer's signature is not the receipt's",
-                        ));
-                    }
-                    Ok(Lookup::Finalized { transfer, finality })
-                }
-                (TransferStatus::Finalized, _) => Err(RequestError::from_invalid(
-                    "finalized without the transfer of that key",
-                )),
-                (TransferStatus::Pending, _) => Ok(Lookup::Pending),
-                _ => Ok(Lookup::Unknown),
-            },
-        )
+        .map(|(key, result)| verify_lookup(pool, endpoint, *key, result))
         .collect()
 }
 
-/// Fetches a block and verifies its certificate. The outcomes are dropped, because nothing here proves them.
-pub(crate) async fn request_block(
+fn verify_lookup(
     pool: &Pool,
     endpoint: EndpointIndex,
-    slot: Slot,
-) -> Result<CertifiedBlock, RequestError> {
-    let response = pool.connections[endpoint]
-        .get_binary(&format!("/v1/blocks/{slot}"))
-        .await?;
-    let finalized = FinalizedBlock::decode(&response).map_err(RequestError::from_invalid)?;
-    if finalized.link.slot != slot {
-        return Err(RequestError::Invalid(format!(
-            "expected slot {slot}, found {}",
-            finalized.link.slot
-        )));
+    key: LookupKey,
+    result: TransferResult,
+) -> Result<Lookup, RequestError> {
+    if let (Some(transfer), Some(mut receipt)) = (result.transfer, result.receipt) {
+        if transfer.as_ref().get_key() != key.key
+            || transfer.as_ref().get_signature() != receipt.proof.signature
+        {
+            return Err(RequestError::from_invalid(
+                "the transfer's key or signature is not the expected one",
+            ));
+        }
+        pool.verifier
+            .accept_slot_proof(&mut receipt)
+            .map_err(RequestError::from_invalid)?;
+        receipt
+            .verify_inclusion(transfer.as_ref())
+            .map_err(RequestError::from_invalid)?;
+        let finality = Box::new(Finality::new(pool.connections[endpoint].validator, receipt));
+        return Ok(Lookup::Finalized { transfer, finality });
     }
-    finalized
-        .verify(pool.verifier.get_genesis(), &pool.verifier.signatures)
-        .map_err(RequestError::from_invalid)?;
-    Ok(CertifiedBlock {
-        block: finalized.block,
-        certificate: finalized.certificate,
-    })
-}
-
-/// Returns the highest slot that one of the first validators to answer claims and proves.
-pub(crate) async fn find_finalized_slot(pool: &Pool) -> Result<Slot, Error> {
-    let read_tip = async |first: EndpointIndex| {
-        let endpoints = std::iter::once(first)
-            .chain(pool.list_alternatives(first))
-            .take(TIP_PROBE_COUNT);
-        let probe_endpoint = async |endpoint: EndpointIndex| {
-            (
-                pool.connections[endpoint]
-                    .probe_slot(COLD_PROBE_TIMEOUT)
-                    .await,
-                endpoint,
-            )
-        };
-        let mut probes: FuturesUnordered<_> = endpoints.map(probe_endpoint).collect();
-        let (mut claims, mut result) = (Vec::new(), Err(RequestError::Timeout(COLD_PROBE_TIMEOUT)));
-        while claims.len() < TIP_ANSWER_COUNT
-            && let Some((answer, endpoint)) = probes.next().await
-        {
-            match answer {
-                Ok(slot) => claims.push((slot, endpoint)),
-                Err(error) if endpoint == first => result = Err(error),
-                Err(_) => {}
-            }
+    // Without the expiry, the certificate may be about another body than the caller's.
+    if let Some(absence) = result.absence.filter(|_| key.expires_at_ms.is_some()) {
+        pool.verifier
+            .verify_absence(&key.into(), &absence)
+            .map_err(RequestError::from_invalid)?;
+        return Ok(Lookup::Expired);
+    }
+    match result.status {
+        TransferStatus::Pending => Ok(Lookup::Pending),
+        TransferStatus::Unknown | TransferStatus::Expired => Ok(Lookup::Unknown),
+        TransferStatus::Indeterminate => {
+            let reason = format!("{:?}", result.reason.unwrap_or_default());
+            Ok(Lookup::Indeterminate {
+                reason: pool.describe_failure(endpoint, reason),
+            })
         }
-        claims.sort_unstable();
-        while result.is_err()
-            && let Some((slot, endpoint)) = claims.pop()
-        {
-            result = if slot == Slot(0) {
-                Ok(slot)
-            } else {
-                request_block(pool, endpoint, slot).await.map(|_| slot)
-            };
-        }
-        result
-    };
-    Ok(pool
-        .read_with_failover(READ_ATTEMPT_TIMEOUT, read_tip)
-        .await?
-        .1)
+        status => Err(RequestError::Invalid(format!("unproved status {status:?}"))),
+    }
 }

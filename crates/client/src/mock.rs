@@ -5,44 +5,19 @@ mod chain;
 mod server;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
-use delmora_types::api::TransferStatus;
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::{CertifiedBlock, FinalizedBlock, Parameters, Slot, Transfer, ValidatorIndex};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use self::chain::Chain;
-use self::server::Validator;
+pub use self::server::Behavior;
+use self::server::{POLL_INTERVAL, Validator};
 use crate::Endpoint;
 
 const REGIONS: [&str; 4] = ["us-east", "us-west", "eu-west", "ap-northeast"];
-
-/// How a mock validator answers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Behavior {
-    /// Follows the API.
-    Honest,
-    /// Keeps its sockets open and answers nothing.
-    Silent,
-    /// Answers every request with 503.
-    Unavailable,
-    /// Answers, but finalizes nothing after this slot and forwards no transfer.
-    CutOff(Slot),
-    /// Follows the chain, but forwards no transfer.
-    Withholding,
-    /// Gives every transfer this status, without a receipt.
-    FixedStatus(TransferStatus),
-    /// Invents blocks and receipts, with one signature short of a quorum.
-    ShortCertificates,
-    /// Marks every transfer in the block stream with another outcome.
-    FalseOutcomes,
-    /// Omits every third block from the stream.
-    OmittedBlocks,
-    /// States an ever increasing finalized slot far beyond the chain.
-    InflatedSlot,
-}
 
 /// The network stops when this is dropped.
 pub struct MockNetwork {
@@ -61,7 +36,7 @@ impl MockNetwork {
         let parameters = Parameters {
             slot_interval_ms: 50,
             window: 8,
-            ..Parameters::new(get_time_ms())
+            ..Parameters::new(get_unix_time_ms())
         };
         let locations: Vec<_> = (0..validator_count)
             .map(|index| {
@@ -152,13 +127,4 @@ impl MockNetwork {
     pub fn count_looked_up_keys(&self, index: usize) -> usize {
         *self.validators[index].looked_up_key_count.lock()
     }
-}
-
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
-
-fn get_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH
-        .elapsed()
-        .unwrap_or_default()
-        .as_millis() as u64
 }

@@ -9,17 +9,12 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
-use crate::connection::{Connection, RequestError, apply_timeout};
-use crate::{ClientConfig, Error, ProofVerifier, TlsConfig};
-
-/// An index into [`ClientConfig::endpoints`].
-pub(crate) type EndpointIndex = usize;
-
-pub(crate) const HOME: EndpointIndex = 0;
-
-/// The timeout of a read's first attempt. Later attempts get longer, which admits slow links.
-pub(crate) const READ_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+use crate::connection::{Connection, apply_timeout};
+use crate::error::RequestError;
+use crate::failover::timing::{get_read_avoidance_period, get_read_retry_delay, get_read_timeout};
+use crate::failover::{EndpointIndex, Failure, HOME};
+use crate::tls::TlsClient;
+use crate::{ClientConfig, Error, ProofVerifier};
 
 pub(crate) struct Pool {
     pub connections: Vec<Connection>,
@@ -28,7 +23,8 @@ pub(crate) struct Pool {
     /// Per endpoint, the end of the period in which other endpoints are preferred.
     avoided_until: Mutex<Vec<Instant>>,
     read_endpoint: AtomicUsize,
-    last_failure: Mutex<String>,
+    /// The last failure of each endpoint, and its time.
+    failures: Mutex<Vec<Option<(Instant, RequestError)>>>,
 }
 
 impl Pool {
@@ -46,18 +42,13 @@ impl Pool {
                     "validator {validator} is not in genesis, which has {validator_count} validators"
                 )));
             }
-            // A repeated validator would count twice towards f+1.
             if !validators.insert(validator) {
                 return Err(Error::Config(format!(
                     "validator {validator} is listed twice in endpoints"
                 )));
             }
         }
-        let tls = config
-            .tls
-            .as_ref()
-            .map(TlsConfig::build_connector)
-            .transpose()?;
+        let tls = config.tls.as_ref().map(TlsClient::load_files).transpose()?;
         let connections = config
             .endpoints
             .iter()
@@ -68,7 +59,7 @@ impl Pool {
             read_timeout: config.read_timeout,
             avoided_until: Mutex::new(vec![Instant::now(); config.endpoints.len()]),
             read_endpoint: AtomicUsize::new(HOME),
-            last_failure: Mutex::new("none".into()),
+            failures: Mutex::new(vec![None; config.endpoints.len()]),
         })
     }
 
@@ -98,32 +89,70 @@ impl Pool {
         endpoints
     }
 
-    pub fn is_avoided(&self, endpoint: EndpointIndex) -> bool {
+    fn is_avoided(&self, endpoint: EndpointIndex) -> bool {
         self.avoided_until.lock()[endpoint] > Instant::now()
     }
 
-    pub fn avoid_endpoint(&self, endpoint: EndpointIndex, duration: Duration) {
+    fn avoid_endpoint(&self, endpoint: EndpointIndex, duration: Duration) {
         let avoided_until = &mut self.avoided_until.lock()[endpoint];
         *avoided_until = (*avoided_until).max(Instant::now() + duration);
     }
 
-    pub fn record_failure(&self, endpoint: EndpointIndex, failure: impl std::fmt::Display) {
+    pub fn record_failure(&self, endpoint: EndpointIndex, error: &RequestError) {
+        tracing::debug!("{}", self.describe_failure(endpoint, error));
+        self.failures.lock()[endpoint] = Some((Instant::now(), error.clone()));
+    }
+
+    pub fn describe_failure(
+        &self,
+        endpoint: EndpointIndex,
+        failure: impl std::fmt::Display,
+    ) -> String {
         let connection = &self.connections[endpoint];
-        let description = format!(
+        format!(
             "validator {} at {}: {failure}",
             connection.validator, connection.base_url
-        );
-        tracing::debug!("{description}");
-        *self.last_failure.lock() = description;
+        )
     }
 
-    pub fn get_last_failure(&self) -> String {
-        self.last_failure.lock().clone()
+    /// Describes the latest failure after `since`. A refused certificate comes first, because only an operator can fix it.
+    pub fn describe_last_failure(&self, since: Instant) -> String {
+        let failures = self.failures.lock();
+        let recent = failures
+            .iter()
+            .enumerate()
+            .filter_map(|(endpoint, failure)| {
+                let (time, error) = failure.as_ref().filter(|(time, _)| *time >= since)?;
+                Some((
+                    (error.classify_failure() == Failure::Unauthorized, *time),
+                    endpoint,
+                    error,
+                ))
+            });
+        let last = recent.max_by_key(|(rank, ..)| *rank);
+        last.map_or_else(
+            || "none".into(),
+            |(_, endpoint, error)| self.describe_failure(endpoint, error),
+        )
     }
 
-    pub fn build_unavailable_error(&self) -> Error {
-        Error::Unavailable {
-            last_failure: self.get_last_failure(),
+    /// Fails once an operation that began at `started_at` must not be retried.
+    pub fn check_retry(&self, started_at: Instant) -> Result<(), Error> {
+        let is_unauthorized = |failure: &Option<(Instant, RequestError)>| {
+            failure.as_ref().is_some_and(|(time, error)| {
+                *time >= started_at && error.classify_failure() == Failure::Unauthorized
+            })
+        };
+        if self.failures.lock().iter().all(is_unauthorized) {
+            Err(Error::Unauthorized {
+                last_failure: self.describe_last_failure(started_at),
+            })
+        } else if started_at.elapsed() >= self.read_timeout {
+            Err(Error::Unavailable {
+                last_failure: self.describe_last_failure(started_at),
+            })
+        } else {
+            Ok(())
         }
     }
 
@@ -139,8 +168,13 @@ impl Pool {
         failure_count: u32,
     ) {
         self.record_failure(endpoint, error);
-        self.connections[endpoint].close();
-        self.avoid_endpoint(endpoint, get_avoidance_duration(error));
+        if !matches!(error, RequestError::Http { .. }) {
+            self.connections[endpoint].close();
+        }
+        self.avoid_endpoint(
+            endpoint,
+            get_read_avoidance_period(error.classify_failure()),
+        );
         if let Some(&next) = self.list_alternatives(endpoint).first() {
             // A failed exchange means that a concurrent read has already moved.
             let _ = self.read_endpoint.compare_exchange(
@@ -150,7 +184,10 @@ impl Pool {
                 Ordering::Relaxed,
             );
         }
-        sleep((Duration::from_millis(20) * failure_count).min(MAX_RETRY_DELAY)).await;
+        // Refusals end the read once every endpoint has given one, so they need no delay.
+        if error.classify_failure() != Failure::Unauthorized {
+            sleep(get_read_retry_delay(failure_count)).await;
+        }
     }
 
     /// Runs `read` on one validator after another until it succeeds or `read_timeout` passes.
@@ -162,12 +199,12 @@ impl Pool {
     where
         F: Future<Output = Result<T, RequestError>>,
     {
-        let deadline = Instant::now() + self.read_timeout;
+        let started_at = Instant::now();
         let mut failure_count = 0;
-        while Instant::now() < deadline {
+        loop {
             let endpoint = self.get_read_endpoint();
             match apply_timeout(
-                attempt_timeout * (1 + failure_count / 2).min(4),
+                get_read_timeout(attempt_timeout, failure_count),
                 read(endpoint),
             )
             .await
@@ -176,15 +213,7 @@ impl Pool {
                 Err(error) => self.fail_over_reads(endpoint, &error, failure_count).await,
             }
             failure_count += 1;
+            self.check_retry(started_at)?;
         }
-        Err(self.build_unavailable_error())
-    }
-}
-
-/// Returns how long to prefer other validators over one that caused `error`.
-pub(crate) fn get_avoidance_duration(error: &RequestError) -> Duration {
-    match error {
-        RequestError::Invalid(_) | RequestError::Withheld(_) => Duration::from_secs(60),
-        _ => Duration::from_secs(2),
     }
 }

@@ -1,101 +1,101 @@
 //! One submit request and the verification of its results.
 
-use std::time::Duration;
-
 use delmora_types::Transfer;
 use delmora_types::api::{
-    SealSchedule, SubmitRequest, SubmitResponse, TransferResult, TransferStatus,
+    SealSchedule, SubmitRequest, SubmitResponse, TransferResult, TransferStatus, Verdict,
 };
 use http::StatusCode;
 
-use crate::connection::{RequestError, apply_timeout};
-use crate::pool::{EndpointIndex, Pool, READ_ATTEMPT_TIMEOUT};
+use crate::error::RequestError;
+use crate::failover::timing::POLL_TIMEOUT;
+use crate::failover::{Answer, EndpointIndex, Response};
+use crate::pool::Pool;
 use crate::{Finality, Resolution};
 
-/// How far a validator's slot clock may plausibly be ahead of the client's clock.
-const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
-
-/// A terminal answer that has no proof and counts only when f+1 validators give it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Claim {
-    /// A receipt of other content would not prove this: that content may be the skipped one.
-    Conflict,
-    /// The local clock cannot prove this: the transfer may have been finalized before its expiry.
-    Expired,
-}
-
-impl From<Claim> for Resolution {
-    fn from(claim: Claim) -> Self {
-        match claim {
-            Claim::Conflict => Self::Conflict,
-            Claim::Expired => Self::Expired,
-        }
-    }
-}
-
-/// One validator's answer about one transfer, after verification.
+/// What one validator's result shows about one transfer.
+#[derive(Clone)]
 #[expect(
     clippy::large_enum_variant,
     reason = "the large variant is the common one"
 )]
-pub(crate) enum Answer {
+pub(crate) enum VerifiedResult {
     Resolved(Resolution),
-    Claimed(Claim),
+    Declined { reason: String },
     Pending,
     Overloaded,
 }
 
-/// The verified response to a submit request.
-#[derive(Default)]
-pub(crate) struct Answers {
-    /// One for each transfer, in order.
-    pub answers: Vec<Answer>,
-    pub seal_schedule: Option<SealSchedule>,
-}
-
-impl FromIterator<Answer> for Answers {
-    fn from_iter<I: IntoIterator<Item = Answer>>(answers: I) -> Self {
-        Self {
-            answers: answers.into_iter().collect(),
-            seal_schedule: None,
+impl From<&VerifiedResult> for Answer {
+    fn from(result: &VerifiedResult) -> Self {
+        match result {
+            VerifiedResult::Resolved(Resolution::Finalized(finality)) => {
+                Self::Finalized(finality.slot)
+            }
+            VerifiedResult::Resolved(_) => Self::Refused,
+            VerifiedResult::Declined { .. } => Self::Declined,
+            VerifiedResult::Pending => Self::Pending,
+            VerifiedResult::Overloaded => Self::Overloaded,
         }
     }
 }
 
-/// Submits `transfers` and returns one answer for each. The validator waits up to `timeout` for finality.
+/// Submits `transfers`, and returns the response with one result for each.
 pub(crate) async fn send_transfers(
     pool: &Pool,
     endpoint: EndpointIndex,
-    transfers: &[Transfer],
-    timeout: Duration,
-) -> Result<Answers, RequestError> {
-    let body = SubmitRequest {
-        transfers: transfers.to_vec(),
-    }
-    .encode();
-    let path = format!("/v1/transfers?timeout_ms={}", timeout.as_millis());
-    let request = pool.connections[endpoint].post_binary(&path, body.into());
-    let response = match apply_timeout(timeout + READ_ATTEMPT_TIMEOUT, request).await {
+    transfers: Vec<Transfer>,
+) -> Result<(Response, Vec<VerifiedResult>), RequestError> {
+    let (transfer_count, request) = (transfers.len(), SubmitRequest { transfers });
+    let path = format!("/v1/transfers?timeout_ms={}", POLL_TIMEOUT.as_millis());
+    let mut seal_schedule = None;
+    let results = match pool.connections[endpoint]
+        .post_binary(&path, request.encode().into())
+        .await
+    {
+        Ok(response) => {
+            // The schedule is only a hint, so an unreadable one counts as absent.
+            let header = response.headers().get(SealSchedule::HEADER_NAME);
+            seal_schedule = header.and_then(|value| value.to_str().ok()?.parse().ok());
+            let results = request
+                .transfers
+                .iter()
+                .zip(decode_results(response.body(), transfer_count)?);
+            results
+                .map(|(transfer, result)| verify_result(pool, endpoint, transfer, result))
+                .collect::<Result<_, _>>()?
+        }
         Err(RequestError::Http {
             status: StatusCode::TOO_MANY_REQUESTS,
             ..
         }) => {
-            return Ok(transfers.iter().map(|_| Answer::Overloaded).collect());
+            vec![VerifiedResult::Overloaded; transfer_count]
         }
-        response => response?,
+        Err(
+            error @ RequestError::Http {
+                status: StatusCode::FORBIDDEN,
+                ..
+            },
+        ) => {
+            vec![
+                VerifiedResult::Declined {
+                    reason: error.to_string()
+                };
+                transfer_count
+            ]
+        }
+        Err(error) => return Err(error),
     };
-    let results = decode_results(response.body(), transfers.len())?;
-    let answers = transfers
-        .iter()
-        .zip(results)
-        .map(|(transfer, result)| verify_result(pool, endpoint, transfer, result))
-        .collect::<Result<_, _>>()?;
-    // The schedule is only a hint, so an unreadable one counts as absent.
-    let header = response.headers().get(SealSchedule::HEADER_NAME);
-    Ok(Answers {
-        answers,
-        seal_schedule: header.and_then(|value| value.to_str().ok()?.parse().ok()),
-    })
+    let answers: Vec<_> = results.iter().map(Answer::from).collect();
+    if answers.contains(&Answer::Overloaded) {
+        pool.record_failure(endpoint, &RequestError::from_transport("overloaded"));
+    }
+    Ok((
+        Response::Submit {
+            answers,
+            seal_schedule,
+        },
+        results,
+    ))
 }
 
 pub(crate) fn decode_results(
@@ -114,58 +114,42 @@ pub(crate) fn decode_results(
     Ok(results)
 }
 
-pub(crate) fn verify_finality(
-    pool: &Pool,
-    endpoint: EndpointIndex,
-    transfer: &Transfer,
-    result: TransferResult,
-) -> Result<Finality, RequestError> {
-    let receipt = result
-        .receipt
-        .ok_or_else(|| RequestError::from_invalid("finalized without a receipt"))?;
-    let receipt = pool
-        .verifier
-        .accept_receipt(transfer, receipt)
-        .map_err(RequestError::from_invalid)?;
-    let validator = pool.connections[endpoint].validator;
-    Ok(Finality {
-        slot: receipt.certificate.slot,
-        block_hash: receipt.certificate.block_hash,
-        validator,
-        receipt,
-    })
-}
-
+/// Derives the answer from the proofs in `result`. Its status counts only where they prove nothing.
 fn verify_result(
     pool: &Pool,
     endpoint: EndpointIndex,
     transfer: &Transfer,
-    result: TransferResult,
-) -> Result<Answer, RequestError> {
-    match result.status {
-        TransferStatus::Finalized => Ok(Answer::Resolved(Resolution::Finalized(verify_finality(
-            pool, endpoint, transfer, result,
-        )?))),
-        TransferStatus::Pending => Ok(Answer::Pending),
-        TransferStatus::Overloaded => Ok(Answer::Overloaded),
-        TransferStatus::Conflict => Ok(Answer::Claimed(Claim::Conflict)),
-        TransferStatus::Expired if can_be_expired(transfer) => Ok(Answer::Claimed(Claim::Expired)),
-        TransferStatus::Rejected => match pool.verifier.find_rejection_reason(transfer) {
-            Some(reason) => Ok(Answer::Resolved(Resolution::Rejected { reason })),
-            None => Err(RequestError::Invalid(format!(
-                "rejected a valid transfer: {:?}",
-                result.reason.unwrap_or_default()
-            ))),
+    mut result: TransferResult,
+) -> Result<VerifiedResult, RequestError> {
+    let verdict = pool
+        .verifier
+        .accept_result(transfer, &mut result)
+        .map_err(RequestError::from_invalid)?;
+    let resolution = match (verdict, result.receipt, result.status) {
+        (Some(Verdict::Finalized), Some(receipt), _) => {
+            let is_other_body =
+                |applied: &Transfer| applied.as_ref().get_body() != transfer.as_ref().get_body();
+            Resolution::Finalized(Finality {
+                applied_transfer: result.transfer.filter(is_other_body),
+                ..Finality::new(pool.connections[endpoint].validator, receipt)
+            })
+        }
+        (Some(Verdict::Conflict), ..) => Resolution::Conflict,
+        (Some(Verdict::Expired), ..) => Resolution::Expired,
+        (.., TransferStatus::Pending) => return Ok(VerifiedResult::Pending),
+        (.., TransferStatus::Overloaded) => return Ok(VerifiedResult::Overloaded),
+        (.., status) => match pool.verifier.find_rejection_reason(transfer) {
+            Some(reason) => Resolution::Rejected { reason },
+            None => {
+                let detail = result
+                    .reason
+                    .map(|reason| format!(": {reason:?}"))
+                    .unwrap_or_default();
+                return Ok(VerifiedResult::Declined {
+                    reason: format!("unproved status {status:?}{detail}"),
+                });
+            }
         },
-        status => Err(RequestError::Invalid(format!(
-            "status {status:?} is impossible for this transfer"
-        ))),
-    }
-}
-
-fn can_be_expired(transfer: &Transfer) -> bool {
-    let now = delmora_types::clock::get_unix_time();
-    transfer
-        .as_ref()
-        .is_expired_at((now + MAX_CLOCK_SKEW).as_millis() as u64)
+    };
+    Ok(VerifiedResult::Resolved(resolution))
 }

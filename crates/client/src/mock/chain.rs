@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use delmora_types::api::{TransferResult, TransferStatus};
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::DealtNetwork;
 use delmora_types::{
-    Batch, Block, CertifiedBlock, ChainLink, ChainProof, Checkpoint, CommitCertificate,
-    FinalizedBlock, Manifest, MemoryLedger, Outcome, ReceiptBuilder, Slot, Transfer, TransferKey,
-    ValidatorIndex, View, build_checkpoint_message, build_commit_message,
+    AbsenceCertificate, AbsenceClaim, Assertion, Batch, Block, CertifiedBlock, ChainLink,
+    ChainProof, Checkpoint, CommitCertificate, FinalizedBlock, Manifest, MemoryLedger, Outcome,
+    ReceiptBuilder, Slot, Transfer, TransferKey, ValidatorIndex, View, build_attestation_message,
+    build_checkpoint_message, build_commit_message,
 };
 use parking_lot::Mutex;
-
-use super::get_time_ms;
 
 #[derive(Default)]
 pub(super) struct State {
@@ -21,7 +21,8 @@ pub(super) struct State {
     blocks: Vec<FinalizedBlock>,
     pending: Vec<Transfer>,
     ledger: Option<MemoryLedger>,
-    results: HashMap<TransferKey, TransferResult>,
+    /// The first result of each key, by whether that occurrence was applied.
+    results: HashMap<(TransferKey, bool), TransferResult>,
 }
 
 pub(super) struct Chain {
@@ -82,9 +83,10 @@ impl Chain {
                 .expect("results hold their transfer")
                 .as_ref()
                 .get_key();
-            if *outcome == Outcome::Applied {
-                state.results.entry(key).or_insert(result);
-            }
+            state
+                .results
+                .entry((key, *outcome == Outcome::Applied))
+                .or_insert(result);
         }
         state.blocks.push(finalized);
     }
@@ -97,7 +99,7 @@ impl Chain {
         signer_count: usize,
     ) -> CertifiedBlock {
         let digests = batches.iter().map(Batch::get_digest).collect();
-        let manifest = Manifest::new(slot, ValidatorIndex(0), get_time_ms(), anchor, digests)
+        let manifest = Manifest::new(slot, ValidatorIndex(0), get_unix_time_ms(), anchor, digests)
             .expect("there is at most one batch");
         let (view, block_hash) = (View(0), manifest.get_block_hash());
         let signatures = self.keys.sign_message(
@@ -149,8 +151,19 @@ impl Chain {
             .cloned()
     }
 
-    pub fn find_result(&self, key: TransferKey) -> Option<TransferResult> {
-        self.state.lock().results.get(&key).cloned()
+    pub fn find_result(&self, key: TransferKey, is_applied: bool) -> Option<TransferResult> {
+        self.state.lock().results.get(&(key, is_applied)).cloned()
+    }
+
+    /// Returns an `expired` result that `signer_count` validators attest.
+    pub fn attest_absence(&self, claim: AbsenceClaim, signer_count: usize) -> TransferResult {
+        let digest = Assertion::Absences(vec![claim]).compute_digest();
+        let message = build_attestation_message(&self.keys.genesis.get_network_id(), &digest);
+        let signatures = self.keys.sign_message(&message, signer_count);
+        TransferResult {
+            absence: AbsenceCertificate::build_all(&[claim], &signatures).pop(),
+            ..TransferResult::new(claim.key, TransferStatus::Expired)
+        }
     }
 }
 

@@ -9,9 +9,10 @@ use delmora_types::api::{
     BlockStreamItem, LookupRequest, Status, SubmitResponse, TransferResult, TransferStatus,
     ValidatorState,
 };
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
-    Batch, ChainStep, FinalizedBlock, GenesisVerifier, MemoryLedger, Outcome, Slot, Transfer,
-    ValidatorIndex, Verifier,
+    AbsenceClaim, Batch, ChainStep, FinalizedBlock, GenesisVerifier, MemoryLedger, Outcome, Slot,
+    Transfer, ValidatorIndex, Verifier,
 };
 use futures_util::stream;
 use http::{Request, Response, StatusCode};
@@ -25,9 +26,41 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::chain::{Chain, build_results};
-use super::{Behavior, POLL_INTERVAL, get_time_ms};
+
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 type Body = UnsyncBoxBody<Bytes, Infallible>;
+
+/// How a mock validator answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    /// Follows the API.
+    Honest,
+    /// Follows the API as it is for a member's certificate, which cannot read blocks.
+    ForbiddenBlocks,
+    /// Keeps its sockets open and answers nothing.
+    Silent,
+    /// Answers every request with 503.
+    Unavailable,
+    /// Answers, but finalizes nothing after this slot and forwards no transfer.
+    CutOff(Slot),
+    /// Follows the chain, but forwards no transfer.
+    Withholding,
+    /// Gives every transfer this status, without a receipt.
+    FixedStatus(TransferStatus),
+    /// Invents blocks and receipts, with one signature short of a quorum.
+    ShortCertificates,
+    /// Reports a transfer that a block skipped as finalized, with the receipt of that occurrence.
+    SkippedReceipts,
+    /// Reports every transfer as expired, with the signatures of f validators.
+    ShortAbsences,
+    /// Marks every transfer in the block stream with another outcome.
+    FalseOutcomes,
+    /// Omits every third block from the stream.
+    OmittedBlocks,
+    /// States an ever increasing finalized slot far beyond the chain.
+    InflatedSlot,
+}
 
 pub(super) struct Validator {
     index: ValidatorIndex,
@@ -92,6 +125,9 @@ impl Validator {
         };
         let response = match parts.uri.path() {
             _ if behavior == Behavior::Unavailable => Err(StatusCode::SERVICE_UNAVAILABLE),
+            path if behavior == Behavior::ForbiddenBlocks && path.starts_with("/v1/blocks") => {
+                Err(StatusCode::FORBIDDEN)
+            }
             "/v1/status" => Ok(self.encode_status(behavior)),
             "/v1/transfers" => {
                 let timeout = Duration::from_millis(get_parameter("timeout_ms").unwrap_or(0));
@@ -108,6 +144,13 @@ impl Validator {
                 return Ok(Response::new(
                     self.stream_blocks(Slot(get_parameter("from").unwrap_or(1))),
                 ));
+            }
+            path if let Some(slot) = path.strip_prefix("/v1/checkpoints/") => {
+                let timeout = Duration::from_millis(get_parameter("timeout_ms").unwrap_or(0));
+                let slot = Slot(slot.parse().expect("the client sends a slot"));
+                tokio::time::timeout(timeout, self.encode_checkpoint(slot, behavior))
+                    .await
+                    .map_err(|_| StatusCode::NOT_FOUND)
             }
             path => {
                 let slot = path
@@ -127,10 +170,22 @@ impl Validator {
         Ok(response)
     }
 
+    async fn encode_checkpoint(&self, slot: Slot, behavior: Behavior) -> Vec<u8> {
+        loop {
+            if let Some(block) = self.get_block(slot, behavior) {
+                let proof = self
+                    .chain
+                    .build_checkpoint(block.link, self.chain.keys.genesis.get_max_faults() + 1);
+                return serde_json::to_vec(&proof).expect("a proof is serializable");
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
     fn encode_status(&self, behavior: Behavior) -> Vec<u8> {
         let finalized_slot = match behavior {
             Behavior::CutOff(slot) => slot,
-            Behavior::InflatedSlot => Slot(get_time_ms()),
+            Behavior::InflatedSlot => Slot(get_unix_time_ms()),
             _ => self.chain.get_finalized_slot(),
         };
         let chain_hash = match self.chain.get_block(finalized_slot) {
@@ -196,7 +251,7 @@ impl Validator {
             transfers
                 .iter()
                 .zip(&is_valid)
-                .map(|(transfer, is_valid)| self.build_result(transfer, *is_valid))
+                .map(|(transfer, is_valid)| self.build_result(transfer, *is_valid, behavior))
                 .collect::<Vec<_>>()
         };
         let is_pending = |result: &TransferResult| result.status == TransferStatus::Pending;
@@ -218,25 +273,58 @@ impl Validator {
         results
     }
 
-    fn build_result(&self, transfer: &Transfer, is_valid: bool) -> TransferResult {
+    fn build_result(
+        &self,
+        transfer: &Transfer,
+        is_valid: bool,
+        behavior: Behavior,
+    ) -> TransferResult {
         let key = transfer.as_ref().get_key();
-        let status = match self.chain.find_result(key) {
-            _ if !is_valid => TransferStatus::Rejected,
-            Some(result) if result.transfer.as_ref() == Some(transfer) => return result,
-            Some(_) => TransferStatus::Conflict,
-            None if transfer.as_ref().is_expired_at(get_time_ms()) => TransferStatus::Expired,
-            None => TransferStatus::Pending,
+        if !is_valid {
+            return TransferResult::new(key, TransferStatus::Rejected);
+        }
+        let Some(mut result) = self.find_result(transfer.as_ref().into(), behavior) else {
+            return TransferResult::new(key, TransferStatus::Pending);
         };
-        TransferResult::new(key, status)
+        if result
+            .transfer
+            .as_ref()
+            .is_some_and(|other| !other.as_ref().is_same_payment(transfer.as_ref()))
+        {
+            result.status = TransferStatus::Conflict;
+        }
+        result
+    }
+
+    fn find_result(&self, claim: AbsenceClaim, behavior: Behavior) -> Option<TransferResult> {
+        let genesis = &self.chain.keys.genesis;
+        match behavior {
+            Behavior::FixedStatus(status) => Some(TransferResult::new(claim.key, status)),
+            Behavior::ShortAbsences => {
+                Some(self.chain.attest_absence(claim, genesis.get_max_faults()))
+            }
+            Behavior::SkippedReceipts => self.chain.find_result(claim.key, false),
+            _ => self.chain.find_result(claim.key, true).or_else(|| {
+                let window_ms = genesis.get_parameters().get_deduplication_window_ms();
+                let deadline_ms = claim.key.get_deadline_ms(claim.expires_at_ms, window_ms)?;
+                (deadline_ms < get_unix_time_ms()).then(|| {
+                    self.chain
+                        .attest_absence(claim, genesis.get_max_faults() + 1)
+                })
+            }),
+        }
     }
 
     fn look_up_keys(&self, body: &[u8], behavior: Behavior) -> Vec<TransferResult> {
-        let look_up_key = |key| match behavior {
-            Behavior::FixedStatus(status) => TransferResult::new(key, status),
-            _ => self
-                .chain
-                .find_result(key)
-                .unwrap_or(TransferResult::new(key, TransferStatus::Unknown)),
+        let look_up_key = |key| {
+            let result = self.find_result(
+                AbsenceClaim {
+                    key,
+                    expires_at_ms: 0,
+                },
+                behavior,
+            );
+            result.unwrap_or(TransferResult::new(key, TransferStatus::Unknown))
         };
         let request = LookupRequest::decode(body).expect("the client sends whole keys");
         *self.looked_up_key_count.lock() += request.keys.len();

@@ -57,14 +57,3 @@ fn expect_finality(result: Result<Resolution, Error>) -> Finality {
         other => panic!("expected a finalized transfer, found {other:?}"),
     }
 }
-
-async fn wait_until(condition: impl Fn() -> bool) {
-    let poll = async {
-        while !condition() {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(60), poll)
-        .await
-        .expect("the condition holds within 60 s");
-}

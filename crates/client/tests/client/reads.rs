@@ -40,7 +40,7 @@ async fn a_liar_can_neither_hide_nor_invent_a_transfer() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_bulk_lookup_reads_dense_blocks_and_returns_only_applied_content() {
+async fn a_bulk_lookup_needs_no_block_and_returns_only_applied_content() {
     let run_case = async |behavior| {
         let network = MockNetwork::start(4).await;
         let body = build_body();
@@ -73,6 +73,7 @@ async fn a_bulk_lookup_reads_dense_blocks_and_returns_only_applied_content() {
             .map(|(transfer, _)| transfer.as_ref().get_key())
             .collect();
 
+        (1..4).for_each(|index| network.set_behavior(index, Behavior::ForbiddenBlocks));
         network.set_behavior(0, behavior);
         // The future is `Send`.
         let client = start_client(&network);
@@ -89,10 +90,8 @@ async fn a_bulk_lookup_reads_dense_blocks_and_returns_only_applied_content() {
                 other => assert_eq!((other, None), (Lookup::Unknown, expected.1), "{behavior:?}"),
             }
         }
-        network.count_looked_up_keys(0)
     };
-    assert!(run_case(Behavior::Honest).await < 20);
-    run_case(Behavior::FalseOutcomes).await;
+    run_case(Behavior::ForbiddenBlocks).await;
     run_case(Behavior::FixedStatus(TransferStatus::Unknown)).await;
 }
 
@@ -180,6 +179,7 @@ async fn the_finalized_slot_is_neither_inflated_nor_understated_by_one_validator
         let network = MockNetwork::start(4).await;
         network.wait_for_block(Slot(3)).await;
         network.set_halted(true);
+        (1..4).for_each(|index| network.set_behavior(index, Behavior::ForbiddenBlocks));
         network.set_behavior(0, behavior);
         assert_eq!(
             start_client(&network).get_finalized_slot().await,
@@ -187,4 +187,16 @@ async fn the_finalized_slot_is_neither_inflated_nor_understated_by_one_validator
             "{behavior:?}"
         );
     }
+}
+
+#[tokio::test]
+async fn a_search_among_new_transfers_asks_only_for_a_sample() {
+    let network = MockNetwork::start(4).await;
+    let transfers: Vec<_> = (0..1500).map(|_| create_transfer(&network)).collect();
+    let (client, keys) = (start_client(&network), Vec::from_iter(&transfers));
+    let result = client
+        .find_finalized_transfers(&keys, |_, _, _| Ok::<_, Error>(()))
+        .await;
+    assert_eq!(result, Ok((0..1500).collect()));
+    assert!(network.count_looked_up_keys(0) < 20);
 }

@@ -1,6 +1,7 @@
 use delmora_client::mock::Behavior;
-use delmora_client::{Endpoint, TlsConfig};
+use delmora_client::{Endpoint, Lookup, TlsConfig, sign_transfer};
 use delmora_types::api::TransferStatus;
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Signature, ValidatorIndex};
 use futures_util::future::join_all;
 
@@ -54,9 +55,9 @@ async fn a_cached_certificate_validates_neither_another_transfer_nor_another_cer
 }
 
 #[tokio::test]
-async fn true_refusals_are_confirmed() {
+async fn one_validator_proves_every_refusal() {
     let network = MockNetwork::start(10).await;
-    let client = start_client(&network);
+    let client = start_client_with(&network, |config| config.endpoints.truncate(1));
     let body = build_body();
     let original = expect_finality(client.submit_transfer(sign_body(&network, &body)).await);
     assert_eq!(
@@ -74,12 +75,6 @@ async fn true_refusals_are_confirmed() {
     assert_eq!(
         client.submit_transfer(conflicting).await,
         Ok(Resolution::Conflict)
-    );
-    assert!(
-        (0..10)
-            .filter(|index| network.count_submissions(*index).0 > 0)
-            .count()
-            > network.keys.genesis.get_max_faults()
     );
 
     let expired = sign_body(
@@ -108,6 +103,7 @@ async fn f_liars_can_neither_falsify_nor_stop_a_transfer() {
         TransferStatus::Expired,
         TransferStatus::Rejected,
         TransferStatus::Unknown,
+        TransferStatus::Indeterminate,
     ];
     let run_case = async |behavior| {
         let network = MockNetwork::start(10).await;
@@ -132,7 +128,7 @@ async fn f_liars_can_neither_falsify_nor_stop_a_transfer() {
         statuses
             .map(Behavior::FixedStatus)
             .into_iter()
-            .chain([Behavior::ShortCertificates])
+            .chain([Behavior::ShortCertificates, Behavior::ShortAbsences])
             .map(run_case),
     )
     .await;
@@ -160,17 +156,129 @@ async fn a_false_expiry_of_a_finalized_transfer_is_refuted() {
 }
 
 #[tokio::test]
-async fn an_unconfirmed_conflict_ends_as_a_timeout() {
+async fn an_unproved_status_is_never_definite() {
     let network = MockNetwork::start(4).await;
-    network.set_behavior(0, Behavior::FixedStatus(TransferStatus::Conflict));
-    let client = start_client_with(&network, |config| {
-        config.endpoints.truncate(1);
-        config.submit_timeout = Duration::from_secs(1);
+    for status in [
+        TransferStatus::Finalized,
+        TransferStatus::Conflict,
+        TransferStatus::Expired,
+        TransferStatus::Rejected,
+        TransferStatus::Indeterminate,
+    ] {
+        (0..4).for_each(|index| network.set_behavior(index, Behavior::FixedStatus(status)));
+        let result = start_client(&network)
+            .submit_transfer(create_transfer(&network))
+            .await;
+        assert!(
+            matches!(&result, Err(Error::Indeterminate { reason }) if reason.contains(&format!("{status:?}"))),
+            "{result:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_receipt_of_a_skipped_body_proves_neither_its_effect_nor_a_conflict() {
+    let network = MockNetwork::start(4).await;
+    let body = build_body();
+    let transfers = [1, 100_000_000].map(|amount_minor| {
+        sign_body(
+            &network,
+            &TransferBody {
+                amount_minor,
+                ..body.clone()
+            },
+        )
     });
-    assert!(matches!(
-        client.submit_transfer(create_transfer(&network)).await,
-        Err(Error::Timeout { .. })
-    ));
+    network.finalize_transfers(&transfers).await;
+    network.set_behavior(0, Behavior::SkippedReceipts);
+    let [applied, skipped] = transfers;
+    let lookup = start_client(&network).look_up_transfer(&skipped).await;
+    assert!(matches!(lookup, Ok(Lookup::Finalized { transfer, .. }) if transfer == applied));
+    expect_finality(start_client(&network).submit_transfer(applied).await);
+    assert_eq!(
+        start_client(&network).submit_transfer(skipped).await,
+        Ok(Resolution::Conflict)
+    );
+}
+
+#[tokio::test]
+async fn a_paid_transfer_with_a_later_expiry_is_finalized() {
+    let network = MockNetwork::start(4).await;
+    let (client, body) = (start_client(&network), build_body());
+    let [paid, repeat] = [600_000, 900_000].map(|validity_ms| {
+        let expires_at_ms = get_unix_time_ms() + validity_ms;
+        sign_body(
+            &network,
+            &TransferBody {
+                expires_at_ms,
+                ..body.clone()
+            },
+        )
+    });
+    let original = expect_finality(client.submit_transfer(paid.clone()).await);
+    let finality = expect_finality(client.submit_transfer(repeat).await);
+    assert_eq!(
+        (
+            finality.slot,
+            finality.applied_transfer,
+            original.applied_transfer
+        ),
+        (original.slot, Some(paid), None)
+    );
+}
+
+#[tokio::test]
+async fn signing_sets_a_default_deadline_and_invalid_transfers_are_not_sent() {
+    let network = MockNetwork::start(4).await;
+    let (genesis, secret_key) = (
+        &network.keys.genesis,
+        &network.keys.member_keys[0].secret_key,
+    );
+    let (now_ms, window_ms) = (
+        get_unix_time_ms(),
+        genesis.get_parameters().get_deduplication_window_ms(),
+    );
+    let get_expiry_ms = |body| {
+        sign_transfer(body, genesis, secret_key)
+            .unwrap()
+            .as_ref()
+            .get_expires_at_ms()
+    };
+    assert_eq!(get_expiry_ms(build_body()), 0);
+    let signed_at_ms = get_expiry_ms(TransferBody {
+        id: [1; 16],
+        ..build_body()
+    }) - 3_600_000;
+    assert!((now_ms..=get_unix_time_ms()).contains(&signed_at_ms));
+
+    let id = uuid::Builder::from_unix_timestamp_millis(now_ms + window_ms, &[0; 10])
+        .into_uuid()
+        .into_bytes();
+    for (body, expected) in [
+        (
+            TransferBody {
+                currency: "ERU".into(),
+                ..build_body()
+            },
+            "ISO 4217",
+        ),
+        (
+            TransferBody {
+                expires_at_ms: now_ms + 2 * window_ms,
+                ..build_body()
+            },
+            "expires_at_ms",
+        ),
+        (TransferBody { id, ..build_body() }, "UUIDv7"),
+    ] {
+        let result = start_client(&network)
+            .submit_transfer(sign_body(&network, &body))
+            .await;
+        let error = sign_transfer(body, genesis, secret_key).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+        assert_eq!(result, Err(error));
+    }
+    assert_eq!(network.count_submissions(0), (0, 0));
 }
 
 #[tokio::test]

@@ -7,16 +7,15 @@ use tokio_rustls::TlsAcceptor;
 
 use super::*;
 
+type Identity = rcgen::CertifiedKey<rcgen::KeyPair>;
+
 const SOURCE_IP: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 1, 0, 9));
 
 /// Terminates mutual TLS in front of `target_url`, for connections from [`SOURCE_IP`] only.
-async fn start_tls_proxy(
-    identity: &rcgen::CertifiedKey<rcgen::KeyPair>,
-    target_url: &str,
-) -> String {
+async fn start_tls_proxy(identity: &Identity, client: &Identity, target_url: &str) -> String {
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let mut roots = rustls::RootCertStore::empty();
-    roots.add(identity.cert.der().clone()).unwrap();
+    roots.add(client.cert.der().clone()).unwrap();
     let config = rustls::ServerConfig::builder_with_provider(provider.clone())
         .with_safe_default_protocol_versions()
         .unwrap()
@@ -52,34 +51,86 @@ async fn start_tls_proxy(
     url
 }
 
+fn create_identity(expiry_year: i32) -> Identity {
+    let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    parameters.not_after = rcgen::date_time_ymd(expiry_year, 1, 1);
+    let signing_key = rcgen::KeyPair::generate().unwrap();
+    Identity {
+        cert: parameters.self_signed(&signing_key).unwrap(),
+        signing_key,
+    }
+}
+
+/// Returns a client with one endpoint for each of `servers`. It trusts the last server, and they trust `accepted`.
+async fn start_tls_client(
+    network: &MockNetwork,
+    identity: &Identity,
+    accepted: &Identity,
+    servers: [&Identity; 2],
+) -> Client {
+    let directory = tempfile::tempdir().unwrap();
+    let write_file = |name: &str, pem: String| {
+        let path = directory.path().join(name);
+        std::fs::write(&path, pem).unwrap();
+        path
+    };
+    let tls = Some(TlsConfig {
+        ca_file: write_file("ca.pem", servers[1].cert.pem()),
+        certificate_file: write_file("client.pem", identity.cert.pem()),
+        key_file: write_file("key.pem", identity.signing_key.serialize_pem()),
+    });
+    let mut endpoints = network.endpoints[..2].to_vec();
+    for (endpoint, server) in endpoints.iter_mut().zip(servers) {
+        endpoint.url = start_tls_proxy(server, accepted, &endpoint.url).await;
+    }
+    start_client_with(network, |config| {
+        (config.endpoints, config.tls, config.source_ip) = (endpoints, tls, Some(SOURCE_IP))
+    })
+}
+
 #[tokio::test]
 async fn connects_with_mutual_tls_from_the_source_ip_and_refuses_an_untrusted_server() {
     let network = MockNetwork::start(4).await;
-    let [trusted, untrusted] =
-        [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap());
-    let directory = tempfile::tempdir().unwrap();
-    let (certificate_file, key_file) = (
-        directory.path().join("certificate.pem"),
-        directory.path().join("key.pem"),
-    );
-    std::fs::write(&certificate_file, trusted.cert.pem()).unwrap();
-    std::fs::write(&key_file, trusted.signing_key.serialize_pem()).unwrap();
-    let mut endpoints = network.endpoints[..2].to_vec();
-    endpoints[0].url = start_tls_proxy(&untrusted, &endpoints[0].url).await;
-    endpoints[1].url = start_tls_proxy(&trusted, &endpoints[1].url).await;
-    let tls = Some(TlsConfig {
-        ca_file: certificate_file.clone(),
-        certificate_file,
-        key_file,
-    });
-    let client = start_client_with(&network, |config| {
-        (config.endpoints, config.tls, config.source_ip) = (endpoints, tls, Some(SOURCE_IP))
-    });
+    let [trusted, untrusted] = [4000; 2].map(create_identity);
+    let client = start_tls_client(&network, &trusted, &trusted, [&untrusted, &trusted]).await;
+    let finality = expect_finality(client.submit_transfer(create_transfer(&network)).await);
     assert_eq!(
-        expect_finality(client.submit_transfer(create_transfer(&network)).await)
-            .validator
-            .0,
-        1
+        (finality.validator.0, network.count_submissions(0)),
+        (1, (0, 0))
     );
-    assert_eq!(network.count_submissions(0), (0, 0));
+}
+
+#[tokio::test]
+async fn a_refused_certificate_on_either_side_is_named_before_any_timeout() {
+    let network = MockNetwork::start(4).await;
+    let [valid, unknown, expired] = [4000, 4000, 2001].map(create_identity);
+    for (identity, accepted, server, expected) in [
+        (
+            &valid,
+            &valid,
+            &expired,
+            "validator's certificate is invalid: certificate expired",
+        ),
+        (&expired, &expired, &valid, "client.pem is expired"),
+        (&unknown, &valid, &valid, "refused the client certificate"),
+    ] {
+        let client = start_tls_client(&network, identity, accepted, [server; 2]).await;
+        let transfer = create_transfer(&network);
+        for error in [
+            client.wait_until_connected().await.err(),
+            client.get_finalized_slot().await.err(),
+            client
+                .follow_blocks(delmora_types::Slot(1), None)
+                .next_block()
+                .await
+                .err(),
+            client.look_up_transfer(&transfer).await.err(),
+            client.submit_transfer(transfer).await.err(),
+        ] {
+            assert!(
+                matches!(&error, Some(Error::Unauthorized { last_failure }) if last_failure.contains(expected)),
+                "{error:?}"
+            );
+        }
+    }
 }

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use delmora_types::api::SealSchedule;
-use tokio::time::Instant;
+
+use super::message::Time;
 
 const OFFSET_SAMPLE_COUNT: usize = 16;
 /// The first request for a seal, which has most of the transfers, is sent this much earlier than
@@ -15,20 +16,19 @@ const MAX_SPREAD_MS: i128 = 120;
 
 /// The times at which to send to one validator: up to three for each announced seal.
 pub(crate) struct SendSchedule {
-    origin: Instant,
     /// A send time further than this from a transfer's submission is ignored, which bounds the
     /// effect of a false or outdated schedule.
     max_delay: Duration,
-    /// Admission time on the validator's clock minus send time since `origin`, of recent requests.
+    /// Admission time on the validator's clock minus send time, of recent requests.
     /// That is the clock difference plus the delay of the link and of both ends' queues.
     offsets_ms: VecDeque<i128>,
-    send_times: Vec<Instant>,
+    /// For each seal, ascending.
+    send_times: Vec<[Time; 3]>,
 }
 
 impl SendSchedule {
-    pub fn new(origin: Instant, slot_interval: Duration) -> Self {
+    pub fn new(slot_interval: Duration) -> Self {
         Self {
-            origin,
             max_delay: 2 * slot_interval,
             offsets_ms: VecDeque::new(),
             send_times: Vec::new(),
@@ -42,8 +42,8 @@ impl SendSchedule {
     }
 
     /// Adopts `schedule` from the response to a request that was due at `due_at`.
-    pub fn update_times(&mut self, due_at: Instant, schedule: &SealSchedule) {
-        let due_ms = due_at.duration_since(self.origin).as_millis() as i128;
+    pub fn update_times(&mut self, due_at: Time, schedule: &SealSchedule) {
+        let due_ms = due_at.as_millis() as i128;
         let offset_ms = i128::from(schedule.admitted_at_ms) - due_ms;
         self.offsets_ms.truncate(OFFSET_SAMPLE_COUNT - 1);
         self.offsets_ms.push_front(offset_ms);
@@ -55,18 +55,25 @@ impl SendSchedule {
         let list_times_ms = |&seal_ms: &u64| {
             let last_ms = i128::from(seal_ms) - min_offset_ms - 1;
             [last_ms - spread_ms, last_ms - spread_ms / 4, last_ms]
+                .map(|time_ms| Time::from_millis(u64::try_from(time_ms).unwrap_or(u64::MAX)))
         };
-        self.send_times = (schedule.seal_times_ms.iter().flat_map(list_times_ms))
-            .filter_map(|time_ms| u64::try_from(time_ms).ok())
-            .filter_map(|time_ms| self.origin.checked_add(Duration::from_millis(time_ms)))
-            .collect();
+        self.send_times = schedule.seal_times_ms.iter().map(list_times_ms).collect();
     }
 
     /// Returns when to send a transfer of `submitted_at`, or `None` if the schedule does not cover it.
-    pub fn find_send_time(&self, submitted_at: Instant) -> Option<Instant> {
-        let covered = submitted_at..=submitted_at + self.max_delay;
-        let send_times = self.send_times.iter().copied();
-        send_times.filter(|time| covered.contains(time)).min()
+    pub fn find_send_time(&self, submitted_at: Time) -> Option<Time> {
+        self.find_first_covered(self.send_times.iter().flatten().copied(), submitted_at)
+    }
+
+    /// Returns the last send time of the seal that a request of `sent_at` reaches.
+    pub fn find_seal_time(&self, sent_at: Time) -> Option<Time> {
+        self.find_first_covered(self.send_times.iter().map(|[.., last]| *last), sent_at)
+    }
+
+    fn find_first_covered(&self, times: impl Iterator<Item = Time>, from: Time) -> Option<Time> {
+        times
+            .filter(|time| (from..=from + self.max_delay).contains(time))
+            .min()
     }
 }
 
@@ -74,7 +81,7 @@ impl SendSchedule {
 mod tests {
     use super::*;
 
-    /// The validator's clock at the schedule's origin.
+    /// The validator's clock at the origin of the client's time.
     const CLOCK_MS: u64 = 1_700_000_000_000;
 
     /// Returns the send time of each of `arrivals_ms`, after one request for each of `delays_ms`.
@@ -83,18 +90,17 @@ mod tests {
         seal_times_ms: &[u64],
         arrivals_ms: [u64; N],
     ) -> [Option<u128>; N] {
-        let origin = Instant::now();
-        let mut schedule = SendSchedule::new(origin, Duration::from_millis(250));
+        let mut schedule = SendSchedule::new(Duration::from_millis(250));
         for delay_ms in delays_ms {
             let announced = SealSchedule {
                 admitted_at_ms: CLOCK_MS + delay_ms,
                 seal_times_ms: seal_times_ms.to_vec(),
             };
-            schedule.update_times(origin, &announced);
+            schedule.update_times(Time::ZERO, &announced);
         }
         arrivals_ms.map(|arrival_ms| {
-            let time = schedule.find_send_time(origin + Duration::from_millis(arrival_ms))?;
-            Some((time - origin).as_millis())
+            let time = schedule.find_send_time(Duration::from_millis(arrival_ms))?;
+            Some(time.as_millis())
         })
     }
 

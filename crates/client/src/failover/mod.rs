@@ -1,0 +1,20 @@
+//! Submission and failover as one state machine without I/O (`journal/client-failover.md`).
+//!
+//! [`Failover`] decides what to send, where and when. Its caller supplies the time, performs each
+//! [`Action`], verifies the responses and reports them. [`Client`](crate::Client) does that over
+//! HTTP; a simulator can do it on a virtual clock.
+
+mod backlog;
+mod endpoints;
+mod machine;
+mod message;
+mod outbox;
+mod selector;
+mod send_schedule;
+pub mod timing;
+
+pub use machine::{Failover, FailoverConfig};
+pub use message::{
+    AbandonReason, Action, Answer, Counters, EndpointIndex, FailoverStrategy, Failure, HOME,
+    Request, RequestId, Response, Time, TransferId,
+};

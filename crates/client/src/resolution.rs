@@ -1,0 +1,50 @@
+//! The definite answers to a submission.
+
+use delmora_types::{Hash, Receipt, Slot, Transfer, ValidatorIndex};
+
+/// Verified proof that a transfer took effect.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Finality {
+    /// The slot of the block.
+    pub slot: Slot,
+    /// The hash of the block.
+    pub block_hash: Hash,
+    /// The validator that supplied the receipt.
+    pub validator: ValidatorIndex,
+    /// The receipt, which [`ProofVerifier::verify_receipt`] accepts offline.
+    pub receipt: Receipt,
+    /// The transfer that `receipt` proves, if its expiry differs from that of the submitted one.
+    pub applied_transfer: Option<Transfer>,
+}
+
+impl Finality {
+    pub(crate) fn new(validator: ValidatorIndex, receipt: Receipt) -> Self {
+        Self {
+            slot: receipt.certificate.slot,
+            block_hash: receipt.certificate.block_hash,
+            validator,
+            receipt,
+            applied_transfer: None,
+        }
+    }
+}
+
+/// The permanent outcome of a submission. Up to f lying validators cannot falsify it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "the large variant is the common one"
+)]
+pub enum Resolution {
+    /// The transfer, or one that differs only in its expiry, took effect. These bytes never do so again.
+    Finalized(Finality),
+    /// A receipt proves that the id took effect with other content. This transfer never does.
+    Conflict,
+    /// The signatures of f+1 validators prove that its deadline passed before it took effect.
+    Expired,
+    /// The client's own check shows that these signed bytes can never take effect.
+    Rejected {
+        /// The failed check.
+        reason: String,
+    },
+}

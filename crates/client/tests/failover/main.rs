@@ -1,0 +1,319 @@
+//! The failover state machine on a virtual clock.
+
+mod network;
+
+use delmora_client::failover::FailoverStrategy::{Hedge, Probe};
+use delmora_client::failover::{AbandonReason, Answer, FailoverStrategy, Failure, HOME};
+use network::{Behavior, HEALTHY_LATENCY_MS, Network};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+/// The time between the transfers of a large, a medium and a small bank.
+const INTERVALS_MS: [u64; 3] = [7, 190, 2300];
+
+/// Returns the longest latency, over bank sizes and onset times, when the bank's region fails.
+fn measure_onset_ms(strategy: FailoverStrategy, get_behavior: fn(u64) -> Behavior) -> u64 {
+    let mut max_ms = 0;
+    for interval_ms in INTERVALS_MS {
+        for offset_ms in (1500..2000).step_by(23) {
+            let mut network = Network::start("aab", strategy, interval_ms);
+            network.run_for(offset_ms);
+            let behavior = get_behavior(network.get_finalized_slot());
+            network.behaviors[..2].fill(behavior);
+            network.run_for(6000);
+            network.drain_transfers();
+            assert!(network.abandoned.is_empty());
+            max_ms = max_ms.max(network.get_max_latency_ms());
+        }
+    }
+    max_ms
+}
+
+#[test]
+fn the_onset_of_a_regional_failure_is_short() {
+    for (get_behavior, limits_ms) in [
+        ((|_| Behavior::Frozen) as fn(u64) -> Behavior, [850, 1100]),
+        (|_| Behavior::Unheard, [1600, 1350]),
+        (Behavior::Isolated, [1600, 1350]),
+    ] {
+        let maxima_ms = [Probe, Hedge].map(|strategy| measure_onset_ms(strategy, get_behavior));
+        eprintln!("{:?}: {maxima_ms:?}", get_behavior(0));
+        assert!(maxima_ms[0] <= limits_ms[0] && maxima_ms[1] <= limits_ms[1]);
+    }
+}
+
+#[test]
+fn a_healthy_network_costs_no_resubmission_and_about_one_probe_a_slot() {
+    for (strategy, interval_ms, max_probe_count) in [
+        (Probe, 7, 135),
+        (Probe, 2300, 30),
+        (Probe, 0, 9),
+        (Hedge, 7, 9),
+    ] {
+        let mut network = Network::start("aab", strategy, interval_ms);
+        let initial_count = network.failover.get_counters().probe_count;
+        network.run_for(30_000);
+        let probe_count = network.failover.get_counters().probe_count - initial_count;
+        assert!(
+            probe_count <= max_probe_count,
+            "{probe_count} at {interval_ms}"
+        );
+        assert_eq!(network.count_moves(), (0, 0));
+        assert!(
+            network
+                .latencies_ms
+                .values()
+                .all(|&latency_ms| latency_ms <= HEALTHY_LATENCY_MS)
+        );
+    }
+}
+
+#[test]
+fn one_connected_validator_suffices_wherever_it_is_listed() {
+    for (regions, limit_ms) in [("aba", 1900), ("aab", 1900), ("abcdabcdab", 10_000)] {
+        for connected in 1..regions.len() {
+            let mut network = Network::start(regions, Probe, 0);
+            let slot = network.get_finalized_slot();
+            network.behaviors.fill(Behavior::Isolated(slot));
+            network.behaviors[connected] = Behavior::Honest;
+            network.submit_transfer();
+            network.drain_transfers();
+            assert_eq!(network.failover.get_active_endpoint(), connected);
+            assert!(
+                network.get_max_latency_ms() <= limit_ms,
+                "{regions} {connected}: {}",
+                network.get_max_latency_ms()
+            );
+        }
+    }
+}
+
+#[test]
+fn a_halt_and_its_backlog_move_nothing_even_if_a_standby_claims_progress() {
+    for (interval_ms, halt_ms) in [(20, 1500), (20, 15_000), (2300, 15_000), (0, 15_000)] {
+        let mut network = Network::start("aab", Probe, interval_ms);
+        (network.behaviors[2], network.batch_capacity) = (Behavior::Inflating, 25);
+        network.is_halted = true;
+        network.submit_transfer();
+        network.run_for(halt_ms);
+        network.is_halted = false;
+        network.run_for(2 * halt_ms);
+        network.drain_transfers();
+        assert_eq!(
+            (network.count_moves(), network.abandoned.len()),
+            ((0, 0), 0),
+            "{interval_ms} {halt_ms}"
+        );
+    }
+}
+
+#[test]
+fn hedging_resends_only_the_start_of_a_halt() {
+    let mut network = Network::start("aab", Hedge, 20);
+    network.is_halted = true;
+    network.run_for(15_000);
+    assert!((1..=100).contains(&network.count_moves().1));
+}
+
+#[test]
+fn an_outage_of_the_clients_own_link_moves_nothing() {
+    for outage_ms in [500, 1500, 3000, 9000] {
+        let mut network = Network::start("aab", Probe, 20);
+        network.behaviors.fill(Behavior::Frozen);
+        network.run_for(outage_ms);
+        network.behaviors.fill(Behavior::Honest);
+        network.run_for(3000);
+        assert_eq!(network.count_moves(), (0, 0), "{outage_ms}");
+    }
+}
+
+#[test]
+fn a_network_that_becomes_slow_causes_at_most_one_failover() {
+    for interval_ms in INTERVALS_MS {
+        let mut network = Network::start("aab", Probe, interval_ms);
+        network.agreement_ms = 1200;
+        network.run_for(60_000);
+        assert!(
+            network.count_moves().0 <= 1,
+            "{interval_ms}: {:?}",
+            network.count_moves()
+        );
+        assert_eq!(network.failover.get_active_endpoint(), HOME);
+    }
+}
+
+#[test]
+fn a_validator_that_falls_behind_gradually_is_left() {
+    for interval_ms in INTERVALS_MS {
+        let mut network = Network::start("aab", Probe, interval_ms);
+        for lag_ms in (0..6000).step_by(10) {
+            network.behaviors[0] = Behavior::Lagging(lag_ms);
+            network.run_for(100);
+        }
+        assert_ne!(network.failover.get_active_endpoint(), HOME);
+        assert!(
+            network.get_max_latency_ms() <= 3000,
+            "{}",
+            network.get_max_latency_ms()
+        );
+    }
+}
+
+#[test]
+fn a_lying_validator_delays_a_transfer_by_a_bounded_time() {
+    for index in 0..6 {
+        let mut network = Network::start("aab", Probe, 20);
+        let id = network.submit_transfer();
+        let (behavior, limit_ms) = [
+            (Behavior::Failing(Failure::Invalid), 900),
+            (Behavior::Answering(Answer::Declined, None), 900),
+            (Behavior::Answering(Answer::Pending, None), 1900),
+            (Behavior::Answering(Answer::Overloaded, None), 1900),
+            (Behavior::Inflating, 6000),
+            (Behavior::Censoring(id), 8000),
+        ][index];
+        network.behaviors[0] = behavior;
+        network.run_for(9000);
+        assert!(network.count_moves().0 > 0, "{behavior:?}");
+        network.drain_transfers();
+        assert!(
+            network.abandoned.is_empty() && network.get_max_latency_ms() <= limit_ms,
+            "{behavior:?}: {}",
+            network.get_max_latency_ms()
+        );
+    }
+}
+
+#[test]
+fn an_unheard_home_gets_only_rare_trials_until_it_recovers() {
+    let mut network = Network::start("aab", Probe, 20);
+    network.behaviors[..2].fill(Behavior::Unheard);
+    network.run_for(2500);
+    let (_, onset_count) = network.count_moves();
+    network.run_for(40_000);
+    let (failover_count, resubmitted_count) = network.count_moves();
+    assert_eq!(failover_count, 1);
+    assert!((1..=5).contains(&(resubmitted_count - onset_count)));
+    network.behaviors.fill(Behavior::Honest);
+    network.run_for(35_000);
+    assert_eq!(network.failover.get_active_endpoint(), HOME);
+    assert_eq!(network.count_moves(), (1, resubmitted_count));
+    assert!(network.get_max_latency_ms() <= 1600);
+}
+
+#[test]
+fn the_client_returns_after_a_freeze_or_a_crash_with_or_without_traffic() {
+    for behavior in [Behavior::Frozen, Behavior::Failing(Failure::Unavailable)] {
+        for interval_ms in [0, 20] {
+            let mut network = Network::start("aab", Probe, interval_ms);
+            network.behaviors[0] = behavior;
+            network.run_for(12_000);
+            assert_eq!(network.failover.get_active_endpoint(), 1);
+            network.behaviors[0] = Behavior::Honest;
+            network.run_for(2500);
+            assert_eq!(
+                (
+                    network.failover.get_active_endpoint(),
+                    network.count_moves().0
+                ),
+                (HOME, 1)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_refused_or_unresolved_transfer_delays_no_other() {
+    for answer in [Answer::Refused, Answer::Pending, Answer::Declined] {
+        let mut network = Network::start("aab", Probe, 7);
+        let id = network.submit_transfer();
+        network
+            .behaviors
+            .fill(Behavior::Answering(answer, Some(id)));
+        network.run_for(5000);
+        assert!(
+            network.get_max_latency_ms() <= HEALTHY_LATENCY_MS,
+            "{answer:?}"
+        );
+        assert_eq!(network.count_moves(), (0, 0));
+        assert_eq!(
+            network.abandoned.get(&id),
+            (answer == Answer::Declined).then_some(&AbandonReason::Declined)
+        );
+    }
+}
+
+#[test]
+fn a_transfer_ends_at_once_only_if_every_endpoint_refuses_the_certificate() {
+    for (last_failure, expected, limit_ms) in [
+        (Failure::Unauthorized, AbandonReason::Unauthorized, 3500),
+        (Failure::Unavailable, AbandonReason::Timeout, 63_000),
+    ] {
+        let mut network = Network::start("abcdabcdab", Probe, 0);
+        network
+            .behaviors
+            .fill(Behavior::Failing(Failure::Unauthorized));
+        network.behaviors[9] = Behavior::Failing(last_failure);
+        let id = network.submit_transfer();
+        network.drain_transfers();
+        assert!(network.abandoned[&id] == expected && network.now_ms <= limit_ms);
+        assert!(network.failover.get_counters().probe_count < 1500);
+    }
+}
+
+#[test]
+fn every_transfer_is_finalized_once_after_random_failures() {
+    for seed in 0..60 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let regions = ["a", "aab", "abcdabc"][seed as usize % 3];
+        let mut network = Network::start(
+            regions,
+            [Probe, Hedge][seed as usize % 2],
+            *[30, 190, 2300].choose(&mut rng).unwrap(),
+        );
+        while network.now_ms < 25_000 {
+            let behaviors = [
+                Behavior::Honest,
+                Behavior::Honest,
+                Behavior::Frozen,
+                Behavior::Unheard,
+                Behavior::Inflating,
+                Behavior::Lagging(2500),
+                Behavior::Isolated(network.get_finalized_slot()),
+                Behavior::Failing(Failure::Invalid),
+                Behavior::Failing(Failure::Unavailable),
+                Behavior::Answering(Answer::Overloaded, None),
+            ];
+            network.behaviors[rng.random_range(0..regions.len())] =
+                *behaviors.choose(&mut rng).unwrap();
+            network.is_halted = rng.random_bool(0.1);
+            network.run_for(rng.random_range(1..1500));
+        }
+        network.behaviors.fill(Behavior::Honest);
+        network.is_halted = false;
+        let healed_ms = network.now_ms;
+        network.drain_transfers();
+        assert!(
+            network.abandoned.is_empty() && network.now_ms < healed_ms + 3000,
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn overload_is_retried_at_the_same_validator() {
+    let mut network = Network::start("aab", Probe, 0);
+    network.behaviors[0] = Behavior::Answering(Answer::Overloaded, None);
+    network.submit_transfer();
+    while network.failover.get_counters().overloaded_transfer_count < 3 {
+        network.run_for(1);
+    }
+    network.behaviors[0] = Behavior::Honest;
+    network.drain_transfers();
+    assert_eq!(network.failover.get_counters().overloaded_transfer_count, 3);
+    assert_eq!(
+        (network.count_moves(), network.latencies_ms.len()),
+        ((0, 0), 1)
+    );
+}

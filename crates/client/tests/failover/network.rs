@@ -1,0 +1,272 @@
+//! A model of one bank and its validators on a virtual clock with millisecond steps.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use delmora_client::failover::timing::{POLL_TIMEOUT, PROOF_POLL_TIMEOUT};
+use delmora_client::failover::*;
+use delmora_types::Slot;
+use delmora_types::api::SealSchedule;
+
+const SLOT_MS: u64 = 250;
+/// The longest latency at a validator of the bank's region in a healthy network.
+pub const HEALTHY_LATENCY_MS: u64 = 525;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Behavior {
+    Honest,
+    /// Answers nothing, and seals nothing.
+    Frozen,
+    Failing(Failure),
+    /// Follows the chain, but its batches reach no peer.
+    Unheard,
+    /// Like `Unheard`, and stays at this slot.
+    Isolated(u64),
+    /// Like `Unheard`, and claims a slot that does not exist.
+    Inflating,
+    /// Finalizes each slot this many milliseconds late.
+    Lagging(u64),
+    /// Never seals this transfer.
+    Censoring(TransferId),
+    /// Gives this answer at once, for one transfer or for all.
+    Answering(Answer, Option<TransferId>),
+}
+
+struct OpenRequest {
+    endpoint: EndpointIndex,
+    request: Request,
+    arrival_ms: u64,
+    /// The response, and when it reaches the bank.
+    response: Option<(u64, Result<Response, Failure>)>,
+}
+
+pub struct Network {
+    pub failover: Failover,
+    pub behaviors: Vec<Behavior>,
+    pub is_halted: bool,
+    /// The time from a seal to the slot's finalization.
+    pub agreement_ms: u64,
+    /// How many transfers of one validator a slot takes.
+    pub batch_capacity: usize,
+    /// The time between the bank's transfers, or 0 for none.
+    pub interval_ms: u64,
+    pub now_ms: u64,
+    pub latencies_ms: BTreeMap<TransferId, u64>,
+    pub abandoned: BTreeMap<TransferId, AbandonReason>,
+    one_way_ms: Vec<u64>,
+    submission_times_ms: BTreeMap<TransferId, u64>,
+    /// The finalization time of each sealed slot.
+    slot_times_ms: Vec<u64>,
+    applied_slots: BTreeMap<TransferId, u64>,
+    unsealed: Vec<BTreeSet<TransferId>>,
+    requests: BTreeMap<RequestId, OpenRequest>,
+}
+
+impl Network {
+    /// Returns a network that has run for 3 s. Each letter of `regions` is one endpoint, and the bank is in region `a`.
+    pub fn start(regions: &str, strategy: FailoverStrategy, interval_ms: u64) -> Self {
+        let mut network = Self {
+            failover: Failover::new(FailoverConfig {
+                regions: regions.chars().map(String::from).collect(),
+                slot_interval: Duration::from_millis(SLOT_MS),
+                submit_timeout: Duration::from_secs(60),
+                strategy,
+            }),
+            behaviors: vec![Behavior::Honest; regions.len()],
+            is_halted: false,
+            agreement_ms: 270,
+            batch_capacity: usize::MAX,
+            interval_ms,
+            now_ms: 0,
+            latencies_ms: BTreeMap::new(),
+            abandoned: BTreeMap::new(),
+            one_way_ms: regions
+                .chars()
+                .map(|region| if region == 'a' { 1 } else { 35 })
+                .collect(),
+            submission_times_ms: BTreeMap::new(),
+            slot_times_ms: Vec::new(),
+            applied_slots: BTreeMap::new(),
+            unsealed: vec![BTreeSet::new(); regions.len()],
+            requests: BTreeMap::new(),
+        };
+        network.run_for(3000);
+        network
+    }
+
+    pub fn get_finalized_slot(&self) -> u64 {
+        self.get_slot_at(self.now_ms)
+    }
+
+    fn get_slot_at(&self, time_ms: u64) -> u64 {
+        self.slot_times_ms
+            .partition_point(|&slot_ms| slot_ms <= time_ms) as u64
+    }
+
+    pub fn get_max_latency_ms(&self) -> u64 {
+        self.latencies_ms.values().copied().max().unwrap()
+    }
+
+    /// Returns the numbers of failovers and of resubmitted transfers.
+    pub fn count_moves(&self) -> (u64, u64) {
+        let counters = self.failover.get_counters();
+        (counters.failover_count, counters.resubmitted_transfer_count)
+    }
+
+    pub fn submit_transfer(&mut self) -> TransferId {
+        let id = self
+            .failover
+            .add_transfer(Time::from_millis(self.now_ms), 200);
+        self.submission_times_ms.insert(id, self.now_ms);
+        self.perform_actions();
+        id
+    }
+
+    /// Stops the load, and runs until every transfer has ended.
+    pub fn drain_transfers(&mut self) {
+        self.interval_ms = 0;
+        while !self.submission_times_ms.is_empty() {
+            self.run_for(1);
+        }
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.now_ms += 1;
+            if self.interval_ms > 0 && self.now_ms.is_multiple_of(self.interval_ms) {
+                self.submit_transfer();
+            }
+            for id in Vec::from_iter(self.requests.keys().copied()) {
+                self.advance_request(id);
+            }
+            if self.now_ms.is_multiple_of(SLOT_MS) && !self.is_halted {
+                self.seal_slot();
+            }
+            if self.failover.get_wake_time() <= Time::from_millis(self.now_ms) {
+                self.perform_actions();
+            }
+        }
+    }
+
+    fn seal_slot(&mut self) {
+        let previous_ms = self.slot_times_ms.last().copied().unwrap_or(0);
+        self.slot_times_ms
+            .push(previous_ms.max(self.now_ms + self.agreement_ms));
+        for (unsealed, &behavior) in self.unsealed.iter_mut().zip(&self.behaviors) {
+            let is_sealed = |id: &TransferId| match behavior {
+                Behavior::Honest | Behavior::Lagging(_) => true,
+                Behavior::Censoring(excluded) | Behavior::Answering(_, Some(excluded)) => {
+                    *id != excluded
+                }
+                _ => false,
+            };
+            for id in unsealed.extract_if(.., is_sealed).take(self.batch_capacity) {
+                self.applied_slots
+                    .entry(id)
+                    .or_insert(self.slot_times_ms.len() as u64);
+            }
+        }
+    }
+
+    fn advance_request(&mut self, id: RequestId) {
+        let Some(mut open) = self.requests.remove(&id) else {
+            return;
+        };
+        if let Some((_, result)) = open
+            .response
+            .take_if(|(time_ms, _)| *time_ms <= self.now_ms)
+        {
+            for (_, id) in self
+                .failover
+                .handle_response(Time::from_millis(self.now_ms), id, result)
+            {
+                let submitted_ms = self.submission_times_ms.remove(&id).expect("it ends once");
+                self.latencies_ms.insert(id, self.now_ms - submitted_ms);
+            }
+            return self.perform_actions();
+        }
+        if let Request::Submit(transfers) = &open.request
+            && open.arrival_ms == self.now_ms
+        {
+            self.unsealed[open.endpoint].extend(transfers);
+        }
+        if open.response.is_none() && open.arrival_ms <= self.now_ms {
+            let time_ms = self.now_ms + self.one_way_ms[open.endpoint];
+            open.response = self.build_response(&open).map(|result| (time_ms, result));
+        }
+        self.requests.insert(id, open);
+    }
+
+    fn build_response(&self, open: &OpenRequest) -> Option<Result<Response, Failure>> {
+        let behavior = self.behaviors[open.endpoint];
+        let slot = match behavior {
+            Behavior::Frozen => return None,
+            Behavior::Failing(failure) => return Some(Err(failure)),
+            Behavior::Isolated(slot) => slot,
+            Behavior::Lagging(lag_ms) => self.get_slot_at(self.now_ms.saturating_sub(lag_ms)),
+            _ => self.get_finalized_slot(),
+        };
+        let wait = Duration::from_millis(self.now_ms - open.arrival_ms);
+        let response = match &open.request {
+            Request::Status if behavior == Behavior::Inflating => Response::Status(Slot(u64::MAX)),
+            Request::Status => Response::Status(Slot(slot)),
+            Request::Proof(required) if required.0 <= slot => Response::Proof(Some(Slot(slot))),
+            Request::Proof(_) => (wait >= PROOF_POLL_TIMEOUT).then_some(Response::Proof(None))?,
+            Request::Submit(transfers) => {
+                let build_answer = |id: &TransferId| match (behavior, self.applied_slots.get(id)) {
+                    (Behavior::Answering(answer, only), _)
+                        if only.is_none_or(|only| only == *id) =>
+                    {
+                        Some(answer)
+                    }
+                    (_, Some(&applied)) if applied <= slot => {
+                        Some(Answer::Finalized(Slot(applied)))
+                    }
+                    _ => (wait >= POLL_TIMEOUT).then_some(Answer::Pending),
+                };
+                let answers = transfers.iter().map(build_answer).collect::<Option<_>>()?;
+                let seals = (1..=32).map(|index| (self.now_ms / SLOT_MS + index) * SLOT_MS);
+                let seal_schedule = Some(SealSchedule {
+                    admitted_at_ms: open.arrival_ms,
+                    seal_times_ms: seals.collect(),
+                });
+                Response::Submit {
+                    answers,
+                    seal_schedule,
+                }
+            }
+        };
+        Some(Ok(response))
+    }
+
+    fn perform_actions(&mut self) {
+        let now = Time::from_millis(self.now_ms);
+        for action in self.failover.poll_actions(now) {
+            match action {
+                Action::Send {
+                    id,
+                    endpoint,
+                    request,
+                } => {
+                    let arrival_ms = self.now_ms + self.one_way_ms[endpoint];
+                    self.requests.insert(
+                        id,
+                        OpenRequest {
+                            endpoint,
+                            request,
+                            arrival_ms,
+                            response: None,
+                        },
+                    );
+                }
+                Action::Cancel(id) => drop(self.requests.remove(&id).expect("it is open")),
+                Action::Disconnect(_) => {}
+                Action::Abandon(id, reason) => {
+                    self.submission_times_ms.remove(&id).expect("it ends once");
+                    self.abandoned.insert(id, reason);
+                }
+            }
+        }
+        assert!(self.failover.get_wake_time() > now);
+    }
+}
