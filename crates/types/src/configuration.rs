@@ -49,6 +49,8 @@ struct Contents {
     validators: Vec<ValidatorInfo>,
     members: Vec<MemberInfo>,
     #[serde(skip)]
+    last_version_1_slot: Slot,
+    #[serde(skip)]
     hash: Hash,
     #[serde(skip)]
     coin_keys: CoinKeys,
@@ -104,6 +106,7 @@ impl Configuration {
             coin_public_key,
             validators,
             members,
+            last_version_1_slot: Slot(if protocol_version == 1 { u64::MAX } else { 0 }),
             hash: network_id,
             coin_keys,
         })))
@@ -122,6 +125,11 @@ impl Configuration {
     /// 1 or 2.
     pub fn get_protocol_version(&self) -> u32 {
         self.0.protocol_version
+    }
+
+    /// The last slot of protocol version 1: 0 if there is none, and `u64::MAX` before the upgrade.
+    pub fn get_last_version_1_slot(&self) -> Slot {
+        self.0.last_version_1_slot
     }
 
     /// The hash that execution roots commit to. That of configuration 0 is `network_id`.

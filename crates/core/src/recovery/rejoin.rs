@@ -10,6 +10,9 @@ use crate::message::{Position, RejoinAnswer, Status, Watermark};
 use crate::outbox::Outbox;
 use crate::{Event, Message, Mutation, Record, RejoinState};
 
+/// The low bits of `wal_sequence` identify the process that signed it, and the rest count fsyncs.
+const PROCESS_TAG_BITS: u32 = 24;
+
 struct Answer {
     position: Position,
     finalized: Slot,
@@ -21,6 +24,8 @@ pub(crate) struct Rejoin {
     pub state: RejoinState,
     nonce: [u8; 32],
     answers: BTreeMap<ValidatorIndex, Answer>,
+    /// The position when the rejoin ended. Earlier processes signed none above it, unless state was lost.
+    start_position: Position,
     /// R6.1 is done.
     pub is_ready: bool,
     /// The highest watermark of each peer, and the peers whose one is not logged yet.
@@ -35,6 +40,7 @@ impl Rejoin {
             state: RejoinState::default(),
             nonce,
             answers: BTreeMap::new(),
+            start_position: Position::default(),
             is_ready: false,
             watermarks: BTreeMap::new(),
             unlogged: BTreeSet::new(),
@@ -100,7 +106,8 @@ impl Rejoin {
 
     /// Logs and signs the next position. The caller publishes it only after the fsync.
     pub fn advance_watermark(&mut self, context: &Context, outbox: &mut Outbox) -> Watermark {
-        self.state.position.wal_sequence += 1;
+        let sync_count = (self.state.position.wal_sequence >> PROCESS_TAG_BITS) + 1;
+        self.state.position.wal_sequence = sync_count << PROCESS_TAG_BITS | self.get_process_tag();
         self.log_state(context, outbox);
         let position = self.state.position;
         Watermark {
@@ -109,6 +116,16 @@ impl Rejoin {
                 .signer
                 .sign(&position.build_message(&context.network_id)),
         }
+    }
+
+    fn get_process_tag(&self) -> u64 {
+        u32::from_be_bytes([0, self.nonce[0], self.nonce[1], self.nonce[2]]).into()
+    }
+
+    /// R6.2: returns whether a watermark at `position` was signed by a process that the WAL omits.
+    fn is_rollback_proof(&self, position: Position) -> bool {
+        let is_own = position.wal_sequence % (1 << PROCESS_TAG_BITS) == self.get_process_tag();
+        position > self.state.position || (position > self.start_position && !is_own)
     }
 
     /// R6.2.
@@ -129,7 +146,7 @@ impl Rejoin {
         peer: ValidatorIndex,
         status: Option<&Status>,
     ) {
-        if context.signs_above.is_some() {
+        if context.signs_above.is_some() && self.answers.contains_key(&peer) {
             return;
         }
         if let (Some(answer), Some(status)) = (self.answers.get_mut(&peer), status) {
@@ -158,6 +175,7 @@ impl Rejoin {
         }))
     }
 
+    /// An answer counts whenever it arrives. The caller stops signing if state is then lost.
     pub fn handle_answer(
         &mut self,
         context: &Context,
@@ -165,7 +183,7 @@ impl Rejoin {
         peer: ValidatorIndex,
         answer: &RejoinAnswer,
     ) {
-        if answer.nonce != self.nonce || context.signs_above.is_some() {
+        if answer.nonce != self.nonce {
             return;
         }
         let previous = self
@@ -176,7 +194,11 @@ impl Rejoin {
         let position = answer
             .watermark
             .map_or(previous, |watermark| watermark.position.max(previous));
-        if position > self.state.position {
+        let is_state_lost = match context.signs_above {
+            None => position > self.state.position,
+            Some(_) => self.is_rollback_proof(position) && !context.config.override_signing_floor,
+        };
+        if is_state_lost {
             self.mark_state_lost(context, outbox);
         }
         let highest_certified = answer
@@ -193,6 +215,13 @@ impl Rejoin {
                 is_active,
             },
         );
+    }
+
+    /// Asks every peer again, after the caller has stopped signing.
+    pub fn restart_rejoin(&mut self, context: &Context, outbox: &mut Outbox) {
+        (self.answers.values_mut()).for_each(|answer| answer.is_active = false);
+        let request = Message::RejoinRequest { nonce: self.nonce };
+        outbox.send_message(context.get_all_peers(), request);
     }
 
     /// Ends the rejoin if its conditions hold, and then returns the new [`Context::signs_above`].
@@ -233,7 +262,7 @@ impl Rejoin {
             outbox.count_event(Event::SigningFloorSet);
         }
         self.state.is_state_lost = false;
-        self.answers.clear();
+        self.start_position = self.state.position;
         // The WAL may hold votes whose watermark record was torn off, and they are about to be sent.
         outbox.is_watermark_stale = true;
         outbox.require_sync();

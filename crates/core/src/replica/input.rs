@@ -123,7 +123,11 @@ impl Replica {
             }
             Message::RejoinAnswer(answer) => {
                 self.rejoin
-                    .handle_answer(context, &mut self.outbox, sender, &answer)
+                    .handle_answer(context, &mut self.outbox, sender, &answer);
+                if self.rejoin.state.is_state_lost && self.context.signs_above.take().is_some() {
+                    self.rejoin.restart_rejoin(&self.context, &mut self.outbox);
+                    self.status_schedule.expedite_broadcast();
+                }
             }
             Message::CheckpointVote(vote) => {
                 self.checkpoints

@@ -30,6 +30,7 @@ fn transfer_sent_to_all_validators_three_times_takes_effect_once() -> Verdict {
     simulation.run_for(200 * SLOT_MS)?;
     submit_everywhere(&mut simulation, &transfer)?;
     simulation.run_with_fault(Fault::Crash(simulation.get_all(), Crash::PowerLoss), 100)?;
+    simulation.require_full_recovery()?;
     let outcomes = submit_everywhere(&mut simulation, &transfer)?;
     assert!(outcomes.len() >= 3 * simulation.get_all().len());
     assert_eq!(outcomes[0], Outcome::Applied);

@@ -9,5 +9,6 @@ mod halt;
 mod handoff;
 mod links;
 mod memory;
+mod rejoin;
 mod routing;
 mod storage;

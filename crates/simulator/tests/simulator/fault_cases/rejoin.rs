@@ -1,0 +1,66 @@
+//! The only peer that saw a validator's last watermark answers after the rejoin has ended.
+
+use delmora_core::Event;
+use delmora_simulator::{Crash, DiskLoss, Fault, LinkEffect, Simulation, ValidatorSet, Verdict};
+use delmora_types::ValidatorIndex;
+
+use crate::support::{Steps, start_default_network};
+
+const RESTARTED: ValidatorIndex = ValidatorIndex(0);
+const LATE_PEER: ValidatorIndex = ValidatorIndex(1);
+
+fn disconnect_from(peers: ValidatorSet) -> Fault {
+    Fault::Link {
+        from: RESTARTED.into(),
+        to: peers,
+        effect: LinkEffect::Disconnect,
+    }
+}
+
+/// Returns when `LATE_PEER` reconnects, `delay_ms` after `RESTARTED` began to sign again.
+fn restart_without_late_peer(is_rolled_back: bool, delay_ms: u64) -> Verdict<Simulation> {
+    let mut simulation = start_default_network()?;
+    let isolation =
+        simulation.start_fault(disconnect_from(simulation.get_all() - LATE_PEER.into()))?;
+    simulation.run_for(1_000)?;
+    simulation.create_backup(RESTARTED);
+    simulation.wait_for_signing(RESTARTED.into(), 10_000)?;
+    simulation.run_for(2_000)?;
+    let crash = simulation.start_fault(Fault::Crash(RESTARTED.into(), Crash::Kill))?;
+    if is_rolled_back {
+        simulation.lose_disk(RESTARTED, DiskLoss::Rollback)?;
+    }
+    let disconnection = simulation.start_fault(disconnect_from(LATE_PEER.into()))?;
+    simulation.end_fault(isolation)?;
+    simulation.end_fault(crash)?;
+    simulation.wait_for_signing(RESTARTED.into(), 10_000)?;
+    simulation.run_for(delay_ms)?;
+    assert_eq!(simulation.get_event_count(Event::StateLost), 0);
+    simulation.end_fault(disconnection).map(|()| simulation)
+}
+
+/// After 30 s the new process has counted more fsyncs than the lost one.
+#[test]
+fn late_watermark_proves_a_rollback_and_sets_a_floor() -> Verdict {
+    for delay_ms in [0, 30_000] {
+        let mut simulation = restart_without_late_peer(true, delay_ms)?;
+        simulation.run_until("a floor is set", 5_000, |simulation| {
+            simulation.get_event_count(Event::SigningFloorSet) == 1
+        })?;
+        let floor = simulation.get_report(RESTARTED).unwrap().signing_floor;
+        assert!(floor > simulation.get_highest_signed(RESTARTED));
+        simulation.wait_for_signing(RESTARTED.into(), 60_000)?;
+        assert!(simulation.get_highest_signed(RESTARTED) > floor);
+        simulation.require_full_recovery()?;
+        assert_eq!(simulation.get_event_count(Event::StateLost), 1);
+    }
+    Ok(())
+}
+
+#[test]
+fn late_watermark_of_an_intact_validator_sets_no_floor() -> Verdict {
+    let mut simulation = restart_without_late_peer(false, 1_000)?;
+    simulation.run_for(5_000)?;
+    assert_eq!(simulation.get_event_count(Event::StateLost), 0);
+    simulation.require_full_recovery()
+}

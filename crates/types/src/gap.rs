@@ -1,0 +1,25 @@
+//! Finalized slots whose stored data a validator lacks (R10).
+
+use crate::{Hash, Slot};
+
+/// What is missing in a [`Gap`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GapContent {
+    /// The archive's blocks, which were skipped or are damaged.
+    Blocks,
+    /// The slots' writes to the index.
+    KeyLists,
+}
+
+/// Consecutive finalized slots whose content must be fetched from peers, newest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Gap {
+    /// What is missing.
+    pub content: GapContent,
+    /// The oldest missing slot, at least 1.
+    pub first: Slot,
+    /// The newest missing slot.
+    pub last: Slot,
+    /// The chain hash of `last`, if the local stores have it.
+    pub last_chain_hash: Option<Hash>,
+}
