@@ -453,6 +453,7 @@ impl Pool {
             }
             is_kept
         });
+        self.entries.shrink_to_fit();
     }
 
     pub fn get_entry_count(&self) -> usize {
