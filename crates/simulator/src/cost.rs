@@ -29,6 +29,9 @@ const FRAME_US: u64 = 30;
 const MESSAGE_US: u64 = 3;
 /// Encryption, copies, hashing and decoding.
 const MESSAGE_BYTES_PER_US: u64 = 330;
+const REQUEST_US: u64 = 100;
+/// Admission and the receipt, apart from the signature.
+const ADMISSION_US_PER_TRANSFER: u64 = 20;
 const EXECUTION_US_PER_TRANSFER: u64 = 1;
 
 /// Interpolates [`VERIFICATION_US`], and continues its last segment.
@@ -45,6 +48,12 @@ fn get_verification_us(signature_count: usize) -> u64 {
 /// Returns the cost of sending or receiving a message that adds `frame_count` frames.
 pub(crate) fn get_message_us(byte_count: u64, frame_count: u64) -> u64 {
     frame_count * FRAME_US + MESSAGE_US + byte_count / MESSAGE_BYTES_PER_US
+}
+
+pub(crate) fn get_admission_us(transfer_count: usize) -> u64 {
+    REQUEST_US
+        + transfer_count as u64 * ADMISSION_US_PER_TRANSFER
+        + get_verification_us(transfer_count)
 }
 
 pub(crate) fn get_execution_us(block: &Block) -> u64 {

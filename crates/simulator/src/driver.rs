@@ -162,6 +162,7 @@ impl Simulation {
         );
         processor.close_frames();
         self.perform_output(node, output)?;
+        self.serve_banks(node);
         self.run_behaviors(node, |behavior, actor| behavior.handle_step(actor));
         self.check_footprint(node)?;
         self.schedule_timer(node, now)
@@ -338,6 +339,7 @@ impl Simulation {
             Action::ServeBlock { peer, slot } => self.serve_block(node, peer, slot)?,
             Action::ConfirmSubmission(id) => self.workload.confirm_submission(id),
             Action::PublishCheckpoint(checkpoint) => {
+                self.record_chain_proof(node, checkpoint.slot);
                 self.chain.check_checkpoint(&self.keyring, &checkpoint)?
             }
             Action::Speculate(block) => {
@@ -351,6 +353,7 @@ impl Simulation {
                 }
             }
             Action::PublishExecutionCertificate(certificate) => {
+                self.record_chain_proof(node, certificate.slot);
                 self.chain.check_execution_certificate(&certificate)?
             }
             Action::CheckAssertion(_) => self.push_input(node, Input::AssertionChecked(None)),

@@ -4,7 +4,11 @@
 //! invariants after every step, and [`Fault`]s disturb it. [`run_seed`] draws all of them from a seed.
 
 mod adversary;
+mod api;
+mod bank_traffic;
+mod banks;
 mod behavior_pipeline;
+mod benchmark;
 mod byzantine;
 mod campaign;
 mod chain;
@@ -17,6 +21,7 @@ mod fault;
 mod fault_injection;
 mod fault_plan;
 mod invariants;
+mod latency;
 mod lifecycle;
 mod links;
 mod liveness;
@@ -37,9 +42,11 @@ mod validator_set;
 mod violation;
 mod workload;
 
+pub use benchmark::{Benchmark, BenchmarkOptions, BenchmarkReport, Placement, run_benchmark};
 pub use byzantine::Misbehavior;
 pub use campaign::{SeedOptions, run_adversary, run_campaign, run_seed};
 pub use fault::{Crash, DiskLoss, Fault, FaultId, LinkEffect};
+pub use latency::{Latency, LatencyLog};
 pub use scenario::{BankLoad, Scenario};
 pub use selector::{MessageClass, Selector};
 pub use simulation::Simulation;

@@ -39,6 +39,8 @@ pub(crate) struct Network {
     /// Each node's network card in each direction, if [`Scenario::charges_costs`].
     pub uplinks: Vec<Port>,
     pub downlinks: Vec<Port>,
+    /// One-way delays, indexed by both regions.
+    pub region_delays_ms: Vec<Vec<u64>>,
 }
 
 impl Network {
@@ -59,6 +61,7 @@ impl Network {
             idle_at_us: vec![[0; LANE_COUNT]; nodes.len()],
             uplinks: vec![Port::default(); nodes.len()],
             downlinks: vec![Port::default(); nodes.len()],
+            region_delays_ms,
         }
     }
 

@@ -10,7 +10,8 @@ use std::time::Instant;
 use anyhow::Context;
 use clap::Parser;
 use delmora_simulator::{
-    Scenario, SeedOptions, Summary, ValidatorSet, run_adversary, run_campaign, run_seed, run_soak,
+    BenchmarkOptions, Scenario, SeedOptions, Summary, ValidatorSet, run_adversary, run_benchmark,
+    run_campaign, run_seed, run_soak,
 };
 
 /// Deterministic simulation of Delmora's protocol core.
@@ -52,6 +53,8 @@ enum Command {
         #[arg(long, default_value_t = 350_000)]
         slots: u64,
     },
+    /// Measure latency in the reference setting, with CPU and link costs.
+    Bench(BenchmarkOptions),
     /// Add up the JSON summaries of several campaigns.
     Merge {
         #[arg(required = true)]
@@ -112,6 +115,11 @@ fn run_command(command: Command) -> anyhow::Result<Summary> {
             let report = run_soak(network.create_scenario(), slots)?;
             println!("{report}");
             report.check_growth()?;
+            report.summary
+        }
+        Command::Bench(options) => {
+            let report = run_benchmark(&options)?;
+            println!("{report}");
             report.summary
         }
         Command::Merge { files } => {

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use delmora_core::Input;
 
+use crate::banks::BankTask;
 use crate::packet::Packet;
 
 /// An index into the simulation's nodes. It equals the validator index, except for twins.
@@ -34,6 +35,7 @@ pub(crate) enum Task {
         work: Work,
     },
     SubmitTransfers,
+    Bank(Box<BankTask>),
 }
 
 pub(crate) enum Work {

@@ -1,5 +1,6 @@
 //! The fixed properties of one simulated network.
 
+use delmora_client::failover::FailoverStrategy;
 use delmora_core::{BatchRouting, Config, VoteRouting};
 use delmora_types::{Parameters, ValidatorIndex};
 use rand::Rng;
@@ -45,6 +46,7 @@ pub struct BankLoad {
     /// Bank `i` has a share proportional to `(i + 1)` to the power of minus this.
     pub zipf_exponent: f64,
     pub transfer_bytes: usize,
+    pub strategy: FailoverStrategy,
     /// Validators that will fail, and so are no bank's validator in another region.
     pub failing_validators: ValidatorSet,
 }
@@ -56,6 +58,7 @@ impl Default for BankLoad {
             bank_count: 200,
             zipf_exponent: 1.2,
             transfer_bytes: 200,
+            strategy: FailoverStrategy::default(),
             failing_validators: ValidatorSet::default(),
         }
     }

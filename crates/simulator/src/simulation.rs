@@ -8,6 +8,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::adversary::Adversary;
+use crate::banks::{BankTask, Banks};
 use crate::chain::Chain;
 use crate::cost::{Meter, Processor};
 use crate::crypto::Keyring;
@@ -18,7 +19,7 @@ use crate::queue::{Queue, Task};
 use crate::signing_history::SigningHistory;
 use crate::submissions::Workload;
 use crate::violation::require;
-use crate::{Fault, FaultId, Misbehavior, Scenario, Summary, ValidatorSet, Verdict};
+use crate::{Fault, FaultId, LatencyLog, Misbehavior, Scenario, Summary, ValidatorSet, Verdict};
 
 /// How often [`Simulation::run_until`] evaluates its condition.
 const CONDITION_INTERVAL_MS: u64 = 10;
@@ -38,6 +39,7 @@ pub struct Simulation {
     pub(crate) chain: Chain,
     pub(crate) history: SigningHistory,
     pub(crate) workload: Workload,
+    pub(crate) banks: Banks,
     pub(crate) meter: Meter,
     /// Excludes the events of running processes.
     pub(crate) summary: Summary,
@@ -101,6 +103,7 @@ impl Simulation {
             chain: Chain::new(&keyring),
             history: SigningHistory::new(&scenario),
             workload: Workload::new(&scenario),
+            banks: Banks::new(&scenario, &network.region_delays_ms),
             network,
             meter,
             summary: Summary::default(),
@@ -111,7 +114,10 @@ impl Simulation {
         };
         simulation.trace(format_args!("{:?}", simulation.scenario));
         simulation.apply_faults()?;
-        let load = Task::SubmitTransfers;
+        let load = match simulation.scenario.bank_load {
+            Some(_) => Task::Bank(BankTask::GenerateTransfers.into()),
+            None => Task::SubmitTransfers,
+        };
         simulation.queue.schedule_after(0, load);
         Ok(simulation)
     }
@@ -140,6 +146,7 @@ impl Simulation {
                 Task::Local { .. } => {}
                 Task::RefreshLink(from, to) => self.refresh_link(from, to),
                 Task::SubmitTransfers => self.generate_submission(),
+                Task::Bank(task) => self.perform_bank_task(*task),
             }
         }
         Ok(())
@@ -251,6 +258,11 @@ impl Simulation {
     /// Returns the size of the WAL's files, or `None` while `validator` is down.
     pub fn get_wal_bytes(&self, validator: ValidatorIndex) -> Option<u64> {
         Some(self.get_process(validator)?.wal.get_disk_bytes())
+    }
+
+    /// Returns the latencies of [`Scenario::bank_load`] so far.
+    pub fn get_latencies(&self) -> &LatencyLog {
+        &self.banks.log
     }
 
     /// Returns how often honest validators reached `event`, over all their restarts.

@@ -8,8 +8,8 @@ use crate::finalized_block::build_step;
 use crate::outcomes::OutcomeTree;
 use crate::{
     Block, ChainLink, CommitCertificate, Configuration, ExecutionRecord, ExecutionSummary,
-    FinalizedBlock, Genesis, Hash, Header, IndexUpdate, MemberId, Outcome, Result, SlotCommitment,
-    StatementHead, StatementTree, TransferIndex, codec,
+    FinalizedBlock, Genesis, Hash, Header, IndexUpdate, LeaderSchedule, MemberId, Outcome, Result,
+    Slot, SlotCommitment, StatementHead, StatementTree, TransferIndex, codec,
 };
 
 /// The stored and transferred form of a [`ChainState`].
@@ -25,6 +25,7 @@ pub struct ChainSnapshot {
         deserialize_with = "codec::read_list"
     )]
     heads: Vec<(MemberId, StatementHead)>,
+    leaders: LeaderSchedule,
 }
 
 /// The state after one slot. Its size does not depend on the chain's age.
@@ -34,6 +35,7 @@ pub struct ChainState {
     /// The links of the last `window` slots, oldest first. Slot 0 counts.
     links: Vec<ChainLink>,
     statements: StatementTree,
+    leaders: LeaderSchedule,
 }
 
 /// The result of [`ChainState::execute_block`]. It takes effect only if the block is decided.
@@ -64,10 +66,10 @@ impl ExecutedBlock {
     }
 }
 
-fn hash_schedule(earlier_links: &[ChainLink]) -> Hash {
+fn hash_schedule(earlier_links: &[ChainLink], leaders: &LeaderSchedule) -> Hash {
     let mut bytes = Vec::new();
     codec::write_list(earlier_links, &mut bytes).expect("sequence lengths fit in u32");
-    Hash::compute(&[&bytes])
+    Hash::compute(&[&bytes, &codec::encode_value(leaders)])
 }
 
 impl ChainState {
@@ -79,6 +81,7 @@ impl ChainState {
             configuration: Configuration::clone(genesis),
             links: vec![ChainLink::from_genesis(genesis)],
             statements: StatementTree::new(heads.collect()),
+            leaders: LeaderSchedule::new(genesis, Slot(0)),
         }
     }
 
@@ -93,14 +96,18 @@ impl ChainState {
             configuration: Configuration::clone(genesis),
             links: snapshot.links,
             statements: StatementTree::new(snapshot.heads),
+            leaders: snapshot.leaders,
         })
     }
 
     /// Restores the state of a chain that has only run protocol version 1 from the links of its
     /// last `window` slots, oldest first. Slot 0 counts.
     pub fn from_version_1_links(genesis: &Genesis, links: Vec<ChainLink>) -> Self {
-        assert!(!links.is_empty(), "a chain has at least the link of slot 0");
+        let tip = links
+            .last()
+            .expect("a chain has at least the link of slot 0");
         Self {
+            leaders: LeaderSchedule::new(genesis, tip.slot),
             links,
             ..Self::from_genesis(genesis)
         }
@@ -111,6 +118,7 @@ impl ChainState {
         ChainSnapshot {
             links: self.links.clone(),
             heads: self.statements.get_heads().to_vec(),
+            leaders: self.leaders.clone(),
         }
     }
 
@@ -124,7 +132,8 @@ impl ChainState {
         let summary = &commitment.summary;
         ensure!(
             self.get_link() == expected_link
-                && hash_schedule(&self.links[..self.links.len() - 1]) == summary.schedule_hash
+                && hash_schedule(&self.links[..self.links.len() - 1], &self.leaders)
+                    == summary.schedule_hash
                 && self.statements.compute_root() == summary.statements_root
                 && self.configuration.get_hash() == summary.configuration_hash,
             "snapshot",
@@ -147,6 +156,11 @@ impl ChainState {
     /// The links of the last `window` slots, oldest first. The first is the next block's anchor.
     pub fn get_links(&self) -> &[ChainLink] {
         &self.links
+    }
+
+    /// The leaders of the next `window` slots.
+    pub fn get_leaders(&self) -> &LeaderSchedule {
+        &self.leaders
     }
 
     /// The members' statement heads.
@@ -222,6 +236,11 @@ impl ChainState {
         index_updates.extend(&extensions);
         let (parameters, parent) = (self.configuration.get_parameters(), self.get_link());
         let mut state = self.clone();
+        state.leaders.append_block(
+            &self.configuration,
+            block.get_header(),
+            self.get_next_start_ms(),
+        );
         if state.links.len() as u64 == parameters.window {
             state.links.remove(0);
         }
@@ -236,7 +255,7 @@ impl ChainState {
                     .map(|update| update.entry.retain_until_ms))
                 .fold(0, u64::max),
                 configuration_hash: self.configuration.get_hash(),
-                schedule_hash: hash_schedule(&state.links),
+                schedule_hash: hash_schedule(&state.links, &state.leaders),
                 next_start_ms: self.get_start_ms(2),
             };
             ExecutionRecord {

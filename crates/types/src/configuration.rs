@@ -161,6 +161,18 @@ impl Configuration {
         &self.0.validators
     }
 
+    /// Returns the validators of each region. Regions are in the order of their first validator.
+    pub fn list_regions(&self) -> Vec<Vec<ValidatorIndex>> {
+        let mut regions: Vec<(&str, Vec<ValidatorIndex>)> = Vec::new();
+        for info in self.get_validators() {
+            match regions.iter_mut().find(|(name, _)| *name == info.region) {
+                Some((_, members)) => members.push(info.index),
+                None => regions.push((&info.region, vec![info.index])),
+            }
+        }
+        regions.into_iter().map(|(_, members)| members).collect()
+    }
+
     /// The members, in ascending order of `id`.
     pub fn get_members(&self) -> &[MemberInfo] {
         &self.0.members

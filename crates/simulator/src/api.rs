@@ -1,0 +1,173 @@
+//! A model of one validator's API: its table of pending transfers, and the requests that wait.
+
+use std::collections::BTreeSet;
+
+use delmora_client::failover::{Answer, RequestId, Response};
+use delmora_types::api::SealSchedule;
+use delmora_types::{MemberId, Slot, Transfer, TransferKey};
+use rustc_hash::FxHashMap;
+
+use crate::chain::Chain;
+
+/// The pending bytes of one member above which its transfers are answered `overloaded`.
+const MAX_MEMBER_PENDING_BYTES: usize = 16 << 20;
+
+/// Where the response to a request goes.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    pub bank: usize,
+    pub request: RequestId,
+}
+
+pub(crate) enum ApiRequest {
+    Submit(Vec<Transfer>),
+    Status,
+    Proof(Slot),
+}
+
+/// What an open request waits for.
+pub(crate) enum Condition {
+    Results {
+        keys: Vec<TransferKey>,
+        answers: Vec<Answer>,
+        admitted_at_ms: u64,
+    },
+    Proof(Slot),
+}
+
+pub(crate) struct OpenRequest {
+    pub caller: Caller,
+    pub condition: Condition,
+    pub deadline_ms: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Api {
+    /// The process that this state belongs to.
+    pub incarnation: u32,
+    /// The highest slot with receipts.
+    pub published: Slot,
+    /// Later slots that have an execution certificate or a checkpoint.
+    proved_slots: BTreeSet<Slot>,
+    /// Requests that the process has yet to read.
+    pub unread_requests: Vec<(Caller, ApiRequest)>,
+    open_requests: Vec<OpenRequest>,
+    /// No open request ends before this time, unless a slot is published.
+    next_deadline_ms: u64,
+    /// The debtor and size of each pending transfer.
+    pending: FxHashMap<TransferKey, (MemberId, usize)>,
+    pending_bytes: FxHashMap<MemberId, usize>,
+}
+
+impl Api {
+    pub fn new(incarnation: u32) -> Self {
+        Self {
+            incarnation,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the first answer to each of `transfers`, and retains those that the core must get.
+    pub fn admit_transfers(&mut self, chain: &Chain, transfers: &mut Vec<Transfer>) -> Vec<Answer> {
+        let mut answers = Vec::new();
+        transfers.retain(|transfer| {
+            let (key, member) = (
+                transfer.as_ref().get_key(),
+                transfer.as_ref().get_debtor_member(),
+            );
+            let (is_pending, pending_bytes) = (
+                self.pending.contains_key(&key),
+                self.pending_bytes.entry(member).or_default(),
+            );
+            let answer = match chain.find_applied_slot(key, self.published) {
+                Some(slot) => Answer::Finalized(slot),
+                None if is_pending || *pending_bytes < MAX_MEMBER_PENDING_BYTES => Answer::Pending,
+                None => Answer::Overloaded,
+            };
+            answers.push(answer);
+            let is_new = answer == Answer::Pending && !is_pending;
+            if is_new {
+                *pending_bytes += transfer.as_bytes().len();
+                self.pending
+                    .insert(key, (member, transfer.as_bytes().len()));
+            }
+            is_new
+        });
+        answers
+    }
+
+    pub fn add_request(&mut self, request: OpenRequest) {
+        self.open_requests.push(request);
+        self.next_deadline_ms = 0;
+    }
+
+    pub fn record_proof(&mut self, slot: Slot) {
+        self.proved_slots.insert(slot);
+    }
+
+    /// Returns the highest slot through `executed` whose chain hash a proof or an anchor gives (R7).
+    pub fn take_proved_slot(&mut self, executed: Slot, window: u64) -> Slot {
+        self.proved_slots
+            .extract_if(..=executed, |_| true)
+            .fold(executed.saturating_sub(window), Slot::max)
+    }
+
+    pub fn publish_through(&mut self, chain: &Chain, slot: Slot) {
+        (self.published, self.next_deadline_ms) = (slot, 0);
+        self.pending.retain(|key, (member, byte_count)| {
+            let is_applied = chain.is_applied_through(*key, slot);
+            if is_applied {
+                *self.pending_bytes.entry(*member).or_default() -= *byte_count;
+            }
+            !is_applied
+        });
+        for request in &mut self.open_requests {
+            if let Condition::Results { keys, answers, .. } = &mut request.condition {
+                for (key, answer) in keys.iter().zip(answers) {
+                    if let Some(applied_slot) = chain.find_applied_slot(*key, slot) {
+                        *answer = Answer::Finalized(applied_slot);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Ends the requests whose condition holds or whose deadline has passed.
+    pub fn take_responses(
+        &mut self,
+        now_ms: u64,
+        list_seal_times_ms: impl Fn() -> Vec<u64>,
+    ) -> Vec<(Caller, Response)> {
+        if now_ms < self.next_deadline_ms {
+            return Vec::new();
+        }
+        let published = self.published;
+        let ended = self.open_requests.extract_if(.., |request| {
+            request.deadline_ms <= now_ms
+                || match &request.condition {
+                    Condition::Results { answers, .. } => !answers.contains(&Answer::Pending),
+                    Condition::Proof(slot) => *slot <= published,
+                }
+        });
+        let build_response = |condition| match condition {
+            Condition::Results {
+                answers,
+                admitted_at_ms,
+                ..
+            } => Response::Submit {
+                answers,
+                seal_schedule: Some(SealSchedule {
+                    admitted_at_ms,
+                    seal_times_ms: list_seal_times_ms(),
+                }),
+            },
+            Condition::Proof(slot) => Response::Proof((slot <= published).then_some(published)),
+        };
+        let responses = ended
+            .map(|request| (request.caller, build_response(request.condition)))
+            .collect();
+        let deadlines_ms = self.open_requests.iter().map(|request| request.deadline_ms);
+        self.next_deadline_ms = deadlines_ms.min().unwrap_or(u64::MAX);
+        responses
+    }
+}

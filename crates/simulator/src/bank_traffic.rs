@@ -1,0 +1,236 @@
+//! Carries requests and responses between the banks and the validators' APIs. Link faults affect
+//! only peers, so a bank reaches a validator that is cut off from them.
+
+use std::mem;
+use std::time::Duration;
+
+use delmora_client::failover::timing::{POLL_TIMEOUT, PROOF_POLL_TIMEOUT};
+use delmora_client::failover::{Action, Failure, Request, Response};
+use delmora_types::api::SealSchedule;
+use delmora_types::{Slot, ValidatorIndex};
+
+use crate::api::{Api, ApiRequest, Caller, Condition, OpenRequest};
+use crate::banks::BankTask;
+use crate::queue::{NodeIndex, Task};
+use crate::{Crash, Simulation, cost};
+
+impl Simulation {
+    fn schedule_bank_task(&mut self, delay_ms: u64, task: BankTask) {
+        self.queue.schedule_after(delay_ms, Task::Bank(task.into()));
+    }
+
+    fn get_bank_delay_ms(&self, bank: usize, validator: ValidatorIndex) -> u64 {
+        let ends = [self.banks.banks[bank].endpoints[0], validator];
+        let [first, second] = ends.map(|validator| self.scenario.get_region(validator));
+        self.network.region_delays_ms[first][second]
+    }
+
+    /// Counts the banks' transfers that have no receipt yet.
+    pub fn count_open_transfers(&self) -> usize {
+        self.banks
+            .banks
+            .iter()
+            .map(|bank| bank.transfers.len())
+            .sum()
+    }
+
+    pub(crate) fn perform_bank_task(&mut self, task: BankTask) {
+        let now_ms = self.queue.now_ms;
+        match task {
+            BankTask::GenerateTransfers => {
+                self.schedule_bank_task(1, BankTask::GenerateTransfers);
+                if let Some(load) = self.scenario.bank_load.filter(|_| self.workload.is_running) {
+                    for bank in self.banks.generate_transfers(load, &self.keyring, now_ms) {
+                        self.poll_bank(bank);
+                    }
+                }
+            }
+            BankTask::FireTimer(bank) if self.banks.banks[bank].timer_ms == now_ms => {
+                self.banks.banks[bank].timer_ms = u64::MAX;
+                self.poll_bank(bank);
+            }
+            BankTask::FireTimer(_) => {}
+            BankTask::DeliverRequest(validator, caller, request) => {
+                let delay_ms = match &request {
+                    ApiRequest::Submit(transfers) => {
+                        let processor = &mut self.nodes[validator.to_usize()].processor;
+                        processor.run_background(now_ms, cost::get_admission_us(transfers.len()))
+                    }
+                    _ => 0,
+                };
+                self.schedule_bank_task(
+                    delay_ms,
+                    BankTask::AdmitRequest(validator, caller, request),
+                );
+            }
+            BankTask::AdmitRequest(validator, caller, request) => {
+                match self.find_crash(validator) {
+                    Some(Crash::Kill) => {
+                        self.send_response(validator, caller, Err(Failure::Unavailable))
+                    }
+                    Some(Crash::PowerLoss) => {}
+                    None => {
+                        self.banks.apis[validator.to_usize()]
+                            .unread_requests
+                            .push((caller, request));
+                        self.serve_banks(validator.to_usize());
+                    }
+                }
+            }
+            BankTask::DeliverResponse(caller, result) => {
+                let bank = &mut self.banks.banks[caller.bank];
+                for (_, id) in bank.failover.handle_response(
+                    Duration::from_millis(now_ms),
+                    caller.request,
+                    result,
+                ) {
+                    let (_, index) = bank
+                        .transfers
+                        .remove(&id)
+                        .expect("a transfer is resolved once");
+                    self.banks.log.record_receipt(index, now_ms);
+                }
+                self.poll_bank(caller.bank);
+            }
+        }
+    }
+
+    fn poll_bank(&mut self, index: usize) {
+        let now_ms = self.queue.now_ms;
+        for action in self.banks.banks[index]
+            .failover
+            .poll_actions(Duration::from_millis(now_ms))
+        {
+            let Action::Send {
+                id,
+                endpoint,
+                request,
+            } = action
+            else {
+                continue;
+            };
+            let bank = &self.banks.banks[index];
+            let request = match request {
+                Request::Submit(ids) => {
+                    ApiRequest::Submit(ids.iter().map(|id| bank.transfers[id].0.clone()).collect())
+                }
+                Request::Status => ApiRequest::Status,
+                Request::Proof(slot) => ApiRequest::Proof(slot),
+            };
+            let (validator, caller) = (
+                bank.endpoints[endpoint],
+                Caller {
+                    bank: index,
+                    request: id,
+                },
+            );
+            self.schedule_bank_task(
+                self.get_bank_delay_ms(index, validator),
+                BankTask::DeliverRequest(validator, caller, request),
+            );
+        }
+        let bank = &mut self.banks.banks[index];
+        let wake_ms = u64::try_from(bank.failover.get_wake_time().as_nanos().div_ceil(1_000_000))
+            .unwrap_or(u64::MAX);
+        if wake_ms < bank.timer_ms {
+            bank.timer_ms = wake_ms.max(now_ms);
+            self.schedule_bank_task(wake_ms.saturating_sub(now_ms), BankTask::FireTimer(index));
+        }
+    }
+
+    fn send_response(
+        &mut self,
+        validator: ValidatorIndex,
+        caller: Caller,
+        result: Result<Response, Failure>,
+    ) {
+        self.schedule_bank_task(
+            self.get_bank_delay_ms(caller.bank, validator),
+            BankTask::DeliverResponse(caller, result),
+        );
+    }
+
+    fn has_api(&self, node: NodeIndex) -> bool {
+        self.scenario.bank_load.is_some() && node < self.scenario.validator_count
+    }
+
+    pub(crate) fn record_chain_proof(&mut self, node: NodeIndex, slot: Slot) {
+        if self.has_api(node) {
+            self.banks.apis[node].record_proof(slot);
+        }
+    }
+
+    /// Runs the API of a running process: publishes new slots, reads requests and responds.
+    pub(crate) fn serve_banks(&mut self, node: NodeIndex) {
+        if !self.has_api(node) || self.is_paused(node) {
+            return;
+        }
+        let (validator, incarnation) = (self.nodes[node].validator, self.nodes[node].incarnation);
+        if self.banks.apis[node].incarnation != incarnation {
+            self.banks.apis[node] = Api::new(incarnation);
+        }
+        let (now_ms, executed) = (self.queue.now_ms, self.get_running_process(node).executed);
+        let proved =
+            self.banks.apis[node].take_proved_slot(executed, self.scenario.parameters.window);
+        if proved > self.banks.apis[node].published {
+            self.banks.apis[node].publish_through(&self.chain, proved);
+            self.banks.publications[node].push((now_ms, proved));
+        }
+        for (caller, request) in mem::take(&mut self.banks.apis[node].unread_requests) {
+            self.read_request(node, caller, request);
+        }
+        let replica = &self.nodes[node]
+            .process
+            .as_ref()
+            .expect("the process is running")
+            .replica;
+        let list_seal_times_ms = || {
+            replica
+                .iter_seal_times_ms()
+                .take(SealSchedule::MAX_SEAL_COUNT)
+                .collect()
+        };
+        for (caller, response) in self.banks.apis[node].take_responses(now_ms, list_seal_times_ms) {
+            self.send_response(validator, caller, Ok(response));
+        }
+    }
+
+    fn read_request(&mut self, node: NodeIndex, caller: Caller, request: ApiRequest) {
+        let validator = self.nodes[node].validator;
+        if !self.get_running_process(node).replica.is_ready() {
+            return self.send_response(validator, caller, Err(Failure::Unavailable));
+        }
+        let (condition, timeout) = match request {
+            ApiRequest::Status => {
+                let response = Response::Status(self.banks.apis[node].published);
+                return self.send_response(validator, caller, Ok(response));
+            }
+            ApiRequest::Proof(slot) => (Condition::Proof(slot), PROOF_POLL_TIMEOUT),
+            ApiRequest::Submit(mut transfers) => {
+                let keys = transfers
+                    .iter()
+                    .map(|transfer| transfer.as_ref().get_key())
+                    .collect();
+                let answers = self.banks.apis[node].admit_transfers(&self.chain, &mut transfers);
+                if !transfers.is_empty() {
+                    self.submit_transfers(validator, transfers);
+                }
+                let admitted_at_ms = self.read_clocks(node, 0).wall_ms;
+                (
+                    Condition::Results {
+                        keys,
+                        answers,
+                        admitted_at_ms,
+                    },
+                    POLL_TIMEOUT,
+                )
+            }
+        };
+        let deadline_ms = self.queue.now_ms + timeout.as_millis() as u64;
+        self.banks.apis[node].add_request(OpenRequest {
+            caller,
+            condition,
+            deadline_ms,
+        });
+    }
+}

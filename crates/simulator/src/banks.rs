@@ -1,0 +1,157 @@
+//! The banks of [`crate::BankLoad`]: their arrivals, their validators and their client state.
+
+use std::time::Duration;
+
+use delmora_client::failover::{
+    Failover, FailoverConfig, FailoverStrategy, Failure, Response, TransferId,
+};
+use delmora_types::{MemberId, Slot, Transfer, TransferBody, ValidatorIndex};
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rand_distr::{Poisson, Zipf};
+use rustc_hash::FxHashMap;
+
+use crate::api::{Api, ApiRequest, Caller};
+use crate::crypto::Keyring;
+use crate::scenario::START_WALL_MS;
+use crate::{BankLoad, LatencyLog, Scenario, ValidatorSet};
+
+/// Longer than any halt, so that a bank never abandons a transfer.
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(3_600);
+
+pub(crate) enum BankTask {
+    /// Draws the arrivals of one millisecond.
+    GenerateTransfers,
+    FireTimer(usize),
+    DeliverRequest(ValidatorIndex, Caller, ApiRequest),
+    /// The CPU time for the admission of a request has passed.
+    AdmitRequest(ValidatorIndex, Caller, ApiRequest),
+    DeliverResponse(Caller, Result<Response, Failure>),
+}
+
+pub(crate) struct Bank {
+    /// The home validator first. The bank is in its region.
+    pub endpoints: Vec<ValidatorIndex>,
+    pub failover: Failover,
+    /// Each unresolved transfer, with its index in the latency log.
+    pub transfers: FxHashMap<TransferId, (Transfer, usize)>,
+    /// The virtual time of the earliest scheduled timer task.
+    pub timer_ms: u64,
+}
+
+pub(crate) struct Banks {
+    /// Apart from the simulation's generator, so that a change to the protocol meets the same load.
+    random: SmallRng,
+    pub banks: Vec<Bank>,
+    /// One per validator.
+    pub apis: Vec<Api>,
+    /// For each validator, when it published a higher slot.
+    pub publications: Vec<Vec<(u64, Slot)>>,
+    pub log: LatencyLog,
+}
+
+/// Draws two validators in the bank's region and one in the nearest other region with a correct
+/// validator. That one stays honest and live.
+fn draw_endpoints(
+    scenario: &Scenario,
+    delays_ms: &[Vec<u64>],
+    bank: usize,
+    random: &mut SmallRng,
+) -> Vec<ValidatorIndex> {
+    let home = ValidatorIndex((bank % scenario.validator_count) as u16);
+    let region = scenario.get_region(home);
+    let failing = scenario.bank_load.unwrap_or_default().failing_validators;
+    let get_correct = |region| {
+        scenario.get_region_validators(region) - scenario.get_byzantine_validators() - failing
+    };
+    let nearest = (0..scenario.region_count)
+        .filter(|other| *other != region && !get_correct(*other).is_empty())
+        .min_by_key(|other| delays_ms[region][*other]);
+    let candidates = [
+        scenario.get_region_validators(region) - home.into(),
+        nearest.map(get_correct).unwrap_or_default(),
+    ];
+    let standbys = candidates
+        .into_iter()
+        .filter_map(|set: ValidatorSet| set.iter().choose(random));
+    [home].into_iter().chain(standbys).collect()
+}
+
+impl Banks {
+    pub fn new(scenario: &Scenario, region_delays_ms: &[Vec<u64>]) -> Self {
+        let mut random = SmallRng::seed_from_u64(scenario.seed.rotate_left(32));
+        let create_bank = |bank| {
+            let endpoints = draw_endpoints(scenario, region_delays_ms, bank, &mut random);
+            let failover = Failover::new(FailoverConfig {
+                regions: endpoints
+                    .iter()
+                    .map(|validator| scenario.get_region(*validator).to_string())
+                    .collect(),
+                slot_interval: Duration::from_millis(scenario.parameters.slot_interval_ms),
+                submit_timeout: SUBMIT_TIMEOUT,
+                strategy: scenario
+                    .bank_load
+                    .map_or_else(FailoverStrategy::default, |load| load.strategy),
+            });
+            Bank {
+                endpoints,
+                failover,
+                transfers: FxHashMap::default(),
+                timer_ms: u64::MAX,
+            }
+        };
+        Self {
+            banks: (0..scenario.bank_load.map_or(0, |load| load.bank_count))
+                .map(create_bank)
+                .collect(),
+            apis: (0..scenario.validator_count)
+                .map(|_| Api::default())
+                .collect(),
+            publications: vec![Vec::new(); scenario.validator_count],
+            log: LatencyLog::default(),
+            random,
+        }
+    }
+
+    /// Queues the arrivals of the millisecond `now_ms`, and returns their banks.
+    pub fn generate_transfers(
+        &mut self,
+        load: BankLoad,
+        keyring: &Keyring,
+        now_ms: u64,
+    ) -> Vec<usize> {
+        let arrivals = Poisson::new(load.transfers_per_second / 1_000.0)
+            .expect("transfers_per_second is positive");
+        let ranks =
+            Zipf::new(load.bank_count as f64, load.zipf_exponent).expect("bank_count is positive");
+        let window_ms = keyring
+            .genesis
+            .get_parameters()
+            .get_deduplication_window_ms();
+        let mut indexes = Vec::new();
+        for _ in 0..self.random.sample(arrivals) as usize {
+            let [debtor, creditor] = [(); 2].map(|()| self.random.sample(ranks) as usize - 1);
+            let transfer = keyring.sign_transfer(&TransferBody {
+                debtor_member: MemberId(debtor as u32),
+                creditor_member: MemberId(creditor as u32),
+                id: self.random.random(),
+                expires_at_ms: START_WALL_MS + now_ms + window_ms / 2,
+                amount_minor: 1,
+                currency: "EUR".to_owned(),
+                remittance: "x".repeat(load.transfer_bytes - Transfer::MIN_BYTE_SIZE),
+                ..TransferBody::default()
+            });
+            let bank = &mut self.banks[debtor];
+            let id = bank
+                .failover
+                .add_transfer(Duration::from_millis(now_ms), load.transfer_bytes);
+            bank.transfers
+                .insert(id, (transfer, self.log.add_transfer(debtor, now_ms)));
+            indexes.push(debtor);
+        }
+        indexes.sort_unstable();
+        indexes.dedup();
+        indexes
+    }
+}

@@ -1,0 +1,210 @@
+//! The leaders of each slot (S6). See `journal/leader-selection.md`.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Configuration, Hash, Header, Slot, ValidatorIndex, ValidatorInfo, codec};
+
+/// The validators that failed as leaders most recently, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FailedLeaders(
+    #[borsh(
+        serialize_with = "codec::write_list",
+        deserialize_with = "codec::read_list"
+    )]
+    Vec<(ValidatorIndex, Slot)>,
+);
+
+impl FailedLeaders {
+    /// A failure counts for this many slots: ten minutes at the default interval.
+    pub const RETENTION_SLOTS: u64 = 2_400;
+    /// A slot that is later than this was halted, which is not its leaders' failure.
+    pub const MAX_SLOT_DELAY_MS: u64 = 5_000;
+
+    /// Returns whether `validator` is listed.
+    pub fn contains(&self, validator: ValidatorIndex) -> bool {
+        self.0.iter().any(|(failed, _)| *failed == validator)
+    }
+
+    /// Adds the `leaders` that failed in `slot`, and keeps the newest `max_count` unexpired entries.
+    /// An entry is not renewed, because a listed leader's views are timed out without a trial.
+    pub fn record_failures(&mut self, slot: Slot, leaders: &[ValidatorIndex], max_count: usize) {
+        for leader in leaders {
+            if !self.contains(*leader) {
+                self.0.push((*leader, slot));
+            }
+        }
+        self.0
+            .retain(|(_, failed_slot)| *failed_slot + Self::RETENTION_SLOTS > slot);
+        self.0.drain(..self.0.len().saturating_sub(max_count));
+    }
+}
+
+/// The leaders of one slot, in view order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct SlotLeaders(
+    #[borsh(
+        serialize_with = "codec::write_list",
+        deserialize_with = "codec::read_list"
+    )]
+    Vec<ValidatorIndex>,
+);
+
+/// The leaders of the `window` slots after a finalized one. They depend only on the headers through it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LeaderSchedule {
+    finalized: Slot,
+    #[borsh(
+        serialize_with = "codec::write_list",
+        deserialize_with = "codec::read_list"
+    )]
+    slots: Vec<SlotLeaders>,
+    failed: FailedLeaders,
+}
+
+impl LeaderSchedule {
+    /// Returns the schedule after `finalized`, which is slot 0 or a slot of protocol version 1.
+    pub fn new(configuration: &Configuration, finalized: Slot) -> Self {
+        let mut schedule = Self {
+            finalized,
+            slots: Vec::new(),
+            failed: FailedLeaders::default(),
+        };
+        for _ in 0..configuration.get_parameters().window {
+            schedule.extend_window(configuration);
+        }
+        schedule
+    }
+
+    /// Returns the leaders of `slot` in view order, or none if it is outside the window.
+    pub fn get_leaders(&self, slot: Slot) -> &[ValidatorIndex] {
+        let index = slot.0.checked_sub(self.finalized.0 + 1);
+        index
+            .and_then(|index| self.slots.get(usize::try_from(index).ok()?))
+            .map_or(&[], |leaders| &leaders.0)
+    }
+
+    /// Advances by the next slot, which has `header` and started at `start_ms`. `configuration` is
+    /// that of the slot that enters the window.
+    pub fn append_block(&mut self, configuration: &Configuration, header: &Header, start_ms: u64) {
+        assert_eq!(
+            header.slot,
+            self.finalized.next(),
+            "slots must be consecutive"
+        );
+        let leaders = &self.slots[0].0;
+        let is_counted = configuration.get_protocol_version() >= 2
+            && header.timestamp_ms <= start_ms.saturating_add(FailedLeaders::MAX_SLOT_DELAY_MS);
+        let failed_count = leaders
+            .iter()
+            .take_while(|leader| is_counted && **leader != header.proposer)
+            .count();
+        self.failed.record_failures(
+            header.slot,
+            &leaders[..failed_count],
+            configuration.get_max_faults(),
+        );
+        self.extend_window(configuration);
+        self.slots.remove(0);
+        self.finalized = header.slot;
+    }
+
+    fn extend_window(&mut self, configuration: &Configuration) {
+        let slot = self.finalized.next() + self.slots.len() as u64;
+        let view_count = configuration.get_parameters().backup_views as usize + 1;
+        self.slots
+            .push(SlotLeaders(match configuration.get_protocol_version() {
+                1 => rotate_leaders(configuration, slot, view_count),
+                _ => self.draw_leaders(configuration, slot, view_count),
+            }));
+    }
+
+    fn draw_leaders(
+        &self,
+        configuration: &Configuration,
+        slot: Slot,
+        view_count: usize,
+    ) -> Vec<ValidatorIndex> {
+        let (validators, max_faults) = (
+            configuration.get_validators(),
+            configuration.get_max_faults(),
+        );
+        let mut eligible: Vec<_> = validators
+            .iter()
+            .filter(|info| !self.failed.contains(info.index))
+            .collect();
+        // No block is an input of the rank, so a proposer has nothing to grind.
+        eligible.sort_by_cached_key(|info| {
+            Hash::compute_in_domain(
+                "delmora/v2/leader",
+                &[
+                    &configuration.get_network_id().0,
+                    &slot.0.to_be_bytes(),
+                    &info.index.0.to_be_bytes(),
+                ],
+            )
+        });
+        let earlier = self.slots.iter().rev().map(|leaders| leaders.0[0]);
+        let recent: BTreeSet<_> = earlier.clone().take(max_faults).collect();
+        let mut candidates = exclude_regions(configuration, eligible.clone(), earlier);
+        candidates.retain(|info| !recent.contains(&info.index));
+        let mut leaders = vec![candidates[0].index];
+        while leaders.len() < view_count.min(eligible.len()) {
+            let remaining = eligible
+                .iter()
+                .copied()
+                .filter(|info| !leaders.contains(&info.index));
+            let candidates = exclude_regions(
+                configuration,
+                remaining.collect(),
+                leaders.iter().rev().copied(),
+            );
+            leaders.push(candidates[0].index);
+        }
+        leaders.into_iter().cycle().take(view_count).collect()
+    }
+}
+
+/// Removes the region of each of `leaders` from `candidates` in turn, while more than `f` remain.
+fn exclude_regions<'a>(
+    configuration: &Configuration,
+    mut candidates: Vec<&'a ValidatorInfo>,
+    leaders: impl Iterator<Item = ValidatorIndex>,
+) -> Vec<&'a ValidatorInfo> {
+    let find_info = |leader| {
+        configuration
+            .get_validators()
+            .iter()
+            .find(|info| info.index == leader)
+    };
+    for leader in leaders.filter_map(find_info) {
+        let is_kept = |info: &&ValidatorInfo| info.region != leader.region;
+        if candidates.iter().copied().filter(is_kept).count() <= configuration.get_max_faults() {
+            break;
+        }
+        candidates.retain(is_kept);
+    }
+    candidates
+}
+
+/// Protocol version 1: a fixed rotation over which each region's validators are spread evenly.
+fn rotate_leaders(
+    configuration: &Configuration,
+    slot: Slot,
+    view_count: usize,
+) -> Vec<ValidatorIndex> {
+    let (regions, mut order) = (configuration.list_regions(), Vec::new());
+    for (region, members) in regions.iter().enumerate() {
+        for (index, validator) in members.iter().enumerate() {
+            let phase = (index * regions.len() + region) as u64 * (1 << 32) / members.len() as u64;
+            order.push((phase, *validator));
+        }
+    }
+    order.sort_unstable();
+    let rotation = order.iter().map(|(_, validator)| *validator).cycle();
+    rotation
+        .skip((slot.0 % order.len() as u64) as usize)
+        .take(view_count)
+        .collect()
+}

@@ -1,0 +1,190 @@
+//! The choice of leaders (S6).
+
+use std::collections::BTreeSet;
+
+use delmora_types::dealer::deal_network;
+use delmora_types::{
+    FailedLeaders, Genesis, Hash, LeaderSchedule, Manifest, Parameters, Slot, ValidatorIndex,
+};
+
+#[derive(Clone)]
+struct Chain {
+    genesis: Genesis,
+    schedule: LeaderSchedule,
+    finalized: Slot,
+}
+
+impl Chain {
+    /// Validator `i` is in region `i % 4`.
+    fn new(validator_count: usize, parameters: Parameters) -> Self {
+        let describe_validator = |index| {
+            (
+                format!("region-{}", index % 4),
+                format!("validator-{index}:7000"),
+            )
+        };
+        let validators: Vec<_> = (0..validator_count).map(describe_validator).collect();
+        let genesis = deal_network(1, parameters, &validators, 1).unwrap().genesis;
+        Self {
+            schedule: LeaderSchedule::new(&genesis, Slot(0)),
+            genesis,
+            finalized: Slot(0),
+        }
+    }
+
+    /// Finalizes blocks of the first working leader, stamped `delay_ms` after the slot's start.
+    /// Returns the leaders of each slot.
+    fn finalize_slots(
+        &mut self,
+        slot_count: u64,
+        delay_ms: u64,
+        is_working: impl Fn(u16) -> bool,
+    ) -> Vec<Vec<u16>> {
+        let finalize_slot = |_| {
+            self.finalized = self.finalized.next();
+            let leaders: Vec<_> = self
+                .schedule
+                .get_leaders(self.finalized)
+                .iter()
+                .map(|leader| leader.0)
+                .collect();
+            let proposer = leaders
+                .iter()
+                .copied()
+                .chain(0..)
+                .find(|leader| is_working(*leader))
+                .unwrap();
+            let anchor = Hash::compute(&[&delay_ms.to_be_bytes()]);
+            let manifest = Manifest::new(
+                self.finalized,
+                ValidatorIndex(proposer),
+                delay_ms,
+                anchor,
+                vec![anchor],
+            )
+            .unwrap();
+            self.schedule
+                .append_block(&self.genesis, manifest.get_header(), 0);
+            leaders
+        };
+        (0..slot_count).map(finalize_slot).collect()
+    }
+}
+
+fn collect_leaders(slots: &[Vec<u16>]) -> BTreeSet<u16> {
+    slots.iter().flatten().copied().collect()
+}
+
+#[test]
+fn views_and_consecutive_slots_alternate_regions_and_every_validator_leads() {
+    let slots = Chain::new(100, Parameters::new(0)).finalize_slots(2_000, 0, |_| true);
+    let count_regions = |leaders: &[u16]| {
+        leaders
+            .iter()
+            .map(|leader| leader % 4)
+            .collect::<BTreeSet<_>>()
+            .len()
+    };
+    assert!(
+        slots
+            .iter()
+            .all(|leaders| count_regions(&leaders[..3]) == 3 && count_regions(&leaders[1..]) == 3)
+    );
+    let first_leaders: Vec<_> = slots.iter().map(|leaders| leaders[0]).collect();
+    assert!(
+        first_leaders
+            .windows(3)
+            .all(|leaders| count_regions(leaders) == 3)
+    );
+    assert!(
+        first_leaders
+            .windows(34)
+            .all(|leaders| BTreeSet::from_iter(leaders).len() == 34)
+    );
+    for validator in 0..100 {
+        let slot_count = first_leaders
+            .iter()
+            .filter(|leader| **leader == validator)
+            .count();
+        assert!(
+            (8..=32).contains(&slot_count),
+            "validator {validator} leads {slot_count} slots"
+        );
+    }
+    let pairs: BTreeSet<_> = slots
+        .iter()
+        .map(|leaders| (leaders[0], leaders[1]))
+        .collect();
+    assert!(
+        pairs.len() > 1_500,
+        "{} distinct pairs of a leader and its backup",
+        pairs.len()
+    );
+}
+
+#[test]
+fn the_contents_of_a_timely_block_do_not_change_the_leaders() {
+    let chain = Chain::new(16, Parameters::new(0));
+    let [first, second] = [0, 1_999].map(|delay_ms| {
+        chain
+            .clone()
+            .finalize_slots(300, delay_ms, |leader| leader > 1)
+    });
+    assert_eq!(first, second);
+}
+
+#[test]
+fn a_failed_leader_is_passed_over_from_one_window_later_until_its_failure_expires() {
+    let mut chain = Chain::new(16, Parameters::new(0));
+    let healthy_slots = chain.clone().finalize_slots(64, 0, |_| true);
+    let failed = healthy_slots[0][0];
+    assert_eq!(
+        chain.finalize_slots(64, 0, |leader| leader != failed),
+        healthy_slots
+    );
+    let leaders =
+        collect_leaders(&chain.finalize_slots(FailedLeaders::RETENTION_SLOTS, 0, |_| true));
+    assert_eq!(
+        leaders,
+        (0..16).filter(|leader| *leader != failed).collect()
+    );
+    assert!(collect_leaders(&chain.finalize_slots(40, 0, |_| true)).contains(&failed));
+}
+
+#[test]
+fn at_most_f_leaders_are_passed_over_and_none_after_a_halt() {
+    for (delay_ms, expected_count) in [(0, 11), (FailedLeaders::MAX_SLOT_DELAY_MS + 1, 16)] {
+        let mut chain = Chain::new(16, Parameters::new(0));
+        chain.finalize_slots(64, delay_ms, |leader| leader == 0);
+        let slots = chain.finalize_slots(400, 0, |_| true);
+        assert_eq!(collect_leaders(&slots[64..]).len(), expected_count);
+    }
+}
+
+#[test]
+fn small_networks_have_a_leader_for_every_view() {
+    for validator_count in 1..=4 {
+        let slots =
+            Chain::new(validator_count, Parameters::new(0))
+                .finalize_slots(200, 0, |leader| leader == 0);
+        assert!(slots.iter().all(|leaders| leaders.len() == 4));
+    }
+}
+
+#[test]
+fn protocol_version_1_keeps_its_rotation() {
+    let mut chain = Chain::new(
+        8,
+        Parameters {
+            deduplication_window_ms: None,
+            ..Parameters::new(0)
+        },
+    );
+    for (slot, leaders) in (1..).zip(chain.finalize_slots(200, 0, |leader| leader > 1)) {
+        assert_eq!(leaders, [0, 1, 2, 3].map(|view| (slot + view) % 8));
+    }
+    assert_eq!(
+        chain.schedule,
+        LeaderSchedule::new(&chain.genesis, chain.finalized)
+    );
+}
