@@ -59,6 +59,7 @@ fn open_ledger(path: &Path, genesis: &Genesis) -> delmora_storage::Result<Ledger
     let public_key = &genesis.get_validators()[0].public_key;
     let directory = DataDirectory::open(&path.join("data"), &genesis.get_network_id(), public_key)?;
     let options = LedgerOptions {
+        index: Default::default(),
         sync_interval: Duration::from_secs(60),
         cold_store: Some(ColdStoreConfig {
             url: format!("file://{}/cold store", path.display())

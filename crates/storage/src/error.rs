@@ -49,11 +49,11 @@ pub enum StorageError {
         "the local chain hash of slot {slot} differs from the certified anchor; move the data directory away to sync from peers"
     )]
     Diverged { slot: Slot },
-    /// The transfer index cannot answer until it has been rebuilt from the archive.
-    #[error("the transfer index is being rebuilt from the archive")]
+    /// The transfer index cannot answer until its missing entries are restored.
+    #[error("the transfer index is restoring missing entries")]
     IndexUnavailable,
-    /// The transfer index's database failed, for example because the disk is full.
-    #[error("transfer index: {0}")]
+    /// The migration cannot read the database of a version 1 transfer index.
+    #[error("transfer index of version 1: {0}")]
     Index(rusqlite::Error),
     /// The cold store is misconfigured, unreachable or returned other bytes than were uploaded.
     #[error("cold store: {reason}")]

@@ -11,6 +11,7 @@ mod files;
 mod index;
 mod ledger;
 mod operation_tracker;
+mod parallel;
 mod wal;
 mod worker;
 
@@ -23,5 +24,8 @@ pub use file_system::{
 };
 #[cfg(feature = "memory-file-system")]
 pub use file_system::{DiskFault, MemoryFileSystem};
-pub use ledger::{BatchStager, Ledger, LedgerOptions, LedgerReader};
+pub use index::{
+    DiskIndex, HistoryAnswer, HistoryQuery, IndexOptions, IndexStatistics, IndexTip, KeyListSource,
+};
+pub use ledger::{BatchStager, Ledger, LedgerOptions, LedgerReader, open_index};
 pub use wal::{Wal, WalError, WalOptions, WalRecovery};

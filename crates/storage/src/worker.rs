@@ -15,10 +15,11 @@ pub(crate) struct Worker {
 impl Worker {
     /// Runs `run_task` after every pause of 0.5 to 1.5 times `mean_interval`. The jitter keeps
     /// validators that share a disk from writing at the same time. Logs when failures begin and end.
+    /// A run that returns `true` is repeated without a pause.
     pub fn spawn(
         name: &'static str,
         mean_interval: Duration,
-        mut run_task: impl FnMut() -> Result<()> + Send + 'static,
+        mut run_task: impl FnMut() -> Result<bool> + Send + 'static,
     ) -> std::io::Result<Self> {
         let (stop_sender, stop_receiver) = mpsc::channel();
         let thread = thread::Builder::new()
@@ -26,18 +27,24 @@ impl Worker {
             .spawn(move || {
                 let mut is_failing = false;
                 let draw_pause = || mean_interval.mul_f64(rand::random_range(0.5..1.5));
-                while stop_receiver.recv_timeout(draw_pause()) == Err(RecvTimeoutError::Timeout) {
+                let mut pause = draw_pause();
+                while stop_receiver.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
                     let result = run_task();
                     match &result {
                         Err(error) if !is_failing => {
                             tracing::error!(task = name, %error, "storage task failed; retrying")
                         }
-                        Ok(()) if is_failing => {
+                        Ok(_) if is_failing => {
                             tracing::info!(task = name, "storage task recovered")
                         }
                         _ => {}
                     }
                     is_failing = result.is_err();
+                    pause = if matches!(result, Ok(true)) {
+                        Duration::ZERO
+                    } else {
+                        draw_pause()
+                    };
                 }
             })?;
         Ok(Self {

@@ -83,6 +83,7 @@ pub fn run_benchmark(arguments: &Arguments) {
     let data_directory = open_data_directory(directory.path(), &genesis);
     // About two slots per background sync, as in real time.
     let options = LedgerOptions {
+        index: Default::default(),
         sync_interval: Duration::from_millis(if arguments.real_time { 500 } else { 10 }),
         cold_store: None,
     };

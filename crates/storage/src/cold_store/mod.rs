@@ -33,6 +33,12 @@ fn build_error(reason: impl Display) -> StorageError {
 /// The requests behind [`ColdStore`], which documents them.
 trait Backend: Send + Sync {
     fn read_range(&self, name: &str, offset: u64, length: usize) -> Result<Bytes>;
+    fn read_ranges(&self, name: &str, offsets: &[u64], length: usize) -> Vec<Result<Bytes>> {
+        (offsets
+            .iter()
+            .map(|offset| self.read_range(name, *offset, length)))
+        .collect()
+    }
     fn write_object(
         &self,
         name: &str,
@@ -114,6 +120,16 @@ impl ColdStore {
     /// bucket or directory is an error, since its objects may return with it.
     pub fn read_range(&self, name: &str, offset: u64, length: usize) -> Result<Bytes> {
         self.record_result(self.backend.read_range(name, offset, length))
+    }
+
+    /// Performs [`Self::read_range`] at each of `offsets`, in parallel.
+    pub fn read_ranges(&self, name: &str, offsets: &[u64], length: usize) -> Result<Vec<Bytes>> {
+        self.record_result(
+            self.backend
+                .read_ranges(name, offsets, length)
+                .into_iter()
+                .collect(),
+        )
     }
 
     /// Atomically and durably creates or replaces the object `name` with the content of `file`.

@@ -138,6 +138,10 @@ impl Backend for ObjectBackend {
         Ok(bytes)
     }
 
+    fn read_ranges(&self, name: &str, offsets: &[u64], length: usize) -> Vec<Result<Bytes>> {
+        crate::parallel::run_in_threads(offsets, |offset| self.read_range(name, *offset, length))
+    }
+
     fn write_object(
         &self,
         name: &str,

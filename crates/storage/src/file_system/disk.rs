@@ -17,7 +17,7 @@ use crate::error::WithPath;
 use crate::operation_tracker::OperationTracker;
 
 /// Alignment of the memory address, file offset and length of direct I/O.
-const BLOCK_BYTES: usize = 4096;
+pub(super) const BLOCK_BYTES: usize = 4096;
 /// Largest single write, which bounds the aligned buffer.
 const CHUNK_BYTES: usize = 1 << 20;
 
@@ -137,7 +137,7 @@ pub(super) struct DiskFile {
 }
 
 /// Returns the first index of `buffer` whose address is a multiple of `alignment`.
-fn find_aligned_start(buffer: &[u8], alignment: usize) -> usize {
+pub(super) fn find_aligned_start(buffer: &[u8], alignment: usize) -> usize {
     buffer.as_ptr().addr().wrapping_neg() % alignment
 }
 

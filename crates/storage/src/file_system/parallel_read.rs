@@ -6,23 +6,131 @@ use bytes::Bytes;
 
 use super::ReadRequest;
 use super::disk::DiskFile;
+use crate::parallel::run_in_threads;
 
-/// Queues the reads of all cached files in the device, and then collects the results in order.
-pub(super) fn read_ranges(requests: &[ReadRequest<'_, DiskFile>]) -> Vec<io::Result<Bytes>> {
+type Request<'a> = ReadRequest<'a, DiskFile>;
+
+fn read_range(request: &Request<'_>) -> io::Result<Bytes> {
+    request.file.read_range(request.offset, request.length)
+}
+
+/// Uses io_uring where the system allows it, which takes an eighth of the CPU time of threads.
+pub(super) fn read_ranges(requests: &[Request<'_>]) -> Vec<io::Result<Bytes>> {
     #[cfg(target_os = "linux")]
-    for request in requests.iter().filter(|request| request.file.is_cached) {
-        use rustix::fs::{Advice, fadvise};
-        if let Some(length) = std::num::NonZero::new(request.length as u64) {
-            // After a failure, the read below is synchronous.
-            let _ = fadvise(
-                &request.file.file,
-                request.offset,
-                Some(length),
-                Advice::WillNeed,
+    if requests.len() > 1
+        && let Some(results) = ring::read_ranges(requests)
+    {
+        // The ordinary read handles errors, unaligned ranges and the end of the file.
+        let results = results.into_iter().zip(requests);
+        return results
+            .map(|(bytes, request)| bytes.map_or_else(|| read_range(request), Ok))
+            .collect();
+    }
+    run_in_threads(requests, read_range)
+}
+
+#[cfg(target_os = "linux")]
+mod ring {
+    use std::os::fd::AsRawFd;
+    use std::sync::Once;
+
+    use bytes::{Bytes, BytesMut};
+    use io_uring::{IoUring, opcode, types};
+    use parking_lot::Mutex;
+
+    use super::Request;
+    use crate::file_system::disk::{BLOCK_BYTES, find_aligned_start};
+
+    const QUEUE_DEPTH: usize = 256;
+    const MAX_IDLE_RING_COUNT: usize = 4;
+
+    static IDLE_RINGS: Mutex<Vec<Ring>> = Mutex::new(Vec::new());
+
+    struct Ring {
+        queue: IoUring,
+        /// Reused once the caller has dropped the results.
+        last_buffer: Bytes,
+    }
+
+    /// Returns `None` if io_uring is unusable, and `None` for each read that was not complete.
+    pub fn read_ranges(requests: &[Request<'_>]) -> Option<Vec<Option<Bytes>>> {
+        let idle_ring = IDLE_RINGS.lock().pop();
+        let mut ring = idle_ring.or_else(Ring::create)?;
+        let mut results = Vec::with_capacity(requests.len());
+        for requests in requests.chunks(QUEUE_DEPTH) {
+            results.extend(ring.read_ranges(requests)?);
+        }
+        let mut idle_rings = IDLE_RINGS.lock();
+        if idle_rings.len() < MAX_IDLE_RING_COUNT {
+            idle_rings.push(ring);
+        }
+        Some(results)
+    }
+
+    impl Ring {
+        fn create() -> Option<Self> {
+            static WARNING: Once = Once::new();
+            let queue = IoUring::new(QUEUE_DEPTH as u32).inspect_err(|error| {
+                WARNING.call_once(|| tracing::warn!(%error, "io_uring is unavailable; reads of the transfer index use threads and more CPU time"));
+            });
+            Some(Self {
+                queue: queue.ok()?,
+                last_buffer: Bytes::new(),
+            })
+        }
+
+        /// After `None` the ring must be dropped.
+        #[allow(unsafe_code)]
+        fn read_ranges(&mut self, requests: &[Request<'_>]) -> Option<Vec<Option<Bytes>>> {
+            let lengths = requests
+                .iter()
+                .map(|request| request.length.next_multiple_of(BLOCK_BYTES));
+            let mut buffer = std::mem::take(&mut self.last_buffer)
+                .try_into_mut()
+                .unwrap_or_default();
+            let buffer_bytes = lengths.clone().sum::<usize>() + BLOCK_BYTES;
+            if buffer.len() < buffer_bytes {
+                buffer = BytesMut::zeroed(buffer_bytes);
+            }
+            let (mut start, address) = (
+                find_aligned_start(&buffer, BLOCK_BYTES),
+                buffer.as_mut_ptr(),
             );
+            let (mut ranges, mut entries) = (Vec::new(), Vec::new());
+            for (request, padded_length) in requests.iter().zip(lengths) {
+                let descriptor = types::Fd(request.file.file.as_raw_fd());
+                let read = opcode::Read::new(
+                    descriptor,
+                    address.wrapping_add(start),
+                    request.length.try_into().ok()?,
+                );
+                entries.push(
+                    read.offset(request.offset)
+                        .build()
+                        .user_data(ranges.len() as u64),
+                );
+                ranges.push(start..start + request.length);
+                start += padded_length;
+            }
+            // SAFETY: The reads target disjoint ranges within `buffer`. It is not accessed or freed
+            // until all of them have completed, and it is leaked if that cannot be awaited.
+            unsafe { self.queue.submission().push_multiple(&entries) }.ok()?;
+            while self.queue.completion().len() < requests.len() {
+                let result = self.queue.submit_and_wait(requests.len());
+                if result.is_err_and(|error| error.kind() != std::io::ErrorKind::Interrupted) {
+                    std::mem::forget(buffer);
+                    return None;
+                }
+            }
+            self.last_buffer = buffer.freeze();
+            let mut results = vec![None; requests.len()];
+            for completion in self.queue.completion() {
+                let index = completion.user_data() as usize;
+                if usize::try_from(completion.result()) == Ok(ranges[index].len()) {
+                    results[index] = Some(self.last_buffer.slice(ranges[index].clone()));
+                }
+            }
+            Some(results)
         }
     }
-    (requests.iter())
-        .map(|request| request.file.read_range(request.offset, request.length))
-        .collect()
 }

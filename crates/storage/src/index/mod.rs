@@ -1,155 +1,244 @@
-//! The transfer index (R7): sorted vectors of recent entries in front of pages on disk.
+//! The transfer index (R7): a log-structured merge tree over secretly hashed keys, in which a lookup
+//! reads about one page. `docs/transfer-index.md` describes it, and `journal/transfer-index.md`
+//! compares the options.
 //!
-//! An id above its partition's highest flushed id cannot be on disk, so ascending ids are decided
-//! in memory. `journal/transfer-index.md` compares the options.
+//! It starts no thread. Its owner calls the three `run_*_step` methods, each from any thread.
 
-mod database;
+mod buffer;
+mod context;
 mod entry;
-mod flush;
-mod page;
-mod page_file;
-mod recent;
-mod view;
+mod filter;
+mod gap;
+mod histogram;
+mod history;
+mod interval;
+mod load;
+mod lookup;
+mod maintenance;
+mod manifest;
+mod merge;
+mod options;
+mod page_writer;
+mod paged_file;
+mod policy;
+mod prefill;
+mod statistics;
+mod table;
+mod table_writer;
+mod tree;
+mod version_1;
 
-use std::collections::VecDeque;
-use std::fs;
-use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
 
-use database::{Database, FlushedState};
-use delmora_types::{ChainLink, Slot};
-pub(crate) use entry::Entries;
-use flush::Writer;
-use page_file::PageFile;
-use parking_lot::{Mutex, RwLock};
-use recent::RecentEntries;
-pub(crate) use view::IndexView;
+use buffer::{EntryBuffer, Memtable};
+use context::Context;
+use delmora_types::{ChainLink, ChainState, IndexUpdate, Slot, TransferKey};
+use entry::{Entry, HashKey, KeyHash};
+pub use history::{HistoryAnswer, HistoryQuery};
+use history::{HistoryItem, UploadState};
+use interval::Interval;
+pub use load::KeyListSource;
+use load::PartialLoad;
+use lookup::LookupCache;
+use maintenance::MaintenanceState;
+use manifest::{Manifest, ManifestFiles};
+pub use options::IndexOptions;
+use parking_lot::{Mutex, MutexGuard};
+pub use statistics::IndexStatistics;
+use table::Table;
 
-use crate::error::WithPath;
-use crate::{Result, StorageError, files};
+use crate::file_system::Directory;
+use crate::{ColdStore, Result, StorageError};
 
-const DATABASE_FILE: &str = "v1.sqlite";
-const PAGE_FILE: &str = "v1.pages";
-/// At either count the writer must flush before it inserts. The entries take 7.7 MB.
-const MAX_RECENT_ENTRY_COUNT: usize = 192_000;
-const MAX_RECENT_SLOT_COUNT: usize = 768;
+/// The last slot that an index reflects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct IndexTip {
+    /// The link of that slot.
+    pub link: ChainLink,
+    /// The start of the next slot, or a lower bound. Entries that are retained for less are dead.
+    pub next_start_ms: u64,
+}
 
+impl From<&ChainState> for IndexTip {
+    fn from(state: &ChainState) -> Self {
+        Self {
+            link: state.get_link(),
+            next_start_ms: state.get_next_start_ms(),
+        }
+    }
+}
+
+/// What a lookup reads. Its lock is never held during I/O.
 struct State {
-    flushed: FlushedState,
-    /// The applied transfers that the pages lack.
-    recent: RecentEntries,
-    /// The links of the slots after `flushed.complete_link`.
-    recent_links: VecDeque<ChainLink>,
+    manifest: Arc<Manifest>,
+    /// The slots after the manifest's, if their flush is due.
+    frozen: Option<Arc<Memtable>>,
+    /// The slots after those.
+    active: Memtable,
+    cache: LookupCache,
+    /// The slots that each gap of `DiskIndex::loads` still lacks.
+    load_progress: Vec<(gap::Gap, Interval)>,
+    damaged_object: Option<HistoryItem>,
 }
 
-/// Who reads the database. Each has its own connection, so clients cannot delay execution.
-#[derive(Clone, Copy)]
-pub(crate) enum Caller {
-    Execution,
-    Client,
+impl State {
+    fn find_recent_entries(&self, hash: KeyHash) -> impl Iterator<Item = Entry> {
+        let frozen = self
+            .frozen
+            .iter()
+            .flat_map(move |memtable| memtable.find_entries(hash));
+        self.active.find_entries(hash).chain(frozen)
+    }
+
+    fn freeze_full_memtable(&mut self, context: &Context) {
+        if self.frozen.is_none() && self.active.exceeds_limit(1) {
+            let empty = Memtable::new(context, self.active.tip);
+            self.frozen = Some(Arc::new(std::mem::replace(&mut self.active, empty)));
+        }
+    }
+
+    fn publish_manifest(&mut self, context: &Context, manifest: Manifest) {
+        if manifest.tip != self.manifest.tip {
+            let is_flush = self
+                .frozen
+                .take()
+                .is_some_and(|frozen| frozen.tip == manifest.tip);
+            if !is_flush {
+                self.active = Memtable::new(context, manifest.tip);
+                self.cache = LookupCache::default();
+            }
+        }
+        self.manifest = Arc::new(manifest);
+        self.freeze_full_memtable(context);
+    }
 }
 
-pub(crate) struct DiskIndex {
-    state: RwLock<State>,
-    is_damaged: AtomicBool,
-    /// Indexed by [`Caller`].
-    readers: [Mutex<Database>; 2],
-    page_file: PageFile,
-    writer: Mutex<Writer>,
+/// The applied transfers of one chain. [`crate::Ledger`] owns one. Locks are taken in field order.
+pub struct DiskIndex {
+    context: Arc<Context>,
+    uploads: Mutex<UploadState>,
+    loads: Mutex<Vec<PartialLoad>>,
+    maintenance: Mutex<MaintenanceState>,
+    state: Mutex<State>,
 }
 
 impl DiskIndex {
-    /// Opens the index in `directory`. A damaged one is replaced by an empty one at `genesis_link`.
-    pub fn open(directory: &Path, genesis_link: ChainLink) -> Result<Self> {
-        match Self::open_database(directory, genesis_link) {
-            Err(StorageError::IndexUnavailable) => Self::create_empty(directory, genesis_link),
-            result => result,
-        }
-    }
-
-    /// Discards the index in `directory`, which must be closed, and opens an empty one.
-    pub fn create_empty(directory: &Path, genesis_link: ChainLink) -> Result<Self> {
-        tracing::warn!(directory = %directory.display(), "rebuilding the transfer index from the archive");
-        // The rename discards the database and its log in one step.
-        let discarded = directory.with_extension("discarded");
-        if discarded.exists() {
-            fs::remove_dir_all(&discarded).with_path(&discarded)?;
-        }
-        files::create_directory(directory).with_path(directory)?;
-        fs::rename(directory, &discarded).with_path(directory)?;
-        files::create_directory(directory).with_path(directory)?;
-        fs::remove_dir_all(&discarded).with_path(&discarded)?;
-        Self::open_database(directory, genesis_link)
-    }
-
-    fn open_database(directory: &Path, genesis_link: ChainLink) -> Result<Self> {
-        files::create_directory(directory).with_path(directory)?;
-        let connect = || Database::open(&directory.join(DATABASE_FILE));
-        let database = connect()?;
-        let flushed = database.read_state()?.unwrap_or(FlushedState {
-            complete_link: genesis_link,
-            last_link: genesis_link,
-            file_bytes: 0,
-            highest_ids: Default::default(),
-        });
-        Ok(Self {
-            page_file: PageFile::open(directory.join(PAGE_FILE), flushed.file_bytes)?,
-            state: RwLock::new(State {
-                flushed,
-                recent: RecentEntries::default(),
-                recent_links: VecDeque::new(),
-            }),
-            is_damaged: AtomicBool::new(false),
-            readers: [connect()?, connect()?].map(Mutex::new),
-            writer: Mutex::new(Writer::new(database)),
-        })
-    }
-
-    /// Returns the link of the last inserted slot.
-    pub fn get_link(&self) -> ChainLink {
-        let state = self.state.read();
-        *(state.recent_links.back()).unwrap_or(&state.flushed.complete_link)
-    }
-
-    /// Returns the link of the last slot that can have entries on disk.
-    pub fn get_last_link_on_disk(&self) -> ChainLink {
-        self.state.read().flushed.last_link
-    }
-
-    /// Returns the last slot whose entries are all on disk. A start replays the later ones.
-    pub fn get_flushed_slot(&self) -> Slot {
-        self.state.read().flushed.complete_link.slot
-    }
-
-    /// Returns whether a read has found damage, after which the index must be replaced.
-    pub fn is_damaged(&self) -> bool {
-        self.is_damaged.load(Ordering::Relaxed)
-    }
-
-    /// Returns whether memory is at its bound, so that a flush must precede the next insertion.
-    pub fn is_full(&self) -> bool {
-        let state = self.state.read();
-        state.recent.get_count() >= MAX_RECENT_ENTRY_COUNT
-            || state.recent_links.len() >= MAX_RECENT_SLOT_COUNT
-    }
-
-    /// Adds the applied transfers of the slot after [`Self::get_link`], without I/O.
-    pub fn insert_slot(&self, link: ChainLink, Entries(mut entries): Entries) {
-        let mut state = self.state.write();
-        // A replay includes slots of which some entries are on disk.
-        if link.slot <= state.flushed.last_link.slot {
-            entries.retain(|entry| {
-                Some(entry.id) > state.flushed.get_highest_ids(entry.partition).get_maximum()
+    /// Opens the index in the existing `directory`, and migrates one of version 1. Without a valid
+    /// manifest it is empty, at `genesis_tip`. A missing table becomes a gap.
+    pub fn open(
+        directory: Directory,
+        genesis_tip: IndexTip,
+        window_ms: u64,
+        options: IndexOptions,
+        cold_store: Option<ColdStore>,
+    ) -> Result<Self> {
+        let (files, stored) = ManifestFiles::open(&directory)?;
+        let stored = stored
+            .filter(|stored| stored.network_id == genesis_tip.link.chain_hash)
+            .unwrap_or_else(|| {
+                Manifest::new(
+                    HashKey([(); 2].map(|()| directory.generate_salt())),
+                    genesis_tip,
+                )
             });
-        }
-        state.recent.insert_entries(link.slot, &entries);
-        state.recent_links.push_back(link);
+        let context = Arc::new(Context {
+            directory,
+            cold_store,
+            options,
+            window_ms,
+            hash_key: stored.hash_key,
+            counters: Default::default(),
+        });
+        let manifest =
+            stored.convert_tables(|descriptor| Table::open(&context, descriptor.clone(), None))?;
+        let index = Self {
+            uploads: Mutex::default(),
+            loads: Mutex::default(),
+            maintenance: Mutex::new(MaintenanceState::new(files)),
+            state: Mutex::new(State {
+                active: Memtable::new(&context, manifest.tip),
+                frozen: None,
+                manifest: Arc::new(manifest),
+                cache: LookupCache::default(),
+                load_progress: Vec::new(),
+                damaged_object: None,
+            }),
+            context,
+        };
+        let mut maintenance = index.lock_maintenance();
+        // Every change reads the filters that are due.
+        maintenance.change_manifest(|_| ());
+        maintenance.discard_lost_tables();
+        drop(maintenance);
+        index.migrate_version_1()?;
+        Ok(index)
     }
 
-    fn record_damage<T>(&self, result: Result<T>) -> Result<T> {
-        if matches!(result, Err(StorageError::IndexUnavailable)) {
-            self.is_damaged.store(true, Ordering::Relaxed);
-        }
-        result
+    /// Returns the last inserted slot.
+    pub fn get_tip(&self) -> IndexTip {
+        self.state.lock().active.tip
+    }
+
+    /// Returns the last slot that is in tables. A start inserts the later ones again.
+    pub fn get_flushed_slot(&self) -> Slot {
+        self.state.lock().manifest.tip.link.slot
+    }
+
+    /// Returns whether `slot` is no further ahead than the memtables can be at a crash.
+    pub fn can_replay_through(&self, slot: Slot) -> bool {
+        slot <= self.get_flushed_slot() + 4 * self.context.options.flush_slot_count
+    }
+
+    /// Adds the key list of the slot after [`Self::get_tip`], without I/O.
+    pub fn insert_slot(&self, tip: IndexTip, updates: &[IndexUpdate]) {
+        let mut buffer = EntryBuffer::new(Interval::FULL, Interval::from_value(tip.link.slot.0));
+        buffer.entries.reserve(updates.len());
+        buffer.add_updates(&self.context, &tip, updates, Interval::FULL);
+        self.context
+            .counters
+            .insertion_count
+            .add(updates.len() as u64);
+        let mut state = self.state.lock();
+        assert_eq!(
+            tip.link.slot,
+            state.active.tip.link.slot.next(),
+            "slots are inserted in order"
+        );
+        state.active.insert_slot(tip, &buffer);
+        state.cache.remove_results(&buffer.entries);
+        state.freeze_full_memtable(&self.context);
+    }
+
+    /// Advances to the later `tip`. The slots after [`Self::get_flushed_slot`] become a gap, and
+    /// lookups fail with `IndexUnavailable` until its live entries are loaded.
+    pub fn skip_to(&self, tip: IndexTip) {
+        self.lock_maintenance()
+            .change_manifest(|manifest| manifest.skip_to(tip));
+    }
+
+    /// Returns to the earlier `tip`, as after the loss of the newest blocks. It must precede all
+    /// insertions, lookups and steps.
+    pub fn rewind_to(&self, tip: IndexTip) {
+        self.lock_maintenance()
+            .discard_tables(|manifest| manifest.rewind_to(tip));
+    }
+
+    fn get_manifest(&self) -> Arc<Manifest> {
+        self.state.lock().manifest.clone()
+    }
+
+    fn lock_complete_state(&self) -> Result<MutexGuard<'_, State>> {
+        Some(self.state.lock())
+            .filter(|state| !state.manifest.has_live_gap())
+            .ok_or(StorageError::IndexUnavailable)
+    }
+
+    /// Returns the index and the hash of each key.
+    fn hash_keys(&self, keys: &[TransferKey]) -> Vec<(usize, KeyHash)> {
+        (keys
+            .iter()
+            .map(|key| self.context.hash_key.compute_hash(key))
+            .enumerate())
+        .collect()
     }
 }

@@ -1,9 +1,9 @@
 //! Checks of the assertions that peers ask this validator to attest (R9).
 
-use delmora_types::{AbsenceClaim, Assertion};
+use delmora_types::{AbsenceClaim, Assertion, IndexEntry};
 
 use super::LedgerReader;
-use crate::Result;
+use crate::{HistoryAnswer, HistoryQuery, Result};
 
 impl LedgerReader {
     /// Returns whether the finalized chain shows that `assertion` holds.
@@ -25,15 +25,31 @@ impl LedgerReader {
             .get_configuration()
             .get_parameters()
             .deduplication_window_ms;
-        let is_past_deadline = |claim: &AbsenceClaim| {
+        let build_query = |claim: &AbsenceClaim| {
             let deadline_ms = match window_ms {
                 Some(window_ms) => claim.key.get_deadline_ms(claim.expires_at_ms, window_ms),
                 None => Some(claim.expires_at_ms).filter(|expires_at_ms| *expires_at_ms > 0),
             };
-            deadline_ms.is_some_and(|deadline_ms| deadline_ms < state.get_next_start_ms())
+            (deadline_ms? < state.get_next_start_ms()).then_some(HistoryQuery {
+                key: claim.key,
+                deadline_ms,
+            })
         };
-        let keys: Vec<_> = claims.iter().map(|claim| claim.key).collect();
-        Ok(claims.iter().all(is_past_deadline)
-            && self.look_up_transfers(&keys)?.iter().all(Option::is_none))
+        let Some(queries) = claims.iter().map(build_query).collect::<Option<Vec<_>>>() else {
+            return Ok(false);
+        };
+        for (query, answer) in queries.iter().zip(self.look_up_history(&queries)?) {
+            let is_absent = match answer {
+                HistoryAnswer::Absent => true,
+                HistoryAnswer::Applied(entry) if entry.retain_until_ms != IndexEntry::PERMANENT => {
+                    Some(self.read_certified_header(entry.slot)?.0.timestamp_ms) > query.deadline_ms
+                }
+                _ => false,
+            };
+            if !is_absent {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }

@@ -2,8 +2,8 @@
 
 mod assertions;
 mod eviction;
+mod index;
 mod reader;
-mod replay;
 mod shared;
 mod stager;
 
@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, ExecutedBlock, FinalizedBlock, Genesis, Slot,
+    TransferIndex,
 };
+pub use index::open_index;
 use parking_lot::{Mutex, RwLock};
 pub use reader::LedgerReader;
 use shared::{Shared, Tail};
@@ -21,7 +23,7 @@ pub use stager::BatchStager;
 
 use crate::archive::{ArchiveWriter, SLOTS_PER_SEGMENT, Staging, get_segment_number};
 use crate::error::WithPath;
-use crate::index::{Caller, DiskIndex, IndexView};
+use crate::index::IndexOptions;
 use crate::worker::Worker;
 use crate::{ArchiveReader, ColdStoreConfig, DataDirectory, Result, StorageError};
 
@@ -38,6 +40,8 @@ pub struct LedgerOptions {
     pub sync_interval: Duration,
     /// Without one, every segment stays local.
     pub cold_store: Option<ColdStoreConfig>,
+    /// The memory and table sizes of the transfer index.
+    pub index: IndexOptions,
 }
 
 impl Default for LedgerOptions {
@@ -45,6 +49,7 @@ impl Default for LedgerOptions {
         Self {
             sync_interval: Duration::from_millis(500),
             cold_store: None,
+            index: IndexOptions::default(),
         }
     }
 }
@@ -75,8 +80,12 @@ impl Ledger {
             unsynced_blocks: VecDeque::new(),
         };
         let shared = Arc::new(Shared {
-            execution_lock: Mutex::default(),
-            index: RwLock::default(),
+            index: open_index(
+                data_directory,
+                genesis,
+                options.index,
+                archive.cold_store.as_deref().cloned(),
+            )?,
             archive_writer: Mutex::new(archive_writer),
             tail: RwLock::new(tail),
             corrupt_slots: Mutex::default(),
@@ -84,34 +93,36 @@ impl Ledger {
             staging,
             archive,
             genesis: genesis.clone(),
-            data_directory: data_directory.clone(),
+            _data_directory: data_directory.clone(),
         });
-        shared.open_index()?;
-        if let Err(error) = shared.restore_index() {
-            tracing::warn!(%error, "the transfer index is behind the archive");
-        }
+        let state = shared.read_state(durable_slot)?;
+        shared.align_index(&state);
 
-        let spawn_worker = |name, interval, run_task: fn(&Shared) -> Result<()>| {
+        let spawn_worker = |name, interval, run_task: fn(&Shared) -> Result<bool>| {
             let shared = shared.clone();
             Worker::spawn(name, interval, move || run_task(&shared))
                 .with_path(data_directory.get_path())
         };
         let mut workers = vec![
             spawn_worker("archive-sync", options.sync_interval, |shared| {
-                shared.sync_archive().map(drop)
+                shared.sync_archive().map(|_| false)
             })?,
-            spawn_worker("index-flush", options.sync_interval, Shared::maintain_index)?,
+            spawn_worker("index-merge", options.sync_interval, Shared::maintain_index)?,
+            spawn_worker("index-refill", options.sync_interval, Shared::refill_index)?,
+            spawn_worker(
+                "index-history",
+                options.sync_interval * EVICTION_INTERVAL_FACTOR,
+                |shared| shared.index.run_history_step().map(|()| false),
+            )?,
         ];
         if options.cold_store.is_some() {
             let interval = options.sync_interval * EVICTION_INTERVAL_FACTOR;
-            workers.push(spawn_worker(
-                "cold-store",
-                interval,
-                Shared::evict_segments,
-            )?);
+            workers.push(spawn_worker("cold-store", interval, |shared| {
+                shared.evict_segments().map(|()| false)
+            })?);
         }
         Ok(Self {
-            state: shared.read_state(durable_slot)?,
+            state,
             shared,
             _workers: workers,
         })
@@ -137,14 +148,12 @@ impl Ledger {
 
     /// Returns the link that `block` would yield, or `None` unless it is the next slot's.
     pub fn speculate_block(&mut self, block: &Block) -> Option<ChainLink> {
-        let (index, parent_slot) = (self.shared.get_index().ok()?, self.state.get_link().slot);
-        if block.get_header().slot != parent_slot.next() || index.get_link().slot < parent_slot {
+        if block.get_header().slot != self.state.get_link().slot.next() {
             return None;
         }
-        let view = IndexView::new(&index, Caller::Execution, parent_slot);
         Some(
             self.state
-                .execute_block(block, &view)
+                .execute_block(block, &self.shared.index)
                 .ok()?
                 .state
                 .get_link(),
@@ -156,7 +165,6 @@ impl Ledger {
     /// After an error nothing was appended; `Corrupt` means that the named slot needs a repair first.
     pub fn append_block(&mut self, certified: CertifiedBlock) -> Result<Arc<FinalizedBlock>> {
         let shared = &*self.shared;
-        let _guard = shared.execution_lock.lock();
         let (parent, found) = (shared.get_last_link(), certified.block.get_header().slot);
         if found != parent.slot.next() {
             return Err(StorageError::UnexpectedSlot {
@@ -174,24 +182,11 @@ impl Ledger {
         if self.is_tail_full() {
             shared.sync_archive()?;
         }
-        let index_block = |certified| {
-            shared.restore_index()?;
-            let index = shared.get_index()?;
-            shared.reserve_index_memory(&index)?;
-            let (finalized, executed) =
-                shared.execute_block(&index, Caller::Execution, &self.state, certified)?;
-            index.insert_slot(
-                finalized.link,
-                replay::collect_applied_entries(&finalized, &executed.index_updates),
-            );
-            Ok((Arc::new(finalized), executed.state))
-        };
-        let (finalized, state) = match index_block(certified.clone()) {
-            // The first attempt found damage, so the second rebuilds the index.
-            Err(StorageError::IndexUnavailable) => index_block(certified),
-            result => result,
-        }?;
-        self.state = state;
+        shared.reserve_index_memory()?;
+        let (finalized, executed) = execute_block(&shared.index, &self.state, certified)?;
+        (shared.index).insert_slot((&executed.state).into(), &executed.index_updates);
+        let finalized = Arc::new(finalized);
+        self.state = executed.state;
         let mut tail = shared.tail.write();
         if tail.links.len() as u64 == shared.genesis.get_parameters().window {
             tail.links.pop_front();
@@ -225,27 +220,20 @@ impl Drop for Ledger {
     }
 }
 
-impl Shared {
-    /// Executes `certified` on the index as it was after `parent`, and returns the new entries.
-    fn execute_block(
-        &self,
-        index: &DiskIndex,
-        caller: Caller,
-        parent: &ChainState,
-        certified: CertifiedBlock,
-    ) -> Result<(FinalizedBlock, ExecutedBlock)> {
-        let header = certified.block.get_header();
-        if certified.certificate.check_header(header).is_err() {
-            return Err(StorageError::WrongBlock { slot: header.slot });
-        }
-        if index.get_link().slot < parent.get_link().slot {
-            return Err(StorageError::IndexUnavailable);
-        }
-        let view = IndexView::new(index, caller, parent.get_link().slot);
-        let executed = parent.execute_block(&certified.block, &view)?;
-        Ok((executed.to_finalized(certified.certificate), executed))
+fn execute_block(
+    index: &impl TransferIndex<Error = StorageError>,
+    parent: &ChainState,
+    certified: CertifiedBlock,
+) -> Result<(FinalizedBlock, ExecutedBlock)> {
+    let header = certified.block.get_header();
+    if certified.certificate.check_header(header).is_err() {
+        return Err(StorageError::WrongBlock { slot: header.slot });
     }
+    let executed = parent.execute_block(&certified.block, index)?;
+    Ok((executed.to_finalized(certified.certificate), executed))
+}
 
+impl Shared {
     /// Returns the state after the archived `slot`.
     fn read_state(&self, slot: Slot) -> Result<ChainState> {
         if self.genesis.get_protocol_version() == 1 {
@@ -268,7 +256,7 @@ impl Shared {
         let Some(cold_store) = &self.archive.cold_store else {
             return Ok(());
         };
-        let flushed_slot = self.get_index()?.get_flushed_slot();
+        let flushed_slot = self.index.get_flushed_slot();
         self.record_corruption(eviction::evict_segments(
             &self.archive,
             cold_store,

@@ -8,13 +8,26 @@ use delmora_types::{
 };
 
 use super::shared::Shared;
-use crate::index::{Caller, IndexView};
 use crate::{Result, SLOTS_PER_SEGMENT, StorageError};
 
 /// A handle that sees every block whose [`super::Ledger::append_block`] has returned. Methods named
 /// `get_*` do no I/O; the others can block on the disk or the cold store. No read returns damaged data.
 #[derive(Clone)]
 pub struct LedgerReader(pub(super) Arc<Shared>);
+
+/// The entries that were applied through a slot.
+struct EarlierIndex<'a>(&'a LedgerReader, Slot);
+
+impl delmora_types::TransferIndex for EarlierIndex<'_> {
+    type Error = StorageError;
+
+    fn find_entries(&self, keys: &[TransferKey]) -> Result<Vec<Option<IndexEntry>>> {
+        let entries = self.0.look_up_transfers(keys)?.into_iter();
+        Ok(entries
+            .map(|entry| entry.filter(|entry| entry.slot <= self.1))
+            .collect())
+    }
+}
 
 impl LedgerReader {
     /// Returns the last appended slot, or 0.
@@ -73,17 +86,6 @@ impl LedgerReader {
         }
     }
 
-    /// Returns the entry of each applied transfer among `keys`. The slot of an entry is readable.
-    pub fn look_up_transfers(&self, keys: &[TransferKey]) -> Result<Vec<Option<IndexEntry>>> {
-        let index = self.0.get_index()?;
-        // An append inserts into the index before it extends the tail.
-        let last_slot = self.get_last_slot();
-        if index.get_link().slot < last_slot {
-            return Err(StorageError::IndexUnavailable);
-        }
-        IndexView::new(&index, Caller::Client, last_slot).find_entries(keys)
-    }
-
     /// Durably replaces a corrupt block by `certified`, whose certificate the caller has verified.
     /// Its outcomes are computed again from the index. Does nothing if the stored block is intact.
     /// Fails with `Corrupt` for an earlier slot if that one must be repaired first.
@@ -100,21 +102,8 @@ impl LedgerReader {
     fn replace_block(&self, certified: CertifiedBlock) -> Result<()> {
         let slot = certified.block.get_header().slot;
         let parent = self.0.read_link(slot.saturating_sub(1))?;
-        let is_index_ready = || {
-            self.0
-                .get_index()
-                .is_ok_and(|index| index.get_link().slot >= parent.slot)
-        };
-        if !is_index_ready() {
-            let _guard = self.0.execution_lock.lock();
-            // The replay is expected to stop at `slot`.
-            self.0
-                .restore_index()
-                .or_else(|error| is_index_ready().then_some(()).ok_or(error))?;
-        }
-        let (finalized, _) = self.0.execute_block(
-            &*self.0.get_index()?,
-            Caller::Client,
+        let (finalized, _) = super::execute_block(
+            &EarlierIndex(self, parent.slot),
             &self.0.read_state(parent.slot)?,
             certified,
         )?;

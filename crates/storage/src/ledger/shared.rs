@@ -32,10 +32,7 @@ impl Tail {
 
 /// Locks are taken in the order of the fields.
 pub(super) struct Shared {
-    /// Held to add a slot to the index, by an append or by a replay.
-    pub execution_lock: Mutex<()>,
-    /// `None` only while a damaged index is being replaced.
-    pub index: RwLock<Option<DiskIndex>>,
+    pub index: DiskIndex,
     pub archive_writer: Mutex<ArchiveWriter>,
     pub tail: RwLock<Tail>,
     pub corrupt_slots: Mutex<BTreeSet<Slot>>,
@@ -44,7 +41,7 @@ pub(super) struct Shared {
     pub archive: ArchiveReader,
     pub genesis: Genesis,
     /// Last, so that the lock is released after the index has closed.
-    pub data_directory: DataDirectory,
+    pub _data_directory: DataDirectory,
 }
 
 impl Shared {

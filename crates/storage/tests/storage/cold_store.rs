@@ -147,25 +147,6 @@ fn unmounted_directory_receives_nothing_and_blocks_no_restart() {
 }
 
 #[test]
-fn segments_that_the_index_has_not_flushed_stay_local() {
-    let mut fixture = Fixture::new();
-    fixture.extend_ledger(&mut fixture.open_manual_ledger(), 1_100, 1);
-    // The rebuild stops at slot 513, after a flush through slot 256.
-    flip_byte(&fixture.get_segment_path(513), FIRST_RECORD_OFFSET + 100);
-    fs::remove_dir_all(fixture.get_data_path().join("index")).unwrap();
-    let ledger = fixture.open_ledger(Some(build_directory_config(&fixture, 0)));
-    std::thread::sleep(EVICTION_WAIT);
-    assert!(fixture.get_segment_path(257).exists());
-
-    let reader = ledger.get_reader();
-    reader
-        .repair_block(fixture.get_certified_block(513))
-        .unwrap();
-    wait_until(|| !fixture.get_segment_path(513).exists());
-    fixture.check_reader(&reader);
-}
-
-#[test]
 fn silent_store_blocks_neither_appends_nor_shutdown_and_loses_nothing() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut config = build_s3_config(listener.local_addr().unwrap().port());

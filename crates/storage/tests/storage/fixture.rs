@@ -1,6 +1,6 @@
 //! A ledger in a temporary directory, and an in-memory model of what it must hold.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -67,6 +67,7 @@ impl Fixture {
     /// Opens a ledger whose background threads never run.
     pub fn open_manual_ledger(&self) -> Ledger {
         self.try_open(LedgerOptions {
+            index: Default::default(),
             sync_interval: Duration::from_secs(86_400),
             cold_store: None,
         })
@@ -76,6 +77,7 @@ impl Fixture {
     /// Opens a ledger whose background threads run almost continuously.
     pub fn open_ledger(&self, cold_store: Option<ColdStoreConfig>) -> Ledger {
         self.try_open(LedgerOptions {
+            index: Default::default(),
             sync_interval: Duration::from_millis(5),
             cold_store,
         })
@@ -195,13 +197,6 @@ pub fn flip_byte(path: &Path, offset: u64) {
     let mut byte = [0];
     file.read_exact_at(&mut byte, offset).unwrap();
     file.write_all_at(&[!byte[0]], offset).unwrap();
-}
-
-pub fn copy_directory(source: &Path, destination: &Path) {
-    fs::create_dir(destination).unwrap();
-    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
-        fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
-    }
 }
 
 #[track_caller]

@@ -3,10 +3,8 @@
 use std::env;
 use std::process::Command;
 
-use delmora_storage::StorageError;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::fixture::Fixture;
 use crate::staging::{get_batches, get_segment_bytes, prepare_ledger, stage_batches};
 
 const CHILD_VARIABLE: &str = "DELMORA_TEST_IS_CHILD";
@@ -42,38 +40,6 @@ fn limit_file_size<T>(limit_bytes: u64, operation: impl FnOnce() -> T) -> T {
     let result = operation();
     setrlimit(Resource::Fsize, original).unwrap();
     result
-}
-
-#[test]
-fn failed_index_flush_changes_no_answer_and_can_be_retried() {
-    run_in_child_process(|| {
-        let mut fixture = Fixture::new();
-        let (mut page_failure_count, mut database_failure_count) = (0, 0);
-        let mut ledger = fixture.open_manual_ledger();
-        // The append after each of these block counts flushes.
-        for block_count in [768, 511] {
-            fixture.extend_ledger(&mut ledger, block_count, 10);
-            fixture.generate_blocks(1, 0);
-            let certified = fixture.get_certified_block(fixture.blocks.len() as u64);
-            for attempt in 0.. {
-                match limit_file_size(attempt * 12_288, || ledger.append_block(certified.clone())) {
-                    Ok(_) => break,
-                    Err(StorageError::Io { .. }) => page_failure_count += 1,
-                    Err(StorageError::Index(_)) => database_failure_count += 1,
-                    Err(error) => panic!("attempt {attempt}: {error}"),
-                }
-                if attempt % 3 == 2 {
-                    drop(ledger);
-                    ledger = fixture.open_manual_ledger();
-                }
-                assert!(fixture.is_index_correct(&ledger.get_reader()).unwrap());
-            }
-        }
-        assert!(page_failure_count > 5 && database_failure_count > 5);
-        fixture.extend_ledger(&mut ledger, 10, 100);
-        drop(ledger);
-        fixture.check_reader(&fixture.open_manual_ledger().get_reader());
-    });
 }
 
 #[test]

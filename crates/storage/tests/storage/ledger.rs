@@ -8,9 +8,7 @@ use delmora_types::{Outcome, Slot};
 use proptest::prelude::*;
 
 use crate::chain::{GENESIS_TIME_MS, build_block, build_body};
-use crate::fixture::{
-    FIRST_RECORD_OFFSET, Fixture, assert_corrupt, copy_directory, flip_byte, wait_until,
-};
+use crate::fixture::{FIRST_RECORD_OFFSET, Fixture, assert_corrupt, flip_byte, wait_until};
 
 #[test]
 fn outcomes_match_the_model_across_flushes_and_restarts() {
@@ -43,8 +41,7 @@ fn append_flushes_by_itself_when_the_background_threads_lag() {
     fixture.append_missing_blocks(&mut ledger);
     assert!(ledger.get_reader().get_durable_slot() >= Slot(30));
     fixture.check_reader(&ledger.get_reader());
-    let log_path = fixture.get_data_path().join("index/v1.sqlite-wal");
-    assert!(log_path.metadata().unwrap().len() > 1_000_000);
+    assert!(ledger.get_reader().get_index_statistics().table_count > 0);
 }
 
 #[test]
@@ -215,95 +212,6 @@ fn missing_segment_is_repaired_in_slot_order() {
             .unwrap();
     }
     fixture.check_reader(&reader);
-}
-
-#[test]
-fn index_replay_waits_for_the_repair_of_a_corrupt_block() {
-    let mut fixture = Fixture::new();
-    fixture.extend_ledger(&mut fixture.open_manual_ledger(), 10, 50);
-    flip_byte(&fixture.get_segment_path(1), FIRST_RECORD_OFFSET + 100);
-    let mut ledger = fixture.open_manual_ledger();
-    let reader = ledger.get_reader();
-    assert_eq!(
-        (reader.get_last_slot(), reader.get_corrupt_slots()),
-        (Slot(10), vec![Slot(1)])
-    );
-    assert!(matches!(
-        fixture.is_index_correct(&reader),
-        Err(StorageError::IndexUnavailable)
-    ));
-    fixture.generate_blocks(1, 50);
-    assert_corrupt(ledger.append_block(fixture.get_certified_block(11)), 1);
-    reader.repair_block(fixture.get_certified_block(1)).unwrap();
-    fixture.append_missing_blocks(&mut ledger);
-    fixture.check_reader(&reader);
-}
-
-#[test]
-fn index_that_is_missing_or_ahead_of_the_archive_is_rebuilt() {
-    let mut fixture = Fixture::new();
-    fixture.extend_ledger(&mut fixture.open_manual_ledger(), 100, 20);
-    let (archive_path, backup_path) = (
-        fixture.get_data_path().join("archive"),
-        fixture.directory.path().join("backup"),
-    );
-    copy_directory(&archive_path, &backup_path);
-    fixture.extend_ledger(&mut fixture.open_manual_ledger(), 1_000, 20);
-    fs::remove_dir_all(&archive_path).unwrap();
-    fs::rename(backup_path, archive_path).unwrap();
-    let mut ledger = fixture.open_manual_ledger();
-    assert_eq!(ledger.get_reader().get_last_slot(), Slot(100));
-    fixture.extend_ledger(&mut ledger, 0, 0);
-    drop(ledger);
-    fs::remove_dir_all(fixture.get_data_path().join("index")).unwrap();
-    assert!(
-        fixture
-            .is_index_correct(&fixture.open_manual_ledger().get_reader())
-            .unwrap()
-    );
-}
-
-#[test]
-fn flipped_index_byte_never_changes_an_answer() {
-    let mut fixture = Fixture::new();
-    fixture.extend_ledger(&mut fixture.open_manual_ledger(), 800, 1);
-    let database_path = fixture.get_data_path().join("index/v1.sqlite");
-    let original = fs::read(&database_path).unwrap();
-    // The file header, the page headers, and the cells at the end of the first pages.
-    let offsets = (0..6).flat_map(|page| {
-        [0, 4, 9, 18, 29, 2_000, 4_080, 4_094].map(|offset| page * 4_096 + offset)
-    });
-    let mut detected_count = 0;
-    for offset in offsets {
-        fs::write(&database_path, &original).unwrap();
-        flip_byte(&database_path, offset);
-        let ledger = fixture.open_ledger(None);
-        let reader = ledger.get_reader();
-        wait_until(|| match fixture.is_index_correct(&reader) {
-            Err(StorageError::IndexUnavailable) => {
-                detected_count += 1;
-                false
-            }
-            result => {
-                assert!(result.unwrap(), "offset {offset}");
-                true
-            }
-        });
-    }
-    assert!(detected_count > 0);
-}
-
-#[test]
-fn append_rebuilds_an_index_that_it_finds_damaged() {
-    let mut fixture = Fixture::new();
-    fixture.extend_ledger(&mut fixture.open_manual_ledger(), 800, 20);
-    let database_path = fixture.get_data_path().join("index/v1.sqlite");
-    for offset in (6 * 4_096..database_path.metadata().unwrap().len()).step_by(4_096) {
-        flip_byte(&database_path, offset + 2_000);
-    }
-    let mut ledger = fixture.open_manual_ledger();
-    fixture.extend_ledger(&mut ledger, 5, 500);
-    assert!(fixture.is_index_correct(&ledger.get_reader()).unwrap());
 }
 
 #[test]

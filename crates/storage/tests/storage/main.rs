@@ -5,7 +5,6 @@ mod cold_store;
 mod data_directory;
 mod fixture;
 mod full_disk;
-mod index;
 mod ledger;
 mod s3;
 mod samples;

@@ -1,0 +1,158 @@
+//! Entries in memory, on their way to a table.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use delmora_types::{IndexUpdate, MemberId, TransferKey};
+use hashbrown::HashTable;
+
+use super::entry::{Entry, EntrySorter, KeyHash};
+use super::interval::Interval;
+use super::table::{Bounds, Descriptor};
+use super::table_writer::{NewTable, TableWriter};
+use super::{Context, IndexTip};
+use crate::Result;
+
+/// For each member, the latest time of a UUIDv7 that was ahead of the chain when it was inserted.
+/// Such ids stay out of [`Bounds::latest_id_time_ms`], so they cost only their own member reads.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct FutureIds(BTreeMap<MemberId, u64>);
+
+impl FutureIds {
+    /// Returns a time such that only tables with at least that `latest_id_time_ms` can hold `key`.
+    pub fn get_ordered_time_ms(&self, key: &TransferKey) -> u64 {
+        (key.get_time_ms())
+            .filter(|time_ms| Some(time_ms) > self.0.get(&key.debtor_member))
+            .unwrap_or(0)
+    }
+
+    pub fn add_all(&mut self, other: &Self) {
+        (other.0.iter()).for_each(|(member, time_ms)| self.add_id(*member, *time_ms));
+    }
+
+    fn add_id(&mut self, member: MemberId, time_ms: u64) {
+        let latest_ms = self.0.entry(member).or_default();
+        *latest_ms = time_ms.max(*latest_ms);
+    }
+}
+
+/// Unsorted entries.
+pub(super) struct EntryBuffer {
+    pub entries: Vec<Entry>,
+    pub bounds: Bounds,
+    pub future_ids: FutureIds,
+}
+
+impl EntryBuffer {
+    pub fn new(positions: Interval, slots: Interval) -> Self {
+        Self {
+            entries: Vec::new(),
+            bounds: Bounds {
+                positions,
+                slots,
+                latest_id_time_ms: 0,
+            },
+            future_ids: FutureIds::default(),
+        }
+    }
+
+    /// Adds those of `updates` that lie in the buffer's positions and in `retention`.
+    pub fn add_updates(
+        &mut self,
+        context: &Context,
+        tip: &IndexTip,
+        updates: &[IndexUpdate],
+        retention: Interval,
+    ) {
+        for IndexUpdate { key, entry } in updates {
+            let entry = Entry::new(context.hash_key.compute_hash(key), entry);
+            if !self.bounds.positions.contains(entry.get_position())
+                || !retention.contains(entry.get_retention_ms())
+            {
+                continue;
+            }
+            self.entries.push(entry);
+            let time_ms = key.get_time_ms().unwrap_or(0);
+            if time_ms > tip.link.window_start_ms {
+                self.future_ids.add_id(key.debtor_member, time_ms);
+            } else {
+                self.bounds.latest_id_time_ms = time_ms.max(self.bounds.latest_id_time_ms);
+            }
+        }
+    }
+
+    pub fn write_table(&self, context: &Arc<Context>) -> Result<Option<NewTable>> {
+        if self.entries.is_empty() {
+            return Ok(None);
+        }
+        let plan = Descriptor::plan_table(context, self.bounds, self.entries.len() as u64, true);
+        let mut writer = TableWriter::create(context, plan)?;
+        writer.append_entries(
+            EntrySorter::new(context.window_ms).sort_entries(&self.entries, self.bounds.positions),
+        )?;
+        writer.finish_table()
+    }
+}
+
+/// The searchable entries of the slots after the last flush.
+pub(super) struct Memtable {
+    pub buffer: EntryBuffer,
+    /// The last inserted slot.
+    pub tip: IndexTip,
+    entry_indexes: HashTable<u32>,
+    flush_entry_count: u64,
+    flush_slot_count: u64,
+}
+
+impl Memtable {
+    /// Returns an empty memtable for the slots after `tip`.
+    pub fn new(context: &Context, tip: IndexTip) -> Self {
+        let options = &context.options;
+        let mut buffer =
+            EntryBuffer::new(Interval::FULL, Interval::from_value(tip.link.slot.0 + 1));
+        // Growth would copy and rehash on the thread that executes blocks.
+        let capacity = options.flush_entry_count as usize * 11 / 10;
+        buffer.entries.reserve(capacity);
+        Self {
+            buffer,
+            tip,
+            entry_indexes: HashTable::with_capacity(capacity),
+            flush_entry_count: context.draw_flush_entry_count(),
+            flush_slot_count: options.flush_slot_count,
+        }
+    }
+
+    pub fn insert_slot(&mut self, tip: IndexTip, slot_buffer: &EntryBuffer) {
+        let EntryBuffer {
+            entries,
+            bounds,
+            future_ids,
+        } = &mut self.buffer;
+        for entry in &slot_buffer.entries {
+            let get_position = |index: &u32| entries[*index as usize].get_position();
+            (self.entry_indexes).insert_unique(
+                entry.get_position(),
+                entries.len() as u32,
+                get_position,
+            );
+            entries.push(*entry);
+        }
+        *bounds = bounds.get_hull(slot_buffer.bounds);
+        future_ids.add_all(&slot_buffer.future_ids);
+        self.tip = tip;
+    }
+
+    /// Returns whether it holds `factor` times the entries or slots at which a flush is due.
+    pub fn exceeds_limit(&self, factor: u64) -> bool {
+        self.buffer.entries.len() as u64 > factor * self.flush_entry_count
+            || self.tip.link.slot.0 + 1 - self.buffer.bounds.slots.first
+                >= factor * self.flush_slot_count
+    }
+
+    pub fn find_entries(&self, hash: KeyHash) -> impl Iterator<Item = Entry> {
+        (self.entry_indexes.iter_hash(hash.get_position()))
+            .map(|index| self.buffer.entries[*index as usize])
+            .filter(move |entry| entry.get_hash() == hash)
+    }
+}

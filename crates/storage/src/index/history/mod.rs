@@ -1,0 +1,158 @@
+//! History: the entries that have left the window, in immutable tables without filters.
+//!
+//! The manifest lists the newest tables. Older ones are listed by catalogs, which are files like the
+//! tables and are in turn listed by catalogs, so the manifest does not grow with the chain's age.
+
+mod cold;
+mod search;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub(super) use cold::UploadState;
+pub use search::{HistoryAnswer, HistoryQuery};
+
+use super::DiskIndex;
+use super::entry::HashKey;
+use super::gap::Gap;
+use super::interval::Interval;
+use super::maintenance::Maintenance;
+use super::page_writer::PageWriter;
+use super::paged_file::{Layout, PAYLOAD_BYTES};
+use super::table::{Descriptor, Table};
+use crate::checksum::{decode_checked, encode_checked};
+use crate::{Result, StorageError};
+
+/// A catalog lists this many times `merge_factor` items.
+const CATALOG_SIZE_FACTOR: u64 = 8;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct HistoryItem {
+    /// 0 for a table. A catalog is one level above its items.
+    pub level: u8,
+    /// An item that was adopted from the cold store has the key of an earlier index.
+    pub hash_key: HashKey,
+    /// A catalog's describes the entries of all its items.
+    pub descriptor: Descriptor,
+}
+
+impl AsRef<Descriptor> for HistoryItem {
+    fn as_ref(&self) -> &Descriptor {
+        &self.descriptor
+    }
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct History {
+    pub items: Vec<HistoryItem>,
+    /// Files that were replaced by gaps. Catalogs are immutable, so they still list them.
+    lost_ids: Vec<u64>,
+}
+
+impl History {
+    pub fn overlaps(&self, retention: Interval) -> bool {
+        (self.items.iter()).any(|item| item.descriptor.retention.overlaps(retention))
+    }
+}
+
+fn read_catalog(catalog: &Table) -> Result<Vec<HistoryItem>> {
+    let mut bytes = Vec::new();
+    (catalog.file).scan_pages(0..catalog.descriptor.layout.page_count, |_, payload| {
+        bytes.extend_from_slice(payload);
+        Ok(())
+    })?;
+    decode_checked(&bytes).ok_or(StorageError::IndexUnavailable)
+}
+
+impl DiskIndex {
+    /// Moves the manifest's items of one level to a catalog, if there are enough.
+    pub(super) fn write_catalog(&self, maintenance: &mut Maintenance<'_>) -> Result<()> {
+        let (context, manifest) = (&self.context, self.get_manifest());
+        let mut items: Vec<_> = manifest.history.items.iter().collect();
+        items.sort_by_key(|item| item.level);
+        let mut levels = items.chunk_by(|left, right| left.level == right.level);
+        let Some(items) = levels
+            .find(|items| items.len() as u64 >= CATALOG_SIZE_FACTOR * context.options.merge_factor)
+        else {
+            return Ok(());
+        };
+        let bytes = encode_checked(&items);
+        let payloads = bytes.chunks(PAYLOAD_BYTES);
+        let layout = Layout::new(context.directory.generate_salt(), payloads.len() as u64);
+        let mut writer = PageWriter::create(context, layout.id, layout)?;
+        payloads
+            .into_iter()
+            .try_for_each(|payload| writer.append_page(payload))?;
+        let (layout, unlisted) = writer.finish_file()?;
+
+        let mut descriptor = Descriptor {
+            layout,
+            ..items[0].descriptor.clone()
+        };
+        descriptor.bounds.positions = Interval::FULL;
+        for item in &items[1..] {
+            descriptor.bounds = descriptor.bounds.get_hull(item.descriptor.bounds);
+            descriptor.entry_count += item.descriptor.entry_count;
+            descriptor
+                .retention
+                .add_histogram(&item.descriptor.retention);
+        }
+        unlisted.keep_file();
+        maintenance.state.files.retire_file(&descriptor);
+        let level = items[0].level;
+        maintenance.change_manifest(|manifest| {
+            manifest.history.items.retain(|item| item.level != level);
+            (manifest.history.items).push(HistoryItem {
+                level: level + 1,
+                hash_key: context.hash_key,
+                descriptor,
+            });
+        });
+        maintenance.save_manifest()
+    }
+
+    /// Opens `item` for `read`. If its file is lost, replaces it by a gap and returns `None`.
+    fn read_history_item<T>(
+        &self,
+        item: &HistoryItem,
+        read: impl FnOnce(&Table) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let context = &self.context;
+        let table = Table::open(
+            context,
+            item.descriptor.clone(),
+            context.cold_store.as_ref(),
+        )?;
+        let result = read(&table);
+        if table.file.is_lost() {
+            self.discard_history_item(item);
+            return Ok(None);
+        }
+        if table.file.is_damaged_object() {
+            self.state.lock().damaged_object = Some(item.clone());
+        }
+        result.map(Some)
+    }
+
+    fn discard_history_item(&self, item: &HistoryItem) {
+        let mut gap = Gap::from_descriptor(&item.descriptor);
+        if item.hash_key != self.context.hash_key {
+            gap.positions = Interval::FULL;
+        }
+        self.lock_maintenance().change_manifest(|manifest| {
+            if manifest
+                .history
+                .lost_ids
+                .contains(&item.descriptor.layout.id)
+            {
+                return;
+            }
+            self.context.report_lost_table(&item.descriptor);
+            manifest.history.lost_ids.push(item.descriptor.layout.id);
+            // A distribution needs whole shards. Those of an index from a backup can be wider.
+            for position in [gap.positions.first, gap.positions.last] {
+                let shard = &manifest.tree.shards[manifest.tree.find_shard_index(position)];
+                gap.positions = gap.positions.get_hull(shard.positions);
+            }
+            manifest.add_gaps([gap]);
+        });
+    }
+}

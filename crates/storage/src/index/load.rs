@@ -1,0 +1,206 @@
+//! Fills gaps from key lists, newest slot first: from peers, or from stored blocks.
+
+use std::cmp::Reverse;
+use std::ops::RangeInclusive;
+
+use delmora_types::{ChainLink, IndexUpdate, Slot};
+
+use super::DiskIndex;
+use super::buffer::EntryBuffer;
+use super::entry::PERMANENT_MS;
+use super::gap::Gap;
+use super::interval::Interval;
+use crate::{Result, StorageError};
+
+/// While execution waits, a loaded table has this many times the entries of a flushed one.
+pub(super) const LOAD_SIZE_FACTOR: u64 = 10;
+
+/// The key lists that this validator can derive from its own blocks.
+pub trait KeyListSource {
+    /// Returns the link and the key list of `slot`. Fails with `Corrupt` until its block is restored.
+    fn read_key_list(&self, slot: Slot) -> Result<(ChainLink, Vec<IndexUpdate>)>;
+
+    /// Returns the last slot of protocol version 1 that is at most `slot`, or 0. It may return a
+    /// later slot, up to `slot`.
+    fn find_last_permanent_slot(&self, slot: Slot) -> Slot;
+}
+
+/// The part of a gap that is filled in memory only.
+pub(super) struct PartialLoad {
+    gap: Gap,
+    /// Its slots are a suffix of the gap's.
+    buffer: EntryBuffer,
+}
+
+/// `loads` holds no completely filled gap, because that is written at once.
+fn get_missing_slots(loads: &[PartialLoad], gap: &Gap) -> Interval {
+    let load = loads.iter().find(|load| load.gap == *gap);
+    let last = load.map_or(gap.slots.last, |load| load.buffer.bounds.slots.first - 1);
+    Interval {
+        first: gap.slots.first,
+        last,
+    }
+}
+
+impl DiskIndex {
+    /// Returns the slots whose key lists execution waits for, newest first. It does no I/O.
+    pub fn list_missing_ranges(&self) -> Vec<RangeInclusive<Slot>> {
+        let gaps = self
+            .list_gaps()
+            .into_iter()
+            .filter(|(_, _, is_live)| *is_live);
+        let mut ranges: Vec<Interval> = Vec::new();
+        for (_, slots, _) in gaps {
+            match ranges.last_mut().filter(|range| range.overlaps(slots)) {
+                Some(range) => *range = range.get_hull(slots),
+                None => ranges.push(slots),
+            }
+        }
+        (ranges
+            .iter()
+            .map(|range| Slot(range.first)..=Slot(range.last)))
+        .collect()
+    }
+
+    /// Takes the verified key lists of `slots`, which should include the last slot of a missing
+    /// range. Dead updates may be omitted. It blocks while merges are behind. After a crash, up to
+    /// a million entries are missing again.
+    pub fn load_key_lists(
+        &self,
+        slots: RangeInclusive<Slot>,
+        updates: &[IndexUpdate],
+    ) -> Result<()> {
+        let manifest = self.get_manifest();
+        match Interval::new(slots.start().0, slots.end().0) {
+            Some(slots) => self.fill_gaps(|gap| manifest.is_live_gap(gap), slots, updates),
+            None => Ok(()),
+        }
+    }
+
+    /// Fills a part of the gaps from `source`. Returns whether the next step is due at once.
+    pub fn run_refill_step(&self, source: &dyn KeyListSource) -> Result<bool> {
+        let options = &self.context.options;
+        let mut entry_count = 0;
+        for _ in 0..options.flush_slot_count {
+            let Some(update_count) = self.refill_slot(source)? else {
+                return Ok(false);
+            };
+            entry_count += update_count;
+            if entry_count >= options.flush_entry_count {
+                break;
+            }
+        }
+        Ok(self.get_manifest().has_live_gap())
+    }
+
+    /// Returns each gap, its missing slots and whether it is live: live ones first, newest first.
+    pub(super) fn list_gaps(&self) -> Vec<(Gap, Interval, bool)> {
+        let state = self.state.lock();
+        let describe_gap = |gap: &Gap| {
+            let progress = state.load_progress.iter().find(|(loaded, _)| loaded == gap);
+            (
+                *gap,
+                progress.map_or(gap.slots, |(_, slots)| *slots),
+                state.manifest.is_live_gap(gap),
+            )
+        };
+        let mut gaps: Vec<_> = state.manifest.gaps.iter().map(describe_gap).collect();
+        gaps.sort_by_key(|(_, slots, is_live)| Reverse((*is_live, slots.last)));
+        gaps
+    }
+
+    /// Loads the first key list that a gap needs and `source` has, and returns its length.
+    fn refill_slot(&self, source: &dyn KeyListSource) -> Result<Option<u64>> {
+        for (gap, missing, _) in self.list_gaps() {
+            let slot = Slot(missing.last);
+            let (link, updates) = match source.read_key_list(slot) {
+                Err(StorageError::Corrupt { .. }) => continue,
+                result => result?,
+            };
+            // No block through `slot` is stamped after `window_start_ms`.
+            if link
+                .window_start_ms
+                .saturating_add(2 * self.context.window_ms)
+                < gap.retention.first
+            {
+                let last_needed = match gap.retention.contains(PERMANENT_MS) {
+                    true => source.find_last_permanent_slot(slot),
+                    false => Slot(0),
+                };
+                if let Some(skipped) = Interval::new(last_needed.0 + 1, slot.0) {
+                    self.fill_gaps(|other| *other == gap, skipped, &[])?;
+                }
+            }
+            self.fill_gaps(|_| true, Interval::from_value(slot.0), &updates)?;
+            return Ok(Some(updates.len() as u64));
+        }
+        Ok(None)
+    }
+
+    /// Adds `updates` to each selected gap whose last missing slot is among `slots`.
+    fn fill_gaps(
+        &self,
+        is_selected: impl Fn(&Gap) -> bool,
+        slots: Interval,
+        updates: &[IndexUpdate],
+    ) -> Result<()> {
+        let mut loads = self.loads.lock();
+        let manifest = self.get_manifest();
+        loads.retain(|load| manifest.gaps.contains(&load.gap));
+        for gap in manifest.gaps.iter().filter(|gap| is_selected(gap)) {
+            if !slots.contains(get_missing_slots(&loads, gap).last) {
+                continue;
+            }
+            let index = loads
+                .iter()
+                .position(|load| load.gap == *gap)
+                .unwrap_or_else(|| {
+                    loads.push(PartialLoad {
+                        gap: *gap,
+                        buffer: EntryBuffer::new(gap.positions, slots),
+                    });
+                    loads.len() - 1
+                });
+            let buffer = &mut loads[index].buffer;
+            buffer.bounds.slots = buffer.bounds.slots.get_hull(slots);
+            buffer.add_updates(&self.context, &manifest.tip, updates, gap.retention);
+        }
+        let entry_count: usize = loads.iter().map(|load| load.buffer.entries.len()).sum();
+        let size_factor = if manifest.has_live_gap() {
+            LOAD_SIZE_FACTOR
+        } else {
+            1
+        };
+        drop(manifest);
+        let is_due = entry_count as u64 >= size_factor * self.context.options.flush_entry_count
+            || (loads.iter()).any(|load| load.buffer.bounds.slots.first <= load.gap.slots.first);
+        let result = if is_due {
+            self.write_loads(&mut loads)
+        } else {
+            Ok(())
+        };
+        self.state.lock().load_progress = (loads.iter())
+            .map(|load| (load.gap, get_missing_slots(&loads, &load.gap)))
+            .collect();
+        result
+    }
+
+    /// Empties `loads`. After a failure their slots are missing again.
+    fn write_loads(&self, loads: &mut Vec<PartialLoad>) -> Result<()> {
+        for PartialLoad { gap, buffer } in loads.drain(..) {
+            let table = buffer.write_table(&self.context)?;
+            let mut maintenance = self.lock_maintenance();
+            maintenance.reserve_root_table()?;
+            maintenance.change_manifest(|manifest| {
+                manifest.add_table(&buffer, table);
+                if let Some(index) = manifest.gaps.iter().position(|other| *other == gap) {
+                    manifest.gaps.remove(index);
+                    let [missing, _] = gap.slots.split_at(buffer.bounds.slots.first);
+                    manifest.add_gaps(missing.map(|slots| Gap { slots, ..gap }));
+                }
+            });
+            maintenance.save_manifest()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,157 @@
+//! The list of the index's files, and its two copies on disk.
+
+use std::convert::Infallible;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use delmora_types::Hash;
+
+use super::IndexTip;
+use super::buffer::{EntryBuffer, FutureIds};
+use super::entry::HashKey;
+use super::gap::Gap;
+use super::history::History;
+use super::paged_file::{HISTORY_SUFFIX, TABLE_SUFFIX, format_file_name};
+use super::table::{Descriptor, Table};
+use super::table_writer::NewTable;
+use super::tree::Tree;
+use crate::Result;
+use crate::checksum::{decode_checked, encode_checked};
+use crate::file_system::{Directory, OpenMode};
+
+const COPY_NAMES: [&str; 2] = ["v2-0.manifest", "v2-1.manifest"];
+
+/// Every update through `tip` is in `tree`, in `history` or in one of `gaps`, unless an earlier and a
+/// later update of the same transfer are.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Manifest<T = Table> {
+    pub network_id: Hash,
+    pub sequence: u64,
+    pub hash_key: HashKey,
+    pub tip: IndexTip,
+    pub future_ids: FutureIds,
+    pub tree: Tree<T>,
+    pub history: History,
+    pub gaps: Vec<Gap>,
+}
+
+impl<T: AsRef<Descriptor>> Manifest<T> {
+    /// `tip` is that of slot 0.
+    pub fn new(hash_key: HashKey, tip: IndexTip) -> Self {
+        Self {
+            network_id: tip.link.chain_hash,
+            sequence: 0,
+            hash_key,
+            tip,
+            future_ids: FutureIds::default(),
+            tree: Tree::default(),
+            history: History::default(),
+            gaps: Vec::new(),
+        }
+    }
+
+    pub fn convert_tables<U, E>(
+        &self,
+        convert: impl FnMut(&T) -> Result<U, E>,
+    ) -> Result<Manifest<U>, E> {
+        Ok(Manifest {
+            network_id: self.network_id,
+            sequence: self.sequence,
+            hash_key: self.hash_key,
+            tip: self.tip,
+            future_ids: self.future_ids.clone(),
+            tree: self.tree.convert_tables(convert)?,
+            history: self.history.clone(),
+            gaps: self.gaps.clone(),
+        })
+    }
+}
+
+impl Manifest {
+    /// Adds the result of [`EntryBuffer::write_table`].
+    pub fn add_table(&mut self, buffer: &EntryBuffer, table: Option<NewTable>) {
+        self.future_ids.add_all(&buffer.future_ids);
+        self.tree.root.extend(table.map(NewTable::keep_table));
+    }
+}
+
+pub(super) struct ManifestFiles {
+    directory: Directory,
+    /// The copy that may be stale or damaged. It is overwritten first.
+    weaker_index: usize,
+    saved_sequence: Option<u64>,
+    /// Table files that left the tree, or never joined it. The saved manifest may still list them.
+    pub retired_names: Vec<String>,
+}
+
+impl ManifestFiles {
+    /// Also returns the latest valid copy.
+    pub fn open(directory: &Directory) -> Result<(Self, Option<Manifest<Descriptor>>)> {
+        let mut copies = [None, None];
+        for (copy, name) in copies.iter_mut().zip(COPY_NAMES) {
+            if let Some(file) = directory.find_file(name, OpenMode::Read)? {
+                *copy = decode_checked::<Manifest<Descriptor>>(&file.read_all()?);
+            }
+        }
+        let sequences = copies
+            .each_ref()
+            .map(|copy| copy.as_ref().map(|copy| copy.sequence));
+        let weaker_index = usize::from(sequences[1] < sequences[0]);
+        let manifest = copies[1 - weaker_index].take();
+        let mut retired_names = directory.list_files()?;
+        retired_names.retain(|name| name.ends_with(TABLE_SUFFIX));
+        for table in manifest
+            .iter()
+            .flat_map(|manifest| manifest.tree.iter_tables())
+        {
+            let live_name = format_file_name(table.layout.id, TABLE_SUFFIX);
+            retired_names.retain(|name| *name != live_name);
+        }
+        let files = Self {
+            directory: directory.clone(),
+            weaker_index,
+            saved_sequence: None,
+            retired_names,
+        };
+        Ok((files, manifest))
+    }
+
+    pub fn retire_file(&mut self, descriptor: &Descriptor) {
+        (self.retired_names).push(format_file_name(descriptor.layout.id, TABLE_SUFFIX));
+    }
+
+    /// Makes `manifest` durable. Then renames the retired files that it lists as history, and removes
+    /// the others. Returns the bytes written.
+    pub fn save_manifest(&mut self, manifest: &Manifest) -> Result<u64> {
+        let mut written_bytes = 0;
+        if self.saved_sequence != Some(manifest.sequence) {
+            let Ok(stored) =
+                manifest.convert_tables(|table| Ok::<_, Infallible>(table.descriptor.clone()));
+            let bytes = encode_checked(&stored);
+            for _ in COPY_NAMES {
+                let file = self.directory.create_file(COPY_NAMES[self.weaker_index])?;
+                // Covers the entries of the new tables, and that of this copy.
+                self.directory.sync_entries()?;
+                file.write_at(0, &bytes)?;
+                file.sync_data()?;
+                self.weaker_index = 1 - self.weaker_index;
+                written_bytes += bytes.len() as u64;
+            }
+            self.saved_sequence = Some(manifest.sequence);
+        }
+        while let Some(name) = self.retired_names.last() {
+            let mut history_ids = manifest
+                .history
+                .items
+                .iter()
+                .map(|item| item.descriptor.layout.id);
+            match history_ids.find(|id| format_file_name(*id, TABLE_SUFFIX) == *name) {
+                Some(id) if self.directory.find_file(name, OpenMode::Read)?.is_some() => {
+                    (self.directory).rename_file(name, &format_file_name(id, HISTORY_SUFFIX))?
+                }
+                _ => self.directory.remove_file(name)?,
+            }
+            self.retired_names.pop();
+        }
+        Ok(written_bytes)
+    }
+}

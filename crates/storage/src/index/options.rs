@@ -1,0 +1,44 @@
+//! The sizes that shape the index. They can change between starts.
+
+/// Settings of the transfer index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IndexOptions {
+    /// Limit on the Bloom filters in memory. More memory means fewer reads and fewer rewrites.
+    pub filter_memory_bytes: u64,
+    /// The memtable is flushed at 5/8 to 8/8 of this many entries.
+    pub flush_entry_count: u64,
+    /// It is also flushed after this many slots, which bounds the replay at a start.
+    pub flush_slot_count: u64,
+    /// Root tables are merged when the result is this many times the largest of them.
+    pub merge_factor: u64,
+    /// The size at which the root moves to the shards, and at which a shard splits.
+    pub table_entry_count: u64,
+}
+
+impl IndexOptions {
+    /// Sizes at which a few hundred transfers reach every kind of merge, for simulations and tests.
+    pub const SMALL: Self = Self {
+        filter_memory_bytes: 48 << 10,
+        flush_entry_count: 16,
+        flush_slot_count: 16,
+        merge_factor: 2,
+        table_entry_count: 128,
+    };
+
+    /// Returns how many entries one step adds to a merge.
+    pub(super) fn get_step_entry_count(&self) -> u64 {
+        (self.flush_entry_count / 4).max(64)
+    }
+}
+
+impl Default for IndexOptions {
+    fn default() -> Self {
+        Self {
+            filter_memory_bytes: 384 << 20,
+            flush_entry_count: 104_000,
+            flush_slot_count: 256,
+            merge_factor: 7,
+            table_entry_count: 48_000_000,
+        }
+    }
+}

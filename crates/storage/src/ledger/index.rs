@@ -1,0 +1,170 @@
+//! Connects the transfer index to the archive (R7): the replay at a start, the background steps and
+//! the lookups.
+
+use std::ops::RangeInclusive;
+
+use delmora_types::{ChainLink, ChainState, Genesis, IndexEntry, IndexUpdate, Slot, TransferKey};
+
+use super::LedgerReader;
+use super::shared::Shared;
+use crate::index::{
+    DiskIndex, HistoryAnswer, HistoryQuery, IndexOptions, IndexStatistics, IndexTip, KeyListSource,
+};
+use crate::{ColdStore, DataDirectory, Result};
+
+fn get_genesis_tip(genesis: &Genesis) -> IndexTip {
+    IndexTip {
+        link: ChainLink::from_genesis(genesis),
+        next_start_ms: genesis.get_parameters().genesis_time_ms,
+    }
+}
+
+/// Opens the transfer index of `data_directory`, which no [`super::Ledger`] may have open.
+pub fn open_index(
+    data_directory: &DataDirectory,
+    genesis: &Genesis,
+    options: IndexOptions,
+    cold_store: Option<ColdStore>,
+) -> Result<DiskIndex> {
+    DiskIndex::open(
+        data_directory.get_root().create_subdirectory("index")?,
+        get_genesis_tip(genesis),
+        genesis.get_parameters().get_deduplication_window_ms(),
+        options,
+        cold_store,
+    )
+}
+
+impl Shared {
+    /// Brings a newly opened index to `state`, the archive's last. What it cannot replay becomes a gap.
+    pub fn align_index(&self, state: &ChainState) {
+        let (tip, link) = (IndexTip::from(state), self.index.get_tip().link);
+        if link.slot > tip.link.slot {
+            self.index.rewind_to(tip);
+        } else if self
+            .read_link(link.slot)
+            .is_ok_and(|archived| archived != link)
+        {
+            tracing::error!(slot = %link.slot, "discarding a transfer index of another chain");
+            self.index.rewind_to(get_genesis_tip(&self.genesis));
+        }
+        if self.index.can_replay_through(tip.link.slot)
+            && let Err(error) = self.replay_key_lists(tip.link.slot)
+        {
+            tracing::warn!(%error, "cannot replay the last blocks into the transfer index");
+        }
+        if self.index.get_tip().link.slot < tip.link.slot {
+            self.index.skip_to(tip);
+        }
+    }
+
+    /// Flushes in the calling thread if the background flush has fallen behind.
+    pub fn reserve_index_memory(&self) -> Result<()> {
+        if self.index.is_memtable_full() {
+            self.index.flush_memtable(self.sync_archive()?)?;
+        }
+        Ok(())
+    }
+
+    /// Runs [`DiskIndex::run_maintenance_step`].
+    pub fn maintain_index(&self) -> Result<bool> {
+        self.index.run_maintenance_step(self.get_durable_slot())
+    }
+
+    /// Runs [`DiskIndex::run_refill_step`], which can wait for the cold store.
+    pub fn refill_index(&self) -> Result<bool> {
+        self.index.run_refill_step(self)
+    }
+
+    fn replay_key_lists(&self, last_slot: Slot) -> Result<()> {
+        let mut tip = self.index.get_tip();
+        while tip.link.slot < last_slot {
+            self.reserve_index_memory()?;
+            let (link, updates) = self.read_key_list(tip.link.slot.next())?;
+            tip.link = link;
+            self.index.insert_slot(tip, &updates);
+        }
+        Ok(())
+    }
+}
+
+impl KeyListSource for Shared {
+    fn read_key_list(&self, slot: Slot) -> Result<(ChainLink, Vec<IndexUpdate>)> {
+        let finalized = self.read_block(slot)?;
+        Ok((
+            finalized.link,
+            finalized.list_index_updates(self.genesis.get_parameters()),
+        ))
+    }
+
+    fn find_last_permanent_slot(&self, slot: Slot) -> Slot {
+        if self.genesis.get_protocol_version() == 1 {
+            slot
+        } else {
+            Slot(0)
+        }
+    }
+}
+
+/// Lookups fail with `IndexUnavailable` while [`Self::list_missing_ranges`] is not empty.
+impl LedgerReader {
+    /// Returns the latest entry of each of `keys`. It may omit one whose retention has ended. The
+    /// slot of an entry is readable. The reads run in parallel, and execution reuses their results.
+    pub fn look_up_transfers(&self, keys: &[TransferKey]) -> Result<Vec<Option<IndexEntry>>> {
+        Ok(self.hide_unreadable_entries(self.0.index.look_up_keys(keys)?))
+    }
+
+    /// Like [`Self::look_up_transfers`], but returns `None` instead of doing I/O or failing.
+    pub fn find_cached_entries(&self, keys: &[TransferKey]) -> Option<Vec<Option<IndexEntry>>> {
+        Some(self.hide_unreadable_entries(self.0.index.find_cached_entries(keys)?))
+    }
+
+    /// Answers from the live entries and from history, which can be in the cold store. `Absent` is
+    /// final only if the next slot started after the deadline before this call.
+    pub fn look_up_history(&self, queries: &[HistoryQuery]) -> Result<Vec<HistoryAnswer>> {
+        let mut answers = self.0.index.look_up_history(queries)?;
+        let last_slot = self.get_last_slot();
+        for answer in &mut answers {
+            if matches!(answer, HistoryAnswer::Applied(entry) if entry.slot > last_slot) {
+                *answer = HistoryAnswer::Absent;
+            }
+        }
+        Ok(answers)
+    }
+
+    /// Returns what `slot` wrote to the index. It is derived from the block.
+    pub fn read_key_list(&self, slot: Slot) -> Result<Vec<IndexUpdate>> {
+        Ok(self.0.read_key_list(slot)?.1)
+    }
+
+    /// See [`DiskIndex::list_missing_ranges`].
+    pub fn list_missing_ranges(&self) -> Vec<RangeInclusive<Slot>> {
+        self.0.index.list_missing_ranges()
+    }
+
+    /// See [`DiskIndex::load_key_lists`].
+    pub fn load_key_lists(
+        &self,
+        slots: RangeInclusive<Slot>,
+        updates: &[IndexUpdate],
+    ) -> Result<()> {
+        self.0.index.load_key_lists(slots, updates)
+    }
+
+    /// Returns the counters and sizes of the index.
+    pub fn get_index_statistics(&self) -> IndexStatistics {
+        self.0.index.get_statistics()
+    }
+
+    /// An append inserts into the index before its block is readable.
+    fn hide_unreadable_entries(
+        &self,
+        mut entries: Vec<Option<IndexEntry>>,
+    ) -> Vec<Option<IndexEntry>> {
+        let last_slot = self.get_last_slot();
+        for entry in &mut entries {
+            entry.take_if(|entry| entry.slot > last_slot);
+        }
+        entries
+    }
+}

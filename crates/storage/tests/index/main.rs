@@ -1,0 +1,7 @@
+//! The transfer index against a model that keeps every update.
+
+mod damage;
+mod history;
+mod lookups;
+mod model;
+mod recovery;
