@@ -51,6 +51,7 @@ pub enum Event {
     BatchRequested,
     BlockRequested,
     RequestRefused,
+    PeerBanned,
     BlockSynced,
     BlockRepaired,
     StateLost,

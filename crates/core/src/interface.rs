@@ -5,7 +5,7 @@ use delmora_types::{
     SignatureSet, Slot, Transfer, ValidatorIndex,
 };
 
-use crate::{Job, JobResult, LogEntry, Message, Stage, Verified};
+use crate::{Job, JobResult, LogEntry, Message, Rejection, Stage, Verified};
 
 /// The driver's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,6 +25,8 @@ pub struct SyncId(pub u64);
 pub enum Input {
     /// A peer's message that passed [`crate::Ingress`].
     Message(ValidatorIndex, Verified<Message>),
+    /// [`crate::Ingress`] refused a message of this peer, and [`Rejection::is_misbehavior`] holds.
+    Misbehaved(ValidatorIndex, Rejection),
     /// The consensus link to this peer connected, or messages queued for it were dropped (R5).
     LinkReset(ValidatorIndex),
     /// The consensus link to this peer closed.
@@ -75,6 +77,12 @@ pub enum Action {
     Send {
         recipients: Vec<ValidatorIndex>,
         message: Message,
+    },
+    /// Close the links to `peer` and refuse new ones for `duration_ms` (D9).
+    BanPeer {
+        peer: ValidatorIndex,
+        duration_ms: u64,
+        cause: Rejection,
     },
     /// Run off the consensus thread and report [`Input::JobDone`]. Jobs may finish in any order.
     RunJob(Job),

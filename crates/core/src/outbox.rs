@@ -6,9 +6,10 @@ use std::mem;
 use delmora_types::{Batch, Slot, ValidatorIndex};
 use strum::EnumCount;
 
+use crate::ingress::Bans;
 use crate::message::Watermark;
 use crate::timers::Timers;
-use crate::{Action, Event, LogEntry, Message, Output, Record, Stage, SyncId};
+use crate::{Action, Event, LogEntry, Message, Output, Record, Rejection, Stage, SyncId};
 
 /// Actions that wait for one fsync.
 struct PendingSync {
@@ -32,6 +33,7 @@ pub(crate) struct Outbox {
     pub durable_watermark: Option<Watermark>,
     pub event_counts: [u64; Event::COUNT],
     pub timers: Timers,
+    pub bans: Bans,
     /// Slots whose rules must be rechecked.
     pub dirty_slots: BTreeSet<Slot>,
     /// A proposal, vote or timeout was logged since the last watermark.
@@ -51,6 +53,7 @@ impl Outbox {
             durable_watermark: None,
             event_counts: [0; Event::COUNT],
             timers: Timers::default(),
+            bans: Bans::default(),
             dirty_slots: BTreeSet::new(),
             is_watermark_stale: false,
         }
@@ -62,6 +65,20 @@ impl Outbox {
 
     pub fn observe_stage(&mut self, stage: Stage, duration_ms: u64) {
         self.emit_action(Action::ObserveStage { stage, duration_ms });
+    }
+
+    /// D9. `cause` must be something that no honest validator does.
+    pub fn ban_peer(&mut self, peer: ValidatorIndex, cause: Rejection, now_ms: u64) {
+        if peer != self.own_index
+            && let Some(duration_ms) = self.bans.start_ban(peer, now_ms)
+        {
+            self.count_event(Event::PeerBanned);
+            self.emit_action(Action::BanPeer {
+                peer,
+                duration_ms,
+                cause,
+            });
+        }
     }
 
     pub fn log_record(&mut self, retain_through: Slot, record: Record) {

@@ -156,6 +156,16 @@ impl ConsensusLoop {
                     .count_sent_messages(&message, recipients.len());
                 return Some(encode_message(recipients, &message));
             }
+            Action::BanPeer {
+                peer,
+                duration_ms,
+                cause,
+            } => {
+                tracing::warn!(%peer, duration_ms, %cause, "banned a peer");
+                sinks
+                    .network
+                    .ban_peer(peer, Duration::from_millis(duration_ms));
+            }
             Action::RunJob(job) => sinks.jobs.submit_job(job),
             // The ledger thread exits first only if its disk fails during shutdown.
             Action::Finalize { block, is_logged } => {

@@ -1,28 +1,34 @@
-//! Decodes and verifies peer messages. A small group is handled on the network thread, which saves
-//! a wake-up. Any other goes to its lane's thread, so that no lane delays another.
+//! Decodes and verifies peer messages, in the order and at the rate that each lane's queue sets
+//! (D8). A small group is handled on the network thread, which saves a wake-up. Any other goes to
+//! its lane's thread, so that no lane delays another.
 
-use std::iter;
+use std::mem;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::mpsc::{self, Receiver};
-use std::time::Instant;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::time::Duration;
 
-use delmora_core::{Ingress, Input, Message, Rejection, Setup};
-use delmora_network::{Event, Lane};
+use delmora_core::{FairQueue, Ingress, Input, Lane, Rejection, Setup};
+use delmora_network::Event;
 use delmora_types::{ValidatorIndex, Verifier};
 use parking_lot::Mutex;
 
 use crate::Error;
+use crate::clock::Clock;
 use crate::inbox::{Command, Inbox};
-use crate::log_throttle::LogThrottle;
 use crate::state::SharedState;
 use crate::threads::Threads;
 use crate::watchdog::TaskTimer;
 
-/// A group is closed once it has this many messages, which bounds the delay of its first one.
-const MAX_GROUP_MESSAGE_COUNT: usize = 256;
-/// Likewise for its payload bytes.
-const MAX_GROUP_BYTES: usize = 512 << 10;
+/// A group is closed once it has this many events, which bounds the delay of the next one.
+const MAX_GROUP_EVENT_COUNT: usize = 256;
+
+/// Returns the payload bytes of `lane` that close a group: about 1,000 signatures, or 1 ms of hashing.
+fn get_max_group_bytes(lane: Lane) -> usize {
+    match lane {
+        Lane::Consensus => 64 << 10,
+        Lane::Batch | Lane::Sync => 512 << 10,
+    }
+}
 
 /// Returns the payload bytes of `lane` that take at most about a millisecond to verify.
 fn get_max_inline_bytes(lane: Lane) -> usize {
@@ -34,11 +40,11 @@ fn get_max_inline_bytes(lane: Lane) -> usize {
 }
 
 /// Returns the network's name for a lane of the core.
-pub(crate) fn convert_lane(lane: delmora_core::Lane) -> Lane {
+pub fn convert_lane(lane: Lane) -> delmora_network::Lane {
     match lane {
-        delmora_core::Lane::Consensus => Lane::Consensus,
-        delmora_core::Lane::Batch => Lane::Batch,
-        delmora_core::Lane::Sync => Lane::Sync,
+        Lane::Consensus => delmora_network::Lane::Consensus,
+        Lane::Batch => delmora_network::Lane::Batch,
+        Lane::Sync => delmora_network::Lane::Sync,
     }
 }
 
@@ -53,88 +59,125 @@ pub(crate) fn start_ingress(
 ) -> Result<impl FnMut(Vec<Event>) + Send + use<>, Error> {
     let mut lanes = Vec::new();
     for lane in Lane::ALL {
-        let (sender, receiver) = mpsc::channel();
+        let (waker, wake_ups) = mpsc::sync_channel(1);
         let worker = LaneWorker {
             lane,
+            queue: lane.create_queue(&setup.genesis),
             ingress: Ingress::new(setup, Arc::clone(verifier)),
+            clock: Clock::new(),
             state: Arc::clone(state),
             inbox: inbox.clone(),
-            throttle: LogThrottle::default(),
             timer: state.watchdog.register_thread("ingress"),
         };
         let shared = Arc::new(SharedWorker {
             worker: Mutex::new(worker),
-            queued_count: AtomicUsize::new(0),
+            arrivals: Mutex::default(),
         });
-        lanes.push((lane, sender, Arc::clone(&shared)));
-        let name = format!("in-{}", lane.as_str());
-        threads.spawn_thread(&name, move || shared.run_loop(&receiver))?;
+        lanes.push((lane, waker, Arc::clone(&shared)));
+        let name = format!("in-{}", convert_lane(lane).as_str());
+        threads.spawn_thread(&name, move || shared.run_loop(&wake_ups))?;
     }
     Ok(move |mut events: Vec<Event>| {
-        for (lane, sender, shared) in &lanes {
-            let group: Vec<_> =
-                (events.extract_if(.., |event| describe_event(event).0 == *lane)).collect();
-            let byte_count: usize = group.iter().map(|event| describe_event(event).1).sum();
-            // A group must not overtake the queued events of its lane.
-            if byte_count <= get_max_inline_bytes(*lane)
-                && shared.queued_count.load(Ordering::Acquire) == 0
-            {
-                let mut group = group.into_iter();
-                while group.len() > 0 {
-                    shared.worker.lock().process_group(&mut group);
-                }
-            } else {
-                shared
-                    .queued_count
-                    .fetch_add(group.len(), Ordering::Relaxed);
-                group.into_iter().for_each(|event| drop(sender.send(event)));
+        for (lane, waker, shared) in &lanes {
+            let is_on_lane = |event: &mut Event| describe_event(event).0 == convert_lane(*lane);
+            let group: Vec<_> = events.extract_if(.., is_on_lane).collect();
+            if !group.is_empty() && !shared.try_process_inline(*lane, group) {
+                // A full channel holds a wake-up already.
+                let _ = waker.try_send(());
             }
         }
     })
 }
 
 /// Returns the lane that handles `event`, and the size of its payload.
-fn describe_event(event: &Event) -> (Lane, usize) {
+fn describe_event(event: &Event) -> (delmora_network::Lane, usize) {
     match event {
         Event::Message { lane, payload, .. } => (*lane, payload.len()),
-        Event::Reset { .. } | Event::Disconnected { .. } => (Lane::Consensus, 0),
+        Event::Reset { .. } | Event::Disconnected { .. } => (delmora_network::Lane::Consensus, 0),
     }
 }
 
 struct SharedWorker {
     worker: Mutex<LaneWorker>,
-    /// Events that were sent to the lane's thread and have not reached the inbox.
-    queued_count: AtomicUsize,
+    /// Events on their way to the worker's queue, so that the network thread never waits for it.
+    arrivals: Mutex<Vec<Event>>,
 }
 
 impl SharedWorker {
-    fn run_loop(&self, receiver: &Receiver<Event>) {
-        while let Ok(first) = receiver.recv() {
-            let mut event_count = 0;
-            let events = iter::once(first).chain(receiver.try_iter());
-            (self.worker.lock()).process_group(events.inspect(|_| event_count += 1));
-            self.queued_count.fetch_sub(event_count, Ordering::Release);
+    /// Accepts `events` on the network thread, and returns whether it left no work.
+    fn try_process_inline(&self, lane: Lane, events: Vec<Event>) -> bool {
+        let byte_count: usize = events.iter().map(|event| describe_event(event).1).sum();
+        let mut arrivals = self.arrivals.lock();
+        if byte_count <= get_max_inline_bytes(lane)
+            && arrivals.is_empty()
+            && let Some(mut worker) = self.worker.try_lock()
+            && worker.queue.is_empty()
+        {
+            drop(arrivals);
+            worker.process_group(events);
+            return worker.queue.is_empty();
+        }
+        arrivals.extend(events);
+        false
+    }
+
+    fn run_loop(&self, wake_ups: &Receiver<()>) {
+        let mut timeout = Duration::MAX;
+        while wake_ups.recv_timeout(timeout) != Err(RecvTimeoutError::Disconnected) {
+            let mut worker = self.worker.lock();
+            let arrivals = mem::take(&mut *self.arrivals.lock());
+            let is_group_full = worker.process_group(arrivals);
+            timeout = match worker.queue.get_retry_ms() {
+                Some(_) if is_group_full => Duration::ZERO,
+                Some(retry_ms) => worker.clock.get_time_until(retry_ms),
+                None => Duration::MAX,
+            };
         }
     }
 }
 
 struct LaneWorker {
     lane: Lane,
+    queue: FairQueue<Event>,
     ingress: Ingress,
+    clock: Clock,
     state: Arc<SharedState>,
     inbox: Inbox,
-    throttle: LogThrottle,
     timer: Arc<TaskTimer>,
 }
 
 impl LaneWorker {
-    /// Verifies one group of `events` in a single batch, and passes it on in the original order.
-    fn process_group(&mut self, events: impl Iterator<Item = Event>) {
+    /// Link events hold no permit, so one replaces those that it makes obsolete.
+    fn enqueue_event(&mut self, event: Event) {
+        let (Event::Message { peer, .. } | Event::Reset { peer } | Event::Disconnected { peer }) =
+            event;
+        let is_obsolete = |queued: &Event| {
+            matches!(
+                (queued, &event),
+                (Event::Reset { .. }, Event::Reset { .. })
+                    | (
+                        Event::Reset { .. } | Event::Disconnected { .. },
+                        Event::Disconnected { .. }
+                    )
+            )
+        };
+        self.queue.remove_newest_while(peer, is_obsolete);
+        let (_, byte_count) = describe_event(&event);
+        self.queue.push_item(peer, event, byte_count);
+    }
+
+    /// Queues `arrivals`, verifies the queue's next group in a single batch and passes it on.
+    /// Returns whether the group was full, so that another may be due.
+    fn process_group(&mut self, arrivals: Vec<Event>) -> bool {
         let timer = Arc::clone(&self.timer);
         let _task = timer.begin_task();
-        let (mut messages, mut permits, mut group_bytes) = (Vec::new(), Vec::new(), 0);
-        let mut link_input = None;
-        for event in events.take(MAX_GROUP_MESSAGE_COUNT) {
+        arrivals
+            .into_iter()
+            .for_each(|event| self.enqueue_event(event));
+        let now_ms = self.clock.get_now().monotonic_ms;
+        let (mut messages, mut permits, mut inputs) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut link_input, mut group_bytes, mut is_full) = (None, 0, false);
+        while !is_full && let Some(event) = self.queue.pop_item(now_ms) {
             match event {
                 Event::Message {
                     peer,
@@ -144,9 +187,9 @@ impl LaneWorker {
                 } => {
                     group_bytes += payload.len();
                     permits.push(permit);
-                    match decode_message(self.lane, &payload) {
+                    match self.lane.decode_message(&payload) {
                         Ok(message) => messages.push((peer, message)),
-                        Err(rejection) => self.record_rejection(peer, rejection),
+                        Err(rejection) => inputs.extend(self.record_rejection(peer, rejection)),
                     }
                 }
                 Event::Reset { peer } => {
@@ -158,74 +201,31 @@ impl LaneWorker {
                     link_input = Some(Input::LinkClosed(peer));
                 }
             }
-            if link_input.is_some() || group_bytes >= MAX_GROUP_BYTES {
-                break;
-            }
+            is_full = link_input.is_some()
+                || permits.len() >= MAX_GROUP_EVENT_COUNT
+                || group_bytes >= get_max_group_bytes(self.lane);
         }
-        let mut inputs = Vec::with_capacity(messages.len());
-        for (peer, result) in self
-            .ingress
-            .verify(messages, self.state.get_finalized_slot())
-        {
+        let finalized = self.state.get_finalized_slot();
+        for (peer, result) in self.ingress.verify(messages, finalized) {
             match result {
                 Ok(message) => inputs.push(Input::Message(peer, message)),
-                Err(rejection) => self.record_rejection(peer, rejection),
+                Err(rejection) => inputs.extend(self.record_rejection(peer, rejection)),
             }
         }
         inputs.extend(link_input);
         if !inputs.is_empty() {
             self.inbox.send_command(Command::Handle { inputs, permits });
         }
+        is_full
     }
 
-    fn record_rejection(&mut self, peer: ValidatorIndex, rejection: Rejection) {
+    /// Returns the input that bans `peer`, if it has misbehaved. Its queued messages are then
+    /// dropped, like those in the connections that the ban closes.
+    fn record_rejection(&mut self, peer: ValidatorIndex, rejection: Rejection) -> Option<Input> {
         self.state.metrics.count_rejection(rejection);
-        if rejection != Rejection::Stale
-            && let Some(suppressed_count) = self.throttle.admit_message(Instant::now())
-        {
-            let lane = self.lane.as_str();
-            tracing::warn!(%peer, lane, %rejection, suppressed_count, "rejected a peer's message");
-        }
-    }
-}
-
-/// Refuses a message of another lane before decoding it, because decoding a block hashes it.
-fn decode_message(lane: Lane, payload: &[u8]) -> Result<Message, Rejection> {
-    const WRONG_LANE: Rejection = Rejection::Malformed("the message belongs to another lane");
-    if (payload.first() == Some(&Message::FINALIZED_TAG)) != (lane == Lane::Sync) {
-        return Err(WRONG_LANE);
-    }
-    let message: Message =
-        borsh::from_slice(payload).map_err(|_| Rejection::Malformed("invalid encoding"))?;
-    if convert_lane(message.get_lane()) != lane {
-        return Err(WRONG_LANE);
-    }
-    Ok(message)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn accepts_only_complete_message_on_its_own_lane() {
-        let message = Message::RejoinRequest { nonce: [7; 32] };
-        let payload = borsh::to_vec(&message).unwrap();
-        assert_eq!(decode_message(Lane::Consensus, &payload), Ok(message));
-        let padded = [&payload[..], &[0]].concat();
-        let refused: [(Lane, &[u8]); 6] = [
-            (Lane::Batch, &payload),
-            (Lane::Sync, &payload),
-            (Lane::Consensus, &payload[..10]),
-            (Lane::Consensus, &padded),
-            (Lane::Consensus, &[]),
-            (Lane::Sync, &[Message::FINALIZED_TAG]),
-        ];
-        for (lane, payload) in refused {
-            assert!(matches!(
-                decode_message(lane, payload),
-                Err(Rejection::Malformed(_))
-            ));
-        }
+        rejection.is_misbehavior().then(|| {
+            (self.queue).remove_newest_while(peer, |event| matches!(event, Event::Message { .. }));
+            Input::Misbehaved(peer, rejection)
+        })
     }
 }

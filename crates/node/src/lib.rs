@@ -36,6 +36,7 @@ mod watchdog;
 
 pub use config::{Config, HistoryConfig};
 pub use error::Error;
+pub use ingress::convert_lane;
 pub use log_queue::QueuedStderr;
 pub use process::run_validator;
 pub use validator::Validator;

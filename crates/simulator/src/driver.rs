@@ -134,7 +134,7 @@ impl Simulation {
         let (mut packets, start_us) = (Vec::new(), self.meter.get_total_us());
         let mut cost_us = cost::STEP_US;
         self.nodes[node].processor.close_frames();
-        for arrival in mem::take(&mut self.get_running_process(node).inbox) {
+        for arrival in self.take_due_arrivals(node, now.monotonic_ms) {
             match arrival {
                 Arrival::Message(sender, packet) => {
                     cost_us += cost::get_message_us(
@@ -215,7 +215,7 @@ impl Simulation {
                         .replica
                         .handle_input(now, Input::Message(sender, message));
                 }
-                Err(Rejection::Stale) => {}
+                Err(rejection) if !rejection.is_misbehavior() => {}
                 Err(rejection) => {
                     let is_byzantine =
                         !self.nodes[sender.to_usize()].is_honest || !self.nodes[node].is_honest;
@@ -225,6 +225,9 @@ impl Simulation {
                         "node {node} refused honest validator {sender}: {rejection}"
                     );
                     self.summary.count_injection((&rejection).into());
+                    self.get_running_process(node)
+                        .replica
+                        .handle_input(now, Input::Misbehaved(sender, rejection));
                 }
             }
         }
@@ -235,7 +238,6 @@ impl Simulation {
         let now_ms = self.queue.now_ms;
         let process = self.get_running_process(node);
         let delay_ms = process
-            .replica
             .get_next_deadline_ms()
             .saturating_sub(now.monotonic_ms)
             .min(u32::MAX.into());
@@ -290,6 +292,11 @@ impl Simulation {
                 self.check_sent_message(node, &recipients, &message)?;
                 self.send_through_behaviors(node, &recipients, message);
             }
+            Action::BanPeer {
+                peer,
+                duration_ms,
+                cause,
+            } => self.ban_peer(node, peer, duration_ms, cause)?,
             Action::RunJob(job) => {
                 let start_us = self.meter.get_total_us();
                 let result = job.compute_result(&*self.keyring.verifier);

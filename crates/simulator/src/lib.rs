@@ -20,6 +20,7 @@ mod driver;
 mod fault;
 mod fault_injection;
 mod fault_plan;
+mod ingress;
 mod invariants;
 mod latency;
 mod lifecycle;

@@ -8,7 +8,7 @@ use delmora_types::{Slot, ValidatorIndex};
 use rand::Rng;
 
 use crate::disk::{Disk, WalContents};
-use crate::node::{Arrival, Process};
+use crate::node::{Arrival, PeerLimits, Process};
 use crate::queue::NodeIndex;
 use crate::random::draw_choice;
 use crate::violation::require;
@@ -157,6 +157,7 @@ impl Simulation {
         self.nodes[node].process = Some(Process {
             replica,
             ingress,
+            peer_limits: PeerLimits::new(&self.keyring.genesis),
             wal,
             monotonic_offset_ms,
             inbox: inbox

@@ -209,6 +209,7 @@ impl Simulation {
             .all(|(from, to)| {
                 self.nodes[from].process.is_some()
                     && self.nodes[from].peers.contains(self.nodes[to].validator)
+                    && !self.has_banned(from, to)
                     && !self.has_link_effect(from, to, is_blocking)
             })
     }
@@ -231,9 +232,10 @@ impl Simulation {
                 self.queue.schedule_after(delay_ms, Task::Connect(from, to));
             }
             LinkState::Open
-                if self.has_link_effect(from, to, |effect| {
-                    matches!(effect, LinkEffect::Disconnect)
-                }) =>
+                if self.has_banned(from, to)
+                    || self.has_link_effect(from, to, |effect| {
+                        matches!(effect, LinkEffect::Disconnect)
+                    }) =>
             {
                 self.start_closing(from, to, false);
             }

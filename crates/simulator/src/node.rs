@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use delmora_core::{Ingress, Input, LogEntry, Replica, SyncId};
+use delmora_core::{FairQueue, Ingress, Input, Lane, LogEntry, Replica, SyncId};
 use delmora_storage::Wal;
-use delmora_types::{Slot, ValidatorIndex};
+use delmora_types::{Genesis, Slot, ValidatorIndex};
 
 use crate::ValidatorSet;
 use crate::byzantine::Behavior;
@@ -49,6 +49,7 @@ pub(crate) struct WalWrite {
 pub(crate) struct Process {
     pub replica: Replica,
     pub ingress: Ingress,
+    pub peer_limits: PeerLimits,
     pub wal: Wal,
     /// The monotonic clock is the virtual clock plus this.
     pub monotonic_offset_ms: i64,
@@ -72,4 +73,37 @@ pub(crate) struct Process {
     /// The highest slot with agreement state in the WAL when the process started.
     pub restored_through: Slot,
     pub is_archive_sync_scheduled: bool,
+}
+
+/// What a process holds for its peers besides the replica.
+pub(crate) struct PeerLimits {
+    /// By lane. They stand for the receive windows, the sockets and the senders' queues.
+    pub queues: [FairQueue<Arrival>; Lane::ALL.len()],
+    /// On the virtual clock.
+    pub ban_end_ms: Vec<u64>,
+}
+
+impl PeerLimits {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            queues: Lane::ALL.map(|lane| lane.create_queue(genesis)),
+            ban_end_ms: vec![0; genesis.get_validator_count()],
+        }
+    }
+
+    pub fn is_banned(&self, peer: ValidatorIndex, now_ms: u64) -> bool {
+        now_ms < self.ban_end_ms[peer.to_usize()]
+    }
+}
+
+impl Process {
+    /// Returns the monotonic time of the next step that needs no input.
+    pub fn get_next_deadline_ms(&self) -> u64 {
+        let retries_ms = self
+            .peer_limits
+            .queues
+            .iter()
+            .filter_map(FairQueue::get_retry_ms);
+        retries_ms.fold(self.replica.get_next_deadline_ms(), u64::min)
+    }
 }

@@ -77,6 +77,8 @@ pub struct Scenario {
     pub configs: Vec<Config>,
     /// At most `f` distinct validators. A validator may have several misbehaviors.
     pub misbehaviors: Vec<(ValidatorIndex, Misbehavior)>,
+    /// A ban closes the link. Otherwise a mock keeps attacking, as it can between two bans.
+    pub enforces_bans: bool,
     /// Ed25519 and BLS instead of a keyed hash, and every message passes through its encoding.
     pub uses_real_crypto: bool,
     /// Only the first recipient that accepts a message verifies it. Otherwise each coin view of a
@@ -145,6 +147,7 @@ impl Scenario {
             parameters: Parameters::new(START_WALL_MS + GENESIS_DELAY_MS),
             configs: vec![Config::default(); validator_count],
             misbehaviors: Vec::new(),
+            enforces_bans: false,
             uses_real_crypto: false,
             shares_verification: validator_count > MAX_DRAWN_VALIDATOR_COUNT,
             uses_real_storage: true,
@@ -167,6 +170,7 @@ impl Scenario {
         Self {
             shares_verification: false,
             uses_real_storage: false,
+            enforces_bans: true,
             charges_costs: true,
             uses_reference_delays: true,
             bank_load: Some(BankLoad::default()),
@@ -208,6 +212,7 @@ impl Scenario {
                     .push((validator, Misbehavior::draw(random)));
             }
         }
+        scenario.enforces_bans = seed % 4 == 3;
         scenario.max_region_delay_ms = draw_choice(random, &[1, 20, 100, 200]);
         scenario.max_jitter_ms = draw_choice(random, &[0, 5, 50]);
         scenario.max_local_delay_ms = draw_choice(random, &[0, 4, 40]);

@@ -21,7 +21,7 @@ pub enum Invariant {
     PersistBeforeSend,
     /// S4, V4, C3: an honest validator signs only in its window and in open views.
     SigningRule,
-    /// An honest validator accepts every message of another honest validator.
+    /// An honest validator accepts every message of another honest validator, and never bans it.
     WellFormedMessage,
     /// R8: memory, timers and polling are bounded.
     BoundedState,

@@ -119,7 +119,8 @@ impl Relay {
             offer.envelope.target,
             context.now.monotonic_ms,
         );
-        let is_timely = target + OFFER_LIFETIME_SLOTS > context.chain.delivered
+        let is_timely = !outbox.bans.is_banned(offer.envelope.origin, now_ms)
+            && target + OFFER_LIFETIME_SLOTS > context.chain.delivered
             && target <= context.chain.get_window_end() + OFFER_LIFETIME_SLOTS;
         let verify_by_ms = Verification::get_deadline_ms(context, target);
         if !is_timely {

@@ -1,15 +1,18 @@
 //! The trust boundary for peer messages. It runs off the consensus thread, checks everything that
 //! genesis alone decides, and verifies all signatures of a group of messages in one batch.
 
+mod bans;
 mod cache;
+mod lanes;
 mod validation;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::Arc;
 
 use delmora_types::{Claim, Hash, Slot, ValidatorIndex, Verifier, find_invalid};
 
+pub(crate) use self::bans::Bans;
 use self::cache::SignatureCache;
 use self::validation::{PendingChecks, Validator};
 use crate::{Committee, Config, Message, Setup};
@@ -32,18 +35,30 @@ impl<T> Deref for Verified<T> {
     }
 }
 
-/// Why a message was refused. An honest validator causes only [`Rejection::Stale`].
+/// Why a message was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Rejection {
     #[error("the message is for a finalized slot")]
     Stale,
+    #[error("the message type is unknown to this release")]
+    UnknownType,
     #[error("malformed message: {0}")]
     Malformed(&'static str),
     #[error("a signature does not verify")]
     InvalidSignature,
-    #[error("a coin does not verify")]
+    #[error("a coin or coin share does not verify")]
     InvalidCoin,
+}
+
+impl Rejection {
+    /// Returns whether no honest validator can be the cause, whatever its release and its progress.
+    pub fn is_misbehavior(self) -> bool {
+        match self {
+            Self::Stale | Self::UnknownType => false,
+            Self::Malformed(_) | Self::InvalidSignature | Self::InvalidCoin => true,
+        }
+    }
 }
 
 /// Verifies messages for one validator. Each lane may have its own instance.
@@ -90,8 +105,18 @@ impl Ingress {
         for index in failed {
             results[index] = Err(Rejection::InvalidSignature);
         }
-        let finish = |((sender, message), result): (_, Result<PendingChecks, _>)| {
-            let result = result.and_then(|checks| self.finish_verification(checks));
+        // A sender's first invalid message spares the pairings of its later ones.
+        let mut misbehaviors = BTreeMap::new();
+        let finish = |((sender, message), result): (_, Result<PendingChecks, Rejection>)| {
+            let result = result.and_then(|checks| match misbehaviors.get(&sender) {
+                Some(rejection) if !checks.coins.is_empty() => Err(*rejection),
+                _ => self.finish_verification(checks),
+            });
+            if let Err(rejection) = result
+                && rejection.is_misbehavior()
+            {
+                misbehaviors.insert(sender, rejection);
+            }
             (sender, result.map(|()| Verified(message)))
         };
         messages.into_iter().zip(results).map(finish).collect()

@@ -27,8 +27,23 @@ pub enum Lane {
     Sync,
 }
 
+impl Lane {
+    pub const ALL: [Self; 3] = [Self::Consensus, Self::Batch, Self::Sync];
+}
+
 /// Everything that one validator sends to another.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    strum::IntoStaticStr,
+    strum::EnumCount,
+    strum::EnumDiscriminants,
+)]
+#[strum_discriminants(name(MessageKind), derive(strum::VariantArray))]
 #[strum(serialize_all = "snake_case")]
 pub enum Message {
     /// A finalized block for a laggard. Its tag is [`Message::FINALIZED_TAG`].

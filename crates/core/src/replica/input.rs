@@ -7,7 +7,7 @@ use crate::job::{Completion, JobResult};
 use crate::message::{Item, Status};
 use crate::recovery::{StatusSchedule, fetch_certificates};
 use crate::timing::MAX_CONFIRMATION_DELAY_MS;
-use crate::{Input, Message, Now};
+use crate::{Input, Message, Now, Rejection};
 
 impl Replica {
     /// Records one input. Its effects appear in the next [`Replica::poll_output`].
@@ -19,6 +19,7 @@ impl Replica {
                 context.peers.record_message(sender);
                 self.handle_message(sender, message.into_inner());
             }
+            Input::Misbehaved(peer, cause) => self.outbox.ban_peer(peer, cause, now.monotonic_ms),
             Input::LinkReset(peer) => {
                 context.peers.record_link_reset(peer);
                 StatusSchedule::send_statuses(
@@ -59,6 +60,10 @@ impl Replica {
                 );
             }
             Input::JobDone(JobResult(Completion::CoinCombined { slot, view, result })) => {
+                for sender in result.as_ref().err().into_iter().flatten() {
+                    self.outbox
+                        .ban_peer(*sender, Rejection::InvalidCoin, now.monotonic_ms);
+                }
                 if let Some(instance) = self.instances.get_mut(&slot) {
                     instance.handle_combined_coin(
                         &context.committee,

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use delmora_core::{Footprint, Report};
-use delmora_network::Counters;
+use delmora_network::{Counters, PeerCounters};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelSet, EncodeMetric};
 use prometheus_client::metrics::TypedMetric;
@@ -49,6 +49,7 @@ impl Collector for SnapshotCollector {
             "Log lines that standard error did not accept.",
             ConstCounter::new(get_dropped_line_count()),
         )?;
+        encode_peer_traffic(&mut encoder, &self.network.get_peer_counters())?;
         if let Some(seconds) = process::get_cpu_seconds() {
             encode_metric(
                 &mut encoder,
@@ -246,6 +247,63 @@ fn encode_traffic(encoder: &mut DescriptorEncoder, rows: &[Counters]) -> fmt::Re
                 ConstCounter::new(get_value(row)),
             )
         });
+        encode_family(encoder, name, help, series)
+    })
+}
+
+fn encode_peer_traffic(encoder: &mut DescriptorEncoder, peers: &[PeerCounters]) -> fmt::Result {
+    type Column = (&'static str, &'static str, fn(&PeerCounters) -> u64);
+    let counters: [Column; 4] = [
+        (
+            "delmora_peer_messages_received",
+            "Messages from the peer.",
+            |peer| peer.messages_received,
+        ),
+        (
+            "delmora_peer_bytes_received",
+            "Payload bytes from the peer.",
+            |peer| peer.bytes_received,
+        ),
+        (
+            "delmora_peer_connections",
+            "Connections with the peer, on all lanes.",
+            |peer| peer.connection_count,
+        ),
+        ("delmora_peer_bans", "Bans of the peer.", |peer| {
+            peer.ban_count
+        }),
+    ];
+    let gauges: [Column; 3] = [
+        (
+            "delmora_peer_banned",
+            "1 while the peer is banned.",
+            |peer| peer.is_banned.into(),
+        ),
+        (
+            "delmora_peer_duplicate_key",
+            "1 while two processes use the peer's key.",
+            |peer| peer.has_duplicate_key.into(),
+        ),
+        (
+            "delmora_peer_reports_duplicate_key",
+            "1 while the peer reports two processes with this validator's key.",
+            |peer| peer.reports_own_duplicate_key.into(),
+        ),
+    ];
+    let rows = peers
+        .iter()
+        .enumerate()
+        .map(|(index, peer)| ([("peer", index)], peer));
+    for (name, help, get_value) in counters {
+        let series = rows
+            .clone()
+            .map(|(labels, peer)| (labels, ConstCounter::new(get_value(peer))));
+        encode_family(encoder, name, help, series)?;
+    }
+    gauges.into_iter().try_for_each(|(name, help, get_value)| {
+        let series = rows
+            .clone()
+            .map(|(labels, peer)| (labels, ConstGauge::new(get_value(peer))));
         encode_family(encoder, name, help, series)
     })
 }

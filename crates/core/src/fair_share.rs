@@ -1,0 +1,189 @@
+//! A byte rate that peers share max-min fairly (D8), and a queue that serves them at that rate.
+
+use std::collections::VecDeque;
+
+use delmora_types::ValidatorIndex;
+
+/// Usage decays with this time constant, so a steady peer's usage equals its bytes per second.
+const DECAY_TIME_MS: u64 = 1_000;
+/// Usage decays in steps of at least this time.
+const DECAY_STEP_MS: u64 = 10;
+
+/// Returns whether a party that uses `own_usage` is below its max-min fair share of `limit`.
+/// `usages` has one item per party, its own included. A party that uses nothing always is.
+pub(crate) fn is_below_share(
+    own_usage: usize,
+    usages: impl Iterator<Item = usize>,
+    limit: usize,
+) -> bool {
+    usages.map(|usage| usage.min(own_usage)).sum::<usize>() < limit
+}
+
+/// The recent usage of each peer. One peer alone may use the whole rate.
+pub(crate) struct FairShare {
+    bytes_per_second: usize,
+    /// Only this many peers are limited: the heaviest ones, by what they use beyond the next.
+    limited_count: usize,
+    usage_bytes: Vec<usize>,
+    decayed_ms: u64,
+}
+
+impl FairShare {
+    pub fn new(peer_count: usize, limited_count: usize, bytes_per_second: usize) -> Self {
+        Self {
+            bytes_per_second,
+            limited_count,
+            usage_bytes: vec![0; peer_count],
+            decayed_ms: 0,
+        }
+    }
+
+    pub fn decay_usage(&mut self, now_ms: u64) {
+        let elapsed_ms = now_ms.saturating_sub(self.decayed_ms);
+        if elapsed_ms >= DECAY_STEP_MS {
+            self.decayed_ms = now_ms;
+            let remaining_ms = DECAY_TIME_MS.saturating_sub(elapsed_ms);
+            for usage_bytes in &mut self.usage_bytes {
+                *usage_bytes = (*usage_bytes as u64 * remaining_ms / DECAY_TIME_MS) as usize;
+            }
+        }
+    }
+
+    pub fn get_usage_bytes(&self, peer: ValidatorIndex) -> usize {
+        self.usage_bytes[peer.to_usize()]
+    }
+
+    /// Returns whether `peer` may be charged once more, by any amount.
+    pub fn has_budget(&self, peer: ValidatorIndex) -> bool {
+        let own_bytes = self.get_usage_bytes(peer);
+        if own_bytes * self.limited_count < self.bytes_per_second {
+            return true;
+        }
+        let mut usage_bytes = self.usage_bytes.clone();
+        let baseline_index = usage_bytes.len().checked_sub(self.limited_count + 1);
+        let baseline_bytes =
+            baseline_index.map_or(0, |index| *usage_bytes.select_nth_unstable(index).1);
+        let get_excess = |byte_count: usize| byte_count.saturating_sub(baseline_bytes);
+        let excesses = usage_bytes.into_iter().map(get_excess);
+        is_below_share(get_excess(own_bytes), excesses, self.bytes_per_second)
+    }
+
+    pub fn charge_bytes(&mut self, peer: ValidatorIndex, byte_count: usize) {
+        self.usage_bytes[peer.to_usize()] += byte_count;
+    }
+}
+
+/// One FIFO queue per peer. The peer with the least recent usage goes first, and one that is over
+/// its share waits. Nothing is dropped, so the caller bounds the queues.
+pub struct FairQueue<T> {
+    share: FairShare,
+    /// Charged for each item on top of its bytes.
+    overhead_bytes: usize,
+    queues: Vec<VecDeque<(T, usize)>>,
+    /// The peers whose queue is not empty.
+    waiting_peers: Vec<ValidatorIndex>,
+}
+
+impl<T> FairQueue<T> {
+    pub(crate) fn new(share: FairShare, overhead_bytes: usize) -> Self {
+        Self {
+            queues: share.usage_bytes.iter().map(|_| VecDeque::new()).collect(),
+            share,
+            overhead_bytes,
+            waiting_peers: Vec::new(),
+        }
+    }
+
+    pub fn push_item(&mut self, peer: ValidatorIndex, item: T, byte_count: usize) {
+        let queue = &mut self.queues[peer.to_usize()];
+        if queue.is_empty() {
+            self.waiting_peers.push(peer);
+        }
+        queue.push_back((item, byte_count + self.overhead_bytes));
+    }
+
+    /// Removes the newest item of `peer` as long as it satisfies `predicate`.
+    pub fn remove_newest_while(&mut self, peer: ValidatorIndex, predicate: impl Fn(&T) -> bool) {
+        let queue = &mut self.queues[peer.to_usize()];
+        while queue.pop_back_if(|(item, _)| predicate(item)).is_some() {
+            if queue.is_empty() {
+                self.waiting_peers.retain(|waiting| *waiting != peer);
+            }
+        }
+    }
+
+    /// Removes the next item and charges its peer, unless all waiting peers are over their share.
+    pub fn pop_item(&mut self, now_ms: u64) -> Option<T> {
+        if self.is_empty() {
+            return None;
+        }
+        self.share.decay_usage(now_ms);
+        let peers = self.waiting_peers.iter().copied().enumerate();
+        let (index, peer) = (peers.min_by_key(|(_, peer)| self.share.get_usage_bytes(*peer)))
+            .filter(|(_, peer)| self.share.has_budget(*peer))?;
+        let queue = &mut self.queues[peer.to_usize()];
+        let (item, charge_bytes) = queue.pop_front().expect("a waiting peer has an item");
+        if queue.is_empty() {
+            self.waiting_peers.swap_remove(index);
+        }
+        self.share.charge_bytes(peer, charge_bytes);
+        Some(item)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting_peers.is_empty()
+    }
+
+    /// Returns when to call [`FairQueue::pop_item`] again after it returned `None`, if items wait.
+    pub fn get_retry_ms(&self) -> Option<u64> {
+        (!self.is_empty()).then_some(self.share.decayed_ms + DECAY_STEP_MS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ITEM_BYTES: usize = 1_000;
+
+    /// Offers `rates` items per second for 100 s to a queue that admits 100, and returns the rates
+    /// at which it served them.
+    fn measure_rates<const COUNT: usize>(
+        limited_count: usize,
+        rates: [u64; COUNT],
+    ) -> [u64; COUNT] {
+        let mut queue = FairQueue::new(FairShare::new(COUNT, limited_count, 100 * ITEM_BYTES), 0);
+        let mut served_counts = [0; COUNT];
+        for now_ms in 0..100_000 {
+            for index in (0..COUNT).filter(|index| now_ms * rates[*index] % 1_000 < rates[*index]) {
+                queue.push_item(ValidatorIndex(index as u16), index, ITEM_BYTES);
+            }
+            while let Some(index) = queue.pop_item(now_ms) {
+                served_counts[index] += 1;
+            }
+        }
+        // Rounded to a multiple of 5.
+        served_counts.map(|count| (count + 250) / 500 * 5)
+    }
+
+    #[test]
+    fn peers_share_the_rate_max_min_fairly() {
+        assert_eq!(measure_rates(4, [1_000, 0, 0, 0]), [100, 0, 0, 0]);
+        assert_eq!(measure_rates(4, [1_000, 200, 20, 0]), [40, 40, 20, 0]);
+    }
+
+    #[test]
+    fn only_the_excess_over_the_first_unlimited_peer_counts() {
+        assert_eq!(measure_rates(1, [1_000, 50, 20, 20]), [150, 50, 20, 20]);
+        assert_eq!(measure_rates(1, [500, 500, 20, 20]), [500, 500, 20, 20]);
+    }
+
+    #[test]
+    fn a_light_peer_overtakes_a_backlog() {
+        let mut queue = FairQueue::new(FairShare::new(2, 2, 100 * ITEM_BYTES), 0);
+        (0..3).for_each(|item| queue.push_item(ValidatorIndex(0), item, ITEM_BYTES));
+        assert_eq!(queue.pop_item(0), Some(0));
+        queue.push_item(ValidatorIndex(1), 9, ITEM_BYTES);
+        assert!(std::iter::from_fn(|| queue.pop_item(0)).eq([9, 1, 2]));
+    }
+}

@@ -1,0 +1,83 @@
+//! The production limits on peers: the queues of received messages (D8) and bans (D9).
+
+use std::{iter, mem};
+
+use delmora_core::{Input, Lane, Rejection};
+use delmora_types::ValidatorIndex;
+
+use crate::node::Arrival;
+use crate::queue::{NodeIndex, Task};
+use crate::violation::require;
+use crate::{Simulation, Verdict};
+
+impl Simulation {
+    /// Takes the local inputs, and the peers' messages and link events that their lanes admit.
+    pub(crate) fn take_due_arrivals(&mut self, node: NodeIndex, monotonic_ms: u64) -> Vec<Arrival> {
+        let now_ms = self.queue.now_ms;
+        let process = self.get_running_process(node);
+        let (limits, mut due) = (&mut process.peer_limits, Vec::new());
+        for arrival in mem::take(&mut process.inbox) {
+            let (peer, lane, byte_count) = match &arrival {
+                Arrival::Message(sender, _) if limits.is_banned(*sender, now_ms) => continue,
+                Arrival::Message(sender, packet) => {
+                    (*sender, packet.message.get_lane(), packet.byte_count)
+                }
+                Arrival::Input(input) => match **input {
+                    Input::LinkReset(peer) | Input::LinkClosed(peer) => (peer, Lane::Consensus, 0),
+                    _ => {
+                        due.push(arrival);
+                        continue;
+                    }
+                },
+            };
+            limits.queues[lane as usize].push_item(peer, arrival, byte_count as usize);
+        }
+        for queue in &mut limits.queues {
+            due.extend(iter::from_fn(|| queue.pop_item(monotonic_ms)));
+        }
+        due
+    }
+
+    pub(crate) fn ban_peer(
+        &mut self,
+        node: NodeIndex,
+        peer: ValidatorIndex,
+        duration_ms: u64,
+        cause: Rejection,
+    ) -> Verdict {
+        if !self.nodes[node].is_honest {
+            return Ok(());
+        }
+        require!(
+            !self.nodes[peer.to_usize()].is_honest,
+            WellFormedMessage,
+            "node {node} banned honest validator {peer}: {cause}"
+        );
+        if !self.scenario.enforces_bans {
+            return Ok(());
+        }
+        let end_ms = self.queue.now_ms + duration_ms;
+        let limits = &mut self.get_running_process(node).peer_limits;
+        limits.ban_end_ms[peer.to_usize()] = end_ms;
+        for queue in &mut limits.queues {
+            queue.remove_newest_while(peer, |arrival| matches!(arrival, Arrival::Message(..)));
+        }
+        for other in 0..self.nodes.len() {
+            if self.nodes[other].validator == peer {
+                self.refresh_link(node, other);
+                self.queue
+                    .schedule_after(duration_ms, Task::RefreshLink(node, other));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the process on `node` has banned the validator of `other`.
+    pub(crate) fn has_banned(&self, node: NodeIndex, other: NodeIndex) -> bool {
+        (self.nodes[node].process.as_ref()).is_some_and(|process| {
+            process
+                .peer_limits
+                .is_banned(self.nodes[other].validator, self.queue.now_ms)
+        })
+    }
+}
