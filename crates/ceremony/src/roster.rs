@@ -52,6 +52,7 @@ impl Roster {
             .map(|entry| MemberInfo {
                 id: entry.id,
                 public_key: entry.public_key,
+                is_suspended: false,
             })
             .collect();
         let identities: Vec<_> = validators

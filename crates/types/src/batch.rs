@@ -11,7 +11,12 @@ use crate::error::ensure;
 use crate::merkle::{TreeKind, hash_transfer_leaves};
 use crate::{Hash, Result, Transfer, TransferRef, codec};
 
-/// A non-empty list of well-formed transfers, named by its digest. Cheap to clone.
+/// Precedes a record. No transfer starts with it, because it covers the currency.
+const RECORD_PREFIX: [u8; 35] = [0; 35];
+const RECORD_DIGEST_TAG: u8 = 11;
+
+/// A non-empty list of well-formed transfers, or one [record](crate::governance::GovernanceRecord).
+/// It is named by its digest. Cheap to clone.
 #[derive(Clone)]
 pub struct Batch(Arc<Contents>);
 
@@ -30,6 +35,21 @@ impl Batch {
         Self::decode(slices.concat().into())
     }
 
+    /// Returns the batch that holds `record` and no transfer. Execution checks the content.
+    pub fn from_record(record: &[u8]) -> Self {
+        Self(Arc::new(Contents {
+            bytes: [&RECORD_PREFIX, record].concat().into(),
+            offsets: Box::default(),
+            body_hashes: Box::default(),
+            digest: Hash::compute(&[&[RECORD_DIGEST_TAG], record]),
+        }))
+    }
+
+    /// Returns the encoded record, if this batch holds one.
+    pub fn get_record(&self) -> Option<&[u8]> {
+        self.0.bytes.strip_prefix(&RECORD_PREFIX)
+    }
+
     /// Validates concatenated transfers and computes the digest, without copying `bytes`.
     /// Signatures are not verified.
     pub fn decode(bytes: Bytes) -> Result<Self> {
@@ -40,6 +60,9 @@ impl Batch {
             "batch",
             "{byte_size} bytes exceed 2^32 - 1"
         );
+        if let Some(record) = bytes.strip_prefix(&RECORD_PREFIX) {
+            return Ok(Self::from_record(record));
+        }
         let mut offsets = vec![0];
         let mut input = &bytes[..];
         while !input.is_empty() {

@@ -23,6 +23,9 @@ struct BlockJson<T> {
     anchor: Hash,
     window_start_ms: u64,
     batch_transfer_counts: Vec<usize>,
+    /// The governance records, in hex: one for each batch without transfers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    records: Vec<String>,
     #[schema(value_type = Vec<Transfer>)]
     transfers: Vec<T>,
     #[schema(value_type = Vec<SkippedJson<String>>, inline)]
@@ -90,6 +93,13 @@ impl Serialize for FinalizedBlock {
                 .iter()
                 .map(Batch::get_transfer_count)
                 .collect(),
+            records: (self
+                .block
+                .get_batches()
+                .iter()
+                .filter_map(Batch::get_record))
+            .map(hex::encode)
+            .collect(),
             transfers,
             skipped,
             certificate: CertificateJson { view, signatures },
@@ -126,7 +136,7 @@ impl BlockJson<Transfer> {
         } = self;
         let CertificateJson { view, signatures } = self.certificate;
         let (transfers, outcomes) = restore_block_order(self.transfers, self.skipped)?;
-        let batches = split_batches(&transfers, &self.batch_transfer_counts)?;
+        let batches = split_batches(&transfers, &self.batch_transfer_counts, &self.records)?;
         let header = Header {
             slot,
             proposer,
@@ -186,20 +196,32 @@ fn restore_block_order(
     Ok(ordered.into_iter().chain(applied).unzip())
 }
 
-fn split_batches(mut transfers: &[Transfer], transfer_counts: &[usize]) -> Result<Vec<Batch>> {
+fn split_batches(
+    mut transfers: &[Transfer],
+    transfer_counts: &[usize],
+    mut records: &[String],
+) -> Result<Vec<Batch>> {
     let total_count = transfers.len();
     let build_error = || {
-        let reason = format!("the counts do not add up to the {total_count} listed transfers");
+        let reason = format!(
+            "the counts do not add up to the {total_count} listed transfers and the records"
+        );
         Error::reject_field("batch_transfer_counts", reason)
     };
     let split_batch = |count: &usize| {
+        if *count == 0 {
+            let record = hex::decode(records.split_off_first().ok_or_else(build_error)?);
+            return Ok(Batch::from_record(
+                &record.map_err(|error| Error::reject_field("records", error))?,
+            ));
+        }
         Batch::from_transfers(transfers.split_off(..*count).ok_or_else(build_error)?)
     };
     let batches = transfer_counts
         .iter()
         .map(split_batch)
         .collect::<Result<_>>()?;
-    if transfers.is_empty() {
+    if transfers.is_empty() && records.is_empty() {
         Ok(batches)
     } else {
         Err(build_error())

@@ -185,6 +185,14 @@ pub enum ChainProof {
 }
 
 impl ChainProof {
+    /// The slot whose validators signed this proof.
+    pub fn get_signed_slot(&self) -> Slot {
+        match self {
+            Self::Checkpoint(checkpoint) => checkpoint.slot,
+            Self::Anchor { header, .. } => header.slot,
+        }
+    }
+
     /// Verifies the proof and returns the proved slot and chain hash.
     pub fn verify(
         &self,

@@ -59,7 +59,7 @@ pub struct ExecutionSummary {
         deserialize_with = "codec::read_u64"
     )]
     pub index_retain_until_ms: u64,
-    /// The hash of the configuration that the slot ran under.
+    /// The hash of the latest configuration after this slot, which may not be in force yet.
     pub configuration_hash: Hash,
     /// The hash of the state that schedules the following slots.
     pub schedule_hash: Hash,

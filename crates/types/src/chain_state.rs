@@ -1,10 +1,13 @@
 //! The replicated state apart from the index, and the execution of a block on it (R7, S5).
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::deduplication::{Deduplicated, Deduplicator};
 use crate::error::ensure;
 use crate::finalized_block::build_step;
+use crate::governance::{Governance, GovernanceSnapshot};
 use crate::outcomes::OutcomeTree;
 use crate::{
     Block, ChainLink, CommitCertificate, Configuration, ExecutionRecord, ExecutionSummary,
@@ -26,12 +29,13 @@ pub struct ChainSnapshot {
     )]
     heads: Vec<(MemberId, StatementHead)>,
     leaders: LeaderSchedule,
+    governance: Arc<GovernanceSnapshot>,
 }
 
 /// The state after one slot. Its size does not depend on the chain's age.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChainState {
-    configuration: Configuration,
+    governance: Governance,
     /// The links of the last `window` slots, oldest first. Slot 0 counts.
     links: Vec<ChainLink>,
     statements: StatementTree,
@@ -66,19 +70,13 @@ impl ExecutedBlock {
     }
 }
 
-fn hash_schedule(earlier_links: &[ChainLink], leaders: &LeaderSchedule) -> Hash {
-    let mut bytes = Vec::new();
-    codec::write_list(earlier_links, &mut bytes).expect("sequence lengths fit in u32");
-    Hash::compute(&[&bytes, &codec::encode_value(leaders)])
-}
-
 impl ChainState {
     /// Returns the state after slot 0.
     pub fn from_genesis(genesis: &Genesis) -> Self {
         let members = genesis.get_members().iter();
         let heads = members.map(|member| (member.id, StatementHead::EMPTY));
         Self {
-            configuration: Configuration::clone(genesis),
+            governance: Governance::from_genesis(genesis),
             links: vec![ChainLink::from_genesis(genesis)],
             statements: StatementTree::new(heads.collect()),
             leaders: LeaderSchedule::new(genesis, Slot(0)),
@@ -93,7 +91,7 @@ impl ChainState {
             "expected at least one link"
         );
         Ok(Self {
-            configuration: Configuration::clone(genesis),
+            governance: Governance::from_snapshot(genesis, snapshot.governance)?,
             links: snapshot.links,
             statements: StatementTree::new(snapshot.heads),
             leaders: snapshot.leaders,
@@ -119,6 +117,7 @@ impl ChainState {
             links: self.links.clone(),
             heads: self.statements.get_heads().to_vec(),
             leaders: self.leaders.clone(),
+            governance: self.governance.to_snapshot(),
         }
     }
 
@@ -129,13 +128,14 @@ impl ChainState {
             chain_hash: commitment.compute_chain_hash(header.compute_hash()),
             window_start_ms: commitment.window_start_ms,
         };
+        let mut expected_governance = self.governance.clone();
+        expected_governance.set_evidence(header.slot, Some((header.compute_hash(), *commitment)));
         let summary = &commitment.summary;
         ensure!(
             self.get_link() == expected_link
-                && hash_schedule(&self.links[..self.links.len() - 1], &self.leaders)
-                    == summary.schedule_hash
+                && self.hash_schedule(header.slot) == summary.schedule_hash
                 && self.statements.compute_root() == summary.statements_root
-                && self.configuration.get_hash() == summary.configuration_hash,
+                && self.governance == expected_governance,
             "snapshot",
             "it is not the state that slot {} commits to",
             header.slot
@@ -143,9 +143,28 @@ impl ChainState {
         Ok(())
     }
 
+    /// Returns the `schedule_hash` of `slot`, the last one.
+    fn hash_schedule(&self, slot: Slot) -> Hash {
+        let earlier_links =
+            &self.links[..self.links.len() - usize::from(self.get_link().slot == slot)];
+        let mut bytes = Vec::new();
+        codec::write_list(earlier_links, &mut bytes).expect("sequence lengths fit in u32");
+        Hash::compute(&[
+            &bytes,
+            &codec::encode_value(&self.leaders),
+            &self.governance.encode_state(slot),
+        ])
+    }
+
     /// The configuration of the next slot.
     pub fn get_configuration(&self) -> &Configuration {
-        &self.configuration
+        self.governance
+            .get_configuration(self.get_link().slot.next())
+    }
+
+    /// The configurations of the coming slots, and the changes in progress.
+    pub fn get_governance(&self) -> &Governance {
+        &self.governance
     }
 
     /// The link of the last slot.
@@ -175,7 +194,7 @@ impl ChainState {
 
     /// Returns the start of the slot `distance` after the last. `distance` is 1 to `window`.
     fn get_start_ms(&self, distance: u64) -> u64 {
-        let parameters = self.configuration.get_parameters();
+        let parameters = self.get_configuration().get_parameters();
         let position = self.links.len() as u64 - 1 + distance;
         match position.checked_sub(parameters.window) {
             Some(index) => self.links[index as usize].window_start_ms,
@@ -190,10 +209,9 @@ impl ChainState {
         block: &Block,
         index: &I,
     ) -> Result<ExecutedBlock, I::Error> {
-        let deduplicated = self
-            .create_deduplicator(block)
-            .decide_outcomes(index, self.get_next_start_ms())?;
-        Ok(self.append_outcomes(block, deduplicated))
+        let (governance, deduplicator) = self.execute_records(block);
+        let deduplicated = deduplicator.decide_outcomes(index, self.get_next_start_ms())?;
+        Ok(self.append_outcomes(block, governance, deduplicated))
     }
 
     /// Like [`Self::execute_block`], with the stored outcomes of `finalized` in place of the index.
@@ -205,14 +223,15 @@ impl ChainState {
             link,
             ..
         } = finalized;
+        let (governance, deduplicator) = self.execute_records(block);
         let deduplicated = Deduplicated {
             outcomes: outcomes.clone(),
-            insertions: self.create_deduplicator(block).list_insertions(outcomes),
+            insertions: deduplicator.list_insertions(outcomes),
             extensions: (execution.iter().flat_map(|execution| &execution.extensions))
                 .copied()
                 .collect(),
         };
-        let executed = self.append_outcomes(block, deduplicated);
+        let executed = self.append_outcomes(block, governance, deduplicated);
         let computed = executed.state.get_link();
         ensure!(
             computed == *link,
@@ -222,29 +241,47 @@ impl ChainState {
         Ok(executed)
     }
 
-    fn create_deduplicator<'a>(&self, block: &'a Block) -> Deduplicator<'a> {
-        let window_ms = self.configuration.get_parameters().deduplication_window_ms;
-        Deduplicator { block, window_ms }
+    /// The records come first, because the block that holds the upgrade runs protocol version 2.
+    fn execute_records<'a>(&self, block: &'a Block) -> (Governance, Deduplicator<'a>) {
+        let mut governance = self.governance.clone();
+        governance.execute_block(&self.get_link(), block);
+        let window_ms = governance
+            .get_latest()
+            .get_parameters()
+            .deduplication_window_ms;
+        (governance, Deduplicator { block, window_ms })
     }
 
-    fn append_outcomes(&self, block: &Block, deduplicated: Deduplicated) -> ExecutedBlock {
+    fn append_outcomes(
+        &self,
+        block: &Block,
+        governance: Governance,
+        deduplicated: Deduplicated,
+    ) -> ExecutedBlock {
         let Deduplicated {
             outcomes,
             insertions: mut index_updates,
             extensions,
         } = deduplicated;
         index_updates.extend(&extensions);
-        let (parameters, parent) = (self.configuration.get_parameters(), self.get_link());
-        let mut state = self.clone();
+        let (parameters, parent) = (self.get_configuration().get_parameters(), self.get_link());
+        let latest = governance.get_latest().clone();
+        let mut state = Self {
+            governance,
+            ..self.clone()
+        };
         state.leaders.append_block(
-            &self.configuration,
+            state
+                .governance
+                .get_configuration(parent.slot.next() + parameters.window),
             block.get_header(),
             self.get_next_start_ms(),
         );
         if state.links.len() as u64 == parameters.window {
             state.links.remove(0);
         }
-        let execution = (self.configuration.get_protocol_version() >= 2).then(|| {
+        let execution = (latest.get_protocol_version() >= 2).then(|| {
+            state.statements.add_members(latest.get_members());
             state.statements.append_block(block, &outcomes);
             let summary = ExecutionSummary {
                 outcomes_root: OutcomeTree::new(block, &outcomes).compute_root(),
@@ -254,8 +291,8 @@ impl ChainState {
                     .iter()
                     .map(|update| update.entry.retain_until_ms))
                 .fold(0, u64::max),
-                configuration_hash: self.configuration.get_hash(),
-                schedule_hash: hash_schedule(&state.links, &state.leaders),
+                configuration_hash: latest.get_hash(),
+                schedule_hash: state.hash_schedule(parent.slot.next()),
                 next_start_ms: self.get_start_ms(2),
             };
             ExecutionRecord {
@@ -266,6 +303,15 @@ impl ChainState {
         let earliest_ms = (parent.window_start_ms).saturating_add(parameters.slot_interval_ms);
         let window_start_ms = earliest_ms.max(block.get_header().timestamp_ms);
         let step = build_step(block, window_start_ms, &outcomes, execution.as_ref());
+        let commitment = execution.as_ref().map(|execution| SlotCommitment {
+            parent_chain_hash: parent.chain_hash,
+            window_start_ms,
+            summary: execution.summary,
+        });
+        (state.governance).set_evidence(
+            parent.slot.next(),
+            Some(block.get_block_hash()).zip(commitment),
+        );
         state.links.push(ChainLink {
             slot: parent.slot.next(),
             chain_hash: step.compute_chain_hash(&parent.chain_hash),

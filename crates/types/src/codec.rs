@@ -53,6 +53,17 @@ pub(crate) fn read_bytes<R: Read>(reader: &mut R) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
+pub(crate) fn write_text8<W: Write>(text: &str, writer: &mut W) -> Result<()> {
+    let length = u8::try_from(text.len()).map_err(|error| Error::reject_field("length", error))?;
+    writer.write_all(&[length])?;
+    writer.write_all(text.as_bytes())
+}
+
+pub(crate) fn read_text8<R: Read>(reader: &mut R) -> Result<String> {
+    let bytes = read_items(u8::deserialize_reader(reader)?.into(), reader)?;
+    Ok(String::from_utf8(bytes).map_err(|error| Error::reject_field("text", error))?)
+}
+
 pub(crate) fn write_list<T: BorshSerialize, W: Write>(items: &[T], writer: &mut W) -> Result<()> {
     write_length(items.len(), writer)?;
     items.iter().try_for_each(|item| item.serialize(writer))

@@ -2,6 +2,7 @@
 //!
 //! Validator `i` holds the secret polynomial's value at `i + 1`; the coin key is its value at 0.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
@@ -60,6 +61,16 @@ impl CoinSecretShare {
         CoinPublicKey::from_point(&(G2Projective::generator() * self.0))
     }
 
+    /// Adds the one-time pad that the secret `seed` determines.
+    pub(crate) fn add_pad(&self, seed: &Hash) -> Self {
+        Self(self.0 + derive_scalar(&seed.0, 0))
+    }
+
+    /// Reverses [`Self::add_pad`].
+    pub(crate) fn remove_pad(&self, seed: &Hash) -> Self {
+        Self(self.0 - derive_scalar(&seed.0, 0))
+    }
+
     /// Signs `message` with this share.
     pub fn sign(&self, message: &[u8]) -> CoinShare {
         CoinShare((G1Projective::hash_to_curve(message, CIPHERSUITE, &[]) * self.0).to_compressed())
@@ -93,6 +104,24 @@ impl From<CoinSecretShare> for Hash {
 impl fmt::Debug for CoinSecretShare {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("CoinSecretShare(redacted)")
+    }
+}
+
+fn derive_scalar(seed: &[u8; 32], index: u64) -> Scalar {
+    let key =
+        blst::min_sig::SecretKey::key_gen(seed, &index.to_be_bytes()).expect("seed has 32 bytes");
+    Scalar::from_bytes_be(&key.to_bytes()).expect("key_gen returns a reduced scalar")
+}
+
+impl borsh::BorshSerialize for CoinSecretShare {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        writer.write_all(&self.0.to_bytes_be())
+    }
+}
+
+impl borsh::BorshDeserialize for CoinSecretShare {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        Ok(Hash::deserialize_reader(reader)?.try_into()?)
     }
 }
 
@@ -136,12 +165,43 @@ impl PublicPolynomial {
         CoinPublicKey::from_point(&self.commitments[0])
     }
 
+    /// Returns whether all `shares` are values of this polynomial. It checks one linear combination
+    /// whose weights follow from the shares.
+    pub(crate) fn verify_shares(&self, shares: &[(ValidatorIndex, CoinSecretShare)]) -> bool {
+        let commitments: Vec<_> = self
+            .commitments
+            .iter()
+            .map(CoinPublicKey::from_point)
+            .collect();
+        let seed = Hash::compute(&[&crate::codec::encode_value(&(commitments, shares))]);
+        let (mut sum, mut exponents) = (Scalar::ZERO, vec![Scalar::ZERO; self.commitments.len()]);
+        for (index, (validator, share)) in (0..).zip(shares) {
+            let mut weight = derive_scalar(&seed.0, index);
+            sum += weight * share.0;
+            for exponent in &mut exponents {
+                *exponent += weight;
+                weight *= get_evaluation_point(*validator);
+            }
+        }
+        G2Projective::multi_exp(&self.commitments, &exponents) == G2Projective::generator() * sum
+    }
+
     /// Returns the public key of `validator`'s share.
     pub fn compute_public_share(&self, validator: ValidatorIndex) -> CoinPublicKey {
-        let argument = get_evaluation_point(validator);
-        let powers = std::iter::successors(Some(Scalar::ONE), |power| Some(power * argument));
-        let powers: Vec<_> = powers.take(self.commitments.len()).collect();
-        CoinPublicKey::from_point(&G2Projective::multi_exp(&self.commitments, &powers))
+        // Horner's rule. The argument has 17 bits, so this is far cheaper than a multi-exponentiation.
+        let argument = u32::from(validator.0) + 1;
+        let multiply_point = |point: G2Projective| {
+            (0..argument.ilog2())
+                .rev()
+                .fold(point, |product, bit| match argument >> bit & 1 {
+                    0 => product.double(),
+                    _ => product.double() + point,
+                })
+        };
+        let terms = self.commitments.iter().rev();
+        CoinPublicKey::from_point(&terms.fold(G2Projective::identity(), |sum, commitment| {
+            multiply_point(sum) + commitment
+        }))
     }
 }
 
@@ -153,12 +213,9 @@ pub struct SecretPolynomial {
 impl SecretPolynomial {
     /// Derives a polynomial whose shares have the given `threshold` from a secret `seed`.
     pub fn from_seed(seed: &[u8; 32], threshold: usize) -> Self {
-        let derive_coefficient = |degree: u64| {
-            let key = blst::min_sig::SecretKey::key_gen(seed, &degree.to_be_bytes())
-                .expect("seed has 32 bytes");
-            Scalar::from_bytes_be(&key.to_bytes()).expect("key_gen returns a reduced scalar")
-        };
-        let coefficients = (0..threshold as u64).map(derive_coefficient).collect();
+        let coefficients = (0..threshold as u64)
+            .map(|degree| derive_scalar(seed, degree))
+            .collect();
         Self { coefficients }
     }
 
@@ -183,21 +240,31 @@ impl SecretPolynomial {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct CoinKeys {
     public_key: G2Affine,
-    public_shares: Vec<G2Affine>,
+    public_shares: BTreeMap<ValidatorIndex, G2Affine>,
     threshold: usize,
 }
 
 impl CoinKeys {
-    /// Requires that the key and the shares lie on one polynomial of degree `threshold - 1`.
     pub(crate) fn new(
         public_key: CoinPublicKey,
-        public_shares: impl Iterator<Item = CoinPublicKey>,
+        public_shares: impl Iterator<Item = (ValidatorIndex, CoinPublicKey)>,
         threshold: usize,
     ) -> Result<Self> {
-        let keys = std::iter::once(public_key).chain(public_shares);
-        let points: Vec<_> = keys.map(|key| key.decompress()).collect::<Result<_>>()?;
+        let public_shares = public_shares.map(|(index, key)| Ok((index, key.decompress()?.into())));
+        Ok(Self {
+            public_key: public_key.decompress()?.into(),
+            public_shares: public_shares.collect::<Result<_>>()?,
+            threshold,
+        })
+    }
+
+    /// Requires that the key and the shares of the validators from index 0 on lie on one polynomial
+    /// of degree `threshold - 1`.
+    pub(crate) fn check_sharing(&self) -> Result<()> {
+        let threshold = self.threshold;
+        let points = std::iter::once(&self.public_key).chain(self.public_shares.values());
         // A polynomial has degree d exactly if its d-th finite difference is a non-zero constant.
-        let mut differences = points.clone();
+        let mut differences: Vec<_> = points.map(G2Projective::from).collect();
         for _ in 1..threshold {
             differences = differences
                 .windows(2)
@@ -212,11 +279,7 @@ impl CoinKeys {
             "coin_public_share",
             "the shares are not a sharing of coin_public_key with threshold {threshold}"
         );
-        Ok(Self {
-            public_key: points[0].into(),
-            public_shares: points[1..].iter().map(G2Affine::from).collect(),
-            threshold,
-        })
+        Ok(())
     }
 
     pub(crate) fn verify_coin(&self, message: &[u8], coin: &Coin) -> bool {
@@ -237,7 +300,7 @@ impl CoinKeys {
         coin.filter(|coin| self.verify_coin(message, coin))
             .ok_or_else(|| {
                 let is_valid = |signer: ValidatorIndex, share: &CoinShare| {
-                    let key = self.public_shares.get(signer.to_usize());
+                    let key = self.public_shares.get(&signer);
                     key.is_some_and(|key| verify_signature(key, message, &share.0))
                 };
                 let invalid_shares = shares

@@ -3,69 +3,162 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::coin::CoinKeys;
 use crate::error::ensure;
 use crate::parameters::check_range;
-use crate::{CoinPublicKey, Hash, MemberId, Parameters, PublicKey, Result, Slot, ValidatorIndex};
+use crate::{
+    CoinPublicKey, Hash, MemberId, Parameters, PublicKey, Result, Slot, ValidatorIndex, codec,
+};
 
 /// A validator's public data.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
 #[serde(deny_unknown_fields)]
 pub struct ValidatorInfo {
-    /// Index in [`Configuration::get_validators`].
+    /// Its permanent number. That of a removed validator is never used again.
     pub index: ValidatorIndex,
     /// Key for votes and peer authentication.
     pub public_key: PublicKey,
     /// Name of the region, for leader rotation and routing.
+    #[borsh(
+        serialize_with = "codec::write_text8",
+        deserialize_with = "codec::read_text8"
+    )]
     pub region: String,
     /// `host:port` of the peer listener.
+    #[borsh(
+        serialize_with = "codec::write_text8",
+        deserialize_with = "codec::read_text8"
+    )]
     pub address: String,
     /// Key that verifies this validator's coin shares.
     pub coin_public_share: CoinPublicKey,
 }
 
 /// A member bank's public data.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
 #[serde(deny_unknown_fields)]
 pub struct MemberInfo {
     /// Identifier used in transfers.
     pub id: MemberId,
     /// Key that verifies the member's transfers.
     pub public_key: PublicKey,
+    /// A suspended member can receive transfers, but not send them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_suspended: bool,
 }
 
-#[derive(Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
-struct Contents {
-    /// The number of changes before this configuration; 0 is the genesis.
-    number: u64,
+/// The unvalidated fields of a [`Configuration`].
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
+pub struct ConfigurationContents {
+    /// The number of configurations before this one; 0 is the genesis.
+    pub number: u64,
     /// The first slot that runs under it.
-    first_slot: Slot,
-    protocol_version: u32,
-    network_id: Hash,
-    parameters: Parameters,
-    coin_public_key: CoinPublicKey,
-    validators: Vec<ValidatorInfo>,
-    members: Vec<MemberInfo>,
-    #[serde(skip)]
-    last_version_1_slot: Slot,
-    #[serde(skip)]
-    hash: Hash,
-    #[serde(skip)]
-    coin_keys: CoinKeys,
+    pub first_slot: Slot,
+    /// The version of the rules.
+    pub protocol_version: u32,
+    /// The first slot of protocol version 2, or 0 before the upgrade.
+    pub version_2_slot: Slot,
+    /// The hash of the genesis.
+    pub network_id: Hash,
+    /// The protocol parameters.
+    pub parameters: Parameters,
+    /// The key that verifies coins.
+    pub coin_public_key: CoinPublicKey,
+    /// The validators, in ascending order of `index`.
+    pub validators: Vec<ValidatorInfo>,
+    /// The members, in ascending order of `id`.
+    pub members: Vec<MemberInfo>,
+}
+
+impl ConfigurationContents {
+    fn compute_hash(&self) -> Hash {
+        let bytes = encode_contents(
+            &self.parameters,
+            &self.coin_public_key,
+            &self.validators,
+            &self.members,
+        );
+        let suspensions: Vec<u8> = self
+            .members
+            .iter()
+            .map(|member| member.is_suspended.into())
+            .collect();
+        let indexes: Vec<_> = self
+            .validators
+            .iter()
+            .flat_map(|validator| validator.index.0.to_be_bytes())
+            .collect();
+        match (self.number, self.protocol_version) {
+            (0, 1) => Hash::compute_in_domain("delmora/v1/genesis", &[&bytes]),
+            (0, _) => Hash::compute_in_domain("delmora/v2/genesis", &[&bytes]),
+            (number, protocol_version) => Hash::compute_in_domain(
+                "delmora/v2/configuration",
+                &[
+                    &self.network_id.0,
+                    &number.to_be_bytes(),
+                    &self.first_slot.0.to_be_bytes(),
+                    &protocol_version.to_be_bytes(),
+                    &self.version_2_slot.0.to_be_bytes(),
+                    &bytes,
+                    &indexes,
+                    &suspensions,
+                ],
+            ),
+        }
+    }
 }
 
 /// The validated rules and keys that a slot runs under. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(transparent)]
-pub struct Configuration(Arc<Contents>);
+pub struct Configuration {
+    contents: Arc<ConfigurationContents>,
+    #[serde(skip)]
+    hash: Hash,
+    #[serde(skip)]
+    coin_keys: Arc<CoinKeys>,
+}
 
-crate::schema::delegate_schema!("Configuration", Configuration, Contents);
+crate::schema::delegate_schema!("Configuration", Configuration, ConfigurationContents);
 
 impl Configuration {
     /// Limit on the number of validators.
     pub const MAX_VALIDATORS: usize = 1024;
+    /// The highest protocol version that this release implements.
+    pub const MAX_PROTOCOL_VERSION: u32 = 2;
 
     /// Validates the contents of configuration 0 and computes `network_id`.
     pub(crate) fn new_initial(
@@ -86,79 +179,132 @@ impl Configuration {
             identities.push((info.public_key, info.region.as_str(), info.address.as_str()));
         }
         validate_participants(&identities, &members)?;
-        let public_shares = validators
-            .iter()
-            .map(|validator| validator.coin_public_share);
-        let threshold = Self::compute_max_faults(validators.len()) + 1;
-        let coin_keys = CoinKeys::new(coin_public_key, public_shares, threshold)?;
-        let (protocol_version, domain) = match parameters.deduplication_window_ms {
-            None => (1, "delmora/v1/genesis"),
-            Some(_) => (2, "delmora/v2/genesis"),
-        };
-        let bytes = encode_contents(&parameters, &coin_public_key, &validators, &members);
-        let network_id = Hash::compute_in_domain(domain, &[&bytes]);
-        Ok(Self(Arc::new(Contents {
+        ensure!(
+            members.iter().all(|member| !member.is_suspended),
+            "members",
+            "a genesis has no suspended member"
+        );
+        let mut contents = ConfigurationContents {
             number: 0,
             first_slot: Slot(1),
-            protocol_version,
-            network_id,
+            protocol_version: 1 + u32::from(parameters.deduplication_window_ms.is_some()),
+            version_2_slot: Slot(parameters.deduplication_window_ms.is_some().into()),
+            network_id: Hash([0; 32]),
             parameters,
             coin_public_key,
             validators,
             members,
-            last_version_1_slot: Slot(if protocol_version == 1 { u64::MAX } else { 0 }),
-            hash: network_id,
+        };
+        contents.network_id = contents.compute_hash();
+        let configuration = Self::from_contents(contents, None)?;
+        configuration.coin_keys.check_sharing()?;
+        Ok(configuration)
+    }
+
+    /// Wraps `contents` that the chain has validated, or whose hash the caller compares with a proved
+    /// one. The coin keys are shared with `previous` if they are the same.
+    pub(crate) fn from_contents(
+        contents: ConfigurationContents,
+        previous: Option<&Self>,
+    ) -> Result<Self> {
+        for validator in &contents.validators {
+            check_range("region length", validator.region.len() as u64, 1..=255)?;
+            check_range("address length", validator.address.len() as u64, 1..=255)?;
+        }
+        let list_shares = |contents: &ConfigurationContents| -> Vec<_> {
+            contents
+                .validators
+                .iter()
+                .map(|validator| (validator.index, validator.coin_public_share))
+                .collect()
+        };
+        let (public_key, shares) = (contents.coin_public_key, list_shares(&contents));
+        let coin_keys = match previous {
+            Some(previous)
+                if previous.get_coin_public_key() == public_key
+                    && list_shares(&previous.contents) == shares =>
+            {
+                previous.coin_keys.clone()
+            }
+            _ => {
+                let threshold = Self::compute_max_faults(shares.len()) + 1;
+                Arc::new(CoinKeys::new(public_key, shares.into_iter(), threshold)?)
+            }
+        };
+        Ok(Self {
+            hash: contents.compute_hash(),
+            contents: Arc::new(contents),
             coin_keys,
-        })))
+        })
+    }
+
+    /// All fields.
+    pub fn get_contents(&self) -> &ConfigurationContents {
+        &self.contents
+    }
+
+    /// Returns the validator with `index`.
+    pub fn find_validator(&self, index: ValidatorIndex) -> Option<&ValidatorInfo> {
+        let validators = self.get_validators();
+        Some(
+            &validators[validators
+                .binary_search_by_key(&index, |validator| validator.index)
+                .ok()?],
+        )
+    }
+
+    /// Returns the member with `id`.
+    pub fn find_member(&self, id: MemberId) -> Option<&MemberInfo> {
+        Some(&self.get_members()[self.find_member_index(id)?])
     }
 
     /// The number of changes before this configuration.
     pub fn get_number(&self) -> u64 {
-        self.0.number
+        self.contents.number
     }
 
     /// The first slot that runs under this configuration.
     pub fn get_first_slot(&self) -> Slot {
-        self.0.first_slot
+        self.contents.first_slot
     }
 
-    /// 1 or 2.
+    /// The version of the rules.
     pub fn get_protocol_version(&self) -> u32 {
-        self.0.protocol_version
+        self.contents.protocol_version
     }
 
     /// The last slot of protocol version 1: 0 if there is none, and `u64::MAX` before the upgrade.
     pub fn get_last_version_1_slot(&self) -> Slot {
-        self.0.last_version_1_slot
+        Slot(self.contents.version_2_slot.0.wrapping_sub(1))
     }
 
     /// The hash that execution roots commit to. That of configuration 0 is `network_id`.
     pub fn get_hash(&self) -> Hash {
-        self.0.hash
+        self.hash
     }
 
     /// The key that verifies coins.
     pub fn get_coin_public_key(&self) -> CoinPublicKey {
-        self.0.coin_public_key
+        self.contents.coin_public_key
     }
 
     pub(crate) fn get_coin_keys(&self) -> &CoinKeys {
-        &self.0.coin_keys
+        &self.coin_keys
     }
 
     /// The hash of the genesis, covered by every signature.
     pub fn get_network_id(&self) -> Hash {
-        self.0.network_id
+        self.contents.network_id
     }
 
     /// The protocol parameters.
     pub fn get_parameters(&self) -> &Parameters {
-        &self.0.parameters
+        &self.contents.parameters
     }
 
     /// The validators, in index order.
     pub fn get_validators(&self) -> &[ValidatorInfo] {
-        &self.0.validators
+        &self.contents.validators
     }
 
     /// Returns the validators of each region. Regions are in the order of their first validator.
@@ -175,7 +321,7 @@ impl Configuration {
 
     /// The members, in ascending order of `id`.
     pub fn get_members(&self) -> &[MemberInfo] {
-        &self.0.members
+        &self.contents.members
     }
 
     /// Returns the index of member `id` in [`Configuration::get_members`].

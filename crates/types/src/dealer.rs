@@ -123,6 +123,7 @@ pub fn deal_network(
             MemberInfo {
                 id,
                 public_key: secret_key.get_public_key(),
+                is_suspended: false,
             },
             MemberKey { id, secret_key },
         )

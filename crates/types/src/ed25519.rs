@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use sha2::{Digest, Sha512};
 
 use self::backend::SigningKeys;
 pub use self::backend::{Backend, SignedMessage};
@@ -36,6 +37,14 @@ impl SecretKey {
     /// Returns the public key.
     pub fn get_public_key(&self) -> PublicKey {
         PublicKey(self.0.zebra.verification_key().into())
+    }
+
+    /// Returns the X25519 secret that this key shares with the owner of `peer`, with both Ed25519
+    /// keys mapped to the Montgomery curve. Returns `None` if `peer` is not a curve point.
+    pub(crate) fn compute_shared_secret(&self, peer: &PublicKey) -> Option<[u8; 32]> {
+        let scalar = *Sha512::digest(self.to_seed()).first_chunk()?;
+        let point = CompressedEdwardsY(peer.0).decompress()?.to_montgomery();
+        Some(point.mul_clamped(scalar).0)
     }
 
     /// Signs `message`, which should come from [`crate::build_signed_message`].

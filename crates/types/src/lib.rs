@@ -24,6 +24,7 @@ pub mod file;
 mod finalized_block;
 mod gap;
 mod genesis;
+pub mod governance;
 mod keys;
 mod leaders;
 mod memory_ledger;
@@ -49,7 +50,9 @@ pub use certificate::{
 pub use chain::{ChainLink, ChainStep, ExecutionSummary, SlotCommitment, StepResult};
 pub use chain_state::{ChainSnapshot, ChainState, ExecutedBlock};
 pub use coin::{Coin, CoinPublicKey, CoinSecretShare, CoinShare};
-pub use configuration::{Configuration, MemberInfo, ValidatorInfo, validate_participants};
+pub use configuration::{
+    Configuration, ConfigurationContents, MemberInfo, ValidatorInfo, validate_participants,
+};
 pub use deduplication::{Fingerprints, IndexEntry, IndexUpdate, TransferIndex};
 pub use ed25519::SecretKey;
 pub use error::{Error, Result};

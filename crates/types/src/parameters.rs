@@ -12,7 +12,17 @@ const MAX_JSON_INTEGER: u64 = (1 << 53) - 1;
 const HOUR_MS: u64 = 3_600_000;
 
 /// The protocol parameters of a [`crate::Configuration`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     /// `start(1)`, in Unix milliseconds (S5).

@@ -7,7 +7,7 @@ use crate::attestation::verify_attestations;
 use crate::error::ensure;
 use crate::{
     Assertion, ChainProof, ChainStep, CommitCertificate, Configuration, FinalizedBlock, Hash,
-    Header, Result, SignatureSet, SlotCommitment, Verifier, build_execution_message, codec,
+    Header, Result, SignatureSet, Slot, SlotCommitment, Verifier, build_execution_message, codec,
 };
 
 /// The evidence for the results of a certified block. In JSON, `type` names the variant.
@@ -106,8 +106,33 @@ impl SlotProof {
 
     /// Requires that the block is decided and has the stated results.
     pub fn verify(&self, configuration: &Configuration, verifier: &dyn Verifier) -> Result<()> {
+        self.verify_with_signers(|_| (configuration, verifier))
+    }
+
+    /// Like [`Self::verify`], with the validators that `get_signers` returns for each signed slot.
+    pub fn verify_with_signers<'a>(
+        &self,
+        get_signers: impl Fn(Slot) -> (&'a Configuration, &'a dyn Verifier),
+    ) -> Result<()> {
+        let (configuration, verifier) = get_signers(self.header.slot);
+        self.verify_certificate(configuration, verifier)?;
+        self.verify_execution(get_signers)
+    }
+
+    pub(crate) fn verify_certificate(
+        &self,
+        configuration: &Configuration,
+        verifier: &dyn Verifier,
+    ) -> Result<()> {
         self.certificate.check_header(&self.header)?;
-        self.certificate.verify(configuration, verifier)?;
+        self.certificate.verify(configuration, verifier)
+    }
+
+    pub(crate) fn verify_execution<'a>(
+        &self,
+        get_signers: impl Fn(Slot) -> (&'a Configuration, &'a dyn Verifier),
+    ) -> Result<()> {
+        let (configuration, verifier) = get_signers(self.header.slot);
         let CommitCertificate {
             slot, block_hash, ..
         } = self.certificate;
@@ -130,6 +155,7 @@ impl SlotProof {
                 let last_hash =
                     (steps.iter()).fold(commitment.compute_chain_hash(block_hash), append_step);
                 let last_slot = slot + steps.len() as u64;
+                let (configuration, verifier) = get_signers(proof.get_signed_slot());
                 let (proved_slot, proved_hash) = proof.verify(configuration, verifier)?;
                 ensure!(
                     (last_slot, last_hash) == (proved_slot, proved_hash),

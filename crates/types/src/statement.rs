@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::merkle::{MerkleTree, TreeKind};
-use crate::{Batch, Block, Hash, MemberId, Outcome, Sibling, Slot, codec};
+use crate::{Batch, Block, Hash, MemberId, MemberInfo, Outcome, Sibling, Slot, codec};
 
 /// A commitment to a member's whole statement through one slot.
 #[derive(
@@ -155,6 +155,17 @@ impl StatementTree {
             .sort_unstable_by_key(|(member, index)| u64::from(member.0) << 32 | u64::from(*index));
         entries.dedup();
         entries
+    }
+
+    /// Adds an empty head for each new one of `members`. No member is ever removed.
+    pub(crate) fn add_members(&mut self, members: &[MemberInfo]) {
+        if members.len() > self.heads.len() {
+            let get_head = |member: &MemberInfo| {
+                (self.find_index(member.id))
+                    .map_or((member.id, StatementHead::EMPTY), |index| self.heads[index])
+            };
+            *self = Self::new(members.iter().map(get_head).collect());
+        }
     }
 
     pub(crate) fn append_block(&mut self, block: &Block, outcomes: &[Outcome]) {

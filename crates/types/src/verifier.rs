@@ -2,9 +2,7 @@
 
 use crate::ed25519::{Backend, SignedMessage};
 use crate::transfer::build_transfer_message;
-use crate::{
-    Coin, CoinShare, Configuration, MemberId, PublicKey, Signature, TransferRef, ValidatorIndex,
-};
+use crate::{Coin, CoinShare, Configuration, Signature, TransferRef, ValidatorIndex};
 
 /// A validator's signature on a message, not verified yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,7 +18,7 @@ pub struct Claim<'a> {
 /// Verification of signatures and coins. The simulator substitutes a keyed hash.
 pub trait Verifier: Send + Sync {
     /// Returns whether all signatures are valid under ZIP-215. An unknown signer, debtor or
-    /// creditor is invalid. An empty batch is valid.
+    /// creditor is invalid, as is a suspended debtor. An empty batch is valid.
     fn verify_batch(&self, claims: &[Claim<'_>], transfers: &[TransferRef<'_>]) -> bool;
 
     /// Returns whether `coin` is the coin for `message`.
@@ -52,9 +50,9 @@ impl GenesisVerifier {
         }
     }
 
-    fn find_member_key(&self, id: MemberId) -> Option<&PublicKey> {
-        let index = self.configuration.find_member_index(id)?;
-        Some(&self.configuration.get_members()[index].public_key)
+    /// The configuration whose keys this verifier uses.
+    pub fn get_configuration(&self) -> &Configuration {
+        &self.configuration
     }
 
     /// Returns `None` if a signer, debtor or creditor is not in the configuration.
@@ -70,11 +68,7 @@ impl GenesisVerifier {
             signature,
         } in claims
         {
-            let public_key = &self
-                .configuration
-                .get_validators()
-                .get(signer.to_usize())?
-                .public_key;
+            let public_key = &self.configuration.find_validator(signer)?.public_key;
             items.push(SignedMessage {
                 public_key,
                 message,
@@ -90,9 +84,11 @@ impl GenesisVerifier {
         }
         let mut messages = &buffer[..];
         for transfer in transfers {
-            self.find_member_key(transfer.get_creditor_member())?;
+            self.configuration
+                .find_member(transfer.get_creditor_member())?;
+            let debtor = self.configuration.find_member(transfer.get_debtor_member());
             items.push(SignedMessage {
-                public_key: self.find_member_key(transfer.get_debtor_member())?,
+                public_key: &debtor.filter(|debtor| !debtor.is_suspended)?.public_key,
                 message: messages.split_off(..get_message_size(transfer))?,
                 signature: transfer.get_signature(),
             });

@@ -1,0 +1,18 @@
+//! Changes of the configuration (G1 to G6): their records, their execution and their proofs.
+
+mod amendment;
+mod change;
+mod dealing;
+mod history;
+mod record;
+mod state;
+mod validator_change;
+
+pub use amendment::{Amendment, ConfigurationProof, ValidatorSet};
+pub use change::{Change, Operation};
+pub use dealing::{Dealing, EncryptedShares};
+pub use history::ConfigurationHistory;
+pub use record::{GovernanceRecord, ValidatorAction};
+pub use state::Governance;
+pub(crate) use state::GovernanceSnapshot;
+pub use validator_change::{Participant, ValidatorChange};

@@ -1,0 +1,271 @@
+//! What operators approve (G1).
+
+use std::collections::HashSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::Participant;
+use crate::error::ensure;
+use crate::parameters::check_range;
+use crate::{
+    Configuration, ConfigurationContents, Error, Hash, MemberId, MemberInfo, Parameters, PublicKey,
+    Result, Transfer, ValidatorIndex, build_signed_message, codec,
+};
+
+/// A changed `max_block_bytes` holds the largest batch, so that no accepted transfer or record is stranded.
+const MIN_CHANGED_BLOCK_BYTES: u64 = (64 << 10) + Transfer::MAX_BYTE_SIZE as u64;
+
+/// One step of a [`Change`]. In JSON, `type` names the variant.
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Operation {
+    /// Adds a member.
+    AddMember { id: MemberId, public_key: PublicKey },
+    /// Stops a member from sending.
+    SuspendMember { id: MemberId },
+    /// Lets a suspended member send again.
+    ResumeMember { id: MemberId },
+    /// Replaces a member's key.
+    SetMemberKey { id: MemberId, public_key: PublicKey },
+    /// Adds a validator under the next unused index.
+    AddValidator {
+        public_key: PublicKey,
+        region: String,
+        address: String,
+    },
+    /// Retires a validator and its index.
+    RemoveValidator { index: ValidatorIndex },
+    /// Changes where a validator runs.
+    MoveValidator {
+        index: ValidatorIndex,
+        region: String,
+        address: String,
+    },
+    /// Abandons the change of the validator set that is in progress.
+    CancelValidatorChange,
+    /// Sets the parameter of that name.
+    SetMaxBlockBytes { max_block_bytes: u64 },
+    /// Moves to the next protocol version. Version 2 may set `deduplication_window_ms`.
+    SetProtocolVersion {
+        protocol_version: u32,
+        deduplication_window_ms: Option<u64>,
+    },
+}
+
+/// A numbered list of operations. It is executed whole or not at all.
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Change {
+    /// One more than the number of changes that were executed before it.
+    pub number: u64,
+    /// The operations, in order.
+    pub operations: Vec<Operation>,
+}
+
+/// The result of [`Change::compute_effect`].
+pub(super) struct Effect {
+    /// The configuration with the operations that need no key generation.
+    pub contents: ConfigurationContents,
+    /// The next validator set, if the change adds or removes a validator.
+    pub participants: Option<Vec<Participant>>,
+}
+
+pub(super) fn check_location(region: &str, address: &str) -> Result<()> {
+    for (field, text) in [("region", region), ("address", address)] {
+        ensure!(
+            (1..=255).contains(&text.len()) && !text.chars().any(char::is_control),
+            field,
+            "expected 1 to 255 bytes without control characters, found {text:?}"
+        );
+    }
+    Ok(())
+}
+
+fn find_member(members: &mut [MemberInfo], id: MemberId) -> Result<&mut MemberInfo> {
+    let member = members.iter_mut().find(|member| member.id == id);
+    member.ok_or_else(|| Error::reject_field("id", format_args!("member {id} does not exist")))
+}
+
+fn reject_validator(index: ValidatorIndex) -> Error {
+    Error::reject_field("index", format_args!("validator {index} does not exist"))
+}
+
+impl Change {
+    /// Returns the hash that operators compare before they approve.
+    pub fn compute_hash(&self, network_id: &Hash) -> Hash {
+        Hash::compute_in_domain(
+            "delmora/v2/change",
+            &[&network_id.0, &codec::encode_value(self)],
+        )
+    }
+
+    /// Returns the bytes that an operator signs with its validator's key.
+    pub fn build_approval_message(&self, network_id: &Hash) -> Vec<u8> {
+        build_signed_message("delmora/v2/approval", &[&self.compute_hash(network_id).0])
+    }
+
+    /// Applies the operations to `contents`. `assign_index` returns the index of an added key.
+    pub(super) fn compute_effect(
+        &self,
+        mut contents: ConfigurationContents,
+        mut assign_index: impl FnMut(&PublicKey) -> Result<ValidatorIndex>,
+    ) -> Result<Effect> {
+        ensure!(
+            !self.operations.is_empty(),
+            "operations",
+            "expected at least one"
+        );
+        ensure!(
+            contents.protocol_version > 1
+                || matches!(self.operations[..], [Operation::SetProtocolVersion { .. }]),
+            "operations",
+            "protocol version 1 accepts only the change to version 2"
+        );
+        let (mut added, mut removed) = (Vec::new(), Vec::new());
+        for operation in self.operations.iter().cloned() {
+            let members = &mut contents.members;
+            match operation {
+                Operation::AddMember { id, public_key } => {
+                    public_key.validate_point()?;
+                    let Err(position) = members.binary_search_by_key(&id, |member| member.id)
+                    else {
+                        return Err(Error::reject_field(
+                            "id",
+                            format_args!("member {id} exists"),
+                        ));
+                    };
+                    members.insert(
+                        position,
+                        MemberInfo {
+                            id,
+                            public_key,
+                            is_suspended: false,
+                        },
+                    );
+                }
+                Operation::SuspendMember { id } => find_member(members, id)?.is_suspended = true,
+                Operation::ResumeMember { id } => find_member(members, id)?.is_suspended = false,
+                Operation::SetMemberKey { id, public_key } => {
+                    public_key.validate_point()?;
+                    find_member(members, id)?.public_key = public_key;
+                }
+                Operation::AddValidator {
+                    public_key,
+                    region,
+                    address,
+                } => {
+                    public_key.validate_point()?;
+                    check_location(&region, &address)?;
+                    added.push(Participant {
+                        index: assign_index(&public_key)?,
+                        public_key,
+                        region,
+                        address,
+                    });
+                }
+                Operation::RemoveValidator { index } => {
+                    let validator = contents
+                        .validators
+                        .iter()
+                        .find(|validator| validator.index == index);
+                    removed.push(validator.ok_or_else(|| reject_validator(index))?.index);
+                }
+                Operation::MoveValidator {
+                    index,
+                    region,
+                    address,
+                } => {
+                    check_location(&region, &address)?;
+                    let validator = contents
+                        .validators
+                        .iter_mut()
+                        .find(|validator| validator.index == index);
+                    let validator = validator.ok_or_else(|| reject_validator(index))?;
+                    (validator.region, validator.address) = (region, address);
+                }
+                Operation::CancelValidatorChange => {}
+                Operation::SetMaxBlockBytes { max_block_bytes } => {
+                    check_range(
+                        "max_block_bytes",
+                        max_block_bytes,
+                        MIN_CHANGED_BLOCK_BYTES..=u32::MAX.into(),
+                    )?;
+                    contents.parameters.max_block_bytes = max_block_bytes as usize;
+                }
+                Operation::SetProtocolVersion {
+                    protocol_version,
+                    deduplication_window_ms,
+                } => contents.set_protocol_version(protocol_version, deduplication_window_ms)?,
+            }
+        }
+        contents.parameters.validate_ranges()?;
+        let mut participants: Vec<_> = contents.validators.iter().map(Participant::from).collect();
+        let changes_validators = !added.is_empty() || !removed.is_empty();
+        participants.append(&mut added);
+        let mut distinct_keys = HashSet::new();
+        let member_keys = contents.members.iter().map(|member| member.public_key);
+        for key in member_keys.chain(
+            participants
+                .iter()
+                .map(|participant| participant.public_key),
+        ) {
+            ensure!(
+                distinct_keys.insert(key),
+                "public_key",
+                "{key} is already in use"
+            );
+        }
+        participants.retain(|participant| !removed.contains(&participant.index));
+        participants.sort_by_key(|participant| participant.index);
+        check_range(
+            "validator count",
+            participants.len() as u64,
+            1..=Configuration::MAX_VALIDATORS as u64,
+        )?;
+        Ok(Effect {
+            contents,
+            participants: changes_validators.then_some(participants),
+        })
+    }
+}
+
+impl ConfigurationContents {
+    fn set_protocol_version(&mut self, version: u32, window_ms: Option<u64>) -> Result<()> {
+        let expected = self.protocol_version + 1;
+        ensure!(
+            version == expected,
+            "protocol_version",
+            "expected {expected}, found {version}"
+        );
+        let current_ms = &mut self.parameters.deduplication_window_ms;
+        ensure!(
+            current_ms.and(window_ms).is_none(),
+            "deduplication_window_ms",
+            "it never changes once set"
+        );
+        current_ms.get_or_insert(window_ms.unwrap_or(Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS));
+        self.protocol_version = version;
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! The records that blocks carry beside transfers. An invalid or stale one is skipped (G2).
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Change, Dealing};
+use crate::{
+    Batch, CoinSecretShare, Hash, MemberId, MemberKey, Result, SecretKey, Signature, SignatureSet,
+    Slot, ValidatorIndex, build_signed_message, codec,
+};
+
+/// What one validator, or one participant of a [`super::ValidatorChange`], may do alone.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ValidatorAction {
+    /// Changes its own address, in a slot at most [`ValidatorAction::MOVE_VALIDITY_SLOTS`] before `last_slot`.
+    SetAddress { address: String, last_slot: Slot },
+    /// Contributes to the next coin key.
+    Deal {
+        change_number: u64,
+        dealing: Arc<Dealing>,
+    },
+    /// States that it has caught up and checked the first `dealing_count` dealings, and names the
+    /// dealers among those whose share for it is invalid.
+    Review {
+        change_number: u64,
+        dealing_count: u32,
+        accused: Vec<ValidatorIndex>,
+    },
+    /// Publishes the shares of its dealing's accusers.
+    Reveal {
+        change_number: u64,
+        shares: Vec<(ValidatorIndex, CoinSecretShare)>,
+    },
+}
+
+impl ValidatorAction {
+    /// How long a signed [`ValidatorAction::SetAddress`] can be valid.
+    pub const MOVE_VALIDITY_SLOTS: u64 = 14_400;
+    /// The least distance between two address changes that a validator makes alone. It exceeds the
+    /// validity, which prevents replays, and it limits the proofs that clients must follow.
+    pub const MOVE_INTERVAL_SLOTS: u64 = 345_600;
+
+    pub(super) fn build_message(&self, network_id: &Hash) -> Vec<u8> {
+        build_signed_message(
+            "delmora/v2/validator-action",
+            &[&network_id.0, &codec::encode_value(self)],
+        )
+    }
+
+    /// Returns the record of this action by `validator`.
+    pub fn sign(
+        self,
+        network_id: &Hash,
+        validator: ValidatorIndex,
+        secret_key: &SecretKey,
+    ) -> GovernanceRecord {
+        let signature = secret_key.sign(&self.build_message(network_id));
+        GovernanceRecord::Validator {
+            validator,
+            action: self,
+            signature,
+        }
+    }
+}
+
+/// The content of a batch without transfers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum GovernanceRecord {
+    /// A change with a quorum of signatures on [`Change::build_approval_message`].
+    Change {
+        change: Change,
+        approvals: SignatureSet,
+    },
+    /// A member suspends itself. It is valid while exactly `change_count` changes were executed.
+    Suspension {
+        member: MemberId,
+        change_count: u64,
+        signature: Signature,
+    },
+    /// A signed [`ValidatorAction`].
+    Validator {
+        validator: ValidatorIndex,
+        action: ValidatorAction,
+        signature: Signature,
+    },
+}
+
+pub(super) fn build_suspension_message(
+    network_id: &Hash,
+    member: MemberId,
+    change_count: u64,
+) -> Vec<u8> {
+    build_signed_message(
+        "delmora/v2/suspension",
+        &[
+            &network_id.0,
+            &member.0.to_be_bytes(),
+            &change_count.to_be_bytes(),
+        ],
+    )
+}
+
+impl GovernanceRecord {
+    /// Returns the record by which the owner of `key` suspends itself.
+    pub fn sign_suspension(network_id: &Hash, key: &MemberKey, change_count: u64) -> Self {
+        let signature =
+            (key.secret_key).sign(&build_suspension_message(network_id, key.id, change_count));
+        Self::Suspension {
+            member: key.id,
+            change_count,
+            signature,
+        }
+    }
+
+    /// Decodes [`Batch::get_record`].
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        codec::decode_value("record", bytes)
+    }
+
+    /// Returns the batch that carries this record.
+    pub fn to_batch(&self) -> Batch {
+        Batch::from_record(&codec::encode_value(self))
+    }
+}

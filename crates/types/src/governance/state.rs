@@ -1,0 +1,256 @@
+//! The configurations that governance records have scheduled (G3).
+
+mod executor;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use self::executor::Executor;
+use super::{
+    Amendment, Change, ConfigurationProof, EncryptedShares, GovernanceRecord, Participant,
+    ValidatorChange,
+};
+use crate::{
+    Batch, Block, ChainLink, CoinSecretShare, CommitCertificate, Configuration,
+    ConfigurationContents, Genesis, Hash, Header, Result, SecretKey, Slot, SlotCommitment,
+    ValidatorIndex, codec,
+};
+
+/// An amendment whose slot is not anchored yet.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Scheduled {
+    /// The slot that executed it.
+    slot: Slot,
+    amendment: Amendment,
+    /// That slot's block hash and commitment; `None` while that slot's own hash is computed.
+    evidence: Option<(Hash, SlotCommitment)>,
+}
+
+/// The stored form of [`Governance`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct GovernanceSnapshot {
+    /// The last anchored configuration, unless it is the genesis.
+    anchored: Option<Arc<ConfigurationContents>>,
+    scheduled: Vec<Scheduled>,
+    change_count: u64,
+    /// One more than the highest index that a validator or participant ever had.
+    next_validator_index: u32,
+    validator_change: Option<ValidatorChange>,
+    /// The shares of the configurations whose key was generated over the chain.
+    coin_shares: Vec<EncryptedShares>,
+    /// The slot in which each validator last changed its own address.
+    move_slots: BTreeMap<ValidatorIndex, Slot>,
+}
+
+/// The configurations of the next `window` slots, and the changes in progress. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Governance {
+    state: Arc<GovernanceSnapshot>,
+    /// The anchored configuration, then one for each scheduled amendment.
+    configurations: Vec<Configuration>,
+}
+
+impl Governance {
+    pub(crate) fn from_genesis(genesis: &Genesis) -> Self {
+        let state = GovernanceSnapshot {
+            next_validator_index: genesis.get_validator_count() as u32,
+            ..GovernanceSnapshot::default()
+        };
+        Self {
+            state: Arc::new(state),
+            configurations: vec![Configuration::clone(genesis)],
+        }
+    }
+
+    pub(crate) fn from_snapshot(genesis: &Genesis, state: Arc<GovernanceSnapshot>) -> Result<Self> {
+        let mut configuration = match &state.anchored {
+            Some(contents) => {
+                Configuration::from_contents(ConfigurationContents::clone(contents), Some(genesis))?
+            }
+            None => Configuration::clone(genesis),
+        };
+        let mut configurations = vec![configuration.clone()];
+        for scheduled in &state.scheduled {
+            configuration = scheduled.amendment.amend_configuration(&configuration)?;
+            configurations.push(configuration.clone());
+        }
+        Ok(Self {
+            state,
+            configurations,
+        })
+    }
+
+    pub(crate) fn to_snapshot(&self) -> Arc<GovernanceSnapshot> {
+        self.state.clone()
+    }
+
+    /// Returns the bytes that the `schedule_hash` of `slot` covers.
+    pub(crate) fn encode_state(&self, slot: Slot) -> Vec<u8> {
+        let mut governance = self.clone();
+        governance.set_evidence(slot, None);
+        codec::encode_value(&governance.state)
+    }
+
+    /// Completes the amendment that `slot` scheduled, if any.
+    pub(crate) fn set_evidence(&mut self, slot: Slot, evidence: Option<(Hash, SlotCommitment)>) {
+        if let Some(position) = self
+            .state
+            .scheduled
+            .iter()
+            .position(|scheduled| scheduled.slot == slot)
+        {
+            Arc::make_mut(&mut self.state).scheduled[position].evidence = evidence;
+        }
+    }
+
+    /// The configurations in ascending order of `first_slot`. They cover the next `window + 1` slots.
+    pub fn get_configurations(&self) -> &[Configuration] {
+        &self.configurations
+    }
+
+    /// Returns the configuration of `slot`, which is one of the next `window + 1`.
+    pub fn get_configuration(&self, slot: Slot) -> &Configuration {
+        let count = (self.configurations)
+            .partition_point(|configuration| configuration.get_first_slot() <= slot);
+        &self.configurations[count.saturating_sub(1)]
+    }
+
+    /// The configuration with the highest number, which may not be in force yet. Its validators
+    /// approve the next change.
+    pub fn get_latest(&self) -> &Configuration {
+        self.get_configuration(Slot(u64::MAX))
+    }
+
+    /// The number of the last executed [`Change`].
+    pub fn get_change_count(&self) -> u64 {
+        self.state.change_count
+    }
+
+    /// The change of the validator set that is in progress.
+    pub fn get_validator_change(&self) -> Option<&ValidatorChange> {
+        self.state.validator_change.as_ref()
+    }
+
+    /// Returns, in index order and with their latest locations, the validators of all
+    /// [configurations](Self::get_configurations) and the participants of the change in progress.
+    pub fn list_participants(&self) -> Vec<Participant> {
+        let joining = self
+            .get_validator_change()
+            .into_iter()
+            .flat_map(|change| change.get_participants().iter().cloned());
+        let validators = self
+            .configurations
+            .iter()
+            .flat_map(Configuration::get_validators)
+            .map(Participant::from);
+        let by_index: BTreeMap<_, _> = joining
+            .chain(validators)
+            .map(|participant| (participant.index, participant))
+            .collect();
+        by_index.into_values().collect()
+    }
+
+    /// Returns the share of the owner of `secret_key` in a coin key that was generated over the chain.
+    /// A validator that did not review its dealings may have none; `f + 1` honest ones always do.
+    pub fn recover_coin_share(
+        &self,
+        configuration: &Configuration,
+        secret_key: &SecretKey,
+    ) -> Option<CoinSecretShare> {
+        let public_key = secret_key.get_public_key();
+        let validator = configuration
+            .get_validators()
+            .iter()
+            .find(|validator| validator.public_key == public_key)?;
+        let shares = (self.state.coin_shares.iter())
+            .find(|shares| shares.coin_public_key == configuration.get_coin_public_key())?;
+        (shares.decrypt_share(validator.index, secret_key))
+            .filter(|share| share.get_public_share() == validator.coin_public_share)
+    }
+
+    /// Returns why `change` would be skipped in the next slot, apart from its approvals.
+    pub fn check_change(&self, change: &Change) -> Result<()> {
+        Executor::new(self, Slot(0)).execute_change(change)
+    }
+
+    /// Returns why `record` would be skipped in `slot`, the next slot.
+    pub fn check_record(&self, slot: Slot, record: GovernanceRecord) -> Result<()> {
+        Executor::new(self, slot).execute_record(record)
+    }
+
+    /// Returns the proof that the next slot's certified `header` completes, if any.
+    pub fn build_proof(
+        &self,
+        header: &Header,
+        certificate: &CommitCertificate,
+    ) -> Option<ConfigurationProof> {
+        let scheduled = self
+            .state
+            .scheduled
+            .first()
+            .filter(|scheduled| self.is_anchored(scheduled, header.slot))?;
+        let (block_hash, commitment) = scheduled.evidence?;
+        Some(ConfigurationProof {
+            amendment: scheduled.amendment.clone(),
+            block_hash,
+            commitment,
+            header: *header,
+            certificate: certificate.clone(),
+        })
+    }
+
+    fn is_anchored(&self, scheduled: &Scheduled, slot: Slot) -> bool {
+        scheduled.slot + self.get_latest().get_parameters().window == slot
+    }
+
+    /// Executes the records of `block`, which follows `parent`.
+    pub(crate) fn execute_block(&mut self, parent: &ChainLink, block: &Block) {
+        let slot = parent.slot.next();
+        if self
+            .state
+            .scheduled
+            .first()
+            .is_some_and(|scheduled| self.is_anchored(scheduled, slot))
+        {
+            self.remove_oldest_configuration();
+        }
+        let mut records = block
+            .get_batches()
+            .iter()
+            .filter_map(Batch::get_record)
+            .peekable();
+        if records.peek().is_none() {
+            return;
+        }
+        let mut executor = Executor::new(self, slot);
+        for record in records.flat_map(GovernanceRecord::decode) {
+            // G2: a record that fails is skipped.
+            let _ = executor.execute_record(record);
+        }
+        // This fails only for a coin key or share that is the identity, which no honest dealer permits.
+        if let Ok(governance) = executor.finish_slot() {
+            *self = governance;
+        }
+    }
+
+    fn remove_oldest_configuration(&mut self) {
+        let (state, configurations) = (Arc::make_mut(&mut self.state), &mut self.configurations);
+        state.scheduled.remove(0);
+        configurations.remove(0);
+        state.anchored = Some(Arc::new(configurations[0].get_contents().clone()));
+        let coin_keys: Vec<_> = configurations
+            .iter()
+            .map(Configuration::get_coin_public_key)
+            .collect();
+        state
+            .coin_shares
+            .retain(|shares| coin_keys.contains(&shares.coin_public_key));
+        state.move_slots.retain(|index, _| {
+            configurations
+                .iter()
+                .any(|configuration| configuration.find_validator(*index).is_some())
+        });
+    }
+}

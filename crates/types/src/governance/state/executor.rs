@@ -1,0 +1,261 @@
+//! The execution of one slot's governance records (G1 to G3).
+
+use std::sync::Arc;
+
+use super::{Governance, GovernanceSnapshot, Scheduled};
+use crate::error::ensure;
+use crate::governance::change::{Effect, check_location};
+use crate::governance::record::build_suspension_message;
+use crate::governance::{
+    Amendment, Change, GovernanceRecord, Operation, ValidatorAction, ValidatorChange,
+};
+use crate::{
+    Configuration, ConfigurationContents, Error, GenesisVerifier, PublicKey, Result, Signature,
+    Slot, ValidatorIndex,
+};
+
+/// Each costs a multi-exponentiation. Later ones are skipped, and their dealers send them again.
+const MAX_REVEALS_PER_BLOCK: usize = 8;
+
+fn verify_signature(key: Option<PublicKey>, message: &[u8], signature: &Signature) -> Result<()> {
+    let is_valid = key.is_some_and(|key| key.verify_signature(message, signature));
+    ensure!(
+        is_valid,
+        "signature",
+        "it does not verify, or its signer has no such role"
+    );
+    Ok(())
+}
+
+/// The effect of one slot's records so far. A record that fails changes nothing.
+pub(super) struct Executor<'a> {
+    parent: &'a Governance,
+    slot: Slot,
+    state: GovernanceSnapshot,
+    contents: ConfigurationContents,
+    reveal_count: usize,
+}
+
+impl<'a> Executor<'a> {
+    pub(super) fn new(parent: &'a Governance, slot: Slot) -> Self {
+        let (state, contents) = (
+            GovernanceSnapshot::clone(&parent.state),
+            parent.get_latest().get_contents().clone(),
+        );
+        Self {
+            parent,
+            slot,
+            state,
+            contents,
+            reveal_count: 0,
+        }
+    }
+
+    pub(super) fn execute_record(&mut self, record: GovernanceRecord) -> Result<()> {
+        let (latest, network_id) = (self.parent.get_latest(), self.contents.network_id);
+        // The upgrade from version 1 is the only change of its slot, because it takes effect at once.
+        let is_upgrade =
+            matches!(record, GovernanceRecord::Change { .. }) && self.state.change_count == 0;
+        ensure!(
+            latest.get_protocol_version() > 1 || is_upgrade,
+            "record",
+            "protocol version 1 accepts only the change to version 2"
+        );
+        match record {
+            GovernanceRecord::Change { change, approvals } => {
+                self.check_change_number(&change)?;
+                approvals.verify(
+                    &change.build_approval_message(&network_id),
+                    latest.get_quorum(),
+                    &GenesisVerifier::new(latest),
+                )?;
+                self.execute_change(&change)
+            }
+            GovernanceRecord::Suspension {
+                member,
+                change_count,
+                signature,
+            } => {
+                let expected = self.state.change_count;
+                ensure!(
+                    change_count == expected,
+                    "change_count",
+                    "expected {expected}, found {change_count}"
+                );
+                let info = (self.contents.members.iter_mut())
+                    .find(|info| info.id == member && !info.is_suspended)
+                    .ok_or_else(|| {
+                        Error::reject_field(
+                            "member",
+                            format_args!("{member} is unknown or already suspended"),
+                        )
+                    })?;
+                verify_signature(
+                    Some(info.public_key),
+                    &build_suspension_message(&network_id, member, change_count),
+                    &signature,
+                )?;
+                info.is_suspended = true;
+                Ok(())
+            }
+            GovernanceRecord::Validator {
+                validator,
+                action,
+                signature,
+            } => self.execute_action(validator, action, &signature),
+        }
+    }
+
+    fn check_change_number(&self, change: &Change) -> Result<()> {
+        let (expected, found) = (self.state.change_count + 1, change.number);
+        ensure!(
+            found == expected,
+            "number",
+            "expected {expected}, found {found}"
+        );
+        Ok(())
+    }
+
+    pub(super) fn execute_change(&mut self, change: &Change) -> Result<()> {
+        self.check_change_number(change)?;
+        let (known, mut next_index) = (
+            self.parent.list_participants(),
+            self.state.next_validator_index,
+        );
+        let assign_index = |key: &PublicKey| {
+            let mut validators = self
+                .parent
+                .configurations
+                .iter()
+                .flat_map(Configuration::get_validators);
+            ensure!(
+                validators.all(|validator| validator.public_key != *key),
+                "public_key",
+                "{key} is already in use"
+            );
+            // A participant of a replaced change keeps its index, and so its links and its data.
+            if let Some(participant) = known
+                .iter()
+                .find(|participant| participant.public_key == *key)
+            {
+                return Ok(participant.index);
+            }
+            let index = u16::try_from(next_index)
+                .map_err(|_| Error::reject_field("index", "all 65,536 were used"))?;
+            next_index += 1;
+            Ok(ValidatorIndex(index))
+        };
+        let Effect {
+            contents,
+            participants,
+        } = change.compute_effect(self.contents.clone(), assign_index)?;
+        (
+            self.contents,
+            self.state.change_count,
+            self.state.next_validator_index,
+        ) = (contents, change.number, next_index);
+        if participants.is_some()
+            || change
+                .operations
+                .contains(&Operation::CancelValidatorChange)
+        {
+            self.state.validator_change =
+                participants.map(|participants| ValidatorChange::new(change.number, participants));
+        }
+        Ok(())
+    }
+
+    fn execute_action(
+        &mut self,
+        sender: ValidatorIndex,
+        action: ValidatorAction,
+        signature: &Signature,
+    ) -> Result<()> {
+        let message = action.build_message(&self.contents.network_id);
+        if let ValidatorAction::SetAddress { address, last_slot } = action {
+            let (slot, first_slot) = (
+                self.slot,
+                last_slot.saturating_sub(ValidatorAction::MOVE_VALIDITY_SLOTS),
+            );
+            ensure!(
+                (first_slot..=last_slot).contains(&slot),
+                "last_slot",
+                "slot {slot} is outside {first_slot}..={last_slot}"
+            );
+            let next_slot = (self.state.move_slots.get(&sender))
+                .map_or(Slot(0), |slot| *slot + ValidatorAction::MOVE_INTERVAL_SLOTS);
+            ensure!(
+                next_slot <= slot,
+                "address",
+                "validator {sender} cannot change it alone before slot {next_slot}"
+            );
+            let validator = (self.contents.validators.iter_mut())
+                .find(|validator| validator.index == sender)
+                .ok_or_else(|| {
+                    Error::reject_field("validator", format_args!("{sender} does not exist"))
+                })?;
+            check_location(&validator.region, &address)?;
+            verify_signature(Some(validator.public_key), &message, signature)?;
+            validator.address = address;
+            self.state.move_slots.insert(sender, slot);
+            return Ok(());
+        }
+        let is_reveal = matches!(action, ValidatorAction::Reveal { .. });
+        ensure!(
+            !is_reveal || self.reveal_count < MAX_REVEALS_PER_BLOCK,
+            "record",
+            "a block executes at most {MAX_REVEALS_PER_BLOCK} reveals"
+        );
+        let change = (self.state.validator_change.as_mut()).ok_or_else(|| {
+            Error::reject_field("record", "no change of the validator set is in progress")
+        })?;
+        let participant = change
+            .get_participants()
+            .iter()
+            .find(|participant| participant.index == sender);
+        verify_signature(
+            participant.map(|participant| participant.public_key),
+            &message,
+            signature,
+        )?;
+        change.execute_action(sender, action)?;
+        self.reveal_count += usize::from(is_reveal);
+        Ok(())
+    }
+
+    pub(super) fn finish_slot(self) -> Result<Governance> {
+        let Self {
+            parent,
+            slot,
+            mut state,
+            mut contents,
+            ..
+        } = self;
+        let result = (state.validator_change.as_ref())
+            .and_then(|change| change.compute_result(&contents.validators));
+        if let Some((set, shares)) = result {
+            (contents.coin_public_key, contents.validators) = (set.coin_public_key, set.validators);
+            state.coin_shares.push(shares);
+            state.validator_change = None;
+        }
+        let (latest, mut configurations) = (parent.get_latest(), parent.configurations.clone());
+        if contents != *latest.get_contents() {
+            // G3. Version 2 changes only execution, and its first slot must commit to the change.
+            let first_slot = match latest.get_protocol_version() {
+                1 => slot,
+                _ => slot + latest.get_parameters().window + 1,
+            };
+            let amendment = Amendment::compute(latest, contents, first_slot);
+            configurations.push(amendment.amend_configuration(latest)?);
+            state.scheduled.push(Scheduled {
+                slot,
+                amendment,
+                evidence: None,
+            });
+        }
+        Ok(Governance {
+            state: Arc::new(state),
+            configurations,
+        })
+    }
+}
