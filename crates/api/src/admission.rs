@@ -11,8 +11,10 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::BackendError;
 use crate::error::ApiError;
+use crate::isolation::connection::Caller;
+use crate::isolation::scheduler::WorkClass;
+use crate::metrics::HistogramTimer;
 use crate::pending::{Decision, PendingTransfer, Resolution, TransferIdentity};
-use crate::scheduler::{Connection, WorkClass};
 use crate::state::State;
 
 /// Requests up to this size are handled on the I/O thread, which saves two thread wake-ups and
@@ -86,17 +88,14 @@ impl Admission {
 /// Admits `candidates` and returns one admission for each, in order.
 pub(crate) async fn admit_transfers(
     state: &Arc<State>,
-    connection: &Connection,
+    caller: &Caller,
     candidates: Vec<Candidate>,
 ) -> Result<Vec<Admission>, ApiError> {
     if candidates.len() <= MAX_INLINE_TRANSFERS {
         // The search for a bad signature costs up to ten times more, so it is never done inline.
-        let job = || {
-            let chunk = Chunk::screen_candidates(state, &candidates);
-            verify_signatures(state, &chunk.unverified).then(|| chunk.commit_transfers(state))
-        };
-        if let Some(admissions) = connection.run_inline(job).await {
-            return Ok(admissions);
+        let chunk = Chunk::screen_candidates(state, &candidates);
+        if verify_signatures(state, &chunk.unverified) {
+            return Ok(chunk.commit_transfers(state));
         }
     }
     let mut admissions = Vec::with_capacity(candidates.len());
@@ -107,7 +106,7 @@ pub(crate) async fn admit_transfers(
             chunk.reject_bad_signatures(&state);
             chunk.commit_transfers(&state)
         };
-        admissions.extend(connection.run_job(WorkClass::Submit, job).await?);
+        admissions.extend(caller.run_job(WorkClass::Submit, job).await?);
     }
     Ok(admissions)
 }
@@ -125,15 +124,15 @@ pub(crate) fn restore_transfers(state: &State, transfers: &[Transfer]) -> Result
     check_index(state, &decisions).map(drop)
 }
 
-/// Waits until every admission is resolved, `deadline` passes or the server shuts down, and then
+/// Waits until every admission is resolved, `wait_timeout` passes or the server shuts down, and then
 /// until the unresolved ones are on disk.
 pub(crate) async fn wait_for_results(
     state: &State,
     admissions: &[Admission],
-    deadline: Instant,
+    arrival: Instant,
+    wait_timeout: Duration,
 ) -> Result<(), ApiError> {
     let iter_unresolved = || admissions.iter().filter_map(Admission::get_unresolved);
-    let start = Instant::now();
     // A block resolves entries in order, so waiting for the last one first takes one wake-up.
     let Some(last) = iter_unresolved().next_back() else {
         return Ok(());
@@ -144,10 +143,14 @@ pub(crate) async fn wait_for_results(
             entry.result.wait().await;
         }
     };
-    let waiting = timeout_at(deadline, all_resolved);
-    if let Some(Ok(())) = state.shutdown.run_until_cancelled(waiting).await {
-        let seconds = start.elapsed().as_secs_f64();
-        state.metrics.finality_seconds.observe(seconds);
+    let waiting = async {
+        let _timer = HistogramTimer(&state.metrics.finality_seconds, arrival.into_std());
+        timeout_at(arrival + wait_timeout, all_resolved).await
+    };
+    // A request with `timeout_ms=0` does not wait for finality, so it is no sample.
+    if !wait_timeout.is_zero()
+        && let Some(Ok(())) = state.shutdown.run_until_cancelled(waiting).await
+    {
         return Ok(());
     }
     let all_persisted = async {

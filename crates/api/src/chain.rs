@@ -12,7 +12,8 @@ use tokio::sync::{OnceCell, watch};
 
 use crate::Backend;
 use crate::error::ApiError;
-use crate::scheduler::{Connection, WorkClass};
+use crate::isolation::connection::Caller;
+use crate::isolation::scheduler::WorkClass;
 
 /// About 2.5 s of the reference load, which covers the retries of a client failover.
 const RECENT_BLOCK_BYTES: usize = 8 << 20;
@@ -124,13 +125,9 @@ impl Chain {
     }
 
     /// Returns whether a read of a published `slot` avoids the cold store.
-    pub async fn is_slot_local(
-        &self,
-        connection: &Connection,
-        slot: Slot,
-    ) -> Result<bool, ApiError> {
+    pub async fn is_slot_local(&self, caller: &Caller, slot: Slot) -> Result<bool, ApiError> {
         let backend = self.backend.clone();
-        connection
+        caller
             .run_job(WorkClass::Archive, move || backend.is_slot_local(slot))
             .await
     }
@@ -138,7 +135,7 @@ impl Chain {
     /// Returns the block of a published `slot`, from memory or from the backend.
     pub async fn load_block(
         &self,
-        connection: &Connection,
+        caller: &Caller,
         slot: Slot,
     ) -> Result<Arc<FinalizedBlock>, ApiError> {
         if let Some(recent) = self.get_recent_block(slot) {
@@ -153,12 +150,12 @@ impl Chain {
                 .is_slot_local(slot)
                 .then(|| backend.read_block(slot))
         };
-        let result = match connection.run_job(WorkClass::Archive, read_local).await? {
+        let result = match caller.run_job(WorkClass::Archive, read_local).await? {
             Some(result) => result,
             None => {
                 let backend = self.backend.clone();
                 let read_cold = move || backend.read_block(slot);
-                connection.run_job(WorkClass::ColdStore, read_cold).await?
+                caller.run_job(WorkClass::ColdStore, read_cold).await?
             }
         };
         let block = result
@@ -172,14 +169,14 @@ impl Chain {
     /// Returns the summary of a published `slot`.
     pub async fn load_summary(
         &self,
-        connection: &Connection,
+        caller: &Caller,
         slot: Slot,
     ) -> Result<BlockSummary, ApiError> {
         let is_requested = |summary: &&BlockSummary| summary.slot == slot;
         if let Some(summary) = self.recent_summaries.lock().iter().rfind(is_requested) {
             return Ok(*summary);
         }
-        let block = self.load_block(connection, slot).await?;
+        let block = self.load_block(caller, slot).await?;
         Ok(BlockSummary::new(&block, None))
     }
 }

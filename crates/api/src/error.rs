@@ -49,6 +49,13 @@ impl ApiError {
             .with_limit(limit as u64)
     }
 
+    pub fn share_exhausted(limit_name: &str, limit: usize) -> Self {
+        Self {
+            detail: format!("this client holds its share of {limit_name} = {limit}; retry later"),
+            ..Self::too_many_requests(limit_name, limit)
+        }
+    }
+
     pub fn service_unavailable(detail: impl Into<String>) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, detail)
     }

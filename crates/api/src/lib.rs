@@ -3,28 +3,31 @@
 //! The runtime implements [`Backend`], creates an [`Api`], passes it every finalized block and
 //! serves it with a [`Server`]. `docs/api.md` describes the endpoints.
 
+mod access;
 mod admission;
 mod backend;
 mod block_stream;
+mod body_writer;
 mod chain;
 mod config;
 mod error;
 mod format;
+mod handle;
+mod isolation;
 mod limits;
+mod listener;
 mod metrics;
 mod pending;
 mod proofs;
 mod quota;
 mod receipts;
 mod routes;
-mod scheduler;
-mod server;
 mod slot_proofs;
 mod state;
 mod tls;
 
 pub use backend::{Backend, BackendError};
-pub use config::{Config, TlsConfig};
+pub use config::{BindError, Config, TlsConfig};
+pub use handle::Api;
 pub use limits::Limits;
-pub use server::{BindError, Server};
-pub use state::Api;
+pub use listener::server::Server;

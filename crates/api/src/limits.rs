@@ -2,6 +2,9 @@
 
 use delmora_types::api::{MAX_REQUEST_BYTES, MAX_TIMEOUT_MS, MAX_TRANSFERS_PER_REQUEST};
 
+/// What the HTTP library buffers of one response, and the largest HTTP/1.1 request head.
+pub(crate) const HTTP_BUFFER_BYTES: usize = 32 << 10;
+
 /// Bounds on what clients can make a validator hold. `docs/api.md` lists the defaults.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Limits {
@@ -9,17 +12,16 @@ pub struct Limits {
     pub max_transfers_per_request: usize,
     /// Bytes in one request body.
     pub max_request_bytes: usize,
-    /// Body bytes of all unanswered requests. One connection can use at most half.
-    pub max_inflight_request_bytes: usize,
+    /// The memory of all connections, requests and streams, the kernel's queues included. One
+    /// client is admitted up to two thirds of it.
+    pub max_memory_bytes: usize,
     /// The largest accepted `timeout_ms`.
     pub max_timeout_ms: u64,
     /// Wire bytes of one member's pending transfers.
     pub max_member_pending_bytes: usize,
     /// Wire bytes of all pending transfers. A quarter is reserved in equal shares for the members.
     pub max_pending_bytes: usize,
-    /// Open block streams and block summary streams.
-    pub max_streams: usize,
-    /// Open TCP connections.
+    /// Open connections. One client can have three quarters of them.
     pub max_connections: usize,
     /// Storage reads and large computations that one connection may have waiting, per work class.
     pub max_queued_jobs_per_connection: usize,
@@ -30,11 +32,10 @@ impl Default for Limits {
         Self {
             max_transfers_per_request: MAX_TRANSFERS_PER_REQUEST,
             max_request_bytes: MAX_REQUEST_BYTES,
-            max_inflight_request_bytes: 64 << 20,
+            max_memory_bytes: 384 << 20,
             max_timeout_ms: MAX_TIMEOUT_MS,
             max_member_pending_bytes: 12_000_000,
             max_pending_bytes: 32_000_000,
-            max_streams: 512,
             max_connections: 4096,
             max_queued_jobs_per_connection: 1024,
         }

@@ -1,12 +1,30 @@
 //! The `delmora_api_*` Prometheus metrics.
 
+use std::collections::HashMap;
+use std::fmt::Display;
+use std::time::{Duration, Instant};
+
 use delmora_types::api::TransferResult;
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
+use crate::access::ClientId;
+
+/// Label values that exist from the start, so that `increase` counts their first event.
+const CLOSURE_REASONS: [&str; 7] = [
+    "max_connections",
+    "max_memory_bytes",
+    "certificate_expired",
+    "certificate_revoked",
+    "certificate_invalid",
+    "rejected_by_client",
+    "handshake_failed",
+];
+const CLOSURE_LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// Label values of the statuses that a submission can have, by discriminant.
 const STATUS_LABELS: [&str; 6] = [
     "finalized",
@@ -20,19 +38,37 @@ const LATENCY_BUCKETS_SECONDS: [f64; 14] = [
     0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.75, 0.9, 1.2, 1.5, 2.5, 5.0, 10.0, 30.0,
 ];
 
+type Label<Value = &'static str> = [(&'static str, Value); 1];
+
 pub(crate) struct Metrics {
     pub pending_bytes: Gauge,
     pub finality_seconds: Histogram,
     pub connections: Gauge,
     pub refused_connections: Counter,
-    result_family: Family<[(&'static str, &'static str); 1], Counter>,
+    pub memory_bytes: Gauge,
+    pub certificate_expiry: Family<Label, Gauge>,
+    pub client_certificate_expiry: Family<Label<String>, Gauge>,
+    pub tls_reload_failing: Gauge,
+    closed_connections: Family<Label, Counter>,
+    closure_log_times: Mutex<HashMap<&'static str, Instant>>,
+    result_family: Family<Label, Counter>,
     result_counters: [Counter; 6],
 }
 
 impl Metrics {
     pub fn new() -> Self {
         let result_family = Family::default();
+        let closed_connections = Family::default();
+        for reason in CLOSURE_REASONS {
+            drop(closed_connections.get_or_create(&[("reason", reason)]));
+        }
         Self {
+            memory_bytes: Gauge::default(),
+            certificate_expiry: Family::default(),
+            client_certificate_expiry: Family::default(),
+            tls_reload_failing: Gauge::default(),
+            closed_connections,
+            closure_log_times: Mutex::default(),
             pending_bytes: Gauge::default(),
             finality_seconds: Histogram::new(LATENCY_BUCKETS_SECONDS),
             connections: Gauge::default(),
@@ -52,7 +88,7 @@ impl Metrics {
         );
         registry.register(
             "finality_seconds",
-            "Time from a submission's arrival to the finalization of all its pending transfers",
+            "Time from a submission's arrival until all its pending transfers are final or it stops waiting",
             self.finality_seconds.clone(),
         );
         registry.register(
@@ -66,6 +102,45 @@ impl Metrics {
             "Connections closed because max_connections was reached",
             self.refused_connections.clone(),
         );
+        registry.register(
+            "closed_connections",
+            "Connections that ended because of a limit, a certificate or a failed TLS handshake",
+            self.closed_connections.clone(),
+        );
+        registry.register(
+            "memory_bytes",
+            "Memory that is charged to clients, the kernel's socket queues included",
+            self.memory_bytes.clone(),
+        );
+        registry.register(
+            "certificate_expiry_timestamp_seconds",
+            "When the first certificate in a file of api.tls expires",
+            self.certificate_expiry.clone(),
+        );
+        registry.register(
+            "client_certificate_expiry_timestamp_seconds",
+            "When a connected client's certificate expires, for the clients that expire first",
+            self.client_certificate_expiry.clone(),
+        );
+        registry.register(
+            "tls_reload_failing",
+            "1 while a file of api.tls is invalid, so that its previous content stays in force",
+            self.tls_reload_failing.clone(),
+        );
+    }
+
+    /// Counts a closed connection, and logs it unless `reason` was logged recently.
+    pub fn report_closure(&self, reason: &'static str, client: &ClientId, cause: impl Display) {
+        debug_assert!(CLOSURE_REASONS.contains(&reason));
+        let total_count = 1 + self
+            .closed_connections
+            .get_or_create(&[("reason", reason)])
+            .inc();
+        let mut log_times = self.closure_log_times.lock();
+        if (log_times.get(reason)).is_none_or(|time| time.elapsed() >= CLOSURE_LOG_INTERVAL) {
+            log_times.insert(reason, Instant::now());
+            tracing::warn!(%client, reason, %cause, total_count, "closed an API connection");
+        }
     }
 
     /// Counts the results of one submission.
@@ -73,5 +148,14 @@ impl Metrics {
         for run in results.chunk_by(|left, right| left.status == right.status) {
             self.result_counters[run[0].status as usize].inc_by(run.len() as u64);
         }
+    }
+}
+
+/// On drop, records the time since its start, so that a wait counts however it ends.
+pub(crate) struct HistogramTimer<'a>(pub &'a Histogram, pub Instant);
+
+impl Drop for HistogramTimer<'_> {
+    fn drop(&mut self) {
+        self.0.observe(self.1.elapsed().as_secs_f64());
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use delmora_types::{ChainProof, Checkpoint, Slot};
 
 use crate::error::ApiError;
-use crate::scheduler::Connection;
+use crate::isolation::connection::Caller;
 use crate::state::State;
 
 /// How often a request that needs a newer checkpoint asks the backend.
@@ -17,13 +17,13 @@ const ANCHOR_INTERVAL: u64 = 8;
 /// Returns the anchor proof of exactly `slot`, if the slot `window` later is finalized (S1).
 async fn load_anchor_proof(
     state: &State,
-    connection: &Connection,
+    caller: &Caller,
     slot: Slot,
 ) -> Result<Option<ChainProof>, ApiError> {
     let Some(anchoring_slot) = find_anchoring_slot(state, slot) else {
         return Ok(None);
     };
-    let finalized = state.chain.load_block(connection, anchoring_slot).await?;
+    let finalized = state.chain.load_block(caller, anchoring_slot).await?;
     Ok(Some(ChainProof::Anchor {
         header: *finalized.block.get_header(),
         certificate: finalized.certificate.clone(),
@@ -46,10 +46,10 @@ fn find_checkpoint(state: &State, slot: Slot) -> Option<Checkpoint> {
 /// Returns a proof for `slot` or a later slot, if one exists yet.
 pub(crate) async fn load_proof(
     state: &State,
-    connection: &Connection,
+    caller: &Caller,
     slot: Slot,
 ) -> Result<Option<ChainProof>, ApiError> {
-    let anchor = load_anchor_proof(state, connection, slot).await?;
+    let anchor = load_anchor_proof(state, caller, slot).await?;
     Ok(anchor.or_else(|| find_checkpoint(state, slot).map(ChainProof::Checkpoint)))
 }
 
@@ -78,7 +78,7 @@ impl StreamProver {
     pub async fn poll_proof(
         &mut self,
         state: &State,
-        connection: &Connection,
+        caller: &Caller,
         sent_slot: Slot,
         is_range_sent: bool,
     ) -> Result<Option<ChainProof>, ApiError> {
@@ -90,7 +90,7 @@ impl StreamProver {
                 return Ok(None);
             }
             *self = Self::new(sent_slot);
-            return load_anchor_proof(state, connection, sent_slot).await;
+            return load_anchor_proof(state, caller, sent_slot).await;
         }
         if self.next_checkpoint.is_none() {
             self.next_checkpoint = find_checkpoint(state, self.proved_slot.next());

@@ -9,8 +9,9 @@ use delmora_types::{
 use tokio::time::timeout;
 
 use crate::error::ApiError;
+use crate::isolation::connection::Caller;
+use crate::isolation::scheduler::WorkClass;
 use crate::pending::Resolution;
-use crate::scheduler::{Connection, WorkClass};
 use crate::slot_proofs::load_slot_proof;
 use crate::state::State;
 
@@ -24,7 +25,7 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// block does not affect the others; the last error is returned.
 pub(crate) async fn attach_receipts(
     state: &State,
-    connection: &Connection,
+    caller: &Caller,
     resolutions: &mut [Resolution],
     class: WorkClass,
 ) -> Result<(), ApiError> {
@@ -32,8 +33,7 @@ pub(crate) async fn attach_receipts(
         let mut outcome = Ok(());
         // Newest first: those blocks are in memory.
         for (slot, indices) in group_by_slot(resolutions).into_iter().rev() {
-            let attaching =
-                attach_slot_receipts(state, connection, resolutions, class, slot, indices);
+            let attaching = attach_slot_receipts(state, caller, resolutions, class, slot, indices);
             outcome = attaching.await.and(outcome);
         }
         outcome
@@ -47,7 +47,7 @@ pub(crate) async fn attach_receipts(
 
 async fn attach_slot_receipts(
     state: &State,
-    connection: &Connection,
+    caller: &Caller,
     resolutions: &mut [Resolution],
     class: WorkClass,
     slot: Slot,
@@ -60,14 +60,14 @@ async fn attach_slot_receipts(
             .any(|index| resolutions[*index].paths.is_none())
     });
     if !indices.is_empty() {
-        let block = state.chain.load_block(connection, slot).await?;
+        let block = state.chain.load_block(caller, slot).await?;
         let job = move || build_paths(&block, indices);
-        for (index, paths, transfer) in connection.run_job(class, job).await?? {
+        for (index, paths, transfer) in caller.run_job(class, job).await?? {
             resolutions[index].paths = Some(paths);
             resolutions[index].result.transfer = Some(transfer);
         }
     }
-    let slot_proof = load_slot_proof(state, connection, slot).await?;
+    let slot_proof = load_slot_proof(state, caller, slot).await?;
     for index in all_indices {
         let Resolution { result, paths } = &mut resolutions[index];
         result.receipt = paths

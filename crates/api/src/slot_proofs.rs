@@ -12,8 +12,8 @@ use tokio::sync::{OnceCell, SetOnce};
 use tokio::time::timeout;
 
 use crate::error::ApiError;
+use crate::isolation::connection::Caller;
 use crate::proofs::{CHECKPOINT_POLL_INTERVAL, load_proof};
-use crate::scheduler::Connection;
 use crate::state::State;
 
 /// Covers a window on each side of the tip. Older slots have an anchor.
@@ -51,15 +51,15 @@ impl SlotProofCache {
 /// Returns the proof of a published `slot`. Near the tip it waits for one, without a timeout.
 pub(crate) async fn load_slot_proof(
     state: &State,
-    connection: &Connection,
+    caller: &Caller,
     slot: Slot,
 ) -> Result<Arc<SlotProof>, ApiError> {
     let entry = state.slot_proofs.get_entry(slot);
     let build_proof = async || {
-        let finalized = state.chain.load_block(connection, slot).await?;
+        let finalized = state.chain.load_block(caller, slot).await?;
         let execution = match finalized.get_commitment() {
             Some(commitment) => {
-                wait_for_execution_proof(state, connection, &entry, slot, commitment).await?
+                wait_for_execution_proof(state, caller, &entry, slot, commitment).await?
             }
             None => attest_outcomes(state, &finalized).await?,
         };
@@ -70,7 +70,7 @@ pub(crate) async fn load_slot_proof(
 
 async fn wait_for_execution_proof(
     state: &State,
-    connection: &Connection,
+    caller: &Caller,
     entry: &Entry,
     slot: Slot,
     commitment: SlotCommitment,
@@ -83,7 +83,7 @@ async fn wait_for_execution_proof(
                 signatures,
             });
         }
-        if let Some(proof) = load_proof(state, connection, slot).await? {
+        if let Some(proof) = load_proof(state, caller, slot).await? {
             break Box::new(proof);
         }
         let _ = timeout(CHECKPOINT_POLL_INTERVAL, entry.certificate.wait()).await;
@@ -91,7 +91,7 @@ async fn wait_for_execution_proof(
     let mut steps = Vec::new();
     if let ChainProof::Checkpoint(checkpoint) = &*proof {
         for later_slot in slot.0 + 1..=checkpoint.slot.0 {
-            let later = state.chain.load_block(connection, Slot(later_slot)).await?;
+            let later = state.chain.load_block(caller, Slot(later_slot)).await?;
             steps.push(ChainStep::from(&*later));
         }
     }

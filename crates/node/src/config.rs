@@ -85,6 +85,7 @@ impl Config {
                 &mut tls.key_file,
                 &mut tls.client_ca_file,
             ]);
+            paths.extend(&mut tls.client_crl_file);
         }
         for path in paths {
             *path = directory.join(&*path);

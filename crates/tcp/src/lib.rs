@@ -4,10 +4,31 @@
 mod linux;
 
 #[cfg(target_os = "linux")]
-pub use linux::grow_receive_buffer;
+pub use linux::{grow_receive_buffer, limit_unsent_bytes, measure_queues};
 
 /// Does nothing: only Linux can grow a receive buffer without disabling its autotuning.
 #[cfg(not(target_os = "linux"))]
 pub fn grow_receive_buffer<S>(_socket: &S) -> std::io::Result<()> {
     Ok(())
+}
+
+/// Does nothing on this system.
+#[cfg(not(target_os = "linux"))]
+pub fn limit_unsent_bytes<S>(_socket: &S, _byte_count: usize) -> std::io::Result<()> {
+    Ok(())
+}
+
+/// Fails: only Linux reports a socket's memory.
+#[cfg(not(target_os = "linux"))]
+pub fn measure_queues<S>(_socket: &S) -> std::io::Result<QueueSizes> {
+    Err(std::io::ErrorKind::Unsupported.into())
+}
+
+/// The kernel memory of a socket's queues, packet overhead included.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct QueueSizes {
+    /// Data that was received and not read.
+    pub receive_bytes: usize,
+    /// Data that was written and not acknowledged.
+    pub send_bytes: usize,
 }

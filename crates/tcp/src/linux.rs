@@ -3,8 +3,10 @@
 use std::io;
 use std::os::fd::AsFd;
 
-use nix::sys::socket::setsockopt;
-use nix::{libc, setsockopt_impl, sockopt_impl};
+use nix::sys::socket::{getsockopt, setsockopt};
+use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
+
+use crate::QueueSizes;
 
 /// One full block, or the backlog of a large bank that fails over.
 const BURST_BYTES: usize = 2 << 20;
@@ -16,6 +18,35 @@ sockopt_impl!(
     libc::SO_RCVLOWAT,
     usize
 );
+sockopt_impl!(
+    UnsentLowWatermark,
+    SetOnly,
+    libc::IPPROTO_TCP,
+    libc::TCP_NOTSENT_LOWAT,
+    usize
+);
+sockopt_impl!(
+    MemoryInfo,
+    GetOnly,
+    libc::SOL_SOCKET,
+    libc::SO_MEMINFO,
+    [u32; libc::SK_MEMINFO_WMEM_QUEUED as usize + 1]
+);
+
+/// Makes writes block while `byte_count` bytes wait to be sent. Bytes in flight are not limited,
+/// so throughput does not depend on the round trip.
+pub fn limit_unsent_bytes(socket: &impl AsFd, byte_count: usize) -> io::Result<()> {
+    Ok(setsockopt(socket, UnsentLowWatermark, &byte_count)?)
+}
+
+/// Returns the kernel memory of the queues of `socket`.
+pub fn measure_queues(socket: &impl AsFd) -> io::Result<QueueSizes> {
+    let fields = getsockopt(socket, MemoryInfo)?;
+    Ok(QueueSizes {
+        receive_bytes: fields[libc::SK_MEMINFO_RMEM_ALLOC as usize] as usize,
+        send_bytes: fields[libc::SK_MEMINFO_WMEM_QUEUED as usize] as usize,
+    })
+}
 
 /// Lets a connected `socket` receive a burst without waiting for the kernel's autotuning, which can
 /// take seconds on a new or quiet connection (`journal/client-failover.md`). It allocates nothing.
@@ -32,7 +63,7 @@ mod tests {
     use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
 
-    use nix::sys::socket::{getsockopt, sockopt};
+    use nix::sys::socket::sockopt;
 
     use super::*;
 

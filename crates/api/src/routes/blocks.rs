@@ -1,6 +1,7 @@
 //! Blocks, block streams, chain proofs and the search by time.
 
 use axum::Json;
+use axum::body::Body;
 use axum::response::Response;
 use delmora_types::api::{BINARY_CONTENT_TYPE, BlockStreamItem, BlockSummary, SlotAtTime};
 use delmora_types::{ChainProof, FinalizedBlock, Slot};
@@ -11,13 +12,35 @@ use utoipa::IntoParams;
 use super::extract::{Context, Path, Query, parse_slot};
 use super::openapi::BinaryBody;
 use super::response_body::build_response;
-use crate::block_stream::{BodyWriter, SlotRange, encode_block};
+use crate::block_stream::{BlockWriter, SlotRange, encode_block};
+use crate::body_writer::BodyWriter;
 use crate::error::ApiError;
 use crate::format::Format;
 use crate::proofs::{CHECKPOINT_POLL_INTERVAL, load_proof};
 
 const JSON_LINES_CONTENT_TYPE: &str = "application/x-ndjson";
 const DEFAULT_PROOF_TIMEOUT_MS: u64 = 2000;
+const BLOCK_CHUNK_BYTES: usize = 32 << 10;
+const SUMMARY_CHUNK_BYTES: usize = 1 << 10;
+
+fn spawn_writer<F: Future<Output = Result<(), ApiError>> + Send + 'static>(
+    Context { state, caller, .. }: Context,
+    chunk_bytes: usize,
+    produce: impl FnOnce(BlockWriter) -> F,
+) -> Result<Body, ApiError> {
+    BodyWriter::spawn_producer(
+        &caller.clone(),
+        state.shutdown.clone(),
+        chunk_bytes,
+        |body| {
+            produce(BlockWriter {
+                state,
+                caller,
+                body,
+            })
+        },
+    )
+}
 
 /// Get a finalized block
 #[utoipa::path(
@@ -37,15 +60,14 @@ pub(super) async fn get_block(
             format!("slot {slot} has no block; slots count from 1 and {finalized_slot} are final");
         return Err(ApiError::not_found("slot", detail).with_limit(finalized_slot.0));
     }
-    let encoded = encode_block(&context.state, &context.connection, slot, format).await?;
+    let encoded = encode_block(&context.state, &context.caller, slot, format).await?;
     let offset = match format {
         Format::Json => 0,
         Format::Binary => BlockStreamItem::PREFIX_BYTES,
     };
-    let body =
-        BodyWriter::spawn_producer(context.state, context.connection, async move |writer| {
-            writer.write_block(encoded, offset).await
-        })?;
+    let body = spawn_writer(context, BLOCK_CHUNK_BYTES, async move |writer| {
+        writer.write_block(encoded, offset).await
+    })?;
     Ok(build_response(format.get_content_type(), body))
 }
 
@@ -106,7 +128,7 @@ pub(super) async fn stream_blocks(
         }
         Format::Json => JSON_LINES_CONTENT_TYPE,
     };
-    let body = BodyWriter::spawn_producer(context.state, context.connection, |writer| {
+    let body = spawn_writer(context, BLOCK_CHUNK_BYTES, |writer| {
         writer.write_blocks(range, format, with_proofs)
     })?;
     Ok(build_response(content_type, body))
@@ -126,7 +148,7 @@ pub(super) async fn stream_summaries(
     Query(range): Query<RangeParameters>,
 ) -> Result<Response, ApiError> {
     let range = range.validate_range()?;
-    let body = BodyWriter::spawn_producer(context.state, context.connection, |writer| {
+    let body = spawn_writer(context, SUMMARY_CHUNK_BYTES, |writer| {
         writer.write_summaries(range)
     })?;
     Ok(build_response(JSON_LINES_CONTENT_TYPE, body))
@@ -157,11 +179,11 @@ pub(super) async fn get_chain_proof(
     let slot = parse_slot(&slot)?;
     let timeout = context.parse_timeout(parameters.timeout_ms, DEFAULT_PROOF_TIMEOUT_MS)?;
     let deadline = Instant::now() + timeout;
-    let (state, connection) = (&context.state, &context.connection);
+    let (state, caller) = (&context.state, &context.caller);
     let slot_finalized = tokio::time::timeout_at(deadline, state.chain.wait_for_slot(slot));
     state.shutdown.run_until_cancelled(slot_finalized).await;
     loop {
-        if let Some(proof) = load_proof(state, connection, slot).await? {
+        if let Some(proof) = load_proof(state, caller, slot).await? {
             return Ok(Json(proof));
         }
         state.check_ready()?;
@@ -191,14 +213,14 @@ pub(super) async fn find_slot(
     context: Context,
     Query(TimeParameters { timestamp_ms }): Query<TimeParameters>,
 ) -> Result<Json<SlotAtTime>, ApiError> {
-    let (chain, connection) = (&context.state.chain, &context.connection);
+    let (chain, caller) = (&context.state.chain, &context.caller);
     let end = chain.get_finalized_slot().0 + 1;
     // Timestamps are not monotonic, but `window_start_ms` is, and no timestamp exceeds it (S5).
     // The search finds the first slot that can match; by S2 the slot `window` later does.
     let (mut low, mut high) = (1, end);
     while low < high {
         let middle = low.midpoint(high);
-        let finalized = chain.load_block(connection, Slot(middle)).await?;
+        let finalized = chain.load_block(caller, Slot(middle)).await?;
         if finalized.link.window_start_ms < timestamp_ms {
             low = middle + 1;
         } else {
@@ -206,7 +228,7 @@ pub(super) async fn find_slot(
         }
     }
     for slot in (low..end).map(Slot) {
-        let summary = chain.load_summary(connection, slot).await?;
+        let summary = chain.load_summary(caller, slot).await?;
         if summary.timestamp_ms >= timestamp_ms {
             let timestamp_ms = summary.timestamp_ms;
             return Ok(Json(SlotAtTime { slot, timestamp_ms }));

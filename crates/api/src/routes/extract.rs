@@ -13,13 +13,13 @@ use serde::de::DeserializeOwned;
 
 use crate::error::ApiError;
 use crate::format::Format;
-use crate::scheduler::Connection;
+use crate::isolation::connection::Caller;
 use crate::state::State;
 
 /// What a transfer or block endpoint needs. Extraction fails unless the validator is ready.
 pub(super) struct Context {
     pub state: Arc<State>,
-    pub connection: Arc<Connection>,
+    pub caller: Caller,
     pub response_format: Format,
 }
 
@@ -28,10 +28,10 @@ impl FromRequestParts<Arc<State>> for Context {
 
     async fn from_request_parts(parts: &mut Parts, state: &Arc<State>) -> Result<Self, ApiError> {
         state.check_ready()?;
-        let connection = parts.extensions.remove();
+        let caller = parts.extensions.remove();
         Ok(Self {
             state: state.clone(),
-            connection: connection.expect("the server adds the connection to every request"),
+            caller: caller.expect("the server adds the caller to every request"),
             response_format: Format::from_header(&parts.headers, header::ACCEPT),
         })
     }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::extract::State as Shared;
 use axum::response::{IntoResponse, Response};
-use axum::{Extension, Json};
 use delmora_types::Genesis;
 use delmora_types::api::Status;
 use serde::Deserialize;
@@ -13,7 +13,6 @@ use utoipa::IntoParams;
 use super::extract::Query;
 use super::response_body::build_response;
 use crate::error::ApiError;
-use crate::scheduler::Connection;
 use crate::state::State;
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -34,17 +33,13 @@ pub(super) struct StatusParameters {
 )]
 pub(super) async fn get_status(
     Shared(state): Shared<Arc<State>>,
-    Extension(connection): Extension<Arc<Connection>>,
     Query(parameters): Query<StatusParameters>,
 ) -> Response {
-    let encode = || {
-        let mut status = state.get_status();
-        if parameters.peers == Some(false) {
-            status.peers.clear();
-        }
-        Json(status).into_response()
-    };
-    connection.run_inline(encode).await
+    let mut status = state.get_status();
+    if parameters.peers == Some(false) {
+        status.peers.clear();
+    }
+    Json(status).into_response()
 }
 
 /// Get the genesis
@@ -53,12 +48,8 @@ pub(super) async fn get_status(
     path = "/v1/genesis",
     responses((status = OK, description = "The genesis", content((Genesis = "application/json")))),
 )]
-pub(super) async fn get_genesis(
-    Shared(state): Shared<Arc<State>>,
-    Extension(connection): Extension<Arc<Connection>>,
-) -> Response {
-    let encode = || Json(&state.genesis).into_response();
-    connection.run_inline(encode).await
+pub(super) async fn get_genesis(Shared(state): Shared<Arc<State>>) -> Response {
+    Json(&state.genesis).into_response()
 }
 
 /// Get Prometheus metrics
@@ -67,12 +58,8 @@ pub(super) async fn get_genesis(
     path = "/metrics",
     responses((status = OK, description = "The metrics", content((String = "application/openmetrics-text")))),
 )]
-pub(super) async fn get_metrics(
-    Shared(state): Shared<Arc<State>>,
-    Extension(connection): Extension<Arc<Connection>>,
-) -> Response {
-    let metrics = connection.run_inline(|| state.backend.render_metrics());
-    build_response(METRICS_CONTENT_TYPE, metrics.await)
+pub(super) async fn get_metrics(Shared(state): Shared<Arc<State>>) -> Response {
+    build_response(METRICS_CONTENT_TYPE, state.backend.render_metrics())
 }
 
 /// Check that the process responds

@@ -16,16 +16,14 @@ use uuid::Uuid;
 use super::extract::{Context, Path, Query, parse_field};
 use super::openapi::BinaryBody;
 use super::request_body::read_body;
-use super::response_body::encode_results;
+use super::response_body::{RESULT_BYTES, encode_results};
 use crate::admission::PERSISTENCE_TIMEOUT;
 use crate::error::ApiError;
 use crate::format::Format;
+use crate::isolation::memory::Priority;
+use crate::isolation::scheduler::WorkClass;
 use crate::pending::Resolution;
 use crate::receipts::attach_receipts;
-use crate::scheduler::WorkClass;
-
-/// Reserved per key for its result, which is far larger than the key.
-const RESULT_BYTES: usize = 1024;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -53,11 +51,9 @@ pub(super) async fn get_transfer(
     };
     let results = look_up_keys(&context, vec![key], true).await?;
     if context.response_format == Format::Json {
-        let encode = || Json(&results[0]).into_response();
-        return Ok(context.connection.run_inline(encode).await);
+        return Ok(Json(&results[0]).into_response());
     }
-    let reservation = context.connection.start_reservation();
-    encode_results(&context, WorkClass::Query, results, reservation).await
+    encode_results(&context, WorkClass::Query, results).await
 }
 
 /// Look up many transfers
@@ -76,13 +72,12 @@ pub(super) async fn look_up_transfers(
     body: Body,
 ) -> Result<Response, ApiError> {
     let max_bytes = MAX_KEYS_PER_LOOKUP * LookupRequest::KEY_BYTES;
-    let (body, mut reservation) = read_body(&context, body, max_bytes).await?;
+    let body = read_body(&context, body, max_bytes).await?;
     let request = LookupRequest::decode(&body).map_err(|error| {
         ApiError::new(StatusCode::BAD_REQUEST, error.to_string()).with_field("keys")
     })?;
-    reservation.add_bytes(request.keys.len() * RESULT_BYTES)?;
     let results = look_up_keys(&context, request.keys, parameters.receipts.unwrap_or(true)).await?;
-    encode_results(&context, WorkClass::Query, results, reservation).await
+    encode_results(&context, WorkClass::Query, results).await
 }
 
 async fn look_up_keys(
@@ -90,12 +85,19 @@ async fn look_up_keys(
     keys: Vec<TransferKey>,
     has_receipts: bool,
 ) -> Result<Vec<TransferResult>, ApiError> {
-    let (state, connection) = (&context.state, &context.connection);
+    let (state, caller) = (&context.state, &context.caller);
+    for key in &keys {
+        caller
+            .connection
+            .roles
+            .check_read_access(key.debtor_member)?;
+    }
+    (caller.reservation).add_bytes(keys.len() * RESULT_BYTES, Priority::Admission)?;
     // The table is read first: a transfer that has left it is already in the index.
     let persistences = state.pending.find_keys(&keys);
     let backend = state.backend.clone();
     let job = move || backend.look_up_transfers(&keys).map(|found| (keys, found));
-    let (keys, index_entries) = connection
+    let (keys, index_entries) = caller
         .run_job(WorkClass::Query, job)
         .await?
         .map_err(|cause| ApiError::storage_failure("read the transfer index", cause))?;
@@ -121,7 +123,7 @@ async fn look_up_keys(
         }));
     }
     if has_receipts {
-        attach_receipts(state, connection, &mut results, WorkClass::Query).await?;
+        attach_receipts(state, caller, &mut results, WorkClass::Query).await?;
     }
     Ok(results
         .into_iter()

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod extract;
+mod guard;
 mod health;
 mod lookup;
 mod openapi;
@@ -14,12 +15,15 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri, header};
-use axum::routing::get;
-use utoipa::openapi::OpenApi;
-use utoipa_axum::router::OpenApiRouter;
+use axum::middleware::{from_extractor_with_state, map_request};
+use axum::routing::{MethodRouter, get};
+use utoipa::openapi::path::ParameterIn;
+use utoipa::openapi::{OpenApi, RefOr};
+use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouter};
 use utoipa_axum::routes;
 
-use crate::Api;
+use self::guard::{Policy, PolicyCheck, check_host};
+use crate::access::Audience;
 use crate::block_stream::encode_json_line;
 use crate::error::ApiError;
 use crate::format::Format;
@@ -27,34 +31,84 @@ use crate::state::State;
 
 /// Returns the JSON and binary endpoints with the OpenAPI document generated from them.
 fn collect_endpoints() -> (Router<Arc<State>>, OpenApi) {
-    let (router, document) = OpenApiRouter::new()
-        .routes(routes!(submit::submit_transfers))
-        .routes(routes!(lookup::get_transfer))
-        .routes(routes!(lookup::look_up_transfers))
-        .routes(routes!(blocks::get_block))
-        .routes(routes!(blocks::stream_blocks))
-        .routes(routes!(blocks::stream_summaries))
-        .routes(routes!(blocks::get_chain_proof))
-        .routes(routes!(blocks::find_slot))
-        .routes(routes!(health::get_status))
-        .routes(routes!(health::get_genesis))
-        .routes(routes!(health::get_metrics))
-        .routes(routes!(health::get_liveness))
-        .routes(routes!(health::get_readiness))
+    use Audience::*;
+    let endpoints = [
+        (Member, routes!(submit::submit_transfers)),
+        (MemberOrAuditor, routes!(lookup::get_transfer)),
+        (MemberOrAuditor, routes!(lookup::look_up_transfers)),
+        (Auditor, routes!(blocks::get_block)),
+        (Auditor, routes!(blocks::stream_blocks)),
+        (AuditorOrOperator, routes!(blocks::stream_summaries)),
+        (AnyRole, routes!(blocks::get_chain_proof)),
+        (AnyRole, routes!(blocks::find_slot)),
+        (AnyRole, routes!(health::get_status)),
+        (AnyRole, routes!(health::get_genesis)),
+        (Operator, routes!(health::get_metrics)),
+        (AnyCertificate, routes!(health::get_liveness)),
+        (AnyCertificate, routes!(health::get_readiness)),
+    ];
+    let (router, document) = endpoints
+        .into_iter()
+        .map(|(audience, endpoint)| guard_endpoint(audience, endpoint))
+        .fold(OpenApiRouter::new(), OpenApiRouter::routes)
         .split_for_parts();
     (router, openapi::complete_document(document))
 }
 
-pub(crate) fn build_router(api: Api) -> Router {
-    let (router, document) = collect_endpoints();
+/// Restricts an endpoint to `audience` and to its documented query parameters.
+fn guard_endpoint(
+    audience: Audience,
+    (schemas, mut paths, route): UtoipaMethodRouter<Arc<State>>,
+) -> UtoipaMethodRouter<Arc<State>> {
+    let mut names = Vec::new();
+    for operation in openapi::iter_operations(&mut paths) {
+        let requirement = format!("Requires {}.", audience.get_description());
+        let paragraphs = operation
+            .description
+            .take()
+            .into_iter()
+            .chain([requirement]);
+        operation.description = Some(Vec::from_iter(paragraphs).join("\n\n"));
+        for parameter in operation.parameters.iter().flatten() {
+            if let RefOr::T(parameter) = parameter
+                && parameter.parameter_in == ParameterIn::Query
+            {
+                names.push(parameter.name.clone());
+            }
+        }
+    }
+    (schemas, paths, guard_route(audience, names, route))
+}
+
+fn guard_route(
+    audience: Audience,
+    query_parameters: Vec<String>,
+    route: MethodRouter<Arc<State>>,
+) -> MethodRouter<Arc<State>> {
+    route.route_layer(from_extractor_with_state::<PolicyCheck, _>(Policy {
+        audience,
+        query_parameters: query_parameters.into(),
+    }))
+}
+
+pub(crate) fn build_router(state: Arc<State>, has_tls: bool) -> Router {
+    let (mut router, document) = collect_endpoints();
     let headers = [(header::CONTENT_TYPE, Format::Json.get_content_type())];
-    let document = encode_json_line(&document);
-    router
-        .route("/openapi.json", get((headers, document)))
-        .merge(status_page::build_router())
+    let document = get((headers, encode_json_line(&document)));
+    for (path, route) in status_page::list_routes() {
+        router = router.route(path, guard_route(Audience::Operator, vec![], route));
+    }
+    let router = router
+        .route(
+            "/openapi.json",
+            guard_route(Audience::AnyRole, vec![], document),
+        )
         .fallback(refuse_path)
-        .method_not_allowed_fallback(refuse_method)
-        .with_state(api.state)
+        .method_not_allowed_fallback(refuse_method);
+    match has_tls {
+        true => router.with_state(state),
+        false => router.layer(map_request(check_host)).with_state(state),
+    }
 }
 
 async fn refuse_path(uri: Uri) -> ApiError {

@@ -1,6 +1,7 @@
 //! The parts of the OpenAPI document that all endpoints share.
 
 use delmora_types::api::{PROBLEM_CONTENT_TYPE, Problem};
+use utoipa::openapi::path::{Operation, Paths};
 use utoipa::openapi::schema::{KnownFormat, SchemaFormat};
 use utoipa::openapi::{
     Content, InfoBuilder, ObjectBuilder, OpenApi, Ref, RefOr, ResponseBuilder, Schema, Type,
@@ -35,11 +36,16 @@ pub(super) fn complete_document(mut document: OpenApi) -> OpenApi {
         .description("An error. Retry after 429 and 503.")
         .content(PROBLEM_CONTENT_TYPE, problem)
         .build();
-    for path in document.paths.paths.values_mut() {
-        for operation in [&mut path.get, &mut path.post].into_iter().flatten() {
-            let responses = &mut operation.responses.responses;
-            responses.insert("default".to_owned(), error_response.clone().into());
-        }
+    for operation in iter_operations(&mut document.paths) {
+        let responses = &mut operation.responses.responses;
+        responses.insert("default".to_owned(), error_response.clone().into());
     }
     document
+}
+
+pub(super) fn iter_operations(paths: &mut Paths) -> impl Iterator<Item = &mut Operation> {
+    let items = paths.paths.values_mut();
+    items
+        .flat_map(|item| [&mut item.get, &mut item.post])
+        .flatten()
 }

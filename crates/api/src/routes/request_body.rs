@@ -17,7 +17,7 @@ use super::extract::{Context, convert_decode_error};
 use crate::admission::Candidate;
 use crate::error::ApiError;
 use crate::format::Format;
-use crate::scheduler::Reservation;
+use crate::isolation::memory::Priority;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a refused body is discarded. An HTTP/1.1 client that is still sending would otherwise
@@ -29,9 +29,8 @@ pub(super) async fn read_body(
     context: &Context,
     mut body: Body,
     max_bytes: usize,
-) -> Result<(Bytes, Reservation), ApiError> {
+) -> Result<Bytes, ApiError> {
     let reading = async {
-        let mut reservation = context.connection.start_reservation();
         let mut bytes = Vec::new();
         while let Some(frame) = body.frame().await {
             let frame = frame.map_err(|cause| ApiError::invalid_field("body", cause))?;
@@ -39,20 +38,25 @@ pub(super) async fn read_body(
             if bytes.len() + data.len() > max_bytes {
                 return Err(ApiError::too_large("body", max_bytes, "bytes"));
             }
-            reservation.add_bytes(data.len())?;
+            (context.caller.reservation).add_bytes(data.len(), Priority::Admission)?;
             bytes.extend_from_slice(&data);
         }
-        Ok((bytes.into(), reservation))
+        Ok(bytes.into())
     };
     let result = timeout(BODY_TIMEOUT, reading).await.map_err(|_| {
         let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
         ApiError::new(StatusCode::REQUEST_TIMEOUT, detail).with_field("body")
     })?;
     if result.is_err() {
-        let discarding = async { while let Some(Ok(_)) = body.frame().await {} };
-        let _ = timeout(DISCARD_TIMEOUT, discarding).await;
+        discard_body(body).await;
     }
     result
+}
+
+/// Reads and drops the body of a refused request.
+async fn discard_body(mut body: Body) {
+    let discarding = async { while let Some(Ok(_)) = body.frame().await {} };
+    let _ = timeout(DISCARD_TIMEOUT, discarding).await;
 }
 
 /// Splits a submission into its elements. A malformed element does not affect the others.

@@ -1,36 +1,27 @@
 //! Encoding of transfer results.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::{iter, vec};
 
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
 use delmora_types::api::{SubmitResponse, TransferResult};
-use futures_util::{StreamExt, stream};
+use futures_util::stream;
 
 use super::extract::Context;
 use crate::error::ApiError;
 use crate::format::Format;
-use crate::scheduler::{Connection, Reservation, WorkClass};
+use crate::isolation::memory::Priority;
+use crate::isolation::scheduler::WorkClass;
+use crate::limits::HTTP_BUFFER_BYTES;
 
+/// The memory of one result with its receipt's paths, and of its binary encoding.
+pub(super) const RESULT_BYTES: usize = size_of::<TransferResult>() + 2048;
 /// A JSON receipt is 12 kB at 100 validators, so a long response is encoded as the client reads it.
-const JSON_RESULTS_PER_CHUNK: usize = 8;
+const JSON_CHUNK_BYTES: usize = 16 << 10;
 /// Binary responses up to this length are encoded on the I/O thread.
 const MAX_INLINE_BINARY_RESULTS: usize = 512;
-
-/// Keeps a request's memory reserved until the connection has sent its response.
-struct ReservedBytes {
-    bytes: Vec<u8>,
-    _reservation: Reservation,
-}
-
-impl AsRef<[u8]> for ReservedBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
 
 pub(super) fn build_response(content_type: &'static str, body: impl Into<Body>) -> Response {
     let content_type = header::HeaderValue::from_static(content_type);
@@ -42,22 +33,16 @@ pub(super) async fn encode_results(
     context: &Context,
     class: WorkClass,
     results: Vec<TransferResult>,
-    reservation: Reservation,
 ) -> Result<Response, ApiError> {
     let body = match context.response_format {
-        Format::Json => encode_json_results(context.connection.clone(), results, reservation).await,
+        Format::Json => encode_json_results(context, results)?,
         Format::Binary => {
-            let response = SubmitResponse { results };
-            let bytes = if response.results.len() <= MAX_INLINE_BINARY_RESULTS {
-                response.encode()
-            } else {
-                let job = move || response.encode();
-                context.connection.run_job(class, job).await?
-            };
-            Body::from(Bytes::from_owner(ReservedBytes {
-                bytes,
-                _reservation: reservation,
-            }))
+            let is_small = results.len() <= MAX_INLINE_BINARY_RESULTS;
+            let encode = move || SubmitResponse { results }.encode();
+            match is_small {
+                true => encode().into(),
+                false => context.caller.run_job(class, encode).await?.into(),
+            }
         }
     };
     Ok(build_response(
@@ -66,54 +51,32 @@ pub(super) async fn encode_results(
     ))
 }
 
-async fn encode_json_results(
-    connection: Arc<Connection>,
-    results: Vec<TransferResult>,
-    reservation: Reservation,
-) -> Body {
-    let mut encoder = JsonEncoder {
-        results: results.into_iter(),
-        prefix: br#"{"results":["#,
-        _reservation: reservation,
-    };
-    let first_chunk = connection.run_inline(|| encoder.encode_chunk()).await;
-    if encoder.is_done() {
-        return first_chunk.into();
+fn encode_json_results(context: &Context, results: Vec<TransferResult>) -> Result<Body, ApiError> {
+    let mut results = results.into_iter();
+    let first_chunk = encode_json_chunk(br#"{"results":["#.to_vec(), &mut results);
+    if results.len() == 0 {
+        return Ok(first_chunk.into());
     }
-    let encode_next = async |(mut encoder, connection): (JsonEncoder, Arc<Connection>)| {
-        if encoder.is_done() {
-            return None;
-        }
-        let chunk = connection.run_inline(|| encoder.encode_chunk()).await;
-        Some((chunk, (encoder, connection)))
-    };
-    let later_chunks = stream::unfold((encoder, connection), encode_next);
-    let chunks = stream::iter([first_chunk]).chain(later_chunks);
-    Body::from_stream(chunks.map(Ok::<_, Infallible>))
+    let buffer_bytes = HTTP_BUFFER_BYTES + 2 * first_chunk.capacity();
+    (context.caller.reservation).add_bytes(buffer_bytes, Priority::Completion)?;
+    let encode_next = move || (results.len() > 0).then(|| encode_json_chunk(vec![], &mut results));
+    let chunks = iter::once(first_chunk).chain(iter::from_fn(encode_next));
+    Ok(Body::from_stream(stream::iter(
+        chunks.map(Ok::<_, Infallible>),
+    )))
 }
 
-/// Encodes a [`SubmitResponse`] in chunks.
-struct JsonEncoder {
-    results: std::vec::IntoIter<TransferResult>,
-    prefix: &'static [u8],
-    _reservation: Reservation,
-}
-
-impl JsonEncoder {
-    fn is_done(&self) -> bool {
-        self.results.len() == 0
+/// Appends the next results of a [`SubmitResponse`] to `chunk`, and its end after the last one.
+fn encode_json_chunk(mut chunk: Vec<u8>, results: &mut vec::IntoIter<TransferResult>) -> Vec<u8> {
+    while chunk.len() < JSON_CHUNK_BYTES
+        && let Some(result) = results.next()
+    {
+        serde_json::to_writer(&mut chunk, &result).expect("results serialize to JSON");
+        chunk.push(b',');
     }
-
-    fn encode_chunk(&mut self) -> Vec<u8> {
-        let mut chunk = std::mem::take(&mut self.prefix).to_vec();
-        for result in self.results.by_ref().take(JSON_RESULTS_PER_CHUNK) {
-            serde_json::to_writer(&mut chunk, &result).expect("results serialize to JSON");
-            chunk.push(b',');
-        }
-        if self.is_done() {
-            chunk.pop_if(|byte| *byte == b',');
-            chunk.extend(b"]}");
-        }
-        chunk
+    if results.len() == 0 {
+        chunk.pop_if(|byte| *byte == b',');
+        chunk.extend(b"]}");
     }
+    chunk
 }

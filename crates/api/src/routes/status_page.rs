@@ -1,8 +1,7 @@
 //! The read-only status page: static files that poll the public endpoints.
 
-use axum::Router;
 use axum::http::header;
-use axum::routing::get;
+use axum::routing::{MethodRouter, get};
 
 /// `(path, content type, content)`.
 const FILES: [(&str, &str, &str); 3] = [
@@ -24,14 +23,14 @@ const FILES: [(&str, &str, &str); 3] = [
 ];
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
-pub(super) fn build_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    let add_file = |router: Router<S>, (path, content_type, content)| {
+pub(super) fn list_routes<S: Clone + Send + Sync + 'static>()
+-> impl IntoIterator<Item = (&'static str, MethodRouter<S>)> {
+    FILES.map(|(path, content_type, content)| {
         let headers = [
             (header::CONTENT_TYPE, content_type),
             (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
             (header::CACHE_CONTROL, "no-cache"),
         ];
-        router.route(path, get((headers, content)))
-    };
-    FILES.into_iter().fold(Router::new(), add_file)
+        (path, get((headers, content)))
+    })
 }

@@ -12,13 +12,14 @@ use utoipa::IntoParams;
 use super::extract::{Context, Query};
 use super::openapi::BinaryBody;
 use super::request_body::{decode_submission, read_body};
-use super::response_body::encode_results;
-use crate::admission::{Admission, admit_transfers, wait_for_results};
+use super::response_body::{RESULT_BYTES, encode_results};
+use crate::admission::{Admission, Candidate, admit_transfers, wait_for_results};
 use crate::error::ApiError;
 use crate::format::Format;
+use crate::isolation::memory::Priority;
+use crate::isolation::scheduler::WorkClass;
 use crate::pending::Resolution;
 use crate::receipts::attach_receipts;
-use crate::scheduler::WorkClass;
 
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 /// Bodies up to this size are decoded on the I/O thread.
@@ -48,25 +49,31 @@ pub(super) async fn submit_transfers(
     Query(parameters): Query<SubmitParameters>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let (state, connection) = (&context.state, &*context.connection);
-    let deadline =
-        Instant::now() + context.parse_timeout(parameters.timeout_ms, DEFAULT_TIMEOUT_MS)?;
+    let (state, caller) = (&context.state, &context.caller);
+    let arrival = Instant::now();
+    let wait_timeout = context.parse_timeout(parameters.timeout_ms, DEFAULT_TIMEOUT_MS)?;
     let format = Format::from_header(request.headers(), header::CONTENT_TYPE);
     let max_bytes = state.limits.max_request_bytes;
-    let (body, reservation) = read_body(&context, request.into_body(), max_bytes).await?;
+    let body = read_body(&context, request.into_body(), max_bytes).await?;
 
     let is_small = body.len() <= MAX_INLINE_BODY_BYTES;
     let max_transfers = state.limits.max_transfers_per_request;
     let decode = move || decode_submission(body, format, max_transfers);
     let candidates = if is_small {
-        connection.run_inline(decode).await?
+        decode()?
     } else {
-        connection.run_job(WorkClass::Submit, decode).await??
+        caller.run_job(WorkClass::Submit, decode).await??
     };
+    for transfer in candidates.iter().flatten() {
+        (caller.connection.roles).check_submit_access(transfer.as_ref().get_debtor_member())?;
+    }
+    let state_bytes = candidates.len() * (size_of::<Candidate>() + size_of::<Admission>());
+    (caller.reservation).add_bytes(state_bytes, Priority::Admission)?;
 
-    let admissions = admit_transfers(state, connection, candidates).await?;
+    let admissions = admit_transfers(state, caller, candidates).await?;
     let admitted_at_ms = get_unix_time_ms();
-    wait_for_results(state, &admissions, deadline).await?;
+    wait_for_results(state, &admissions, arrival, wait_timeout).await?;
+    (caller.reservation).add_bytes(admissions.len() * RESULT_BYTES, Priority::Completion)?;
     let mut resolutions: Vec<_> = admissions
         .into_iter()
         .map(Admission::into_resolution)
@@ -79,7 +86,7 @@ pub(super) async fn submit_transfers(
         .map(|resolution| resolution.result)
         .collect();
     state.metrics.count_results(&results);
-    let mut response = encode_results(&context, WorkClass::Submit, results, reservation).await?;
+    let mut response = encode_results(&context, WorkClass::Submit, results).await?;
     let schedule = SealSchedule {
         admitted_at_ms,
         seal_times_ms: state.backend.get_seal_times_ms(),
@@ -94,9 +101,8 @@ pub(super) async fn submit_transfers(
 /// Adds the missing receipts. A result whose block cannot be read in time becomes `overloaded`,
 /// so that the client retries instead of trusting an unproved `finalized`.
 async fn require_receipts(context: &Context, resolutions: &mut [Resolution]) {
-    let (state, connection) = (&context.state, &context.connection);
-    let Err(error) = attach_receipts(state, connection, resolutions, WorkClass::Submit).await
-    else {
+    let (state, caller) = (&context.state, &context.caller);
+    let Err(error) = attach_receipts(state, caller, resolutions, WorkClass::Submit).await else {
         return;
     };
     let reason = error.to_string();

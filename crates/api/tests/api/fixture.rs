@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use delmora_api::{Api, Config, Limits, Server, TlsConfig};
+use delmora_api::{Api, Backend, Config, Limits, Server, TlsConfig};
 use delmora_types::api::{
     BINARY_CONTENT_TYPE, PROBLEM_CONTENT_TYPE, Problem, SubmitRequest, SubmitResponse,
     TransferResult, TransferStatus,
@@ -121,6 +121,17 @@ impl Fixture {
         ids.into_iter().map(sign).collect()
     }
 
+    /// Returns transfers of member 0 with over 4 KiB each.
+    pub fn sign_large_transfers(&self, ids: impl IntoIterator<Item = u128>) -> Vec<Transfer> {
+        let sign = |id| {
+            self.sign_body(&TransferBody {
+                remittance: "x".repeat(4096),
+                ..build_body(0, id)
+            })
+        };
+        ids.into_iter().map(sign).collect()
+    }
+
     fn sign_by_quorum(&self, message: &[u8]) -> SignatureSet {
         let keys = self.network.validator_keys.iter().take(3).zip(0..);
         keys.map(|(key, index)| (ValidatorIndex(index), key.sign(message)))
@@ -207,8 +218,30 @@ impl Fixture {
     }
 
     pub async fn get_path(&self, path: &str) -> Response {
-        let request = self.client.get(format!("{}{path}", self.url));
-        request.send().await.unwrap()
+        self.get_as(&self.client, path).await.unwrap()
+    }
+
+    pub async fn get_as(&self, client: &Client, path: &str) -> reqwest::Result<Response> {
+        client.get(format!("{}{path}", self.url)).send().await
+    }
+
+    /// Returns the integer value of the series `delmora_api_{name}`.
+    pub fn get_metric(&self, name: &str) -> Option<u64> {
+        let (text, prefix) = (
+            self.backend.render_metrics(),
+            format!("delmora_api_{name} "),
+        );
+        let value = text.lines().find_map(|line| line.strip_prefix(&prefix));
+        value.map(|value| value.parse().unwrap())
+    }
+
+    pub async fn wait_for_metric(&self, name: &str, expected: u64) {
+        wait_until(|| self.get_metric(name) == Some(expected)).await;
+    }
+
+    pub async fn wait_for_closures(&self, reason: &str, min_count: u64) {
+        let name = format!("closed_connections_total{{reason=\"{reason}\"}}");
+        wait_until(|| self.get_metric(&name) >= Some(min_count)).await;
     }
 
     pub async fn get_binary(&self, path: &str) -> Response {
@@ -336,4 +369,10 @@ pub async fn wait_until(mut condition: impl FnMut() -> bool) {
     };
     let timeout = Duration::from_millis(LONG_TIMEOUT_MS);
     tokio::time::timeout(timeout, polling).await.unwrap();
+}
+
+pub async fn get_bind_error(listen: &str, tls: Option<TlsConfig>) -> String {
+    let listen = listen.parse().unwrap();
+    let result = Server::bind(&Config { listen, tls }).await;
+    result.err().unwrap().to_string()
 }

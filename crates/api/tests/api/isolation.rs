@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use delmora_api::Limits;
 use delmora_types::api::TransferStatus::Pending;
-use delmora_types::{FinalizedBlock, Slot, TransferBody};
+use delmora_types::{FinalizedBlock, Slot};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 
@@ -97,19 +97,19 @@ async fn a_hung_cold_store_blocks_no_read_of_a_local_block() {
 #[tokio::test]
 async fn a_bulk_sender_exhausts_only_its_own_request_memory() {
     let fixture = Fixture::start_with_limits(Limits {
-        max_inflight_request_bytes: 4000,
+        max_memory_bytes: 2 << 20,
         ..Limits::default()
     })
     .await;
-    let transfers = fixture.sign_transfers(0, 0..10);
+    let transfers = fixture.sign_large_transfers(0..150);
     let waiting = fixture.start_submit(&transfers, LONG_TIMEOUT_MS);
-    fixture.wait_for_submitted(10).await;
+    fixture.wait_for_submitted(150).await;
     let (path, body) = (
         "/v1/transfers?timeout_ms=0",
-        encode_submission(&transfers[..1]),
+        encode_submission(&transfers[..60]),
     );
     let refused = fixture.post_binary(path, body.clone()).await;
-    expect_problem(refused, 429, Some("max_inflight_request_bytes")).await;
+    expect_problem(refused, 429, Some("max_memory_bytes")).await;
     let other = use_binary(build_http2_client().post(format!("{}{path}", fixture.url)));
     assert_eq!(other.body(body.clone()).send().await.unwrap().status(), 200);
     fixture.finalize_block(&transfers);
@@ -122,13 +122,7 @@ async fn stalled_readers_apply_backpressure_and_block_no_other_reader() {
     const BLOCK_COUNT: usize = 12;
     const STALLED_COUNT: usize = 6;
     let fixture = Fixture::start().await;
-    let sign_large = |id| {
-        fixture.sign_body(&TransferBody {
-            remittance: "x".repeat(4096),
-            ..build_body(0, id)
-        })
-    };
-    let transfers: Vec<_> = (0..400).map(sign_large).collect();
+    let transfers = fixture.sign_large_transfers(0..400);
     let blocks =
         [(); BLOCK_COUNT].map(|()| Arc::unwrap_or_clone(fixture.finalize_block(&transfers)));
     let fixture = fixture.restart().await;
@@ -161,24 +155,4 @@ async fn stalled_readers_apply_backpressure_and_block_no_other_reader() {
     );
     let resumed = stalled.remove(0).unwrap().text().await.unwrap();
     assert!(resumed == expected, "the resumed stream differs");
-}
-
-#[tokio::test]
-async fn streams_are_limited_and_released_on_disconnect() {
-    let fixture = Fixture::start_with_limits(Limits {
-        max_streams: 1,
-        ..Limits::default()
-    })
-    .await;
-    let stream = fixture.get_path("/v1/blocks").await;
-    expect_problem(
-        fixture.get_path("/v1/blocks").await,
-        429,
-        Some("max_streams"),
-    )
-    .await;
-    drop(stream);
-    let reopen = async { while fixture.get_path("/v1/blocks").await.status() != 200 {} };
-    let timeout = std::time::Duration::from_millis(LONG_TIMEOUT_MS);
-    tokio::time::timeout(timeout, reopen).await.unwrap();
 }

@@ -1,8 +1,12 @@
 //! Tests of the HTTP API over real sockets, with an in-memory backend that finalizes on command.
 
+mod access;
 mod admission;
+mod authority;
 mod backend;
 mod blocks;
+mod certificates;
+mod client_limits;
 mod documents;
 mod fixture;
 mod isolation;

@@ -223,3 +223,18 @@ async fn the_status_omits_peers_on_request() {
         assert_eq!(status.peers.len(), peer_count, "{path}");
     }
 }
+
+#[tokio::test]
+async fn the_finality_histogram_counts_requests_that_time_out_or_are_cancelled() {
+    let fixture = Fixture::start().await;
+    let transfers = fixture.sign_transfers(0, 0..2);
+    fixture.submit_now(&transfers[..1]).await;
+    assert_eq!(fixture.get_metric("finality_seconds_count"), Some(0));
+    fixture.start_submit(&transfers[..1], 1).await.unwrap();
+    assert_eq!(fixture.get_metric("finality_seconds_count"), Some(1));
+    let waiting = fixture.start_submit(&transfers, LONG_TIMEOUT_MS);
+    fixture.wait_for_submitted(2).await;
+    fixture.submit_now(&transfers).await;
+    waiting.abort();
+    fixture.wait_for_metric("finality_seconds_count", 2).await;
+}

@@ -1,6 +1,7 @@
 //! The commands, with real validator processes.
 
 mod bench;
+mod client_limits;
 mod cold_store;
 mod deployment;
 mod devnet;

@@ -12,7 +12,7 @@ use delmora_types::Hash;
 use delmora_types::file::FileMode;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose,
+    KeyPair, KeyUsagePurpose, SanType,
 };
 
 /// The DER encoding of a PKCS #8 Ed25519 private key, up to its 32-byte seed (RFC 8410).
@@ -20,6 +20,8 @@ const PKCS8_PREFIX: [u8; 16] = [
     0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20,
 ];
 const CLIENT_NAME: &str = "client";
+/// The client acts for every member, reads every block and scrapes the metrics.
+const CLIENT_ROLES: [&str; 3] = ["member:all", "auditor", "operator"];
 
 fn get_tls_files(directory: &Path, name: &str) -> TlsConfig {
     let directory = directory.join("tls");
@@ -88,6 +90,12 @@ pub(super) fn create_certificates(directory: &Path, seed: u64, hosts: &[&str]) -
     let issue_certificate = |name: &str, hosts: &[&str], purpose, files: TlsConfig| {
         let key = derive_key(seed, name)?;
         let mut parameters = build_parameters(name, hosts)?;
+        if purpose == ExtendedKeyUsagePurpose::ClientAuth {
+            for role in CLIENT_ROLES {
+                let uri = format!("urn:delmora:{role}").try_into()?;
+                parameters.subject_alt_names.push(SanType::URI(uri));
+            }
+        }
         parameters.extended_key_usages = vec![purpose];
         let certificate = parameters.signed_by(&key, &authority)?;
         create_pem_file(

@@ -1,0 +1,66 @@
+//! The resources that all connections of one client share.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+use super::memory::{ClientMemory, MemoryBudget};
+use super::scheduler::{JobQueue, Semaphores};
+use super::task_group::{Spawner, TaskGroup};
+use crate::access::ClientId;
+use crate::limits::Limits;
+
+pub(crate) struct Client {
+    pub id: ClientId,
+    pub memory: Arc<ClientMemory>,
+    /// Runs the client's connections.
+    pub spawner: Spawner,
+    semaphores: Semaphores,
+}
+
+/// The clients that have a connection or a running job.
+pub(crate) struct ClientRegistry {
+    pub memory: Arc<MemoryBudget>,
+    semaphores: Semaphores,
+    max_queued_jobs: usize,
+    clients: Mutex<HashMap<ClientId, Weak<Client>>>,
+}
+
+impl ClientRegistry {
+    pub fn new(limits: &Limits) -> Self {
+        Self {
+            memory: MemoryBudget::new(limits.max_memory_bytes),
+            semaphores: Semaphores::for_server(),
+            max_queued_jobs: limits.max_queued_jobs_per_connection,
+            clients: Mutex::default(),
+        }
+    }
+
+    pub fn get_or_create_client(&self, id: ClientId) -> Arc<Client> {
+        let mut clients = self.clients.lock();
+        if let Some(client) = clients.get(&id).and_then(Weak::upgrade) {
+            return client;
+        }
+        let (group, spawner) = TaskGroup::new();
+        tokio::spawn(group.run_tasks());
+        let client = Arc::new(Client {
+            id: id.clone(),
+            memory: self.memory.add_client(),
+            spawner,
+            semaphores: Semaphores::for_client(),
+        });
+        clients.insert(id, Arc::downgrade(&client));
+        client
+    }
+
+    pub fn create_job_queue(&self, client: &Client) -> JobQueue {
+        let (server, client) = (self.semaphores.clone(), client.semaphores.clone());
+        JobQueue::new(server, client, self.max_queued_jobs)
+    }
+
+    pub fn remove_unused_clients(&self) {
+        let mut clients = self.clients.lock();
+        clients.retain(|_, client| client.strong_count() > 0);
+    }
+}

@@ -1,0 +1,100 @@
+//! One authenticated connection, and one request's view of it.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::client::{Client, ClientRegistry};
+use super::connection_table::TableEntry;
+use super::memory::{ConnectionMemory, Reservation};
+use super::scheduler::{JobQueue, WorkClass};
+use super::socket::Socket;
+use super::task_group::Spawner;
+use crate::access::{Identity, Roles};
+use crate::error::ApiError;
+
+pub(crate) struct Connection {
+    pub client: Arc<Client>,
+    pub roles: Roles,
+    /// The Unix time at which the client's certificate chain expires.
+    pub expires_at_seconds: Option<i64>,
+    pub socket: Socket,
+    pub memory: Arc<ConnectionMemory>,
+    pub jobs: JobQueue,
+    /// Runs the connection's requests.
+    pub spawner: Spawner,
+    /// Responses without a body that wait in the HTTP library for the socket to become writable.
+    pub blocked_responses: Mutex<Vec<Arc<Reservation>>>,
+}
+
+impl Connection {
+    pub fn new(
+        registry: &ClientRegistry,
+        identity: Identity,
+        socket: Socket,
+        spawner: Spawner,
+    ) -> Arc<Self> {
+        let client = registry.get_or_create_client(identity.client);
+        Arc::new(Self {
+            roles: identity.roles,
+            expires_at_seconds: identity.expires_at_seconds,
+            socket,
+            memory: client.memory.add_connection(),
+            jobs: registry.create_job_queue(&client),
+            spawner,
+            blocked_responses: Mutex::default(),
+            client,
+        })
+    }
+
+    /// Updates the charges that follow the state of the socket.
+    pub fn measure_memory(&self) {
+        let queues = self.socket.measure_queues();
+        self.memory
+            .set_kernel_bytes(queues.send_bytes + queues.receive_bytes);
+        if !self.socket.is_write_blocked() {
+            *self.blocked_responses.lock() = Vec::new();
+        }
+    }
+}
+
+impl TableEntry for Arc<Connection> {
+    fn get_socket(&self) -> &Socket {
+        &self.socket
+    }
+
+    fn has_requests(&self) -> bool {
+        self.memory.has_requests()
+    }
+}
+
+/// The party to which the work and the memory of one request are charged.
+#[derive(Clone)]
+pub(crate) struct Caller {
+    pub connection: Arc<Connection>,
+    /// Held until the last byte of the response is written to the socket.
+    pub reservation: Arc<Reservation>,
+}
+
+impl Caller {
+    pub fn new(connection: Arc<Connection>) -> Self {
+        Self {
+            reservation: Arc::new(connection.memory.start_reservation()),
+            connection,
+        }
+    }
+
+    /// Runs `job` on a blocking thread. It stays charged if the request is cancelled.
+    pub async fn run_job<T: Send + 'static>(
+        &self,
+        class: WorkClass,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let caller = self.clone();
+        let charged_job = move || {
+            let _caller = caller;
+            job()
+        };
+        self.connection.jobs.run_job(class, charged_job).await
+    }
+}

@@ -1,0 +1,232 @@
+//! Accounting for the memory that clients make a validator hold.
+//!
+//! A client may hold a multiple of what remains free, and a connection a multiple of what remains
+//! of its client's share. So the largest consumer is refused first, and a small one is admitted.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use crate::error::ApiError;
+
+/// The TLS and HTTP buffers, the tasks and the kernel's socket structure of one connection.
+const CONNECTION_BYTES: usize = 64 << 10;
+/// Request memory that is charged with a connection, so that a small request is never refused.
+const GUARANTEED_REQUEST_BYTES: usize = 16 << 10;
+/// What the HTTP/2 tables keep of a stream. They never shrink, so their peak is charged.
+const STREAM_ENTRY_BYTES: usize = 512;
+/// The streams that HTTP/2 remembers after it has reset them.
+const MAX_RESET_STREAMS: usize = 8192;
+
+/// What memory is for. The value is the multiple of the free memory that a client may hold.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Priority {
+    /// A buffer that only saves time: up to half of the limit.
+    Cache = 1,
+    /// New work: up to two thirds.
+    Admission = 2,
+    /// The response to admitted work: up to six sevenths. Beyond that, connections are closed.
+    Completion = 6,
+}
+
+impl Priority {
+    /// Returns the bytes that a client may add, or `None` if it exceeds its share.
+    pub fn compute_headroom(self, client_bytes: usize, free_bytes: usize) -> Option<usize> {
+        let factor = self as usize;
+        Some((factor * free_bytes).checked_sub(client_bytes)? / (factor + 1))
+    }
+}
+
+/// The memory of all clients.
+pub(crate) struct MemoryBudget {
+    pub max_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+impl MemoryBudget {
+    pub fn new(max_bytes: usize) -> Arc<Self> {
+        Arc::new(Self {
+            max_bytes,
+            used_bytes: AtomicUsize::new(0),
+        })
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        self.used_bytes.load(Relaxed)
+    }
+
+    pub fn add_client(self: &Arc<Self>) -> Arc<ClientMemory> {
+        Arc::new(ClientMemory {
+            budget: self.clone(),
+            used_bytes: AtomicUsize::new(0),
+        })
+    }
+}
+
+/// The memory of one client.
+pub(crate) struct ClientMemory {
+    budget: Arc<MemoryBudget>,
+    used_bytes: AtomicUsize,
+}
+
+impl ClientMemory {
+    pub fn add_connection(self: &Arc<Self>) -> Arc<ConnectionMemory> {
+        self.replace_charge(0, Usage::default().get_total_bytes());
+        Arc::new(ConnectionMemory {
+            client: self.clone(),
+            usage: parking_lot::Mutex::default(),
+        })
+    }
+
+    pub fn get_headroom(&self, priority: Priority) -> Option<usize> {
+        let budget = &self.budget;
+        let free_bytes = budget.max_bytes.saturating_sub(budget.get_used_bytes());
+        priority.compute_headroom(self.used_bytes.load(Relaxed), free_bytes)
+    }
+
+    fn replace_charge(&self, old_bytes: usize, new_bytes: usize) {
+        for counter in [&self.used_bytes, &self.budget.used_bytes] {
+            counter.fetch_add(new_bytes.wrapping_sub(old_bytes), Relaxed);
+        }
+    }
+}
+
+#[derive(Default)]
+struct Usage {
+    request_bytes: usize,
+    kernel_bytes: usize,
+    open_count: usize,
+    peak_open_count: usize,
+    reset_count: usize,
+}
+
+impl Usage {
+    fn get_total_bytes(&self) -> usize {
+        let entry_count = self.peak_open_count + self.reset_count.min(MAX_RESET_STREAMS);
+        CONNECTION_BYTES
+            + entry_count * STREAM_ENTRY_BYTES
+            + self.request_bytes.max(GUARANTEED_REQUEST_BYTES)
+            + self.kernel_bytes
+    }
+}
+
+/// The memory of one connection.
+pub(crate) struct ConnectionMemory {
+    client: Arc<ClientMemory>,
+    usage: parking_lot::Mutex<Usage>,
+}
+
+impl ConnectionMemory {
+    pub fn get_used_bytes(&self) -> usize {
+        self.usage.lock().get_total_bytes()
+    }
+
+    pub fn has_requests(&self) -> bool {
+        self.usage.lock().open_count > 0
+    }
+
+    /// Records the measured size of the socket's queues.
+    pub fn set_kernel_bytes(&self, byte_count: usize) {
+        self.update_usage(|usage| usage.kernel_bytes = byte_count);
+    }
+
+    /// Records a request that was answered before the end of its body.
+    pub fn add_reset_stream(&self) {
+        self.update_usage(|usage| usage.reset_count += 1);
+    }
+
+    pub fn start_reservation(self: &Arc<Self>) -> Reservation {
+        self.update_usage(|usage| {
+            usage.open_count += 1;
+            usage.peak_open_count = usage.peak_open_count.max(usage.open_count);
+        });
+        Reservation {
+            connection: self.clone(),
+            byte_count: AtomicUsize::new(0),
+        }
+    }
+
+    fn has_capacity(&self, byte_count: usize, priority: Priority) -> bool {
+        let request_bytes = self.usage.lock().request_bytes + byte_count;
+        let headroom = self.client.get_headroom(priority);
+        let remaining_bytes = headroom.and_then(|bytes| bytes.checked_sub(byte_count));
+        request_bytes <= GUARANTEED_REQUEST_BYTES
+            || remaining_bytes.is_some_and(|bytes| request_bytes <= priority as usize * bytes)
+    }
+
+    fn update_usage(&self, update: impl FnOnce(&mut Usage)) {
+        let mut usage = self.usage.lock();
+        let old_bytes = usage.get_total_bytes();
+        update(&mut usage);
+        self.client
+            .replace_charge(old_bytes, usage.get_total_bytes());
+    }
+}
+
+impl Drop for ConnectionMemory {
+    fn drop(&mut self) {
+        self.client.replace_charge(self.get_used_bytes(), 0);
+    }
+}
+
+/// Memory of one request, released on drop.
+pub(crate) struct Reservation {
+    connection: Arc<ConnectionMemory>,
+    byte_count: AtomicUsize,
+}
+
+impl Reservation {
+    /// Reserves `byte_count` more bytes before they are allocated.
+    pub fn add_bytes(&self, byte_count: usize, priority: Priority) -> Result<(), ApiError> {
+        if !self.connection.has_capacity(byte_count, priority) {
+            let limit = self.connection.client.budget.max_bytes;
+            return Err(ApiError::share_exhausted("max_memory_bytes", limit));
+        }
+        self.byte_count.fetch_add(byte_count, Relaxed);
+        self.connection
+            .update_usage(|usage| usage.request_bytes += byte_count);
+        Ok(())
+    }
+
+    /// Sets the size to `byte_count` bytes that are already allocated, whatever the limit.
+    pub fn set_bytes(&self, byte_count: usize) {
+        let old_bytes = self.byte_count.swap(byte_count, Relaxed);
+        self.connection.update_usage(|usage| {
+            usage.request_bytes = usage.request_bytes + byte_count - old_bytes;
+        });
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.set_bytes(0);
+        self.connection.update_usage(|usage| usage.open_count -= 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    fn fill_connection(client: &Arc<ClientMemory>) -> Reservation {
+        let reservation = client.add_connection().start_reservation();
+        while reservation.add_bytes(4096, Priority::Admission).is_ok() {}
+        reservation
+    }
+
+    #[test]
+    fn more_connections_do_not_enlarge_the_share_of_a_client() {
+        let budget = MemoryBudget::new(90 * MIB);
+        let client = budget.add_client();
+        let reservations = [(); 20].map(|()| fill_connection(&client));
+        let get_bytes = |reservation: &Reservation| reservation.byte_count.load(Relaxed);
+        assert_eq!(get_bytes(&reservations[0]).div_ceil(MIB), 40);
+        assert_eq!(get_bytes(&reservations[19]), GUARANTEED_REQUEST_BYTES);
+        let connection_bytes = reservations.len() * Usage::default().get_total_bytes();
+        assert!(budget.get_used_bytes() <= 60 * MIB + connection_bytes);
+        assert!(get_bytes(&fill_connection(&budget.add_client())) > 12 * MIB);
+        drop(reservations);
+        assert_eq!(budget.get_used_bytes(), 0);
+    }
+}

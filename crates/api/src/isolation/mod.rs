@@ -1,0 +1,10 @@
+//! Isolation between clients: each gets a share of the connections, the memory, the I/O thread
+//! and the blocking threads, and divides it among its connections (`journal/api-isolation.md`).
+
+pub(crate) mod client;
+pub(crate) mod connection;
+pub(crate) mod connection_table;
+pub(crate) mod memory;
+pub(crate) mod scheduler;
+pub(crate) mod socket;
+pub(crate) mod task_group;

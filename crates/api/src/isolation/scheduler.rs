@@ -1,0 +1,158 @@
+//! Round-robin access to the blocking threads: between clients, then between their connections.
+
+use std::sync::Arc;
+
+use strum::{EnumCount, VariantArray};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use crate::error::ApiError;
+
+/// Kinds of work. Each has its own permits, so none waits for another.
+#[derive(Clone, Copy, EnumCount, VariantArray)]
+pub(crate) enum WorkClass {
+    /// Parsing, signature verification and receipts of submissions.
+    Submit,
+    /// Index lookups, receipts and block encodings of read requests.
+    Query,
+    /// Block reads from the local disk.
+    Archive,
+    /// Reads from the cold store, which may not answer for a long time.
+    ColdStore,
+    /// Holding a local block that is charged to no client. It takes no thread.
+    LocalBlock,
+    /// The same for a block of the cold store.
+    ColdBlock,
+}
+
+impl WorkClass {
+    /// The totals are sized for a validator with two cores.
+    fn get_total_permit_count(self) -> usize {
+        match self {
+            Self::Query => 1,
+            Self::Submit | Self::Archive | Self::ColdStore => 2,
+            Self::LocalBlock | Self::ColdBlock => 4,
+        }
+    }
+}
+
+/// The permits of one class that a client may hold or wait for.
+const CLIENT_PERMIT_COUNT: usize = 2;
+
+/// One FIFO semaphore per [`WorkClass`].
+#[derive(Clone)]
+pub(crate) struct Semaphores([Arc<Semaphore>; WorkClass::COUNT]);
+
+impl Semaphores {
+    fn new(get_permit_count: impl Fn(WorkClass) -> usize) -> Self {
+        Self(std::array::from_fn(|index| {
+            Arc::new(Semaphore::new(get_permit_count(WorkClass::VARIANTS[index])))
+        }))
+    }
+
+    pub fn for_server() -> Self {
+        Self::new(WorkClass::get_total_permit_count)
+    }
+
+    pub fn for_client() -> Self {
+        Self::new(|_| CLIENT_PERMIT_COUNT)
+    }
+
+    fn acquire_permit(
+        &self,
+        class: WorkClass,
+    ) -> impl Future<Output = OwnedSemaphorePermit> + use<> {
+        let semaphore = self.0[class as usize].clone();
+        async { (semaphore.acquire_owned().await).expect("no semaphore is closed") }
+    }
+}
+
+/// The permits of a connection, its client and the server.
+pub(crate) type Permit = ([OwnedSemaphorePermit; 3], OwnedSemaphorePermit);
+
+/// One connection's access to the permits.
+pub(crate) struct JobQueue {
+    max_length: usize,
+    capacity: Semaphores,
+    connection: Semaphores,
+    client: Semaphores,
+    server: Semaphores,
+}
+
+impl JobQueue {
+    pub fn new(server: Semaphores, client: Semaphores, max_length: usize) -> Self {
+        Self {
+            max_length,
+            capacity: Semaphores::new(|_| max_length),
+            connection: Semaphores::new(|_| 1),
+            client,
+            server,
+        }
+    }
+
+    pub async fn acquire_permit(&self, class: WorkClass) -> Result<Permit, ApiError> {
+        let client_permits = self.acquire_client_permits(class).await?;
+        Ok((client_permits, self.server.acquire_permit(class).await))
+    }
+
+    /// Runs `job` on a blocking thread.
+    pub async fn run_job<T: Send + 'static>(
+        &self,
+        class: WorkClass,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let client_permits = self.acquire_client_permits(class).await?;
+        let thread_permit = self.server.acquire_permit(class);
+        let (sender, receiver) = oneshot::channel();
+        // A task of its own, so that a free thread does not wait for a busy client's run queue.
+        tokio::spawn(async move {
+            let permits = (client_permits, thread_permit.await);
+            if !sender.is_closed() {
+                tokio::task::spawn_blocking(move || {
+                    let output = job();
+                    drop(permits);
+                    let _ = sender.send(output);
+                });
+            }
+        });
+        let result = receiver.await;
+        result.map_err(|_| ApiError::service_unavailable("a blocking job panicked"))
+    }
+
+    async fn acquire_client_permits(
+        &self,
+        class: WorkClass,
+    ) -> Result<[OwnedSemaphorePermit; 3], ApiError> {
+        let capacity = self.capacity.0[class as usize].clone();
+        let queued = capacity.try_acquire_owned().map_err(|_| {
+            ApiError::too_many_requests("max_queued_jobs_per_connection", self.max_length)
+        })?;
+        let connection = self.connection.acquire_permit(class).await;
+        Ok([queued, connection, self.client.acquire_permit(class).await])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_job_does_not_wait_for_the_connections_of_another_client() {
+        let server = Semaphores::for_server();
+        let busy_thread = server.acquire_permit(WorkClass::Query).await;
+        let completed_count = Arc::new(AtomicUsize::new(0));
+        let spawn_job = |client: &Semaphores| {
+            let queue = JobQueue::new(server.clone(), client.clone(), 1);
+            let completed_count = completed_count.clone();
+            let job = move || completed_count.fetch_add(1, Relaxed);
+            tokio::spawn(async move { queue.run_job(WorkClass::Query, job).await })
+        };
+        let busy_client = Semaphores::for_client();
+        let _backlog = [(); 40].map(|()| spawn_job(&busy_client));
+        let job = spawn_job(&Semaphores::for_client());
+        tokio::task::yield_now().await;
+        drop(busy_thread);
+        assert_eq!(job.await.unwrap().unwrap(), CLIENT_PERMIT_COUNT);
+    }
+}

@@ -1,0 +1,80 @@
+//! TLS handshakes, on a thread of their own so that a burst of them delays no response.
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use futures_util::FutureExt;
+use tokio::io::AsyncWriteExt;
+use tokio::time::timeout;
+
+use super::http::serve_http;
+use super::pool::ConnectionPool;
+use crate::access::ClientId;
+use crate::isolation::socket::Socket;
+use crate::isolation::task_group::{Spawner, TaskGroup};
+use crate::tls::acceptor::{Acceptor, get_failure_reason};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct Handshaker {
+    pub acceptor: Acceptor,
+    thread: Spawner,
+}
+
+impl Handshaker {
+    /// Starts the thread, which exits when `self` and its handshakes are dropped.
+    pub fn start(acceptor: Acceptor) -> io::Result<Self> {
+        let (group, thread) = TaskGroup::new();
+        let runtime = tokio::runtime::Handle::current();
+        let builder = std::thread::Builder::new().name("api-handshake".to_owned());
+        builder.spawn(move || runtime.block_on(group.run_tasks()))?;
+        Ok(Self { acceptor, thread })
+    }
+
+    /// Authenticates the client, then serves it for as long as its certificate is valid.
+    pub fn spawn_connection(
+        &self,
+        pool: Arc<ConnectionPool>,
+        router: Router,
+        mut socket: Socket,
+        address: IpAddr,
+    ) {
+        let registration = pool.register_handshake(address, socket.clone());
+        let accepting = self.acceptor.clone().accept_client(socket.clone());
+        let (task, accepted) = accepting.remote_handle();
+        self.thread.spawn_task(task);
+        let closed = socket.closed.clone();
+        let handshake = async move {
+            let _registration = registration;
+            let (stream, session) = match accepted.await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    if let Some(error) = error.get_ref().and_then(|error| error.downcast_ref()) {
+                        let (metrics, client) = (&pool.state.metrics, ClientId::Address(address));
+                        metrics.report_closure(get_failure_reason(error), &client, error);
+                    }
+                    // Closing with unread data sends a reset, which would discard the TLS alert.
+                    let _ = socket.shutdown().await;
+                    let _ = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await;
+                    return;
+                }
+            };
+            let (identity, serving_pool) = (session.identity.clone(), pool.clone());
+            pool.spawn_connection(identity, socket, |connection| async move {
+                let (state, client) = (serving_pool.state.clone(), connection.client.clone());
+                tokio::select! {
+                    biased;
+                    error = session.wait_until_invalid() => {
+                        state.metrics.report_closure(get_failure_reason(&error), &client.id, error);
+                    }
+                    () = serve_http(serving_pool, router, connection, stream) => {}
+                }
+            });
+        };
+        let handshake = timeout(HANDSHAKE_TIMEOUT, handshake);
+        tokio::spawn(closed.run_until_cancelled_owned(handshake));
+    }
+}

@@ -1,0 +1,7 @@
+//! From the TCP listener to the router.
+
+mod handshake;
+mod http;
+mod pool;
+mod request;
+pub(crate) mod server;

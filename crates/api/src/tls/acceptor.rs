@@ -1,0 +1,153 @@
+//! Authentication of clients, at the handshake and for as long as their connections last.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::NoServerSessionStorage;
+use rustls::sign::SingleCertAndKey;
+use rustls::{CertificateError, ServerConfig};
+use tokio::sync::watch;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+
+use super::certificate::read_identity;
+use super::files::{ClientVerifier, PROVIDER, ServerKey, load_client_verifier, load_server_key};
+use crate::access::Identity;
+use crate::config::{BindError, TlsConfig};
+use crate::isolation::socket::Socket;
+
+/// The ciphertext that a connection buffers for a socket that is not writable.
+const SEND_BUFFER_BYTES: usize = 32 << 10;
+/// Bounds the delay with which a step of the clock past a certificate's expiry is noticed.
+const CLOCK_CHECK_INTERVAL_SECONDS: i64 = 60;
+
+/// The current content of the files of `[api.tls]`.
+#[derive(Clone)]
+pub(crate) struct Acceptor {
+    config: Arc<TlsConfig>,
+    server_key: watch::Sender<ServerKey>,
+    verifier: watch::Sender<ClientVerifier>,
+}
+
+impl Acceptor {
+    pub fn load(config: &TlsConfig) -> Result<Self, BindError> {
+        Ok(Self {
+            config: Arc::new(config.clone()),
+            verifier: watch::Sender::new(load_client_verifier(config, None)?),
+            server_key: watch::Sender::new(load_server_key(config, None)?),
+        })
+    }
+
+    /// Applies changed files, and keeps the previous content of invalid ones. The server's key and
+    /// the clients' verifier are independent, so a failed renewal delays no revocation.
+    pub(super) fn reload_files(&self) -> Result<(), BindError> {
+        let key_result = reload_value("the server certificate", &self.server_key, |previous| {
+            load_server_key(&self.config, Some(previous))
+        });
+        let name = "the client authorities and revocation lists";
+        reload_value(name, &self.verifier, |previous| {
+            load_client_verifier(&self.config, Some(previous))
+        })
+        .and(key_result)
+    }
+
+    /// Returns each setting that names certificates, with the Unix time of their first expiry.
+    pub(super) fn list_expiries(&self) -> [(&'static str, i64); 2] {
+        let (server_key, verifier) = (self.server_key.borrow(), self.verifier.borrow());
+        [
+            ("certificate_file", server_key.expires_at_seconds),
+            ("client_ca_file", verifier.expires_at_seconds),
+        ]
+    }
+
+    /// Performs the handshake. A TLS failure is an error that contains a [`rustls::Error`].
+    pub async fn accept_client(
+        self,
+        socket: Socket,
+    ) -> io::Result<(Box<TlsStream<Socket>>, Session)> {
+        let mut verifier = self.verifier.subscribe();
+        let server_key = SingleCertAndKey::from(self.server_key.borrow().value.clone());
+        let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+            .with_safe_default_protocol_versions()
+            .map_err(io::Error::other)?
+            .with_client_cert_verifier(verifier.borrow_and_update().value.clone())
+            .with_cert_resolver(Arc::new(server_key));
+        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        // A resumed session would skip the checks of expiry and revocation.
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+
+        let mut stream = TlsAcceptor::from(Arc::new(config)).accept(socket).await?;
+        let (_, connection) = stream.get_mut();
+        connection.set_buffer_limit(Some(SEND_BUFFER_BYTES));
+        let chain = connection.peer_certificates().unwrap_or_default().to_vec();
+        let identity = read_identity(&chain)
+            .map_err(|cause| io::Error::other(rustls::Error::General(cause.to_string())))?;
+        let session = Session {
+            identity,
+            chain,
+            verifier,
+        };
+        Ok((Box::new(stream), session))
+    }
+}
+
+fn reload_value<T>(
+    name: &str,
+    current: &watch::Sender<Arc<T>>,
+    load: impl FnOnce(&Arc<T>) -> Result<Arc<T>, BindError>,
+) -> Result<(), BindError> {
+    let previous = current.borrow().clone();
+    let loaded = load(&previous)?;
+    if !Arc::ptr_eq(&loaded, &previous) {
+        current.send_replace(loaded);
+        tracing::info!("reloaded {name} of the API");
+    }
+    Ok(())
+}
+
+/// The certificate chain of one connection.
+pub(crate) struct Session {
+    pub identity: Identity,
+    chain: Vec<CertificateDer<'static>>,
+    verifier: watch::Receiver<ClientVerifier>,
+}
+
+impl Session {
+    /// Completes when the chain has expired, is revoked or has lost its authority.
+    pub async fn wait_until_invalid(mut self) -> rustls::Error {
+        let expires_at_seconds = self.identity.expires_at_seconds.unwrap_or(i64::MAX);
+        let get_remaining_seconds = || expires_at_seconds - UnixTime::now().as_secs() as i64;
+        loop {
+            let seconds = get_remaining_seconds().clamp(1, CLOCK_CHECK_INTERVAL_SECONDS);
+            tokio::select! {
+                Ok(()) = self.verifier.changed() => {}
+                () = tokio::time::sleep(Duration::from_secs(seconds as u64)) => {
+                    if get_remaining_seconds() >= 0 {
+                        continue;
+                    }
+                }
+            }
+            let verifier = self.verifier.borrow_and_update().value.clone();
+            let (leaf, intermediates) = (&self.chain[0], &self.chain[1..]);
+            if let Err(error) = verifier.verify_client_cert(leaf, intermediates, UnixTime::now()) {
+                return error;
+            }
+        }
+    }
+}
+
+/// Returns the `reason` label of a connection that ends with `error`.
+pub(crate) fn get_failure_reason(error: &rustls::Error) -> &'static str {
+    use CertificateError::{Expired, ExpiredContext, Revoked};
+    use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};
+    match error {
+        InvalidCertificate(Expired | ExpiredContext { .. }) => "certificate_expired",
+        InvalidCertificate(Revoked) => "certificate_revoked",
+        InvalidCertificate(_) | NoCertificatesPresented => "certificate_invalid",
+        AlertReceived(_) => "rejected_by_client",
+        _ => "handshake_failed",
+    }
+}

@@ -1,0 +1,6 @@
+//! TLS with required client certificates, whose files can change while the server runs.
+
+pub(crate) mod acceptor;
+mod certificate;
+mod files;
+pub(crate) mod monitor;

@@ -1,0 +1,131 @@
+//! A certificate authority with the TLS files of a server.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use delmora_api::{Limits, TlsConfig};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer, DnType,
+    IsCa, KeyIdMethod, KeyPair, RevokedCertParams, SanType,
+};
+use reqwest::{Certificate, Client, ClientBuilder, Identity};
+use tempfile::TempDir;
+
+use crate::fixture::Fixture;
+
+pub const YEAR: Duration = Duration::from_secs(365 * 86_400);
+
+static NEXT_SERIAL_NUMBER: AtomicU64 = AtomicU64::new(1);
+
+/// A certificate followed by its key, in PEM.
+pub struct Credential {
+    pub pem: String,
+    serial_number: u64,
+}
+
+pub struct Authority {
+    pub issuer: CertifiedIssuer<'static, KeyPair>,
+    pub config: TlsConfig,
+    _directory: TempDir,
+}
+
+fn build_parameters() -> (CertificateParams, u64) {
+    let serial_number = NEXT_SERIAL_NUMBER.fetch_add(1, Ordering::Relaxed);
+    let mut parameters = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    let name = format!("subject-{serial_number}");
+    parameters.distinguished_name.push(DnType::CommonName, name);
+    parameters.serial_number = Some(serial_number.into());
+    (parameters, serial_number)
+}
+
+/// Replaces a file atomically, so that the server reads no partial content.
+pub fn replace_file(path: &Path, content: &str) {
+    std::fs::write(path.with_extension("new"), content).unwrap();
+    std::fs::rename(path.with_extension("new"), path).unwrap();
+}
+
+impl Authority {
+    pub fn new() -> Self {
+        let (mut parameters, _) = build_parameters();
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let directory = tempfile::tempdir().unwrap();
+        let authority = Self {
+            issuer: CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap(),
+            config: TlsConfig {
+                certificate_file: directory.path().join("server.pem"),
+                key_file: directory.path().join("server.pem"),
+                client_ca_file: directory.path().join("ca.pem"),
+                client_crl_file: Some(directory.path().join("crl.pem")),
+            },
+            _directory: directory,
+        };
+        let config = &authority.config;
+        replace_file(&config.key_file, &authority.issue_credential(&[]).pem);
+        let windows_text = format!("\u{feff}{}", authority.issuer.pem().replace('\n', "\r\n"));
+        replace_file(&config.client_ca_file, &windows_text);
+        authority.revoke_credentials(&[]);
+        authority
+    }
+
+    pub fn issue_credential(&self, roles: &[&str]) -> Credential {
+        self.issue_expiring(roles, SystemTime::now() + YEAR)
+    }
+
+    pub fn issue_expiring(&self, roles: &[&str], expiry: SystemTime) -> Credential {
+        let ((mut parameters, serial_number), key) = (build_parameters(), KeyPair::generate());
+        parameters.not_after = expiry.into();
+        for role in roles {
+            let uri = format!("urn:delmora:{role}").try_into().unwrap();
+            parameters.subject_alt_names.push(SanType::URI(uri));
+        }
+        let key = key.unwrap();
+        let pem = parameters.signed_by(&key, &self.issuer).unwrap().pem() + &key.serialize_pem();
+        Credential { pem, serial_number }
+    }
+
+    /// Writes and returns the revocation list.
+    pub fn revoke_credentials(&self, credentials: &[&Credential]) -> String {
+        let now = SystemTime::now();
+        let build_entry = |credential: &&Credential| RevokedCertParams {
+            serial_number: credential.serial_number.into(),
+            revocation_time: now.into(),
+            reason_code: None,
+            invalidity_date: None,
+        };
+        let parameters = CertificateRevocationListParams {
+            this_update: now.into(),
+            next_update: (now + YEAR).into(),
+            crl_number: 1.into(),
+            issuing_distribution_point: None,
+            revoked_certs: credentials.iter().map(build_entry).collect(),
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        let pem = parameters.signed_by(&self.issuer).unwrap().pem().unwrap();
+        replace_file(self.config.client_crl_file.as_ref().unwrap(), &pem);
+        pem
+    }
+
+    /// Returns a builder that trusts this authority and has no certificate.
+    pub fn configure_client(&self) -> ClientBuilder {
+        let root = Certificate::from_pem(self.issuer.pem().as_bytes()).unwrap();
+        Client::builder().no_proxy().tls_certs_only([root])
+    }
+
+    pub fn build_client(&self, credential: &Credential) -> Client {
+        let identity = Identity::from_pem(credential.pem.as_bytes()).unwrap();
+        self.configure_client().identity(identity).build().unwrap()
+    }
+
+    pub fn issue_client(&self, roles: &[&str]) -> Client {
+        self.build_client(&self.issue_credential(roles))
+    }
+
+    pub async fn start_server(&self, limits: Limits) -> Arc<Fixture> {
+        let tls = Some(self.config.clone());
+        let fixture = Fixture::start_unready(Arc::default(), limits, tls).await;
+        fixture.api.set_ready();
+        fixture
+    }
+}
