@@ -3,8 +3,7 @@
 use delmora_core::Event;
 use delmora_simulator::MessageClass::{CommitCertificate, Data, Proposal};
 use delmora_simulator::{
-    Crash, Fault, LinkEffect, Misbehavior, Scenario, SeedOptions, Selector, ValidatorSet, Verdict,
-    run_seed,
+    Crash, Fault, LinkEffect, Misbehavior, Scenario, Selector, ValidatorSet, Verdict,
 };
 use delmora_types::ValidatorIndex;
 
@@ -191,10 +190,23 @@ fn origin_seals_although_every_slot_is_finalized_before_its_seal_time() -> Verdi
     Ok(())
 }
 
-/// Deadlines are shorter than the network's delay, so only a Byzantine leader's views get a lock.
+/// Only validator 0's leader views get a lock, and its blocks leave the others' batches out.
 #[test]
-fn includes_transfers_although_only_a_byzantine_leader_meets_its_deadlines() {
-    let summary = run_seed(2_202_532, SeedOptions::default());
-    assert!(summary.failures.is_empty(), "{:?}", summary.failures);
-    assert!(summary.get_event_count(Event::TimedOutByChainQuality) > 0);
+fn includes_transfers_although_only_a_censoring_leader_meets_its_deadlines() -> Verdict {
+    let mut simulation = start_network(Scenario::new(1, 4), BOOT_MS)?;
+    let (all, leader) = (simulation.get_all(), simulation.get_minority(0));
+    let leader_proposals = Selector {
+        views: 0..=simulation.get_scenario().parameters.backup_views,
+        ..Selector::new(&[Proposal])
+    };
+    simulation.start_fault(drop_selected(all - leader, all, leader_proposals))?;
+    simulation.start_fault(drop_selected(all, leader, Selector::new(&[Data])))?;
+    simulation.run_for(1_000)?;
+    simulation.set_load_running(false);
+    assert!(simulation.count_unresolved_transfers(all - leader) > 0);
+    simulation.run_until("the transfers are finalized", 60_000, |simulation| {
+        simulation.count_unresolved_transfers(all - leader) == 0
+    })?;
+    assert!(simulation.get_event_count(Event::TimedOutByChainQuality) > 0);
+    Ok(())
 }
