@@ -8,19 +8,22 @@ import socket
 import time
 from dataclasses import replace
 from itertools import islice, repeat
+from uuid import uuid4
 
+import httpx
 import pytest
 
-from delmora import Client, Genesis, Receipt, SignedTransfer, Status, UnavailableError, VerificationError
+from delmora import AccessError, Client, Genesis, Receipt, SignedTransfer, Status, UnavailableError, VerificationError
 from delmora.certificate import Header, read_certificate
 from delmora.codec import Reader, compute_hash, encode_text
-from delmora.merkle import MerkleTree, apply_path
+from delmora.merkle import apply_path, compute_root, find_leaf_index
+from delmora.response import decode_answers
 
 
 def test_each_status_and_the_receipt_verifies_offline(devnet):
     original = devnet.sign_transfer()
     transfer_id = original.decode_body().id
-    with Client(devnet.genesis, devnet.urls) as client:
+    with Client(devnet.genesis, devnet.urls[:1]) as client:
         [first] = client.submit_transfers([original])
         conflicting, expired = (
             devnet.sign_transfer(id=transfer_id, amount_minor=1),
@@ -42,9 +45,14 @@ def test_each_status_and_the_receipt_verifies_offline(devnet):
         replace(receipt, certificate=short).verify(devnet.genesis, original)
 
 
+def encode_bare_status(status):
+    return (1).to_bytes(4) + bytes([status.value]) + bytes(19)
+
+
 @pytest.mark.parametrize("status", list(Status))
 def test_unproved_status_is_not_believed(devnet, start_proxy, status):
-    liar = start_proxy(lambda _: bytes(4) + (1).to_bytes(4) + bytes([status.value]) + bytes(9))
+    assert decode_answers(encode_bare_status(status), 1)[0].status == status
+    liar = start_proxy(lambda _: encode_bare_status(status))
     with Client(devnet.genesis, [liar, *devnet.urls[1:]]) as client:
         [result] = client.submit_transfers([devnet.sign_transfer()])
     assert result.status == Status.FINALIZED
@@ -54,7 +62,9 @@ def test_unproved_status_is_not_believed(devnet, start_proxy, status):
 
 def test_forged_certificate_is_not_finality(devnet, start_proxy):
     def flip_signature(body):
-        return body[:150] + bytes([body[150] ^ 1]) + body[151:] if len(body) > 150 else body
+        [answer] = decode_answers(body, 1)
+        certificate = answer.receipt.certificate if answer.receipt else body
+        return body.replace(certificate, certificate[:-1] + bytes([certificate[-1] ^ 1]))
 
     with Client(devnet.genesis, [start_proxy(flip_signature)], timeout_s=1) as client:
         with pytest.raises(UnavailableError):
@@ -156,38 +166,66 @@ def test_large_lookup_keeps_the_order_of_its_ids(devnet):
         results[1200].get_proof()
 
 
-def test_dense_lookup_builds_valid_receipts_from_blocks(devnet, start_proxy):
-    transfers, response_sizes = [devnet.sign_transfer() for _ in range(1000)], []
-    with Client(devnet.genesis, devnet.urls) as client:
-        slots = [result.receipt.header.slot for result in client.submit_transfers(transfers)]
-    slot = max(slots, key=slots.count)
-    # Repeated ids make the block dense, however the validator split the submission.
-    transfers = 8 * [transfer for transfer, other in zip(transfers, slots, strict=True) if other == slot]
+def test_member_certificate_needs_no_blocks(devnet, start_proxy):
+    def forbid_blocks(path):
+        return httpx.Response(403, text="needs the role auditor") if path.startswith("/v1/block") else None
 
-    def record_response(body):
-        response_sizes.append(len(body))
-        return body
-
-    with Client(devnet.genesis, [start_proxy(record_response)]) as client:
-        results = client.look_up_transfers(0, [transfer.decode_body().id for transfer in transfers])
-    assert len(response_sizes) == 4, "expected the sample, the status, the newest block and one stream"
-    for transfer, result in zip(transfers, results, strict=True):
-        assert result.transfer == transfer
-        assert Receipt.decode(result.receipt.encode()).verify(devnet.genesis, transfer) == slot
+    transfers = [devnet.sign_transfer() for _ in range(1100)]
+    with Client(devnet.genesis, [start_proxy(bytes, intercept_path=forbid_blocks)]) as client:
+        client.submit_transfers(transfers)
+        results = client.look_up_transfers(0, [transfer.id for transfer in transfers])
+        assert [result.transfer for result in results] == transfers
+        assert client.get_finalized_slot() >= results[0].receipt.header.slot
+        with pytest.raises(AccessError, match="needs the role auditor"):
+            next(client.follow_blocks())
 
 
 @pytest.mark.parametrize("leaf_count", range(1, 20))
-def test_every_merkle_path_leads_to_the_root(leaf_count):
+def test_a_merkle_path_determines_its_leaf_index(leaf_count):
+    def build_path(leaves, index):
+        if len(leaves) == 1:
+            return b""
+        split = max(2**power for power in range(5) if 2**power < len(leaves))
+        if index < split:
+            return build_path(leaves[:split], index) + b"\1" + compute_root(leaves[split:], b"t")
+        return build_path(leaves[split:], index - split) + b"\0" + compute_root(leaves[:split], b"t")
+
     leaves = [compute_hash(bytes([index])) for index in range(leaf_count)]
-    tree = MerkleTree(leaves, b"t")
-    for leaf, path in zip(leaves, tree.encode_paths(), strict=True):
-        assert len(path) == 1 + 33 * path[0] and apply_path(leaf, path[1:], b"t") == tree.root
+    for index, leaf in enumerate(leaves):
+        path = build_path(leaves, index)
+        assert apply_path(leaf, path, b"t") == compute_root(leaves, b"t")
+        assert find_leaf_index(leaf_count, path) == index
 
 
-def test_unconfirmed_expiry_names_the_missing_urls(devnet):
-    with Client(devnet.genesis, devnet.urls[:1], timeout_s=0.5) as client:
-        with pytest.raises(UnavailableError, match="confirming EXPIRED needs 2 urls"):
-            client.submit_transfers([devnet.sign_transfer(expires_at_ms=1)])
+def test_validators_that_answer_but_never_finalize_are_polled_once(devnet, start_proxy):
+    """Such a validator is partitioned from its peers, or hears them and is not heard."""
+    paths = []
+
+    def answer_pending(path):
+        paths.append(path)
+        return httpx.Response(200, content=encode_bare_status(Status.PENDING))
+
+    transfers = [devnet.sign_transfer() for _ in range(2)]
+    with Client(devnet.genesis, devnet.urls[1:2]) as client:
+        client.submit_transfers(transfers)
+    isolated = [start_proxy(bytes, intercept_path=answer_pending) for _ in range(2)]
+    with Client(devnet.genesis, [*isolated, devnet.urls[1]]) as client:
+        for transfer in transfers:
+            assert client.submit_transfers([transfer])[0].status == Status.FINALIZED
+    assert len(paths) == 2
+    with Client(devnet.genesis, isolated, timeout_s=0.2) as client, pytest.raises(UnavailableError) as error:
+        client.submit_transfers(iter(transfers))
+    assert error.value.transfers == transfers
+
+
+def test_a_paid_transfer_with_a_later_expiry_is_finalized(devnet):
+    original = devnet.sign_transfer(id=uuid4())
+    assert 0 < original.expires_at_ms - time.time() * 1000 <= 3_600_000
+    extended = devnet.sign_transfer(id=original.id, expires_at_ms=original.expires_at_ms + 1000)
+    with Client(devnet.genesis, devnet.urls[:1]) as client:
+        [first], [second] = client.submit_transfers([original]), client.submit_transfers([extended])
+    assert (second.status, second.transfer) == (Status.FINALIZED, original)
+    assert second.receipt.verify(devnet.genesis, original) == first.receipt.header.slot
 
 
 def test_silent_validator_is_passed_over(devnet):
@@ -202,6 +240,10 @@ def test_silent_validator_is_passed_over(devnet):
     [
         ("amount_minor", 12.5),
         ("currency", "eur"),
+        ("currency", "ERU"),
+        ("id", "INV-9"),
+        ("remittance", None),
+        ("expires_at_ms", 2**50),
         ("remittance", "x" * 4097),
         ("debtor_member", 1),
         ("creditor_member", 999),

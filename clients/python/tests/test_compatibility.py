@@ -4,20 +4,31 @@ import csv
 import io
 import json
 import re
+import socket
 import ssl
-import subprocess
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import replace
+from datetime import UTC, datetime, timedelta
 from hashlib import sha512
+from ipaddress import ip_address
 from pathlib import Path
 from uuid import uuid4
 
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from nacl import bindings
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
 from delmora import (
+    AccessError,
     Client,
+    Genesis,
     Network,
     Status,
     Transfer,
@@ -36,7 +47,11 @@ def test_reference_ids_and_receipt_files_match_the_command_line(devnet, tmp_path
     input_path.write_text("\n".join(map(json.dumps, rows)))
     devnet.run_command("transfer", "submit", input_path, "--ignore-leading-zeros", "--receipts", receipts_path)
     proofs = list(read_receipts(devnet.genesis, receipts_path))
-    assert [transfer.decode_body().id for transfer, _ in proofs] == list(map(derive_transfer_id, references))
+    assert [transfer.decode_body().id for transfer, _ in proofs] == [
+        derive_transfer_id(reference, ignore_leading_zeros=True) for reference in references
+    ]
+    with pytest.raises(ValueError, match="leading zeros"):
+        derive_transfer_id("007")
 
     with Client(devnet.genesis, devnet.urls) as client, receipts_path.open("w") as file:
         results = client.submit_transfers(devnet.sign_transfer() for _ in range(11))
@@ -64,20 +79,77 @@ def test_totals_match_reconcile(devnet):
     assert net[1, "JPY"] == 3 * (2**64 - 1)
 
 
-def test_config_file_connects_with_mutual_tls(devnet, start_proxy, tmp_path):
-    def issue_certificate(name, options):
-        command = f"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN={name} {options}"
-        subprocess.run(
-            [*command.split(), "-keyout", f"{name}-key.pem", "-out", f"{name}.pem"], cwd=tmp_path, check=True
+def create_server_context(directory, expired_name=None):
+    """Write the certificates and keys named ca, api and client."""
+    keys = {name: ec.generate_private_key(ec.SECP256R1()) for name in ("ca", "api", "client")}
+    now, issuer_key = datetime.now(UTC), keys["ca"]
+    for name, key in keys.items():
+        subject, issuer = (x509.Name.from_rfc4514_string(f"CN={text}") for text in (name, "ca"))
+        builder = x509.CertificateBuilder(issuer, subject, key.public_key(), x509.random_serial_number())
+        builder = builder.not_valid_before(now - timedelta(2))
+        builder = builder.not_valid_after(now + timedelta(-1 if name == expired_name else 1))
+        for extension in (
+            x509.BasicConstraints(name == "ca", None),
+            x509.KeyUsage(True, False, False, False, False, name == "ca", False, False, False),
+            x509.SubjectAlternativeName([x509.IPAddress(ip_address("127.0.0.1"))]),
+            x509.SubjectKeyIdentifier.from_public_key(key.public_key()),
+            x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key()),
+        ):
+            builder = builder.add_extension(extension, isinstance(extension, x509.BasicConstraints))
+        (directory / f"{name}.pem").write_bytes(builder.sign(issuer_key, SHA256()).public_bytes(Encoding.PEM))
+        (directory / f"{name}-key.pem").write_bytes(
+            key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
         )
-
-    issue_certificate("ca", "-addext keyUsage=keyCertSign")
-    leaf_options = "-CA ca.pem -CAkey ca-key.pem -addext basicConstraints=CA:FALSE"
-    issue_certificate("api", f"{leaf_options} -addext subjectAltName=IP:127.0.0.1")
-    issue_certificate("client", leaf_options)
-    tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=tmp_path / "ca.pem")
-    tls.load_cert_chain(tmp_path / "api.pem", tmp_path / "api-key.pem")
+    tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=directory / "ca.pem")
+    tls.load_cert_chain(directory / "api.pem", directory / "api-key.pem")
     tls.verify_mode = ssl.CERT_REQUIRED
+    return tls
+
+
+@pytest.mark.parametrize(("name", "owner"), [("api", "validator's"), ("client", "client's")])
+def test_expired_certificate_is_named_without_a_retry(devnet, tmp_path, name, owner):
+    server_context = create_server_context(tmp_path, name)
+
+    def refuse_one_connection(listener):
+        with listener.accept()[0] as connection:
+            with suppress(ssl.SSLError):
+                server_context.wrap_socket(connection.dup(), server_side=True)
+            # Like a validator, read to the end: a reset would discard the TLS alert.
+            while connection.recv(4096):
+                pass
+
+    tls = ssl.create_default_context(cafile=tmp_path / "ca.pem")
+    tls.load_cert_chain(tmp_path / "client.pem", tmp_path / "client-key.pem")
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as executor:
+        executor.submit(refuse_one_connection, listener)
+        with Client(devnet.genesis, [f"https://127.0.0.1:{listener.getsockname()[1]}"], tls=tls) as client:
+            with pytest.raises(AccessError, match=f"{owner} certificate.*expired"):
+                client.submit_transfers([devnet.sign_transfer()])
+
+
+def test_protocol_version_1_proves_every_result(version_1_network, tmp_path):
+    network = version_1_network
+    body = Transfer(id=uuid4(), debtor_member=0, creditor_member=0, amount_minor=1, currency="EUR")
+    others = [replace(body, amount_minor=2), replace(body, id=uuid4(), expires_at_ms=1), body]
+    with network.create_client() as client:
+        [paid] = client.submit_transfers([network.sign_transfer(body)])
+        results = client.submit_transfers(map(network.sign_transfer, others))
+        *_, block = client.follow_blocks(1, paid.receipt.header.slot)
+    assert [result.status for result in results] == [Status.CONFLICT, Status.EXPIRED, Status.FINALIZED]
+    assert block.transfers == [paid.transfer]
+    with (tmp_path / "receipts.jsonl").open("w") as file:
+        write_receipts(file, [paid.get_proof()])
+    assert list(read_receipts(network.genesis, file.name)) == [paid.get_proof()]
+
+
+def test_version_1_receipts_file_names_its_replacement():
+    directory = Path(__file__).parents[3] / "crates/banking/tests/samples/v1"
+    with pytest.raises(VerificationError, match="delmora transfer status"):
+        list(read_receipts(Genesis.load(directory / "genesis.json"), directory / "receipts.jsonl"))
+
+
+def test_config_file_connects_with_mutual_tls(devnet, start_proxy, tmp_path):
+    tls = create_server_context(tmp_path)
     (tmp_path / "key.json").write_text(json.dumps({"version": 1, "id": 0, "secret_key": devnet.secret_keys[0].hex()}))
     config_path = tmp_path / "bank.toml"
     config = f"""

@@ -24,6 +24,9 @@ pub struct Arguments {
     /// Validator i serves its API on port P+i and its peers on P+N+i [default: free ports].
     #[arg(long, value_name = "P")]
     base_port: Option<u16>,
+    /// How long validators remember an applied id [default: 72 hours].
+    #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u64).range(crate::genesis::MIN_DEDUPLICATION_WINDOW_MS..))]
+    deduplication_window_ms: Option<u64>,
     /// Add the delays between the four reference regions.
     #[arg(long)]
     wan: bool,
@@ -43,6 +46,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         validator_count: arguments.validators,
         member_count: arguments.members,
         backup_views: scenario.parameters.backup_views,
+        deduplication_window_ms: arguments.deduplication_window_ms,
         base_port: arguments.base_port,
         has_delays: arguments.wan,
         has_demo: arguments.demo,

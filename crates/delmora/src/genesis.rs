@@ -9,6 +9,8 @@ use delmora_ceremony::{
 use delmora_types::Parameters;
 
 pub const DEFAULT_KEY_FILE: &str = "ceremony-key.json";
+/// A shorter window would expire transfers during an ordinary failover.
+pub const MIN_DEDUPLICATION_WINDOW_MS: u64 = 20_000;
 const DEFAULTS: Parameters = Parameters::new(0);
 
 #[derive(clap::Args)]
@@ -39,6 +41,9 @@ enum Step {
         /// The number of backup leaders before the first coin view.
         #[arg(long, default_value_t = DEFAULTS.backup_views)]
         backup_views: u32,
+        /// How long validators remember an applied id. It bounds every deadline and never changes.
+        #[arg(long, default_value_t = Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS, value_parser = clap::value_parser!(u64).range(MIN_DEDUPLICATION_WINDOW_MS..))]
+        deduplication_window_ms: u64,
     },
     /// Step 2, every operator: publishes its contribution to the coin key.
     Deal(KeyArgument),
@@ -79,6 +84,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             max_block_bytes,
             window,
             backup_views,
+            deduplication_window_ms,
         } => {
             let genesis_time_ms = u64::try_from(genesis_time.as_millisecond())
                 .ok()
@@ -89,7 +95,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 max_block_bytes,
                 window,
                 backup_views,
-                ..DEFAULTS
+                deduplication_window_ms: Some(deduplication_window_ms),
             };
             print_roster(&create_roster(&exchange, parameters)?);
         }

@@ -1,17 +1,21 @@
 """A client of the Delmora Settlement Network that verifies every answer against genesis."""
 
-from .block import Block, Outcome
-from .client import Client, Result
+from .block import Block
+from .client import Client
 from .codec import VerificationError
+from .deadline import compute_expiry_ms
+from .execution import Outcome
 from .genesis import Genesis
 from .network import Network
-from .pool import UnavailableError
+from .pool import AccessError, UnavailableError
 from .receipt import Receipt
 from .receipt_file import read_receipts, write_receipts
 from .response import Status
 from .transfer import SignedTransfer, Transfer, derive_transfer_id, generate_transfer_id
+from .verdict import Result
 
 __all__ = [
+    "AccessError",
     "Block",
     "Client",
     "Genesis",
@@ -24,6 +28,7 @@ __all__ = [
     "Transfer",
     "UnavailableError",
     "VerificationError",
+    "compute_expiry_ms",
     "derive_transfer_id",
     "generate_transfer_id",
     "read_receipts",

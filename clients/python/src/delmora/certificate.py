@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import Self
 
-from .codec import Reader, compute_hash, encode_text, is_signature_valid, require
+from .codec import Reader, compute_domain_hash, encode_text, is_signature_valid, require
 from .genesis import Genesis
 
 
@@ -27,7 +27,7 @@ class Header:
         return hash(self.encoding)
 
     def compute_block_hash(self) -> bytes:
-        return compute_hash(encode_text("delmora/v1/header") + self.encoding)
+        return compute_domain_hash("delmora/v1/header", self.encoding)
 
 
 def read_signed_statement(reader: Reader, statement_size: int) -> bytes:
@@ -40,6 +40,13 @@ def read_signed_statement(reader: Reader, statement_size: int) -> bytes:
 
 def read_certificate(reader: Reader) -> bytes:
     return read_signed_statement(reader, 44)
+
+
+def read_chain_proof(reader: Reader) -> bytes:
+    """Return an anchor or a checkpoint, without its tag."""
+    tag = reader.read_byte()
+    require(tag <= 1, f"chain proof type {tag} is unknown")
+    return Header.read(reader).encoding + read_certificate(reader) if tag else read_signed_statement(reader, 40)
 
 
 def verify_signed_statement(genesis: Genesis, domain: str, data: bytes, statement_size: int, threshold: int) -> None:

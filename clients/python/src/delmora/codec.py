@@ -28,6 +28,10 @@ def encode_text(text: str, length_size: int = 1) -> bytes:
     return len(data).to_bytes(length_size) + data
 
 
+def compute_domain_hash(domain: str, data: bytes) -> bytes:
+    return compute_hash(encode_text(domain) + data)
+
+
 def is_signature_valid(public_key: bytes, message: bytes, signature: bytes) -> bool:
     """Verify under the ZIP-215 rules. With stricter rules, one faulty signer could make a block unreadable."""
     return len(signature) == 64 and bool(ed_verify(signature, message, public_key))

@@ -4,12 +4,23 @@ import json
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 from .block import Block
 from .certificate import verify_chain_proof
 from .codec import Reader, VerificationError, require
 from .genesis import Genesis
-from .pool import MAX_RESPONSE_BYTES, RETRY_DELAY_S, SILENCE_TIMEOUT_S, VALIDATOR_ERRORS, Pool, logger
+from .json_form import CHAIN_PROOF
+from .pool import (
+    MAX_RESPONSE_BYTES,
+    RETRY_DELAY_S,
+    SILENCE_TIMEOUT_S,
+    VALIDATOR_ERRORS,
+    FailureLog,
+    Pool,
+    UnavailableError,
+    logger,
+)
 
 # The waiting time that a proved slot earns, in slot intervals, and that a received byte earns.
 CREDIT_PER_SLOT = 1.5
@@ -18,6 +29,7 @@ CREDIT_PER_BYTE_S = 1e-7
 REDUNDANT_PROOF_COST_S = 0.1
 MAX_CREDIT_DOUBLING_COUNT = 5
 TIP_PROBE_COUNT = 3
+CHECKPOINT_TIMEOUT_MS = 1000
 
 
 class BlockStream:
@@ -70,7 +82,7 @@ class BlockStream:
 
 def follow_blocks(pool: Pool, genesis: Genesis, from_slot: int, to_slot: int | None) -> Iterator[Block]:
     endpoint, failure_count = pool.preferred_endpoint, 0
-    deadline = time.monotonic() + pool.timeout_s
+    failures = FailureLog(pool)
     while to_slot is None or from_slot <= to_slot:
         path = f"/v1/blocks?proofs=true&from={from_slot}" + (f"&to={to_slot}" if to_slot else "")
         # Each round of failures doubles the credit, which admits a slow link.
@@ -83,44 +95,65 @@ def follow_blocks(pool: Pool, genesis: Genesis, from_slot: int, to_slot: int | N
                     if from_slot == to_slot:
                         pool.preferred_endpoint = endpoint
                         return
-                    from_slot, failure_count, deadline = from_slot + 1, 0, time.monotonic() + pool.timeout_s
+                    from_slot, failure_count, failures = from_slot + 1, 0, FailureLog(pool)
         except VALIDATOR_ERRORS as error:
-            pool.record_failure(endpoint, error)
-        if time.monotonic() > deadline:
+            failures.record_failure(endpoint, error)
+        try:
+            failures.check_timeout()
+        except UnavailableError as error:
             if to_slot is not None:
-                raise pool.build_unavailable_error()
-            logger.warning("still waiting for slot %d: %s", from_slot, pool.build_unavailable_error())
-            deadline = time.monotonic() + pool.timeout_s
+                raise
+            logger.warning("still waiting for slot %d: %s", from_slot, error)
+            failures = FailureLog(pool)
         endpoint, failure_count = pool.get_next_endpoint(endpoint), failure_count + 1
         time.sleep(RETRY_DELAY_S)
 
 
-def fetch_certified_tip(pool: Pool, genesis: Genesis, endpoint: int) -> int | None:
-    """Return the finalized slot that one validator states and proves with a certificate."""
+def fetch_proved_slot(pool: Pool, genesis: Genesis, endpoint: int, slot: int) -> int:
+    """Return the highest slot that the chain proof for `slot` shows to be decided."""
+    proof = json.loads(pool.fetch_body(endpoint, f"/v1/checkpoints/{slot}?timeout_ms={CHECKPOINT_TIMEOUT_MS}"))
+    proved_slot, _ = verify_chain_proof(genesis, Reader(CHAIN_PROOF.encode_json(proof)))
+    return int(proof["header"]["slot"]) if proof["type"] == "anchor" else proved_slot
+
+
+def fetch_certified_tip(pool: Pool, genesis: Genesis, endpoint: int) -> int | Exception:
+    """Return the finalized slot that one validator states and proves. It reads no block, which a member may not."""
     try:
         slot = json.loads(pool.fetch_body(endpoint, "/v1/status?peers=false"))["finalized_slot"]
         require(type(slot) is int and slot >= 0, f"finalized_slot is {slot!r}")
-        if slot > 0:
-            header, _ = Block.read_certified_header(genesis, Reader(pool.fetch_body(endpoint, f"/v1/blocks/{slot}")))
-            require(header.slot == slot, f"expected slot {slot}, found {header.slot}")
-        return int(slot)
-    except (*VALIDATOR_ERRORS, ValueError, KeyError, TypeError, RecursionError) as error:
-        pool.record_failure(endpoint, error)
-        return None
+        if 0 < slot <= genesis.window:
+            # These slots anchor no other, and in a halt the last ones have no checkpoint.
+            with suppress(VerificationError):
+                return fetch_proved_slot(pool, genesis, endpoint, slot)
+        return fetch_proved_slot(pool, genesis, endpoint, max(slot - genesis.window, 1)) if slot else 0
+    except (
+        *VALIDATOR_ERRORS,
+        ValueError,
+        LookupError,
+        TypeError,
+        AttributeError,
+        OverflowError,
+        RecursionError,
+    ) as error:
+        return error
 
 
 def find_finalized_slot(pool: Pool, genesis: Genesis) -> int:
     """Return the highest proved slot among TIP_PROBE_COUNT validators, or among all that answer."""
-    deadline = time.monotonic() + pool.timeout_s
-    while time.monotonic() < deadline:
+    failures, slots = FailureLog(pool), list[int]()
+    while True:
         endpoints = [(pool.preferred_endpoint + offset) % len(pool.urls) for offset in range(len(pool.urls))]
-        slots: list[int] = []
         with ThreadPoolExecutor(TIP_PROBE_COUNT) as executor:
-            while endpoints and (count := TIP_PROBE_COUNT - len(slots)) and time.monotonic() < deadline:
-                answers = executor.map(lambda endpoint: fetch_certified_tip(pool, genesis, endpoint), endpoints[:count])
-                slots += [slot for slot in answers if slot is not None]
-                del endpoints[:count]
+            while probed := endpoints[: TIP_PROBE_COUNT - len(slots)]:
+                answers = executor.map(lambda endpoint: fetch_certified_tip(pool, genesis, endpoint), probed)
+                for endpoint, answer in zip(probed, answers, strict=True):
+                    if isinstance(answer, Exception):
+                        failures.record_failure(endpoint, answer)
+                    else:
+                        slots.append(answer)
+                del endpoints[: len(probed)]
+                if not slots:
+                    failures.check_timeout()
         if slots:
             return max(slots)
         time.sleep(RETRY_DELAY_S)
-    raise pool.build_unavailable_error()

@@ -9,6 +9,7 @@ from typing import Any, Self
 from .codec import VerificationError, compute_hash, decode_hex, encode_text, require
 
 PARAMETER_SIZES = {"genesis_time_ms": 8, "slot_interval_ms": 8, "max_block_bytes": 8, "window": 8, "backup_views": 4}
+DEFAULT_DEDUPLICATION_WINDOW_MS = 72 * 3_600_000
 
 
 @dataclass(frozen=True, eq=False)
@@ -18,6 +19,10 @@ class Genesis:
     slot_interval_ms: int
     validator_keys: tuple[bytes, ...]
     member_keys: dict[int, bytes]
+    # The protocol version of slot 1.
+    version: int
+    # Under version 1 it is the default, so that transfers stay valid across the upgrade.
+    deduplication_window_ms: int
 
     @property
     def max_faults(self) -> int:
@@ -35,7 +40,7 @@ class Genesis:
     @classmethod
     def from_json(cls, document: dict[str, Any]) -> Self:
         try:
-            require(document["version"] == 1, f"genesis version {document['version']} is not supported")
+            require(document["version"] in (1, 2), f"genesis version {document['version']} is not supported")
             network_id = compute_network_id(document)
             require(network_id.hex() == document["network_id"], "network_id does not match the genesis content")
             return cls(
@@ -44,14 +49,22 @@ class Genesis:
                 document["parameters"]["slot_interval_ms"],
                 tuple(bytes.fromhex(validator["public_key"]) for validator in document["validators"]),
                 {member["id"]: bytes.fromhex(member["public_key"]) for member in document["members"]},
+                document["version"],
+                get_window_ms(document) or DEFAULT_DEDUPLICATION_WINDOW_MS,
             )
         except KeyError as error:
             raise VerificationError(f"genesis lacks the field {error}") from error
 
 
+def get_window_ms(document: dict[str, Any]) -> int | None:
+    return int(document["parameters"]["deduplication_window_ms"]) if document["version"] > 1 else None
+
+
 def compute_network_id(document: dict[str, Any]) -> bytes:
-    parts = [encode_text("delmora/v1/genesis")]
+    parts = [encode_text(f"delmora/v{document['version']}/genesis")]
     parts += [document["parameters"][name].to_bytes(size) for name, size in PARAMETER_SIZES.items()]
+    if window_ms := get_window_ms(document):
+        parts.append(window_ms.to_bytes(8))
     parts += [decode_hex(document["coin_public_key"], 96), len(document["validators"]).to_bytes(4)]
     for validator in document["validators"]:
         parts += [decode_hex(validator["public_key"], 32), decode_hex(validator["coin_public_share"], 96)]

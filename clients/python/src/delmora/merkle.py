@@ -2,8 +2,11 @@
 
 from hashlib import sha256
 
+from .codec import require
+
 STEP_SIZE = 33
-TRANSFER_TAG, BATCH_TAG = b"\1", b"\3"
+TRANSFER_TAG, BATCH_TAG, OUTCOME_TAG, ABSENCE_TAG = b"\1", b"\3", b"\6", b"\x0a"
+EMPTY_ROOT = sha256(b"\4").digest()
 
 
 def hash_transfer_leaf(body: bytes, signature: bytes) -> bytes:
@@ -14,6 +17,15 @@ def hash_batch_leaf(digest: bytes) -> bytes:
     return sha256(b"\2" + digest).digest()
 
 
+def hash_outcome_leaf(digest: bytes, outcomes: bytes) -> bytes:
+    """`outcomes` holds the batch's transfer count and its list of skipped transfers."""
+    return sha256(b"\5" + digest + outcomes).digest()
+
+
+def hash_absence_leaf(claim: bytes) -> bytes:
+    return sha256(b"\x09" + claim).digest()
+
+
 def apply_path(node: bytes, path: bytes, tag: bytes) -> bytes:
     for offset in range(0, len(path), STEP_SIZE):
         sibling = path[offset + 1 : offset + STEP_SIZE]
@@ -21,27 +33,19 @@ def apply_path(node: bytes, path: bytes, tag: bytes) -> bytes:
     return node
 
 
-class MerkleTree:
-    """A tree over at least one leaf."""
+def compute_root(nodes: list[bytes], tag: bytes) -> bytes:
+    while len(nodes) > 1:
+        parents = [sha256(tag + left + right).digest() for left, right in zip(nodes[::2], nodes[1::2], strict=False)]
+        nodes = parents + nodes[2 * len(parents) :]
+    return nodes[0] if nodes else EMPTY_ROOT
 
-    def __init__(self, nodes: list[bytes], tag: bytes) -> None:
-        self._levels = []
-        while len(nodes) > 1:
-            self._levels.append(nodes)
-            parents = [
-                sha256(tag + left + right).digest() for left, right in zip(nodes[::2], nodes[1::2], strict=False)
-            ]
-            nodes = parents + nodes[2 * len(parents) :]
-        self.root = nodes[0]
 
-    def encode_paths(self) -> list[bytes]:
-        """Return the path of each leaf, with its step count."""
-        paths = [b""]
-        for nodes in reversed(self._levels):
-            paths = [
-                (b"\0" if index & 1 else b"\1") + nodes[index ^ 1] + paths[index >> 1]
-                if index ^ 1 < len(nodes)
-                else paths[-1]
-                for index in range(len(nodes))
-            ]
-        return [(len(path) // STEP_SIZE).to_bytes() + path for path in paths]
+def find_leaf_index(leaf_count: int, path: bytes) -> int:
+    """Return the index of the leaf that `path` starts from in a tree of `leaf_count` leaves."""
+    index = 0
+    for is_left_child in reversed(path[::STEP_SIZE]):
+        require(leaf_count > 1, "a Merkle path is too long for its tree")
+        left_count = 1 << (leaf_count - 1).bit_length() - 1
+        index, leaf_count = (index, left_count) if is_left_child else (index + left_count, leaf_count - left_count)
+    require(leaf_count == 1, "a Merkle path is too short for its tree")
+    return index

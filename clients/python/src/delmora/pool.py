@@ -1,6 +1,7 @@
 """The validators of one client, and HTTP requests to them."""
 
 import logging
+import re
 import ssl
 import time
 from collections.abc import Iterator, Sequence
@@ -9,12 +10,19 @@ from contextlib import contextmanager
 import httpx
 
 from .codec import VerificationError, require
+from .response import decode_reason
+from .transfer import SignedTransfer
 
 BINARY_TYPE = "application/vnd.delmora.v1"
 SILENCE_TIMEOUT_S = 2.5
 RESPONSE_TIMEOUT_S = 20
 MAX_RESPONSE_BYTES = 64 << 20
 RETRY_DELAY_S = 0.05
+# OpenSSL's names of the errors that no retry cures, and whose certificate they concern.
+CERTIFICATE_ERRORS = {
+    "CERTIFICATE_VERIFY_FAILED": "the validator's certificate is not valid",
+    r"ALERT_(\w*CERTIFICATE|UNKNOWN_CA)": "the validator refuses this client's certificate",
+}
 # The failures after which another validator is tried.
 VALIDATOR_ERRORS = (httpx.HTTPError, VerificationError)
 
@@ -23,6 +31,17 @@ logger = logging.getLogger("delmora")
 
 class UnavailableError(TimeoutError):
     """No verified answer arrived in time. Submitted transfers may still take effect; submitting them again is safe."""
+
+    # All signed transfers of the failed `submit_transfers` call.
+    transfers: Sequence[SignedTransfer] = ()
+
+
+class AccessError(UnavailableError):
+    """A certificate is expired or otherwise invalid, or lacks the role for the request. Retrying does not help."""
+
+
+class DeniedError(VerificationError):
+    """One validator's cause of an AccessError."""
 
 
 class Pool:
@@ -36,7 +55,9 @@ class Pool:
         for url in self.urls:
             if not url.startswith(scheme):
                 raise ValueError(f"url {url!r} must start with {scheme} because tls is {'set' if tls else 'None'}")
-        self.timeout_s, self.preferred_endpoint, self.last_failure = timeout_s, 0, "none"
+        self.timeout_s, self.preferred_endpoint = timeout_s, 0
+        # The highest slot in which each endpoint proved a submitted transfer.
+        self.receipt_slots = [0] * len(urls)
         # An empty context trusts nobody, and spares plain HTTP the loading of a CA bundle.
         self._http = httpx.Client(
             verify=tls or ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
@@ -51,19 +72,22 @@ class Pool:
     def get_next_endpoint(self, endpoint: int) -> int:
         return (endpoint + 1) % len(self.urls)
 
-    def record_failure(self, endpoint: int, failure: object) -> None:
-        self.last_failure = f"{self.urls[endpoint]}: {failure}"
-        logger.info("validator at %s", self.last_failure)
-
-    def build_unavailable_error(self) -> UnavailableError:
-        return UnavailableError(f"no verified answer in {self.timeout_s} s; last failure: {self.last_failure}")
-
     @contextmanager
     def open_stream(self, endpoint: int, path: str, body: bytes | None = None) -> Iterator[Iterator[bytes]]:
         """Send a GET, or a POST of `body`, and yield the chunks of a successful response."""
-        with self._http.stream("GET" if body is None else "POST", self.urls[endpoint] + path, content=body) as response:
-            require(response.is_success, f"HTTP status {response.status_code} for {path}")
-            yield response.iter_raw()
+        method, url = "GET" if body is None else "POST", self.urls[endpoint] + path
+        try:
+            with self._http.stream(method, url, content=body) as response:
+                if not response.is_success:
+                    error_type = DeniedError if response.status_code == httpx.codes.FORBIDDEN else VerificationError
+                    detail = decode_reason(next(response.iter_raw(), b""))
+                    raise error_type(f"HTTP status {response.status_code} for {path}: {detail}")
+                yield response.iter_raw()
+        except httpx.TransportError as error:
+            for pattern, description in CERTIFICATE_ERRORS.items():
+                if re.search(pattern, str(error)):
+                    raise DeniedError(f"{description}: {error}") from error
+            raise
 
     def fetch_body(self, endpoint: int, path: str, body: bytes | None = None) -> bytes:
         data, deadline = bytearray(), time.monotonic() + RESPONSE_TIMEOUT_S
@@ -73,3 +97,33 @@ class Pool:
                 require(len(data) <= MAX_RESPONSE_BYTES, f"the response exceeds {MAX_RESPONSE_BYTES} bytes")
                 require(time.monotonic() < deadline, f"the response takes over {RESPONSE_TIMEOUT_S} s")
         return bytes(data)
+
+
+class FailureLog:
+    """The failures of one operation, which decide when it gives up."""
+
+    def __init__(self, pool: Pool) -> None:
+        self._pool, self._deadline = pool, time.monotonic() + pool.timeout_s
+        self._failures: dict[int, Exception] = {}
+        self._descriptions: dict[int, str] = {}
+
+    def record_answer(self, endpoint: int, description: str) -> None:
+        """Record a valid answer that is not yet a result."""
+        self._failures.pop(endpoint, None)
+        self._descriptions[endpoint] = description
+
+    def record_failure(self, endpoint: int, failure: Exception) -> None:
+        """Raise AccessError once every endpoint fails and most of them deny access."""
+        self._failures[endpoint], self._descriptions[endpoint] = failure, str(failure)
+        logger.info("validator at %s: %s", self._pool.urls[endpoint], failure)
+        denial_count = sum(isinstance(error, DeniedError) for error in self._failures.values())
+        if len(self._failures) == len(self._pool.urls) < 2 * denial_count:
+            raise AccessError(self._describe_endpoints())
+
+    def check_timeout(self) -> None:
+        if time.monotonic() > self._deadline:
+            raise UnavailableError(f"no verified answer in {self._pool.timeout_s} s; {self._describe_endpoints()}")
+
+    def _describe_endpoints(self) -> str:
+        endpoints = {description: endpoint for endpoint, description in self._descriptions.items()}
+        return "; ".join(f"{self._pool.urls[endpoint]}: {description}" for description, endpoint in endpoints.items())

@@ -4,62 +4,104 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import Self
 
-from .certificate import Header, read_certificate, verify_certificate
+from .certificate import Header, read_certificate
 from .codec import Reader, VerificationError, require
+from .execution import Outcome, read_execution_proof, verify_slot_proof
 from .genesis import Genesis
-from .merkle import BATCH_TAG, STEP_SIZE, TRANSFER_TAG, apply_path, hash_batch_leaf, hash_transfer_leaf
+from .merkle import (
+    BATCH_TAG,
+    OUTCOME_TAG,
+    STEP_SIZE,
+    TRANSFER_TAG,
+    apply_path,
+    find_leaf_index,
+    hash_batch_leaf,
+    hash_outcome_leaf,
+    hash_transfer_leaf,
+)
 from .transfer import SignedTransfer
 
 # Eight adjacent transfers of a batch share their proof above this many steps.
 UNSHARED_STEP_COUNT = 3
+SKIPPED_TRANSFER_SIZE = 5
 
 
 def read_path(reader: Reader) -> bytes:
     return reader.read_bytes(STEP_SIZE * reader.read_byte())
 
 
-def read_inclusion_proof(reader: Reader) -> bytes:
-    data, end = reader.data, reader.offset + 64
-    try:
-        end += 1 + STEP_SIZE * data[end]
-        end += 1 + STEP_SIZE * data[end]
-    except IndexError:
-        raise VerificationError(f"data ends at {len(data)} bytes, inside a Merkle path") from None
-    return reader.read_bytes(end - reader.offset)
+def find_paths_end(data: bytes, offset: int) -> int:
+    """Return the end of the signature, paths and outcome proof at `offset`, or raise IndexError."""
+    offset += 65 + STEP_SIZE * data[offset + 64]
+    offset += 9 + STEP_SIZE * data[offset]
+    offset += SKIPPED_TRANSFER_SIZE * int.from_bytes(data[offset - 4 : offset])
+    return offset + 1 + STEP_SIZE * data[offset]
 
 
-@lru_cache(maxsize=4096)
-def compute_batches_root(node: bytes, transfer_path: bytes, encoded_batch_path: bytes) -> bytes:
-    digest = apply_path(node, transfer_path, TRANSFER_TAG)
-    return apply_path(hash_batch_leaf(digest), read_path(Reader(encoded_batch_path)), BATCH_TAG)
+def read_slot_proof(reader: Reader) -> tuple[Header, bytes, bytes]:
+    return Header.read(reader), read_certificate(reader), read_execution_proof(reader)
+
+
+@lru_cache(maxsize=256)
+def verify_batch(
+    genesis: Genesis, digest: bytes, proof: bytes, *slot_proof: *tuple[Header, bytes, bytes]
+) -> tuple[int, dict[int, Outcome]]:
+    """Return the proved transfer count of a batch, and the outcomes of its skipped transfers by index."""
+    reader = Reader(proof)
+    batches_root = apply_path(hash_batch_leaf(digest), read_path(reader), BATCH_TAG)
+    require(batches_root == slot_proof[0].batches_root, "the receipt is not for this transfer")
+    start, transfer_count = reader.offset, reader.read_integer(4)
+    skipped = reader.read_list(lambda reader: (reader.read_integer(4), reader.read_byte()))
+    leaf = hash_outcome_leaf(digest, proof[start : reader.offset])
+    outcomes_root = apply_path(leaf, read_path(reader), OUTCOME_TAG)
+    require(verify_slot_proof(genesis, *slot_proof).startswith(outcomes_root), "the receipt's outcomes are false")
+    return transfer_count, {index: Outcome(outcome) for index, outcome in skipped}
+
+
+apply_shared_path = lru_cache(maxsize=4096)(apply_path)
 
 
 @dataclass(frozen=True, slots=True)
 class Receipt:
-    """Proves that a certified block includes a transfer."""
+    """Proves that a transfer took effect in `header.slot`. `paths` holds all that is particular to the transfer."""
 
-    inclusion_proof: bytes
+    paths: bytes
     header: Header
     certificate: bytes
+    execution_proof: bytes
 
     @classmethod
     def decode(cls, data: bytes) -> Self:
         reader = Reader(data)
-        receipt = cls(read_inclusion_proof(reader), Header.read(reader), read_certificate(reader))
+        try:
+            paths = reader.read_bytes(find_paths_end(data, 0))
+        except IndexError:
+            raise VerificationError(f"data ends at {len(data)} bytes, inside a Merkle path") from None
+        receipt = cls(paths, *read_slot_proof(reader))
         reader.require_end()
         return receipt
 
     def encode(self) -> bytes:
-        return self.inclusion_proof + self.header.encoding + self.certificate
+        return self.paths + self.header.encoding + self.certificate + self.execution_proof
+
+    def get_signature(self) -> bytes:
+        """Return the debtor's signature as the block holds it."""
+        return self.paths[:64]
 
     def verify(self, genesis: Genesis, transfer: SignedTransfer) -> int:
-        """Return the slot that includes `transfer`, or raise VerificationError."""
-        reader = Reader(self.inclusion_proof)
-        leaf = hash_transfer_leaf(transfer.body, reader.read_bytes(64))
-        path, split = read_path(reader), UNSHARED_STEP_COUNT * STEP_SIZE
-        node = apply_path(leaf, path[:split], TRANSFER_TAG)
-        root = compute_batches_root(node, path[split:], self.inclusion_proof[reader.offset :])
-        require(root == self.header.batches_root, "the receipt is not for this transfer")
-        require(not transfer.is_expired_at(self.header.timestamp_ms), "the transfer expired before its block")
-        verify_certificate(genesis, self.header, self.certificate)
+        """Return the slot that applied `transfer`, or raise VerificationError."""
+        if outcome := self.verify_outcome(genesis, transfer):
+            raise VerificationError(
+                f"slot {self.header.slot} did not apply this transfer: its outcome is {outcome.name}"
+            )
         return self.header.slot
+
+    def verify_outcome(self, genesis: Genesis, transfer: SignedTransfer) -> Outcome:
+        """Return the proved outcome of `transfer` in `header.slot`, or raise VerificationError."""
+        paths, split = self.paths, UNSHARED_STEP_COUNT * STEP_SIZE
+        end = 65 + STEP_SIZE * paths[64]
+        path = paths[65:end]
+        node = apply_path(hash_transfer_leaf(transfer.body, paths[:64]), path[:split], TRANSFER_TAG)
+        digest = apply_shared_path(node, path[split:], TRANSFER_TAG)
+        count, skipped = verify_batch(genesis, digest, paths[end:], self.header, self.certificate, self.execution_proof)
+        return skipped.get(find_leaf_index(count, path), Outcome.APPLIED) if skipped else Outcome.APPLIED

@@ -10,12 +10,16 @@ from functools import lru_cache
 from typing import Self
 from uuid import UUID
 
+from iso4217 import Currency
 from nacl.signing import SigningKey
 
 from .codec import Reader, VerificationError, compute_hash, encode_text, is_signature_valid
+from .deadline import check_deadline, compute_deadline_ms, compute_default_expiry_ms
 from .genesis import Genesis
 
 FIXED_FIELDS = struct.Struct(">I16sIQ3sQ")
+EXPIRY = slice(FIXED_FIELDS.size - 8, FIXED_FIELDS.size)
+CURRENCY_CODES = frozenset(currency.code for currency in Currency)
 DOMAIN = encode_text("delmora/v1/transfer")
 INTEGER_BITS = {"debtor_member": 32, "creditor_member": 32, "amount_minor": 64, "expires_at_ms": 64}
 MAX_TEXT_BYTES = {"debtor_account": 255, "creditor_account": 255, "remittance": 4096}
@@ -31,14 +35,22 @@ def generate_transfer_id() -> UUID:
     return UUID(int=milliseconds << 80 | 7 << 76 | fraction << 64 | 2 << 62 | secrets.randbits(62))
 
 
-def derive_transfer_id(reference: str) -> UUID:
-    """Return the id that `delmora transfer` gives to a value of the `id` column: a UUID itself, or a hash."""
+def derive_transfer_id(reference: str, *, ignore_leading_zeros: bool = False) -> UUID:
+    """Return the id that `delmora transfer` gives to a value of the `id` column: a UUID itself, or a hash.
+
+    "0777" and "777" have one id, so the first is refused unless `ignore_leading_zeros`.
+    """
     text = unicodedata.normalize("NFC", " ".join(filter(None, re.split(r"[^\S\x1c-\x1f]", reference))))
     if not text:
         raise ValueError(f"reference is {reference!r}, expected text that is not blank")
     if UUID_PATTERN.fullmatch(text):
         return UUID(text)
-    if re.fullmatch("[0-9]+", text):
+    if re.fullmatch("0[0-9]+", text):
+        if not ignore_leading_zeros:
+            raise ValueError(
+                f"reference {reference!r} is ambiguous: leading zeros are not part of an id. If that is intended, "
+                "as for a reference that was used before, pass ignore_leading_zeros=True; otherwise add a prefix"
+            )
         text = text.lstrip("0") or "0"
     digest = int.from_bytes(compute_hash(encode_text("delmora/v1/reference-id") + text.encode())[:16])
     return UUID(int=digest & ~(15 << 76 | 3 << 62) | 8 << 76 | 2 << 62)
@@ -46,7 +58,7 @@ def derive_transfer_id(reference: str) -> UUID:
 
 @dataclass(frozen=True, kw_only=True, slots=True)
 class Transfer:
-    """The body of a transfer. Store `id` before submitting: a transfer with the same id is never paid again."""
+    """The body of a transfer. It takes effect at most once for each `id` and `expires_at_ms`."""
 
     debtor_member: int
     creditor_member: int
@@ -60,22 +72,32 @@ class Transfer:
 
     def encode(self) -> bytes:
         """Return the signed form of the body, or raise ValueError that names the invalid field."""
+        if not isinstance(self.id, UUID):
+            raise ValueError(f"id is {self.id!r}, expected a UUID; derive_transfer_id converts a reference")
         for name, bit_count in INTEGER_BITS.items():
             value = getattr(self, name)
             if type(value) is not int or not 0 <= value < 1 << bit_count:
                 raise ValueError(f"{name} is {value!r}, expected an integer from 0 to 2**{bit_count} - 1")
         for name, limit in MAX_TEXT_BYTES.items():
-            if len(getattr(self, name).encode()) > limit:
+            if not isinstance(text := getattr(self, name), str):
+                raise ValueError(f"{name} is {text!r}, expected a string")
+            if len(text.encode()) > limit:
                 raise ValueError(f"{name} exceeds the limit of {limit} UTF-8 bytes")
-        if not re.fullmatch("[A-Z]{3}", self.currency):
+        if not isinstance(self.currency, str) or not re.fullmatch("[A-Z]{3}", self.currency):
             raise ValueError(f"currency is {self.currency!r}, expected three capital letters")
         numbers = (self.creditor_member, self.amount_minor, self.currency.encode(), self.expires_at_ms)
         texts = encode_text(self.debtor_account) + encode_text(self.creditor_account) + encode_text(self.remittance, 2)
         return FIXED_FIELDS.pack(self.debtor_member, self.id.bytes, *numbers) + texts
 
     def sign(self, genesis: Genesis, secret_key: bytes) -> "SignedTransfer":
-        """Sign with the debtor's 32-byte Ed25519 seed."""
+        """Sign with the debtor's 32-byte Ed25519 seed. Without a deadline, the transfer expires within an hour."""
         body, key = self.encode(), load_signing_key(secret_key)
+        if self.currency not in CURRENCY_CODES:
+            raise ValueError(f"currency {self.currency!r} is not a current ISO 4217 code")
+        if (deadline_ms := compute_deadline_ms(genesis, body[4:20], self.expires_at_ms)) is None:
+            body = body[: EXPIRY.start] + compute_default_expiry_ms(genesis).to_bytes(8) + body[EXPIRY.stop :]
+        else:
+            check_deadline(genesis, deadline_ms)
         if genesis.member_keys.get(self.debtor_member) != bytes(key.verify_key):
             raise ValueError(f"secret_key is not the key of debtor_member {self.debtor_member}")
         if self.creditor_member not in genesis.member_keys:
@@ -104,6 +126,14 @@ class SignedTransfer:
     @property
     def debtor_member(self) -> int:
         return int.from_bytes(self.body[:4])
+
+    @property
+    def id(self) -> UUID:
+        return UUID(bytes=self.body[4:20])
+
+    @property
+    def expires_at_ms(self) -> int:
+        return int.from_bytes(self.body[EXPIRY])
 
     @property
     def creditor_member(self) -> int:
@@ -136,11 +166,25 @@ class SignedTransfer:
         """Return `debtor_member` and `id`, as a lookup request encodes them."""
         return self.body[:20]
 
-    def is_expired_at(self, timestamp_ms: int) -> bool:
-        expires_at_ms: int = FIXED_FIELDS.unpack_from(self.body)[5]
-        return 0 < expires_at_ms < timestamp_ms
+    def get_claim(self) -> bytes:
+        """Return the key and `expires_at_ms`, which a proof of absence covers."""
+        return self.get_key() + self.body[EXPIRY]
 
-    def is_valid(self, genesis: Genesis) -> bool:
-        debtor, creditor = self.debtor_member, self.creditor_member
+    def get_deadline_ms(self, genesis: Genesis) -> int | None:
+        """Return the last block timestamp at which the transfer can take effect."""
+        return compute_deadline_ms(genesis, self.body[4:20], self.expires_at_ms)
+
+    def is_same_payment(self, other: Self) -> bool:
+        """Return whether the bodies are equal apart from `expires_at_ms`."""
+        return all(self.body[part] == other.body[part] for part in (slice(EXPIRY.start), slice(EXPIRY.stop, None)))
+
+    def find_defect(self, genesis: Genesis) -> str | None:
+        """Return why these bytes can never take effect, if so."""
         keys, message = genesis.member_keys, DOMAIN + genesis.network_id + self.body
-        return debtor in keys and creditor in keys and is_signature_valid(keys[debtor], message, self.signature)
+        if self.debtor_member not in keys or self.creditor_member not in keys:
+            return "debtor_member or creditor_member is not in the genesis"
+        if not is_signature_valid(keys[self.debtor_member], message, self.signature):
+            return f"signature is not valid for debtor_member {self.debtor_member}"
+        if genesis.version > 1 and self.get_deadline_ms(genesis) is None:
+            return "the transfer has no deadline; set expires_at_ms or use a UUIDv7 id"
+        return None

@@ -23,6 +23,8 @@ pub struct ChainParameters {
     pub window: Option<u64>,
     /// Overrides [`Parameters::backup_views`].
     pub backup_views: Option<u32>,
+    /// Overrides [`Parameters::deduplication_window_ms`].
+    pub deduplication_window_ms: Option<u64>,
 }
 
 impl ChainParameters {
@@ -35,7 +37,9 @@ impl ChainParameters {
             max_block_bytes: self.max_block_bytes.unwrap_or(defaults.max_block_bytes),
             window: self.window.unwrap_or(defaults.window),
             backup_views: self.backup_views.unwrap_or(defaults.backup_views),
-            ..defaults
+            deduplication_window_ms: self
+                .deduplication_window_ms
+                .or(defaults.deduplication_window_ms),
         };
         parameters.validate_ranges()?;
         Ok(parameters)

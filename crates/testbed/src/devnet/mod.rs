@@ -36,6 +36,8 @@ pub struct DevnetOptions {
     pub member_count: Option<u32>,
     /// Number of backup leader views.
     pub backup_views: Option<u32>,
+    /// How long validators remember an applied id.
+    pub deduplication_window_ms: Option<u64>,
     /// The first of `2 * validator_count` ports. By default free ports are selected.
     pub base_port: Option<u16>,
     /// Whether links have the reference delays.
@@ -86,6 +88,16 @@ fn resolve_validator_count(options: &DevnetOptions, directory: &Path) -> Result<
             "--backup-views",
             options.backup_views.map(|count| count as usize),
             genesis.get_parameters().backup_views as usize,
+        ),
+        (
+            "--deduplication-window-ms",
+            options
+                .deduplication_window_ms
+                .map(|window_ms| window_ms as usize),
+            genesis
+                .get_parameters()
+                .deduplication_window_ms
+                .unwrap_or(0) as usize,
         ),
     ] {
         let requested = requested.unwrap_or(existing);
@@ -171,6 +183,7 @@ pub async fn run_devnet(options: DevnetOptions, stop: StopSignal) -> Result<()> 
         member_count: options.member_count.unwrap_or(DEFAULT_MEMBER_COUNT),
         parameters: ChainParameters {
             backup_views: options.backup_views,
+            deduplication_window_ms: options.deduplication_window_ms,
             ..ChainParameters::default()
         },
         validator_config: options.validator_config,

@@ -1,0 +1,60 @@
+"""Deadlines and the retention of applied ids."""
+
+import time
+from datetime import UTC, date, datetime, timedelta
+
+from .genesis import Genesis
+
+MAX_DEFAULT_VALIDITY_MS = 3_600_000
+UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
+
+
+def get_time_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+def get_id_time_ms(id: bytes) -> int | None:
+    """Return the Unix time in `id`, if it is a UUIDv7."""
+    return int.from_bytes(id[:6]) if id[6] >> 4 == 7 and id[8] >> 6 == 2 else None
+
+
+def compute_dated_deadline_ms(genesis: Genesis, time_ms: int) -> int:
+    """An eighth of the window remains for a clock that runs ahead of the chain."""
+    return time_ms + genesis.deduplication_window_ms - genesis.deduplication_window_ms // 8
+
+
+def compute_deadline_ms(genesis: Genesis, id: bytes, expires_at_ms: int) -> int | None:
+    if expires_at_ms or (id_time_ms := get_id_time_ms(id)) is None:
+        return expires_at_ms or None
+    return compute_dated_deadline_ms(genesis, id_time_ms)
+
+
+def compute_expiry_ms(genesis: Genesis, value_date: date | datetime) -> int:
+    """Return the `expires_at_ms` that `delmora transfer submit --date` signs. A date means its start in UTC.
+
+    A transfer that is always signed with the same expiry never takes effect twice, however late it is repeated.
+    """
+    if not isinstance(value_date, datetime):
+        value_date = datetime(value_date.year, value_date.month, value_date.day, tzinfo=UTC)
+    if value_date.utcoffset() is None:
+        raise ValueError(f"value_date is {value_date}, expected a time with a UTC offset")
+    return compute_dated_deadline_ms(genesis, (value_date - UNIX_EPOCH) // timedelta(milliseconds=1))
+
+
+def compute_default_expiry_ms(genesis: Genesis) -> int:
+    return get_time_ms() + min(MAX_DEFAULT_VALIDITY_MS, genesis.deduplication_window_ms // 2)
+
+
+def check_deadline(genesis: Genesis, deadline_ms: int) -> None:
+    """Refuse a transfer that only becomes valid later: any validator that sees it could then make it take effect."""
+    if deadline_ms > get_time_ms() + genesis.deduplication_window_ms:
+        raise ValueError(
+            f"the deadline {deadline_ms}, from expires_at_ms or a UUIDv7 id, "
+            f"is more than deduplication_window_ms = {genesis.deduplication_window_ms} ahead"
+        )
+
+
+def compute_retention_ms(genesis: Genesis, id: bytes, timestamp_ms: int) -> int:
+    """Return until when validators at least remember an id that a block stamped `timestamp_ms` applied."""
+    window_ms, id_time_ms = genesis.deduplication_window_ms, get_id_time_ms(id) or 0
+    return window_ms + (id_time_ms if timestamp_ms < id_time_ms <= timestamp_ms + window_ms else timestamp_ms)

@@ -1,0 +1,114 @@
+"""Converts proofs between their binary and JSON forms. Each layout is declared once."""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from .codec import Reader, decode_hex, require
+from .execution import SUMMARY_FIELDS, Outcome
+
+Json = dict[str, Any]
+MAX_VALIDATOR_COUNT = 1024
+
+
+class Layout(NamedTuple):
+    read_json: Callable[[Reader], Any]
+    encode_json: Callable[[Any], bytes]
+
+
+def define_integer(size: int) -> Layout:
+    return Layout(lambda reader: reader.read_integer(size), lambda value: value.to_bytes(size))
+
+
+def define_hex(size: int) -> Layout:
+    return Layout(lambda reader: reader.read_bytes(size).hex(), lambda text: decode_hex(text, size))
+
+
+def define_list(item: Layout, count_size: int = 4) -> Layout:
+    return Layout(
+        lambda reader: [item.read_json(reader) for _ in range(reader.read_integer(count_size))],
+        lambda items: len(items).to_bytes(count_size) + b"".join(map(item.encode_json, items)),
+    )
+
+
+def define_object(**fields: Layout) -> Layout:
+    return Layout(
+        lambda reader: {name: field.read_json(reader) for name, field in fields.items()},
+        lambda document: b"".join([field.encode_json(document[name]) for name, field in fields.items()]),
+    )
+
+
+def define_union(**variants: Layout) -> Layout:
+    """A tag byte selects the variant, which JSON names in `type`."""
+    names = list(variants)
+
+    def read_json(reader: Reader) -> Json:
+        name = names[reader.read_byte()]
+        return {"type": name, **variants[name].read_json(reader)}
+
+    return Layout(
+        read_json, lambda value: bytes([names.index(value["type"])]) + variants[value["type"]].encode_json(value)
+    )
+
+
+def define_tagged_hash(first_name: str, second_name: str) -> Layout:
+    """A tag byte selects the name of a hash."""
+    return Layout(
+        lambda reader: {second_name if reader.read_byte() else first_name: reader.read_bytes(32).hex()},
+        lambda value: (
+            b"\0" + decode_hex(value[first_name], 32)
+            if first_name in value
+            else b"\1" + decode_hex(value[second_name], 32)
+        ),
+    )
+
+
+def join_objects(first: Layout, second: Layout) -> Layout:
+    return Layout(
+        lambda reader: first.read_json(reader) | second.read_json(reader),
+        lambda document: first.encode_json(document) + second.encode_json(document),
+    )
+
+
+def read_signatures(reader: Reader) -> list[Json]:
+    bitmap = int.from_bytes(reader.read_prefixed(), "little")
+    signers = (index for index in range(bitmap.bit_length()) if bitmap >> index & 1)
+    return [{"validator": index, "signature": reader.read_bytes(64).hex()} for index in signers]
+
+
+def encode_signatures(entries: list[Json]) -> bytes:
+    signatures = {entry["validator"]: entry["signature"] for entry in entries}
+    require(max(signatures) < MAX_VALIDATOR_COUNT, "a signer is not in the genesis")
+    bitmap = sum(1 << index for index in signatures).to_bytes(max(signatures) // 8 + 1, "little")
+    return (
+        len(bitmap).to_bytes(4) + bitmap + b"".join(decode_hex(signatures[index], 64) for index in sorted(signatures))
+    )
+
+
+U16, U32, U64, HASH = define_integer(2), define_integer(4), define_integer(8), define_hex(32)
+SIGNATURES = Layout(read_signatures, encode_signatures)
+OUTCOME = Layout(lambda reader: Outcome(reader.read_byte()).name.lower(), lambda name: bytes([Outcome[name.upper()]]))
+PATH = define_list(define_tagged_hash("left", "right"), 1)
+HEADER = define_object(slot=U64, proposer=U16, timestamp_ms=U64, batches_root=HASH, anchor=HASH)
+CERTIFICATE = define_object(slot=U64, view=U32, block_hash=HASH, signatures=SIGNATURES)
+CHAIN_PROOF = define_union(
+    checkpoint=define_object(slot=U64, chain_hash=HASH, signatures=SIGNATURES),
+    anchor=define_object(header=HEADER, certificate=CERTIFICATE),
+)
+CHAIN_STEP = join_objects(
+    define_object(block_hash=HASH, window_start_ms=U64), define_tagged_hash("outcomes_hash", "execution_root")
+)
+SUMMARY = define_object(**{name: HASH if size == 32 else U64 for name, size in SUMMARY_FIELDS.items()})
+COMMITMENT = define_object(parent_chain_hash=HASH, window_start_ms=U64, summary=SUMMARY)
+EXECUTION_PROOF = define_union(
+    votes=define_object(commitment=COMMITMENT, signatures=SIGNATURES),
+    chain=define_object(commitment=COMMITMENT, steps=define_list(CHAIN_STEP), proof=CHAIN_PROOF),
+    attestation=define_object(outcomes_root=HASH, signatures=SIGNATURES),
+)
+SLOT_PROOF = define_object(header=HEADER, certificate=CERTIFICATE, execution=EXECUTION_PROOF)
+RECEIPT_PATHS = define_object(
+    signature=define_hex(64),
+    transfer_path=PATH,
+    batch_path=PATH,
+    outcome=define_object(transfer_count=U32, skipped=define_list(define_object(index=U32, reason=OUTCOME)), path=PATH),
+)
+RECEIPT = join_objects(RECEIPT_PATHS, SLOT_PROOF)

@@ -1,0 +1,70 @@
+"""What a lying validator can build from genuine proofs."""
+
+import json
+from dataclasses import replace
+from pathlib import Path
+from uuid import uuid4
+
+import pytest
+
+from delmora import Client, Genesis, Outcome, Receipt, SignedTransfer, Status, VerificationError
+from delmora.block import Block
+from delmora.codec import Reader
+from delmora.failover import resolve_items
+from delmora.json_form import RECEIPT
+from delmora.pool import Pool
+from delmora.verdict import verify_submission
+
+
+def fetch_answer(devnet, transfer):
+    def accept_proved(_item, _endpoint, answer):
+        return answer if answer.receipt or answer.absence else None
+
+    pool = Pool(devnet.urls[:1], None, 60)
+    return resolve_items(pool, "/v1/transfers?timeout_ms=1000", [transfer.body + transfer.signature], accept_proved)[0]
+
+
+def test_vector_verifies_and_no_byte_of_its_receipt_can_change():
+    vector = json.loads((Path(__file__).parents[3] / "crates/types/tests/vector.json").read_text())
+    genesis, encoding = Genesis.from_json(vector["genesis"]), bytes.fromhex(vector["receipt_hex"])
+    transfer = SignedTransfer.read(Reader(bytes.fromhex(vector["transfer_hex"])))
+    assert transfer in Block.read_certified(genesis, Reader(bytes.fromhex(vector["block_hex"]))).transfers
+    assert RECEIPT.read_json(Reader(encoding)) == vector["receipt"]
+    assert RECEIPT.encode_json(vector["receipt"]) == encoding
+    assert Receipt.decode(encoding).verify(genesis, transfer) == 1
+    for offset, byte in enumerate(encoding):
+        with pytest.raises(VerificationError):
+            Receipt.decode(encoding[:offset] + bytes([byte ^ 1]) + encoding[offset + 1 :]).verify(genesis, transfer)
+
+
+def test_a_body_that_a_block_skipped_is_not_finalized(devnet):
+    paid = devnet.sign_transfer(id=uuid4())
+    header = fetch_answer(devnet, paid).receipt.header
+    with Client(devnet.genesis, devnet.urls) as client:
+        list(client.follow_blocks(header.slot, header.slot + 2))
+    # This deadline is past the retention of the id, so the validator has to put the body into a block.
+    expires_at_ms = header.timestamp_ms + devnet.genesis.deduplication_window_ms + 1
+    skipped = devnet.sign_transfer(id=paid.id, amount_minor=100_000_000, expires_at_ms=expires_at_ms)
+    answer = fetch_answer(devnet, skipped)
+    assert answer.repeat_receipt.verify_outcome(devnet.genesis, skipped) == Outcome.CONFLICT
+    assert verify_submission(devnet.genesis, answer, skipped).status == Status.CONFLICT
+    assert verify_submission(devnet.genesis, answer._replace(repeat_receipt=None), skipped) is None
+
+    without_outcomes = RECEIPT.read_json(Reader(answer.repeat_receipt.encode()))
+    without_outcomes["outcome"]["skipped"] = []
+    for receipt, message in [
+        (answer.repeat_receipt, "did not apply"),
+        (Receipt.decode(RECEIPT.encode_json(without_outcomes)), "outcomes are false"),
+        (replace(answer.repeat_receipt, execution_proof=answer.receipt.execution_proof), "signature|chain proof"),
+    ]:
+        lie = answer._replace(status=Status.FINALIZED, receipt=receipt, transfer=None)
+        with pytest.raises(VerificationError, match=message):
+            verify_submission(devnet.genesis, lie, skipped)
+
+
+def test_a_proof_of_expiry_covers_only_its_own_deadline(devnet):
+    expired = devnet.sign_transfer(expires_at_ms=1)
+    answer = fetch_answer(devnet, expired)
+    assert verify_submission(devnet.genesis, answer, expired).status == Status.EXPIRED
+    with pytest.raises(VerificationError, match="signature"):
+        verify_submission(devnet.genesis, answer, devnet.sign_transfer(id=expired.id))
