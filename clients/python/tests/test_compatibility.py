@@ -33,6 +33,7 @@ from delmora import (
     Status,
     Transfer,
     VerificationError,
+    compute_expiry_ms,
     derive_transfer_id,
     read_receipts,
     write_receipts,
@@ -45,11 +46,15 @@ def test_reference_ids_and_receipt_files_match_the_command_line(devnet, tmp_path
     rows = [{"id": reference, "creditor_member": 1, "amount_minor": 5, "currency": "EUR"} for reference in references]
     input_path, receipts_path = tmp_path / "payments.jsonl", tmp_path / "receipts.jsonl"
     input_path.write_text("\n".join(map(json.dumps, rows)))
-    devnet.run_command("transfer", "submit", input_path, "--ignore-leading-zeros", "--receipts", receipts_path)
+    date = datetime.now(UTC).date()
+    devnet.run_command(
+        "transfer", "submit", input_path, f"--date={date}", "--ignore-leading-zeros", "--receipts", receipts_path
+    )
     proofs = list(read_receipts(devnet.genesis, receipts_path))
     assert [transfer.decode_body().id for transfer, _ in proofs] == [
         derive_transfer_id(reference, ignore_leading_zeros=True) for reference in references
     ]
+    assert proofs[0][0].expires_at_ms == compute_expiry_ms(devnet.genesis, date)
     with pytest.raises(ValueError, match="leading zeros"):
         derive_transfer_id("007")
 

@@ -68,3 +68,18 @@ def test_a_proof_of_expiry_covers_only_its_own_deadline(devnet):
     assert verify_submission(devnet.genesis, answer, expired).status == Status.EXPIRED
     with pytest.raises(VerificationError, match="signature"):
         verify_submission(devnet.genesis, answer, devnet.sign_transfer(id=expired.id))
+
+
+def test_results_outlast_the_deduplication_window(short_window_devnet):
+    devnet = short_window_devnet
+    paid, unsent = (devnet.sign_transfer(id=uuid4()) for _ in range(2))
+    with Client(devnet.genesis, devnet.urls[:1]) as client:
+        header = client.submit_transfers([paid])[0].receipt.header
+        end_ms = header.timestamp_ms + devnet.genesis.deduplication_window_ms * 5 // 4
+        next(block for block in client.follow_blocks() if block.header.timestamp_ms > end_ms)
+        expiries_ms = [paid.expires_at_ms, unsent.expires_at_ms]
+        found = client.look_up_transfers(0, [paid.id, unsent.id], expires_at_ms=expiries_ms)
+        for results in (found, client.submit_transfers([paid, unsent])):
+            assert [result.status for result in results] == [Status.FINALIZED, Status.EXPIRED]
+            assert results[0].receipt.header == header
+        assert client.get_finalized_slot() > devnet.genesis.window

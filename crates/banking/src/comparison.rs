@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::io::Write;
 
 use anyhow::Result;
-use delmora_types::{MemberId, Slot, TransferKey, TransferRef};
+use delmora_types::{Header, MemberId, Parameters, Slot, TransferKey, TransferRef};
 use uuid::Uuid;
 
 use crate::input::{Column, Row, TransferFile, normalize_line_endings};
@@ -95,8 +95,17 @@ impl<'a> Comparison<'a> {
         })
     }
 
-    pub(crate) fn add_transfer(&mut self, slot: Slot, transfer: TransferRef<'_>) -> Result<()> {
-        let Some(row) = self.unmatched_rows.remove(&transfer.get_key()) else {
+    pub(crate) fn add_transfer(
+        &mut self,
+        header: &Header,
+        transfer: TransferRef<'_>,
+        parameters: &Parameters,
+    ) -> Result<()> {
+        let (slot, key) = (header.slot, transfer.get_key());
+        let row = self.unmatched_rows.get(&key).copied();
+        let Some(row) =
+            row.filter(|row| !row.is_paid_before_date(transfer, header.timestamp_ms, parameters))
+        else {
             if transfer.get_debtor_member() == self.member
                 || (self.includes_incoming && transfer.get_creditor_member() == self.member)
             {
@@ -105,8 +114,9 @@ impl<'a> Comparison<'a> {
             }
             return Ok(());
         };
+        self.unmatched_rows.remove(&key);
         let mut is_different = false;
-        if row.unsigned.as_ref().get_body() != transfer.get_body() {
+        if !row.unsigned.as_ref().is_same_payment(transfer) {
             for (column, file_value, ledger_value) in iter_differences(
                 self.columns.clone().into_iter(),
                 row.unsigned.as_ref(),

@@ -5,7 +5,6 @@ use std::pin::pin;
 
 use anyhow::Result;
 use delmora_client::ChainEvidence;
-use delmora_types::file::FormatVersion;
 use delmora_types::{FinalizedBlock, Header, Outcome, Slot, TransferRef};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -14,6 +13,9 @@ use crate::input::Column;
 use crate::network::Network;
 use crate::output::{OutputKind, escape_cell};
 use crate::range::{Range, RangeReader};
+
+/// Version 2 can hold blocks of either protocol version.
+pub(crate) const EXPORT_VERSION: u32 = 2;
 
 /// The format of an export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +45,7 @@ impl ExportFormat {
 /// The last line of a JSON Lines export. Its absence reveals a truncated file.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Trailer {
-    pub export_version: FormatVersion<1>,
+    pub export_version: u32,
     pub evidence: ChainEvidence,
 }
 
@@ -135,7 +137,7 @@ pub async fn export_blocks(
         buffer.clear();
         append_json_line(
             &Trailer {
-                export_version: FormatVersion,
+                export_version: EXPORT_VERSION,
                 evidence,
             },
             &mut buffer,

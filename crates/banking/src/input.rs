@@ -2,6 +2,7 @@
 
 mod column;
 mod csv_file;
+mod date;
 mod identity;
 mod json_lines;
 mod row;
@@ -11,9 +12,11 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use delmora_types::{Genesis, MemberId, Transfer, TransferKey};
+use delmora_client::LookupKey;
+use delmora_types::{Genesis, MemberId, Parameters, Transfer, TransferKey, TransferRef};
 
 pub use self::column::Column;
+pub use self::date::compute_expiry_ms;
 pub use self::identity::parse_id;
 use self::row::RowCollector;
 use crate::amount::DecimalSeparator;
@@ -28,6 +31,8 @@ pub struct InputOptions {
     /// The identity of a file whose rows have no ids. An empty one names a file that was paid
     /// before an identity was required.
     pub batch_id: Option<String>,
+    /// The date of rows without one, in Unix milliseconds.
+    pub date_ms: Option<u64>,
     /// Resolves amounts such as `1,234`.
     pub decimal_separator: Option<DecimalSeparator>,
     /// A WHATWG encoding label for files without a byte order mark. The default is UTF-8.
@@ -47,7 +52,9 @@ pub struct Row {
     pub line: u64,
     /// The `id` value as written, or empty.
     pub reference: Box<str>,
-    /// The row's content, with an all-zero signature.
+    /// The time before which the row is not sent.
+    pub date_ms: Option<u64>,
+    /// The row's content, with the expiry that follows from its date. The signature is meaningless.
     pub unsigned: Transfer,
 }
 
@@ -55,6 +62,33 @@ impl Row {
     /// Returns the row's debtor and id.
     pub fn get_key(&self) -> TransferKey {
         self.unsigned.as_ref().get_key()
+    }
+
+    /// Returns the key with the expiry, if the row determines one.
+    pub(crate) fn get_lookup_key(&self) -> LookupKey {
+        LookupKey {
+            key: self.get_key(),
+            expires_at_ms: Some(self.unsigned.as_ref().get_expires_at_ms())
+                .filter(|time_ms| *time_ms > 0),
+        }
+    }
+
+    /// Returns whether `paid`, which took effect with this row's id at `timestamp_ms`, is so much
+    /// older than the row's date that the row may mean a new payment. An id that the user chose
+    /// names one payment for a window; one from the content does so only from its date.
+    pub(crate) fn is_paid_before_date(
+        &self,
+        paid: TransferRef<'_>,
+        timestamp_ms: u64,
+        parameters: &Parameters,
+    ) -> bool {
+        let tolerance_ms = if self.reference.is_empty() {
+            0
+        } else {
+            parameters.get_deduplication_window_ms()
+        };
+        ![0, self.unsigned.as_ref().get_expires_at_ms()].contains(&paid.get_expires_at_ms())
+            && Some(timestamp_ms + tolerance_ms) < self.date_ms
     }
 }
 
@@ -116,13 +150,23 @@ impl TransferFile {
             !text.trim_start().starts_with('['),
             "this is a JSON array; expected JSON Lines, with one object on each line"
         );
-        RowCollector::collect_rows(genesis, options, |collector| {
+        let file = RowCollector::collect_rows(genesis, options, |collector| {
             if text.trim_start().starts_with('{') {
                 json_lines::read_rows(&text, collector);
                 return Ok(());
             }
             csv_file::read_rows(&text, collector)
-        })
+        })?;
+        if !options.is_lookup
+            && let Some(row) = file.rows.iter().find(|row| row.date_ms.is_none())
+        {
+            bail!(
+                "line {} has no date; pass the file's date, such as --date {}, or add a date column. Running a file again with the same date never pays twice",
+                row.line,
+                jiff::Timestamp::now().strftime("%F")
+            );
+        }
+        Ok(file)
     }
 
     /// Validates one transfer that is given as column values, such as command line arguments.

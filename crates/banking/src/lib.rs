@@ -8,7 +8,7 @@ pub mod input;
 pub mod network;
 pub mod output;
 pub mod range;
-mod receipt_file;
+pub mod receipt_file;
 pub mod reconcile;
 pub mod results;
 pub mod status;

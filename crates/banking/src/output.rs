@@ -34,10 +34,7 @@ impl OutputFile {
         let name = path.display();
         if let Ok(metadata) = path.symlink_metadata() {
             ensure!(metadata.is_file(), "output {name} is not a regular file");
-            let mut prefix = Vec::new();
-            File::open(path)
-                .and_then(|file| file.take(kind.prefix.len() as u64).read_to_end(&mut prefix))
-                .with_context(|| format!("cannot read {name}"))?;
+            let prefix = read_prefix(path, kind.prefix.len())?;
             ensure!(
                 prefix.is_empty() || prefix == kind.prefix.as_bytes(),
                 "output {name} exists and is not an earlier output of this type; choose another path"
@@ -77,6 +74,15 @@ impl OutputFile {
         };
         persist_file().with_context(|| format!("cannot write {}", self.path.display()))
     }
+}
+
+/// Returns the first `byte_count` bytes of `path`, or all if it has fewer.
+pub(crate) fn read_prefix(path: &Path, byte_count: usize) -> Result<Vec<u8>> {
+    let mut prefix = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(byte_count as u64).read_to_end(&mut prefix))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(prefix)
 }
 
 pub(crate) fn sync_parent_directory(path: &Path) -> Result<()> {

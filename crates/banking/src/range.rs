@@ -15,6 +15,15 @@ use crate::output::create_progress_bar;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TimeMs(pub u64);
 
+impl std::fmt::Display for TimeMs {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match i64::try_from(self.0).map(Timestamp::from_millisecond) {
+            Ok(Ok(timestamp)) => timestamp.fmt(formatter),
+            _ => write!(formatter, "{} ms", self.0),
+        }
+    }
+}
+
 impl FromStr for TimeMs {
     type Err = String;
 
@@ -188,12 +197,14 @@ fn check_bounds(range: &Range, finalized_slot: Slot) -> Result<()> {
 }
 
 /// Returns a slot below which every timestamp is before `from_time`, by bisection over certified headers.
+/// It gallops back from the tip, so that a recent time reads no block from a cold store.
 ///
 /// By S5, a block's timestamp is at least that of every block one window or more before it.
 async fn find_first_slot(client: &Client, from_time: TimeMs, finalized_slot: Slot) -> Result<Slot> {
     let (mut before, mut after) = (0, finalized_slot.0 + 1);
     while after - before > 1 {
-        let middle = before.midpoint(after);
+        let step = finalized_slot.0 + 2 - after;
+        let middle = before.midpoint(after).max(after.saturating_sub(step));
         let timestamp_ms = client
             .get_certified_block(Slot(middle))
             .await?

@@ -5,24 +5,127 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use delmora_types::file::FormatVersion;
-use delmora_types::{Hash, Receipt, Transfer};
+use anyhow::{Context, Result, bail, ensure};
+use delmora_types::{
+    CommitCertificate, Hash, Header, InclusionProof, OutcomeProof, Receipt, Sibling, Signature,
+    SlotProof, Transfer,
+};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 
-use crate::output::{BUFFER_BYTES, sync_parent_directory};
+use crate::input::Row;
+use crate::output::{BUFFER_BYTES, read_prefix, sync_parent_directory};
 
 /// A receipt with the signatures of 1,024 validators has under 400 kB.
 const MAX_LINE_BYTES: usize = 1 << 20;
 const LINE_PREFIX: &[u8] = b"{\"version\":";
+const VERSION: u32 = 2;
 
 /// One line of a receipts file.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ReceiptLine {
-    pub version: FormatVersion<1>,
-    pub transfer: Transfer,
-    pub receipt: Receipt,
+struct ReceiptLine<R> {
+    version: u32,
+    transfer: Transfer,
+    receipt: R,
+}
+
+/// A receipt of either version, with the fields that a slot's receipts share left as text.
+#[derive(Deserialize)]
+struct ReceiptFields<'a> {
+    signature: Signature,
+    transfer_path: Vec<Sibling>,
+    batch_path: Vec<Sibling>,
+    outcome: Option<OutcomeProof>,
+    #[serde(borrow)]
+    header: &'a RawValue,
+    certificate: &'a RawValue,
+    execution: Option<&'a RawValue>,
+}
+
+pub(crate) enum StoredReceipt {
+    /// Version 1. A transfer that its block skipped as a conflict has one too.
+    Inclusion {
+        proof: InclusionProof,
+        header: Header,
+        certificate: CommitCertificate,
+    },
+    /// Version 2.
+    Effect(Receipt),
+}
+
+/// Parses lines. Most of a line is its slot's proof, which is parsed once for adjacent lines.
+#[derive(Default)]
+pub(crate) struct ReceiptParser {
+    previous: Option<([String; 3], Arc<SlotProof>)>,
+}
+
+impl ReceiptParser {
+    pub fn parse_line(&mut self, line: &[u8]) -> Result<(Transfer, StoredReceipt)> {
+        let line: ReceiptLine<ReceiptFields<'_>> = serde_json::from_str(str::from_utf8(line)?)?;
+        let fields = line.receipt;
+        let proof = InclusionProof {
+            signature: fields.signature,
+            transfer_path: fields.transfer_path,
+            batch_path: fields.batch_path,
+        };
+        let receipt = match (line.version, fields.outcome.zip(fields.execution)) {
+            (1, _) => StoredReceipt::Inclusion {
+                proof,
+                header: serde_json::from_str(fields.header.get())?,
+                certificate: serde_json::from_str(fields.certificate.get())?,
+            },
+            (VERSION, Some((outcome, execution))) => StoredReceipt::Effect(Receipt {
+                proof,
+                outcome,
+                slot_proof: self.parse_slot_proof(
+                    [fields.header, fields.certificate, execution].map(RawValue::get),
+                )?,
+            }),
+            (VERSION, None) => bail!("the receipt lacks the field outcome or execution"),
+            (version, _) => bail!("version {version} is not supported"),
+        };
+        Ok((line.transfer, receipt))
+    }
+
+    fn parse_slot_proof(&mut self, texts: [&str; 3]) -> Result<Arc<SlotProof>> {
+        if let Some((previous_texts, proof)) = &self.previous
+            && *previous_texts == texts
+        {
+            return Ok(proof.clone());
+        }
+        let proof = Arc::new(SlotProof {
+            header: serde_json::from_str(texts[0]).context("header")?,
+            certificate: serde_json::from_str(texts[1]).context("certificate")?,
+            execution: serde_json::from_str(texts[2]).context("execution")?,
+        });
+        self.previous = Some((texts.map(str::to_owned), proof.clone()));
+        Ok(proof)
+    }
+}
+
+/// Returns the transfers of `path` as rows, or `None` if it is not a receipts file.
+pub fn read_receipt_rows(path: &Path) -> Result<Option<Vec<Row>>> {
+    // Reading the prefix of a pipe would consume it.
+    if !path.is_file() || read_prefix(path, LINE_PREFIX.len())? != LINE_PREFIX {
+        return Ok(None);
+    }
+    let parse_row = |item: Result<(u64, Vec<u8>)>| {
+        let (line, text) = item?;
+        let stored: ReceiptLine<IgnoredAny> = serde_json::from_slice(&text)
+            .with_context(|| format!("{}: line {line}", path.display()))?;
+        Ok(Some(Row {
+            line,
+            reference: "".into(),
+            date_ms: None,
+            unsigned: stored.transfer,
+        }))
+    };
+    iter_receipt_lines(&File::open(path)?)
+        .map(parse_row)
+        .collect()
 }
 
 /// Yields the lines that are not blank, each with its number and its line ending.
@@ -73,7 +176,7 @@ impl ReceiptAppender {
         let (mut stored_body_hashes, mut is_terminated) = (HashSet::new(), true);
         for item in iter_receipt_lines(&file) {
             let (number, line) = item?;
-            match serde_json::from_slice::<ReceiptLine>(&line) {
+            match serde_json::from_slice::<ReceiptLine<IgnoredAny>>(&line) {
                 // A killed run leaves a part of a line, which proves nothing.
                 Err(error) if error.is_eof() && is_torn_line(&line) => {
                     file.set_len(file.metadata()?.len() - line.len() as u64)?;
@@ -82,7 +185,9 @@ impl ReceiptAppender {
                     let stored = result.with_context(|| {
                         format!("line {number} is not a receipt; choose another file")
                     })?;
-                    stored_body_hashes.insert(stored.transfer.as_ref().compute_body_hash());
+                    if stored.version == VERSION {
+                        stored_body_hashes.insert(stored.transfer.as_ref().compute_body_hash());
+                    }
                     is_terminated = line.ends_with(b"\n");
                 }
             }
@@ -105,7 +210,7 @@ impl ReceiptAppender {
             return Ok(());
         }
         let mut line = serde_json::to_vec(&ReceiptLine {
-            version: FormatVersion,
+            version: VERSION,
             transfer,
             receipt,
         })?;

@@ -149,7 +149,11 @@ pub async fn reconcile_range(
         {
             positions.add_transfer(transfer);
             if let Some(comparison) = &mut comparison {
-                comparison.add_transfer(block.link.slot, transfer)?;
+                comparison.add_transfer(
+                    block.block.get_header(),
+                    transfer,
+                    network.genesis.get_parameters(),
+                )?;
             }
         }
     }

@@ -27,6 +27,8 @@ pub enum RowStatus {
     Finalized,
     /// As `Finalized`, in a slot that was final before this submission began.
     AlreadyFinalized,
+    /// An equal transfer with this id took effect before the row's date, and the row was not paid again.
+    PaidBeforeDate,
     /// The id is finalized with other content.
     Conflict,
     /// The transfer can no longer take effect.
@@ -37,7 +39,9 @@ pub enum RowStatus {
     Pending,
     /// The validators have no record of the id.
     Unknown,
-    /// This run stopped before the row.
+    /// No validator can tell whether the transfer took effect.
+    Indeterminate,
+    /// This run stopped before the row, or its date has not come.
     NotSent,
 }
 
@@ -47,11 +51,13 @@ impl RowStatus {
         match self {
             Self::Finalized => "finalized",
             Self::AlreadyFinalized => "already_finalized",
+            Self::PaidBeforeDate => "paid_before_date",
             Self::Conflict => "conflict",
             Self::Expired => "expired",
             Self::Rejected => "rejected",
             Self::Pending => "pending",
             Self::Unknown => "unknown",
+            Self::Indeterminate => "indeterminate",
             Self::NotSent => "not_sent",
         }
     }
@@ -106,6 +112,25 @@ impl RowResult {
     }
 }
 
+/// The error of a command whose transfers may still take effect.
+#[derive(Debug)]
+pub struct OutcomeOpen(pub String);
+
+impl OutcomeOpen {
+    /// The exit status of such a command.
+    pub const EXIT_STATUS: u8 = 3;
+}
+
+impl std::fmt::Display for OutcomeOpen {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            formatter,
+            "{}; the outcome is open, so retry under the same ids and do not pay in another way",
+            self.0
+        )
+    }
+}
+
 /// The optional result files.
 #[derive(Clone, Debug, Default)]
 pub struct ResultPaths {
@@ -127,9 +152,13 @@ pub struct Summary {
 impl Summary {
     /// Returns whether a row may still be paid, so that the command has to be run again.
     pub fn has_open_rows(&self) -> bool {
-        [RowStatus::Pending, RowStatus::NotSent]
-            .iter()
-            .any(|status| self.counts.contains_key(status))
+        [
+            RowStatus::Pending,
+            RowStatus::Indeterminate,
+            RowStatus::NotSent,
+        ]
+        .iter()
+        .any(|status| self.counts.contains_key(status))
     }
 
     /// Returns the number of rows that no receipt proves.

@@ -6,14 +6,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
-use delmora_client::{Client, ClientConfig, Error, Resolution};
-use delmora_types::{MemberId, SecretKey, Slot, Transfer};
+use delmora_client::{Client, ClientConfig, Error, Finality, LookupKey, Resolution, sign_transfer};
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{MemberId, Parameters, Receipt, SecretKey, Slot, Transfer};
 use futures_util::{StreamExt, stream};
 
 use crate::amount::Totals;
-use crate::input::{Column, Row};
+use crate::input::{Column, Row, compute_expiry_ms};
 use crate::network::Network;
-use crate::results::{ResultWriter, RowResult, RowStatus, Summary};
+use crate::range::TimeMs;
+use crate::results::{OutcomeOpen, ResultWriter, RowResult, RowStatus, Summary};
+use crate::status::{build_expired_result, compare_payment};
 
 const CHUNK_ROW_COUNT: usize = 1000;
 /// About 1.5 s of full blocks, which keeps the chain busy without queueing the whole file.
@@ -29,6 +32,10 @@ pub fn write_rows(rows: &[Row], mut writer: impl Write) -> Result<()> {
                     column.format_value(row.unsigned.as_ref()),
                 )
             })
+            .chain(
+                row.date_ms
+                    .map(|date_ms| (Column::Date.get_name(), TimeMs(date_ms).to_string().into())),
+            )
             .collect();
         writeln!(writer, "{}", serde_json::to_string(&fields)?)?;
     }
@@ -81,9 +88,20 @@ pub async fn submit_rows(
         .get_finalized_slot()
         .await
         .context("nothing was sent")?;
-    let rows = skip_finalized_rows(&client, rows, &mut writer)
+    let rows = select_payable_rows(&client, rows, &mut writer)
         .await
         .context("nothing was sent")?;
+    (send_rows(&client, &keys, &rows, start_slot, writer).await)
+        .with_context(|| OutcomeOpen("the submission is incomplete".into()))
+}
+
+async fn send_rows(
+    client: &Client,
+    keys: &Arc<HashMap<MemberId, SecretKey>>,
+    rows: &[&Row],
+    start_slot: Slot,
+    mut writer: ResultWriter,
+) -> Result<Summary> {
     let has_timed_out = AtomicBool::new(false);
     let process_chunk = async |chunk: &[&Row]| {
         if has_timed_out.load(Ordering::Relaxed) {
@@ -92,7 +110,7 @@ pub async fn submit_rows(
                 .map(|_| RowResult::new(RowStatus::NotSent, "an earlier row timed out"))
                 .collect());
         }
-        let results = submit_chunk(&client, &keys, chunk, start_slot).await?;
+        let results = submit_chunk(client, keys, chunk, start_slot).await?;
         has_timed_out.fetch_or(
             results
                 .iter()
@@ -113,31 +131,69 @@ pub async fn submit_rows(
     writer.finish()
 }
 
-/// Reports the rows that are finalized with equal content, and returns the others in file order.
-async fn skip_finalized_rows<'a>(
+/// Reports the rows that are paid or whose date has not come, and returns the others in file order.
+async fn select_payable_rows<'a>(
     client: &Client,
     rows: &'a [Row],
     writer: &mut ResultWriter,
 ) -> Result<Vec<&'a Row>> {
-    if let [row] = rows {
-        return Ok(vec![row]);
+    let (now_ms, parameters) = (get_unix_time_ms(), client.get_genesis().get_parameters());
+    let (early_rows, mut rows): (Vec<_>, _) =
+        rows.iter().partition(|row| row.date_ms > Some(now_ms));
+    for row in early_rows {
+        let date = TimeMs(row.date_ms.unwrap_or_default());
+        let reason = format!(
+            "its date, {date}, has not come; a date without a time and offset means 00:00 UTC"
+        );
+        writer.write_result(
+            row.line,
+            &row.reference,
+            row.get_key(),
+            RowResult::new(RowStatus::NotSent, reason),
+        )?;
     }
-    let keys: Vec<_> = rows.iter().map(Row::get_key).collect();
-    let mut changed_indices = Vec::new();
-    let report_row = |index: usize, transfer: Transfer, finality| {
-        let row = &rows[index];
-        // One receipt does not prove a conflict, so a changed row is submitted for f+1 answers.
-        if transfer.as_ref().get_body() != row.unsigned.as_ref().get_body() {
-            changed_indices.push(index);
-            return Ok(());
+    rows = skip_paid_rows(client, rows, Row::get_lookup_key, writer).await?;
+    // The ledger would pay a row again under a date more than a window later; only history knows it.
+    if now_ms > parameters.genesis_time_ms + parameters.get_deduplication_window_ms() {
+        rows = skip_paid_rows(client, rows, |row| row.get_key().into(), writer).await?;
+    }
+    Ok(rows)
+}
+
+async fn skip_paid_rows<'a>(
+    client: &Client,
+    rows: Vec<&'a Row>,
+    get_key: fn(&Row) -> LookupKey,
+    writer: &mut ResultWriter,
+) -> Result<Vec<&'a Row>> {
+    let parameters = client.get_genesis().get_parameters();
+    let keys: Vec<_> = rows.iter().copied().map(get_key).collect();
+    let mut resent_indices = Vec::new();
+    let report_row = |index: usize, transfer: Transfer, finality: Finality| {
+        let row = rows[index];
+        let is_extensible = transfer.as_ref().is_same_payment(row.unsigned.as_ref())
+            && can_extend_retention(row, &finality.receipt, parameters);
+        let mut result = compare_payment(row, transfer, finality, parameters);
+        if result.status == RowStatus::Finalized {
+            if is_extensible {
+                resent_indices.push(index);
+                return Ok(());
+            }
+            result.status = RowStatus::AlreadyFinalized;
         }
-        let result = RowResult::from_finality(RowStatus::AlreadyFinalized, transfer, finality);
-        writer.write_result(row.line, &row.reference, keys[index], result)
+        writer.write_result(row.line, &row.reference, row.get_key(), result)
     };
     let mut indices = client.find_finalized_transfers(&keys, report_row).await?;
-    indices.extend(changed_indices);
+    indices.extend(resent_indices);
     indices.sort_unstable();
-    Ok(indices.into_iter().map(|index| &rows[index]).collect())
+    Ok(indices.into_iter().map(|index| rows[index]).collect())
+}
+
+/// Returns whether a paid row now has a deadline past its id's retention, while enough of that
+/// remains to send it as a duplicate. The ledger then remembers the id through the new deadline (R7).
+fn can_extend_retention(row: &Row, receipt: &Receipt, parameters: &Parameters) -> bool {
+    !receipt.covers_deadline(row.unsigned.as_ref(), parameters)
+        && get_unix_time_ms() < compute_expiry_ms(receipt.header.timestamp_ms, 0, parameters)
 }
 
 async fn submit_chunk(
@@ -146,56 +202,65 @@ async fn submit_chunk(
     rows: &[&Row],
     start_slot: Slot,
 ) -> Result<Vec<RowResult>> {
-    let (network_id, keys) = (client.get_genesis().get_network_id(), keys.clone());
-    let rows: Vec<Row> = rows.iter().copied().cloned().collect();
-    let sign_row = move |row: Row| {
-        let body = row.unsigned.as_ref().to_body();
-        body.sign(&network_id, &keys[&body.debtor_member])
+    let (genesis, keys) = (client.get_genesis().clone(), keys.clone());
+    let unsigned: Vec<_> = rows.iter().map(|row| row.unsigned.clone()).collect();
+    let sign_row = move |unsigned: Transfer| {
+        let unsigned = unsigned.as_ref();
+        sign_transfer(
+            unsigned.to_body(),
+            &genesis,
+            &keys[&unsigned.get_debtor_member()],
+        )
     };
-    let transfers = tokio::task::spawn_blocking(|| {
-        rows.into_iter()
-            .map(sign_row)
-            .collect::<Result<Vec<_>, _>>()
-    })
-    .await??;
+    let transfers =
+        tokio::task::spawn_blocking(|| unsigned.into_iter().map(sign_row).collect::<Vec<_>>())
+            .await?;
+    let start_submission =
+        |transfer: Transfer| (client.submit_transfer(transfer.clone()), transfer);
     let submissions: Vec<_> = transfers
-        .iter()
-        .map(|transfer| client.submit_transfer(transfer.clone()))
+        .into_iter()
+        .map(|signed| signed.map(start_submission))
         .collect();
-    let mut results = Vec::with_capacity(transfers.len());
-    for (transfer, submission) in transfers.into_iter().zip(submissions) {
-        results.push(convert_resolution(transfer, submission.await, start_slot));
+    let parameters = client.get_genesis().get_parameters();
+    let mut results = Vec::with_capacity(rows.len());
+    for (row, submission) in rows.iter().zip(submissions) {
+        let mut result = match submission {
+            Ok((resolution, transfer)) => {
+                convert_resolution(row, transfer, resolution.await, parameters)
+            }
+            Err(error) => RowResult::new(RowStatus::Rejected, error.to_string()),
+        };
+        if result.status == RowStatus::Finalized && result.slot <= Some(start_slot) {
+            result.status = RowStatus::AlreadyFinalized;
+        }
+        results.push(result);
     }
     Ok(results)
 }
 
 fn convert_resolution(
+    row: &Row,
     transfer: Transfer,
     resolution: Result<Resolution, Error>,
-    start_slot: Slot,
+    parameters: &Parameters,
 ) -> RowResult {
     match resolution {
-        Ok(Resolution::Finalized(finality)) => {
-            let status = if finality.slot <= start_slot {
-                RowStatus::AlreadyFinalized
-            } else {
-                RowStatus::Finalized
-            };
-            let transfer = finality.applied_transfer.clone().unwrap_or(transfer);
-            RowResult::from_finality(status, transfer, finality)
+        Ok(Resolution::Finalized(mut finality)) => {
+            let applied = finality.applied_transfer.take().unwrap_or(transfer);
+            compare_payment(row, applied, finality, parameters)
         }
         Ok(Resolution::Conflict) => RowResult::new(
             RowStatus::Conflict,
             "this id is finalized with other content, which `delmora transfer status` shows",
         ),
-        Ok(Resolution::Expired) => RowResult::new(
-            RowStatus::Expired,
-            format!(
-                "expires_at_ms {} has passed",
-                transfer.as_ref().get_expires_at_ms()
-            ),
-        ),
+        Ok(Resolution::Expired) => {
+            let deadline_ms = transfer
+                .as_ref()
+                .get_deadline_ms(parameters.get_deduplication_window_ms());
+            build_expired_result(deadline_ms.unwrap_or_default())
+        }
         Ok(Resolution::Rejected { reason }) => RowResult::new(RowStatus::Rejected, reason),
+        Err(Error::Indeterminate { reason }) => RowResult::new(RowStatus::Indeterminate, reason),
         Err(error) => RowResult::new(RowStatus::Pending, error.to_string()),
     }
 }

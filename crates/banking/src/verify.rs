@@ -19,7 +19,7 @@ use url::Url;
 pub use self::live::{ValidatorCheck, compare_validators};
 pub use self::receipts::{ReceiptReport, verify_receipts};
 use self::source::{Item, Source};
-use crate::export::Coverage;
+use crate::export::{Coverage, EXPORT_VERSION};
 use crate::output::create_progress_bar;
 
 /// What the audit of one data directory or export established.
@@ -138,6 +138,11 @@ impl<'a> Audit<'a> {
                 self.current = Some(block);
             }
             Some(Item::Trailer(trailer)) => {
+                let version = trailer.export_version;
+                ensure!(
+                    (1..=EXPORT_VERSION).contains(&version),
+                    "export_version {version} is not supported"
+                );
                 self.chain.verify_evidence(&trailer.evidence)?;
                 ensure!(
                     self.source.read_item()?.is_none(),

@@ -5,6 +5,7 @@ pub mod reconcile;
 pub mod transfer;
 pub mod verify;
 
+use std::fmt::{Debug, Display};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -15,20 +16,6 @@ use delmora_banking::input::InputOptions;
 use delmora_banking::network::Network;
 use delmora_banking::range::{Range, TimeMs};
 use delmora_types::{Genesis, MemberId, Slot};
-
-/// The error of a command whose transfers may still take effect. It has its own exit status.
-#[derive(Debug)]
-pub struct OutcomeOpen(String);
-
-impl OutcomeOpen {
-    pub const EXIT_STATUS: u8 = 3;
-}
-
-impl std::fmt::Display for OutcomeOpen {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str(&self.0)
-    }
-}
 
 #[derive(Args)]
 #[command(next_help_heading = "Network")]
@@ -79,6 +66,11 @@ struct InputArguments {
     /// The paying member [default: the configured key's member, or a devnet's first].
     #[arg(long, value_name = "ID")]
     member: Option<u32>,
+    /// The file's date, unless it has a date column: 2027-01-06 (UTC) or 2027-01-06T09:00:00+01:00.
+    ///
+    /// Nothing is sent before it, and it fixes the deadline. With the same date, no row is ever paid twice.
+    #[arg(long)]
+    date: Option<TimeMs>,
     /// The unique name of a file whose rows have no id, such as payroll-2027-01.
     #[arg(long, value_name = "NAME")]
     batch_id: Option<String>,
@@ -101,6 +93,7 @@ impl InputArguments {
     fn into_options(self, network: &Network) -> InputOptions {
         InputOptions {
             member: self.member.map(MemberId).or(network.get_default_member()),
+            date_ms: self.date.map(|date| date.0),
             batch_id: self.batch_id,
             decimal_separator: self.decimal_separator,
             encoding: self.encoding,
@@ -143,12 +136,12 @@ impl RangeArguments {
 /// Runs `work` on a new runtime. SIGINT drops it, which removes incomplete output files, and fails with `interrupt_message`.
 fn run_until_interrupt<T>(
     work: impl Future<Output = Result<T>>,
-    interrupt_message: &str,
+    interrupt_message: impl Display + Debug + Send + Sync + 'static,
 ) -> Result<T> {
     tokio::runtime::Runtime::new()?.block_on(async {
         tokio::select! {
             biased;
-            _ = tokio::signal::ctrl_c() => bail!("{interrupt_message}"),
+            _ = tokio::signal::ctrl_c() => bail!(interrupt_message),
             result = work => result,
         }
     })

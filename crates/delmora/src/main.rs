@@ -15,6 +15,7 @@ mod validator;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use delmora_banking::results::OutcomeOpen;
 
 /// Byzantine fault tolerant agreement for the Delmora Settlement Network.
 #[derive(Parser)]
@@ -65,8 +66,8 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            if error.is::<banking::OutcomeOpen>() {
-                banking::OutcomeOpen::EXIT_STATUS.into()
+            if error.is::<OutcomeOpen>() {
+                OutcomeOpen::EXIT_STATUS.into()
             } else {
                 ExitCode::FAILURE
             }

@@ -7,7 +7,7 @@ use uuid::Uuid;
 
 use super::InputOptions;
 
-/// A CSV column or JSON key. All but `Amount` are fields of the transfer body.
+/// A CSV column or JSON key. All but `Amount` and `Date` are fields of the transfer body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 
 pub enum Column {
@@ -22,11 +22,13 @@ pub enum Column {
     Remittance,
     /// The amount in major units, such as `12.50`.
     Amount,
+    /// The first day or instant at which the row may be sent.
+    Date,
 }
 
 impl Column {
     /// Every column, in declaration order.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::DebtorMember,
         Self::Id,
         Self::CreditorMember,
@@ -37,13 +39,14 @@ impl Column {
         Self::CreditorAccount,
         Self::Remittance,
         Self::Amount,
+        Self::Date,
     ];
 
     /// Iterates over the columns that are fields of the transfer body.
     pub fn iter_body_fields() -> impl Iterator<Item = Self> {
         Self::ALL
             .into_iter()
-            .filter(|column| *column != Self::Amount)
+            .filter(|column| !matches!(column, Self::Amount | Self::Date))
     }
 
     /// Returns the name in headers and messages.
@@ -59,6 +62,7 @@ impl Column {
             Self::CreditorAccount => "creditor_account",
             Self::Remittance => "remittance",
             Self::Amount => "amount",
+            Self::Date => "date",
         }
     }
 
@@ -74,6 +78,7 @@ impl Column {
             Self::DebtorAccount => transfer.get_debtor_account().into(),
             Self::CreditorAccount => transfer.get_creditor_account().into(),
             Self::Remittance => transfer.get_remittance().into(),
+            Self::Date => "".into(),
         }
     }
 

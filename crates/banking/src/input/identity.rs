@@ -54,12 +54,18 @@ pub(super) fn check_leading_zeros(text: &str) -> Result<(), String> {
 /// Derives ids from content. Identical rows are numbered, so each is paid once in any row order.
 #[derive(Default)]
 pub(super) struct ContentIds {
-    occurrence_counts: HashMap<Hash, u64>,
+    /// The number of rows with each content, and their date.
+    occurrences: HashMap<Hash, (u64, Option<u64>)>,
 }
 
 impl ContentIds {
     /// The expiry is left out, so extending it never creates a second transfer.
-    pub fn derive_id(&mut self, body: &TransferBody, batch_id: &str) -> [u8; 16] {
+    pub fn derive_id(
+        &mut self,
+        body: &TransferBody,
+        batch_id: &str,
+        date_ms: Option<u64>,
+    ) -> Result<[u8; 16], String> {
         let mut content = Vec::with_capacity(256);
         content.extend(body.debtor_member.0.to_be_bytes());
         content.extend(body.creditor_member.0.to_be_bytes());
@@ -76,12 +82,17 @@ impl ContentIds {
             content.extend(text.as_bytes());
         }
         let content_hash = Hash::compute(&[&content]);
-        let occurrence_count = self.occurrence_counts.entry(content_hash).or_default();
+        let (occurrence_count, first_date_ms) =
+            self.occurrences.entry(content_hash).or_insert((0, date_ms));
+        // Reordering such rows would give a paid id a later deadline.
+        if *first_date_ms != date_ms {
+            return Err("an earlier row differs only in its date; add an id column".into());
+        }
         *occurrence_count += 1;
-        build_uuid(&Hash::compute_in_domain(
+        Ok(build_uuid(&Hash::compute_in_domain(
             "delmora/v1/content-id",
             &[&content_hash.0, &occurrence_count.to_be_bytes()],
-        ))
+        )))
     }
 }
 

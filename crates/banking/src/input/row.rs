@@ -7,6 +7,7 @@ use delmora_types::currency::{check_currency_code, get_decimal_count};
 use delmora_types::{Genesis, MemberId, Signature, TransferBody, TransferKey};
 use uuid::Uuid;
 
+use super::date::{compute_expiry_ms, parse_date};
 use super::identity::{
     ContentIds, check_leading_zeros, is_rewritable, is_scientific_notation, parse_id,
 };
@@ -134,7 +135,14 @@ impl<'a> RowCollector<'a> {
             self.columns.insert(column);
         }
         let mut body = self.parse_body(&fields)?;
-        body.id = self.determine_id(&fields, &body)?;
+        let date_ms = fields
+            .parse_optional(Column::Date, parse_date)?
+            .or(self.options.date_ms);
+        body.id = self.determine_id(&fields, &body, date_ms)?;
+        if let Some(date_ms) = date_ms {
+            body.expires_at_ms =
+                compute_expiry_ms(date_ms, body.expires_at_ms, self.genesis.get_parameters());
+        }
         let unsigned = body
             .with_signature(Signature([0; 64]))
             .map_err(|error| error.to_string())?;
@@ -147,6 +155,7 @@ impl<'a> RowCollector<'a> {
         self.rows.push(Row {
             line,
             reference: fields.get_text(Column::Id).into(),
+            date_ms,
             unsigned,
         });
         Ok(())
@@ -300,6 +309,7 @@ impl<'a> RowCollector<'a> {
         &mut self,
         fields: &Fields<'_>,
         body: &TransferBody,
+        date_ms: Option<u64>,
     ) -> Result<[u8; 16], String> {
         let id = fields.parse_optional(Column::Id, |text| self.parse_reference(text))?;
         if *self.has_ids.get_or_insert(id.is_some()) != id.is_some() {
@@ -317,9 +327,8 @@ impl<'a> RowCollector<'a> {
                 "{name}: a spreadsheet would rewrite {text:?}, and the saved row would be paid again; add an id column"
             ));
         }
-        Ok(self
-            .content_ids
-            .derive_id(body, self.options.batch_id.as_deref().unwrap_or_default()))
+        let batch_id = self.options.batch_id.as_deref().unwrap_or_default();
+        self.content_ids.derive_id(body, batch_id, date_ms)
     }
 }
 

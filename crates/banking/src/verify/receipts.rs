@@ -7,20 +7,22 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use delmora_client::ProofVerifier;
-use delmora_types::Genesis;
+use delmora_types::{Fingerprints, Genesis, GenesisVerifier};
 
 use crate::amount::Totals;
 use crate::export::{write_csv_header, write_csv_rows};
-use crate::receipt_file::{ReceiptLine, iter_receipt_lines};
+use crate::receipt_file::{ReceiptParser, StoredReceipt, iter_receipt_lines};
 use crate::results::{MAX_LISTED_ROW_COUNT, describe_content, describe_key};
 
 /// What a receipts file proves.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ReceiptReport {
-    /// The number of distinct payments.
+    /// The number of distinct payments that are proved to have taken effect.
     pub transfer_count: u64,
     /// The number of lines that repeat one of them.
     pub repeat_count: u64,
+    /// The number of other transfers, whose version 1 receipts prove only their inclusion.
+    pub inclusion_only_count: usize,
     /// The sum of the distinct payments.
     pub totals: Totals,
     /// Descriptions of the first payments.
@@ -33,19 +35,35 @@ pub fn verify_receipts(
     path: &Path,
     mut listing: Option<&mut dyn Write>,
 ) -> Result<ReceiptReport> {
-    let verifier = ProofVerifier::new(genesis.clone());
+    let (verifier, signatures) = (
+        ProofVerifier::new(genesis.clone()),
+        GenesisVerifier::new(genesis),
+    );
     listing.as_mut().map(write_csv_header).transpose()?;
-    let (mut report, mut payments) = (ReceiptReport::default(), HashSet::new());
-    for item in iter_receipt_lines(&File::open(path)?) {
-        let (number, line) = item?;
-        let ReceiptLine {
-            transfer, receipt, ..
-        } = verify_line(&verifier, &line).with_context(|| format!("line {number}"))?;
-        let transfer = transfer.as_ref();
-        if !payments.insert(transfer.compute_body_hash()) {
+    let (mut report, mut parser) = (ReceiptReport::default(), ReceiptParser::default());
+    let (mut applied, mut included) = (HashSet::new(), HashSet::new());
+    let mut verify_line = |line: &[u8]| {
+        let (transfer, receipt) = parser.parse_line(line)?;
+        let Fingerprints { exact, undated } = Fingerprints::compute(transfer.as_ref());
+        let receipt = match receipt {
+            StoredReceipt::Effect(receipt) => receipt,
+            StoredReceipt::Inclusion {
+                proof,
+                header,
+                certificate,
+            } => {
+                proof.verify(transfer.as_ref(), &header)?;
+                certificate.check_header(&header)?;
+                included.insert(undated);
+                return Ok(certificate.verify(genesis, &signatures)?);
+            }
+        };
+        verifier.verify_receipt(&transfer, &receipt)?;
+        if !applied.insert((exact, undated)) {
             report.repeat_count += 1;
-            continue;
+            return Ok(());
         }
+        let transfer = transfer.as_ref();
         report.transfer_count += 1;
         report.totals.add_transfer(transfer);
         if report.details.len() < MAX_LISTED_ROW_COUNT {
@@ -59,13 +77,19 @@ pub fn verify_receipts(
             write_csv_rows(&receipt.header, [transfer], &mut row)?;
             listing.write_all(&row)?;
         }
+        anyhow::Ok(())
+    };
+    for item in iter_receipt_lines(&File::open(path)?) {
+        let (number, line) = item?;
+        verify_line(&line).with_context(|| format!("line {number}"))?;
     }
-    ensure!(report.transfer_count > 0, "the file has no receipts");
+    ensure!(
+        applied.len() + included.len() > 0,
+        "the file has no receipts"
+    );
+    for (_, undated) in &applied {
+        included.remove(undated);
+    }
+    report.inclusion_only_count = included.len();
     Ok(report)
-}
-
-fn verify_line(verifier: &ProofVerifier, line: &[u8]) -> Result<ReceiptLine> {
-    let line: ReceiptLine = serde_json::from_slice(line)?;
-    verifier.verify_receipt(&line.transfer, &line.receipt)?;
-    Ok(line)
 }

@@ -321,6 +321,53 @@ fn spreadsheet_rules_do_not_apply_to_arguments() {
     }
 }
 
+/// A later deadline for the same date would let an old file be paid again.
+#[test]
+fn the_date_fixes_the_deadline() {
+    const DATE_MS: u64 = 1_799_971_200_000;
+    const HOUR_MS: u64 = 3_600_000;
+    let parse_expiry = |rows: &str| {
+        let text = format!("date;expires_at_ms;creditor_member;amount;currency\n{rows};1;5;EUR");
+        TransferFile::parse(text.as_bytes(), &GENESIS, &get_batch_options("january"))
+            .map(|file| file.rows[0].unsigned.as_ref().get_expires_at_ms())
+            .map_err(|error| error.to_string())
+    };
+    for date in [
+        "2027-01-15",
+        "2027-01-15T09:00:00+09:00",
+        "2027/01/15",
+        "20270115",
+        "2027-01-15 00:00:00",
+        "15.01.2027",
+        "15/01/2027",
+        "1/15/2027",
+        "15-Jan-2027",
+        "January 15, 2027",
+    ] {
+        assert_eq!(
+            parse_expiry(&format!("{date};")),
+            Ok(DATE_MS + 63 * HOUR_MS),
+            "{date}"
+        );
+    }
+    for (stated_hours, expected_hours) in [(1, 1), (72, 72), (73, 63)] {
+        let row = format!("2027-01-15;{}", DATE_MS + stated_hours * HOUR_MS);
+        assert_eq!(parse_expiry(&row), Ok(DATE_MS + expected_hours * HOUR_MS));
+    }
+    for (rows, expected) in [
+        ("01/02/2027;", "ambiguous; write 2027-02-01 or 2027-01-02"),
+        ("15/01/27;", "expected a time with an offset"),
+        ("2027-01-15T09:00;", "expected a time with an offset"),
+        (
+            "2027-01-15;;1;5;EUR\n2027-02-15;",
+            "line 3: an earlier row differs only in its date",
+        ),
+    ] {
+        let error = parse_expiry(rows).unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
 proptest::proptest! {
     #[test]
     fn arbitrary_rows_yield_transfers_or_an_error(rows in "([0-2]|EUR|[,;\"\n\r .é{}]){0,40}") {

@@ -5,15 +5,20 @@ mod payments;
 mod samples;
 mod settlement;
 
+use std::sync::LazyLock;
+
 use delmora_banking::input::{InputOptions, TransferFile};
 use delmora_banking::network::Network;
 use delmora_client::ClientConfig;
 use delmora_client::mock::MockNetwork;
 use delmora_types::{Genesis, MemberId};
 
+static DATE_MS: LazyLock<u64> = LazyLock::new(|| delmora_types::clock::get_unix_time_ms() - 60_000);
+
 fn get_default_options() -> InputOptions {
     InputOptions {
         member: Some(MemberId(0)),
+        date_ms: Some(*DATE_MS),
         ..InputOptions::default()
     }
 }

@@ -7,7 +7,8 @@ use delmora_banking::status::look_up_rows;
 use delmora_banking::submit::submit_rows;
 use delmora_banking::verify::verify_receipts;
 use delmora_client::mock::Behavior;
-use delmora_types::Slot;
+use delmora_client::{Lookup, sign_transfer};
+use delmora_types::{ReceiptBuilder, Slot};
 
 use super::*;
 
@@ -331,4 +332,92 @@ async fn a_batch_may_be_resumed_or_extended_but_not_edited() {
             Some(expected) => assert!(result.unwrap_err().to_string().starts_with(expected)),
         }
     }
+}
+
+#[tokio::test]
+async fn a_paid_row_with_a_later_expiry_is_already_paid() {
+    let (_mock, network) = start_network().await;
+    let directory = tempfile::tempdir().unwrap();
+    for (hours, expected) in [(1, RowStatus::Finalized), (2, RowStatus::AlreadyFinalized)] {
+        let path = directory.path().join(hours.to_string());
+        let paths = ResultPaths {
+            results: None,
+            receipts: Some(path.clone()),
+        };
+        let text = format!(
+            "id,creditor_member,amount,currency,expires_at_ms\nA,1,5,EUR,{}",
+            *DATE_MS + hours * 3_600_000
+        );
+        let summary = submit_text(&network, &text, &paths).await.unwrap();
+        assert_eq!(summary.counts, BTreeMap::from([(expected, 1)]));
+        assert_eq!(
+            verify_receipts(&network.genesis, &path, None)
+                .unwrap()
+                .transfer_count,
+            1
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_batch_id_that_is_reused_with_a_later_date_does_not_succeed() {
+    let (_mock, network) = start_network().await;
+    let (text, paths) = (
+        "creditor_member,amount,currency\n1,5,EUR",
+        ResultPaths::default(),
+    );
+    submit_text(&network, text, &paths).await.unwrap();
+    let options = InputOptions {
+        date_ms: Some(*DATE_MS + 86_400_000),
+        ..get_batch_options("january")
+    };
+    let rows = TransferFile::parse(text.as_bytes(), &network.genesis, &options)
+        .unwrap()
+        .rows;
+    let summary = look_up_rows(&network, &rows, ResultWriter::create(&paths, 1).unwrap())
+        .await
+        .unwrap();
+    assert_eq!(
+        summary.counts,
+        BTreeMap::from([(RowStatus::PaidBeforeDate, 1)])
+    );
+    assert_eq!(summary.count_unfinalized(), 1);
+}
+
+#[tokio::test]
+async fn only_the_applied_body_of_an_id_has_a_valid_receipt() {
+    let (mock, network) = start_network().await;
+    let transfers = ["1", "100000000"].map(|amount| {
+        let file = parse_text(
+            &network.genesis,
+            &format!("id,creditor_member,amount,currency\nA,1,{amount},EUR"),
+        );
+        sign_transfer(
+            file.rows[0].unsigned.as_ref().to_body(),
+            &network.genesis,
+            &network.member_keys[0].secret_key,
+        )
+        .unwrap()
+    });
+    let block = mock.finalize_transfers(&transfers).await;
+    let lookup = network
+        .start_client()
+        .unwrap()
+        .look_up_transfer(&transfers[0])
+        .await;
+    let Ok(Lookup::Finalized { finality, .. }) = lookup else {
+        panic!("{lookup:?}")
+    };
+    let verify_transfer = |index: usize| {
+        let paths = ReceiptBuilder::new(&block).build_paths(index).unwrap();
+        let receipt = paths.into_receipt(finality.receipt.slot_proof.clone());
+        let line =
+            serde_json::json!({"version": 2, "transfer": transfers[index], "receipt": receipt});
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, line.to_string()).unwrap();
+        verify_receipts(&network.genesis, file.path(), None)
+    };
+    assert_eq!(verify_transfer(0).unwrap().transfer_count, 1);
+    let error = format!("{:#}", verify_transfer(1).unwrap_err());
+    assert!(error.contains("did not apply this transfer"), "{error}");
 }

@@ -27,10 +27,10 @@ fn a_version_1_export_verifies() {
 }
 
 #[test]
-fn a_version_1_receipts_file_opens() {
+fn a_version_1_receipts_file_proves_only_inclusion() {
     let (directory, genesis) = load_sample("v1");
     let report = verify_receipts(&genesis, &directory.join("receipts.jsonl"), None).unwrap();
-    assert_eq!(report.transfer_count, 2);
+    assert_eq!((report.transfer_count, report.inclusion_only_count), (0, 2));
 }
 
 #[test]

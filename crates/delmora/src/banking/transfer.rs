@@ -6,12 +6,15 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use delmora_banking::batch_record::record_batch;
-use delmora_banking::input::{Column, InputOptions, TransferFile, parse_id};
-use delmora_banking::results::{ResultPaths, ResultWriter, RowStatus, Summary};
+use delmora_banking::input::{Column, InputOptions, TransferFile, compute_expiry_ms, parse_id};
+use delmora_banking::receipt_file::read_receipt_rows;
+use delmora_banking::results::{OutcomeOpen, ResultPaths, ResultWriter, RowStatus, Summary};
 use delmora_banking::{status, submit};
-use delmora_types::TransferKey;
+use delmora_client::{LookupKey, get_default_validity_ms};
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{Genesis, TransferKey};
 
-use super::{InputArguments, NetworkArguments, OutcomeOpen, run_until_interrupt};
+use super::{InputArguments, NetworkArguments, run_until_interrupt};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -26,7 +29,7 @@ pub enum Command {
 
 #[derive(Args)]
 pub struct SubmitArguments {
-    /// A CSV or JSON Lines file. Submitting it again never pays a row twice.
+    /// A CSV or JSON Lines file. Submitting it again with the same date never pays a row twice.
     #[arg(required_unless_present = "to", conflicts_with = "SingleTransfer")]
     file: Option<PathBuf>,
     /// Validates the input, prints its rows with their ids as JSON Lines and sends nothing.
@@ -65,19 +68,70 @@ struct SingleTransfer {
     /// A message to the receiver.
     #[arg(long, value_name = "TEXT")]
     remittance: Option<String>,
-    /// The Unix time after which the transfer cannot take effect [default: never].
+    /// The Unix time after which the transfer cannot take effect [default: from --date or the UUIDv7, else in 1 hour].
     #[arg(long, value_name = "MILLISECONDS")]
     expires_at_ms: Option<String>,
 }
 
+impl SingleTransfer {
+    /// Returns the transfer as a file of one row, and how to repeat exactly that transfer.
+    fn build_file(
+        mut self,
+        genesis: &Genesis,
+        options: &InputOptions,
+    ) -> Result<(TransferFile, String)> {
+        let id = self
+            .id
+            .get_or_insert_with(|| uuid::Uuid::now_v7().to_string());
+        ensure!(
+            !id.trim().is_empty(),
+            "--id is empty; expected a UUID or a reference"
+        );
+        let mut retry_hint = format!("pass --id {id}");
+        let mut file = self.parse_fields(genesis, options)?;
+        let window_ms = genesis.get_parameters().get_deduplication_window_ms();
+        if file.rows[0]
+            .unsigned
+            .as_ref()
+            .get_deadline_ms(window_ms)
+            .is_none()
+        {
+            let expires_at_ms = get_unix_time_ms() + get_default_validity_ms(genesis);
+            retry_hint += &format!(" --expires-at-ms {expires_at_ms}");
+            self.expires_at_ms = Some(expires_at_ms.to_string());
+            file = self.parse_fields(genesis, options)?;
+        }
+        Ok((file, retry_hint))
+    }
+
+    fn parse_fields(&self, genesis: &Genesis, options: &InputOptions) -> Result<TransferFile> {
+        let fields = [
+            (Column::Id, &self.id),
+            (Column::CreditorMember, &self.to),
+            (Column::Amount, &self.amount),
+            (Column::AmountMinor, &self.amount_minor),
+            (Column::Currency, &self.currency),
+            (Column::DebtorAccount, &self.debtor_account),
+            (Column::CreditorAccount, &self.creditor_account),
+            (Column::Remittance, &self.remittance),
+            (Column::ExpiresAtMs, &self.expires_at_ms),
+        ];
+        let fields = fields.map(|(column, value)| (column, value.as_deref().unwrap_or_default()));
+        TransferFile::from_fields(&fields, genesis, options)
+    }
+}
+
 #[derive(Args)]
 pub struct StatusArguments {
-    /// A file in the format of `submit`.
+    /// A file in the format of `submit`, or a receipts file.
     #[arg(required_unless_present = "id", conflicts_with = "id")]
     file: Option<PathBuf>,
     /// The UUID or reference of one transfer.
     #[arg(long)]
     id: Option<String>,
+    /// The expiry of that transfer. Like --date, it finds a transfer of any age.
+    #[arg(long, value_name = "MILLISECONDS", conflicts_with = "file")]
+    expires_at_ms: Option<u64>,
     #[command(flatten)]
     common: CommonArguments,
 }
@@ -106,12 +160,7 @@ pub fn run_command(command: Command) -> Result<()> {
     };
     println!("{summary}");
     let message = format!("transfers not finalized: {}", summary.count_unfinalized());
-    ensure!(
-        !summary.has_open_rows(),
-        OutcomeOpen(format!(
-            "{message}; some may still take effect, so do not pay them in another way"
-        ))
-    );
+    ensure!(!summary.has_open_rows(), OutcomeOpen(message));
     ensure!(summary.count_unfinalized() == 0, message);
     Ok(())
 }
@@ -128,36 +177,12 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
         is_lookup: false,
         ..common.input.into_options(&network)
     };
-    let id = single
-        .id
-        .unwrap_or_else(|| uuid::Uuid::now_v7().to_string());
-    ensure!(
-        !id.trim().is_empty(),
-        "--id is empty; expected a UUID or a reference"
-    );
-    let fields = [
-        (Column::Id, Some(&id)),
-        (Column::CreditorMember, single.to.as_ref()),
-        (Column::Amount, single.amount.as_ref()),
-        (Column::AmountMinor, single.amount_minor.as_ref()),
-        (Column::Currency, single.currency.as_ref()),
-        (Column::DebtorAccount, single.debtor_account.as_ref()),
-        (Column::CreditorAccount, single.creditor_account.as_ref()),
-        (Column::Remittance, single.remittance.as_ref()),
-        (Column::ExpiresAtMs, single.expires_at_ms.as_ref()),
-    ];
     let (file, retry_hint) = match &path {
         Some(path) => (
             TransferFile::read(path, &network.genesis, &options)?,
             "run the same command again".to_owned(),
         ),
-        None => {
-            let fields = fields.map(|(column, value)| (column, value.map_or("", String::as_str)));
-            (
-                TransferFile::from_fields(&fields, &network.genesis, &options)?,
-                format!("pass --id {id}"),
-            )
-        }
+        None => single.build_file(&network.genesis, &options)?,
     };
     submit::collect_secret_keys(&network, &file.rows)?;
     let description = format!(
@@ -183,13 +208,8 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
     eprintln!("{description}; to retry safely, {retry_hint}");
     let summary = run_until_interrupt(
         submit::submit_rows(&network, &file.rows, writer),
-        "interrupted",
-    )
-    .with_context(|| {
-        OutcomeOpen(format!(
-            "the submission is incomplete; to finish, {retry_hint}"
-        ))
-    })?;
+        OutcomeOpen("interrupted".into()),
+    )?;
     if path.is_some() && summary.counts.contains_key(&RowStatus::AlreadyFinalized) {
         eprintln!(
             "already_finalized rows were not paid again; to pay equal rows anew, give them new ids or a new --batch-id"
@@ -202,6 +222,7 @@ fn run_status(arguments: StatusArguments) -> Result<Summary> {
     let StatusArguments {
         file: path,
         id,
+        expires_at_ms,
         common,
     } = arguments;
     let network = common.network.load_network()?;
@@ -211,12 +232,12 @@ fn run_status(arguments: StatusArguments) -> Result<Summary> {
         receipts: common.receipts,
     };
     if let Some(path) = path {
-        let file = TransferFile::read(&path, &network.genesis, &options)?;
-        let writer = ResultWriter::create(&result_paths, file.rows.len())?;
-        return run_until_interrupt(
-            status::look_up_rows(&network, &file.rows, writer),
-            "interrupted",
-        );
+        let rows = match read_receipt_rows(&path)? {
+            Some(rows) => rows,
+            None => TransferFile::read(&path, &network.genesis, &options)?.rows,
+        };
+        let writer = ResultWriter::create(&result_paths, rows.len())?;
+        return run_until_interrupt(status::look_up_rows(&network, &rows, writer), "interrupted");
     }
     let reference = id.as_deref().unwrap_or_default().trim();
     let key = TransferKey {
@@ -225,6 +246,17 @@ fn run_status(arguments: StatusArguments) -> Result<Summary> {
             .context("--member is required, because the config file has no key_file")?,
         id: parse_id(reference, options.ignores_leading_zeros)
             .map_err(|reason| anyhow!("--id: {reason}"))?,
+    };
+    let apply_date = |date_ms| {
+        compute_expiry_ms(
+            date_ms,
+            expires_at_ms.unwrap_or(0),
+            network.genesis.get_parameters(),
+        )
+    };
+    let key = LookupKey {
+        key,
+        expires_at_ms: options.date_ms.map(apply_date).or(expires_at_ms),
     };
     run_until_interrupt(
         status::look_up_key(

@@ -99,11 +99,14 @@ fn print_receipt_report(genesis: &Genesis, path: &Path, output: Option<&Path>) -
     if report.repeat_count > 0 {
         println!("repeated lines, not counted: {}", report.repeat_count);
     }
-    println!("total: {}", report.totals);
-    println!(
-        "{}: valid receipts: {}",
-        path.display(),
-        report.transfer_count
+    if report.transfer_count > 0 {
+        println!("total: {}", report.totals);
+    }
+    let (name, count) = (path.display(), report.inclusion_only_count);
+    println!("{name}: valid receipts: {}", report.transfer_count);
+    ensure!(
+        count == 0,
+        "{name}: {count} transfers have version 1 receipts, which prove inclusion only, not that they took effect; replace them with `delmora transfer status {name} --receipts {name}`"
     );
     Ok(())
 }

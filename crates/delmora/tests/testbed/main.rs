@@ -8,4 +8,5 @@ mod devnet;
 mod full_disk;
 mod host_faults;
 mod operations;
+mod payments;
 mod support;

@@ -227,7 +227,8 @@ fn restored_backup_rejoins_above_a_floor_and_a_file_is_paid_once() {
         "id;creditor_member;amount;currency\r\nA;1;12,50;EUR\r\nB;1;3;JPY\r\n",
     )
     .unwrap();
-    let submit = format!("transfer submit payments.csv {BANK_FLAG}");
+    let date = jiff::Timestamp::now();
+    let submit = format!("transfer submit payments.csv --date {date} {BANK_FLAG}");
     assert_eq!(run_successfully(&bank, &submit), "finalized: 2\n");
     network.wait_for_slots(0, 10);
     assert!(validator.stop_with(Signal::SIGTERM));

@@ -1,0 +1,50 @@
+//! The date of a transfer file, which fixes the deadline of its rows.
+//!
+//! The deadline is a stored format: a later one would let an old file be paid again.
+
+use delmora_types::Parameters;
+use jiff::civil::Date;
+
+use crate::range::TimeMs;
+
+/// The forms into which spreadsheets rewrite a date.
+const SPREADSHEET_FORMATS: [&str; 11] = [
+    "%Y/%m/%d",
+    "%Y%m%d",
+    "%Y-%m-%d 00:00:00",
+    "%d.%m.%Y",
+    "%d/%m/%Y",
+    "%m/%d/%Y",
+    "%d-%b-%Y",
+    "%d %b %Y",
+    "%d %B %Y",
+    "%b %d, %Y",
+    "%B %d, %Y",
+];
+
+/// Returns the expiry of a row dated `date_ms` whose own expiry is `stated_ms`, or 0 if it has none.
+///
+/// An eighth of the window remains for a clock that runs ahead of the chain.
+pub fn compute_expiry_ms(date_ms: u64, stated_ms: u64, parameters: &Parameters) -> u64 {
+    let window_ms = parameters.get_deduplication_window_ms();
+    if (1..=date_ms + window_ms).contains(&stated_ms) {
+        return stated_ms;
+    }
+    date_ms + window_ms - window_ms / 8
+}
+
+/// Parses a cell of the `date` column into Unix milliseconds.
+pub(super) fn parse_date(text: &str) -> Result<u64, String> {
+    let time = text.parse::<TimeMs>().or_else(|reason| {
+        let mut dates = SPREADSHEET_FORMATS
+            .iter()
+            .filter_map(|format| Date::strptime(format, text).ok())
+            .filter(|date| date.year() >= 1970);
+        let date = dates.next().ok_or_else(|| format!("{text:?}: {reason}"))?;
+        match dates.find(|other| *other != date) {
+            Some(other) => Err(format!("{text:?} is ambiguous; write {date} or {other}")),
+            None => date.to_string().parse(),
+        }
+    })?;
+    Ok(time.0)
+}

@@ -1,0 +1,82 @@
+//! The banking commands on a devnet whose deduplication window passes during the test.
+
+use std::fs;
+
+use jiff::{SignedDuration, Timestamp};
+
+use crate::support::*;
+
+const WINDOW: SignedDuration = SignedDuration::from_secs(20);
+
+#[test]
+fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
+    let directory = create_test_directory();
+    let directory = directory.path();
+    let arguments = format!("devnet --deduplication-window-ms {}", WINDOW.as_millis());
+    let devnet = BackgroundProcess::spawn_command(&mut build_command(directory, &arguments));
+    wait_until("the devnet is ready", || {
+        directory.join("devnet/devnet.json").exists().then_some(())
+    });
+    let assert_output = |arguments: &str, exit_status: i32, expected: &str| {
+        let output = build_command(directory, arguments).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(
+            output.status.code() == Some(exit_status) && text.contains(expected),
+            "delmora {arguments}: {}\n{text}",
+            output.status
+        );
+    };
+    let rows = "id,creditor_member,amount,currency\nA,1,5,EUR\nB,2,7,EUR\n";
+    fs::write(directory.join("paid.csv"), rows).unwrap();
+    fs::write(directory.join("extended.csv"), format!("{rows}C,1,9,EUR")).unwrap();
+    assert_output("transfer submit paid.csv", 1, "line 2 has no date");
+    assert_output(
+        "transfer submit paid.csv --date 2999-01-01",
+        3,
+        "not_sent: 2",
+    );
+
+    let date = Timestamp::now();
+    let submit = format!("transfer submit paid.csv --date {date}");
+    assert_eq!(run_successfully(directory, &submit), "finalized: 2\n");
+    // The margin lets the start of the open slots pass the retention of both ids.
+    let end = Timestamp::now() + WINDOW + WINDOW / 4;
+    assert_output(&submit, 0, "already_finalized: 2");
+    run_successfully(directory, &format!("blocks --follow --to-time {end}"));
+
+    assert_output(
+        &format!("{submit} --receipts receipts.jsonl"),
+        0,
+        "already_finalized: 2",
+    );
+    assert_output("verify --receipts receipts.jsonl", 0, "total: EUR 12.00");
+    assert_output("transfer status receipts.jsonl", 0, "finalized: 2");
+    assert_output(
+        &format!("transfer status --id A --date {date}"),
+        0,
+        "EUR 5.00 to member 1",
+    );
+    for command in ["submit", "status"] {
+        assert_output(
+            &format!("transfer {command} extended.csv --date {date}"),
+            1,
+            "finalized: 2\nexpired: 1",
+        );
+    }
+    assert_output(
+        &format!("transfer submit paid.csv --date {}", Timestamp::now()),
+        1,
+        "paid_before_date: 2",
+    );
+    assert_output(
+        &format!("reconcile --compare paid.csv --date {date}"),
+        0,
+        "gross EUR 12.00 in 2 transfers",
+    );
+    assert_output(
+        &format!("reconcile --compare paid.csv --date {end}"),
+        1,
+        "missing: 2, extra: 2",
+    );
+    assert!(devnet.stop_with(nix::sys::signal::Signal::SIGTERM));
+}
