@@ -197,27 +197,54 @@ fn check_bounds(range: &Range, finalized_slot: Slot) -> Result<()> {
 }
 
 /// Returns a slot below which every timestamp is before `from_time`, by bisection over certified headers.
-/// It gallops back from the tip, so that a recent time reads no block from a cold store.
 ///
 /// By S5, a block's timestamp is at least that of every block one window or more before it.
 async fn find_first_slot(client: &Client, from_time: TimeMs, finalized_slot: Slot) -> Result<Slot> {
-    let (mut before, mut after) = (0, finalized_slot.0 + 1);
-    while after - before > 1 {
-        let step = finalized_slot.0 + 2 - after;
-        let middle = before.midpoint(after).max(after.saturating_sub(step));
-        let timestamp_ms = client
-            .get_certified_block(Slot(middle))
-            .await?
-            .block
-            .get_header()
-            .timestamp_ms;
-        *(if timestamp_ms < from_time.0 {
-            &mut before
-        } else {
-            &mut after
-        }) = middle;
-    }
-    Ok(Slot(before)
-        .saturating_sub(client.get_genesis().get_parameters().window)
+    let is_before = async |slot| {
+        let certified = client.get_certified_block(slot).await?;
+        Ok(certified.block.get_header().timestamp_ms < from_time.0)
+    };
+    let window = client.get_genesis().get_parameters().window;
+    Ok(find_boundary(finalized_slot, is_before)
+        .await?
+        .saturating_sub(window)
         .next())
+}
+
+/// Returns slot 0 or one that `is_before`, whose successor is not. It gallops back from
+/// `last_slot` before it bisects, so that a recent boundary reads no block from a cold store.
+async fn find_boundary(
+    last_slot: Slot,
+    is_before: impl AsyncFn(Slot) -> Result<bool>,
+) -> Result<Slot> {
+    let (mut before, mut after) = (0, last_slot.0 + 1);
+    while after - before > 1 {
+        let step = last_slot.0 + 2 - after;
+        let probe = before.midpoint(after).max(after.saturating_sub(step));
+        if is_before(Slot(probe)).await? {
+            before = probe
+        } else {
+            after = probe
+        }
+    }
+    Ok(Slot(before))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_search_reads_at_most_twice_as_far_back_as_its_result() {
+        for boundary in 0..=1000 {
+            let is_before = async |slot: Slot| {
+                assert!(1000 - slot.0 <= 2 * (1000 - boundary));
+                Ok(slot.0 <= boundary)
+            };
+            assert_eq!(
+                find_boundary(Slot(1000), is_before).await.unwrap(),
+                Slot(boundary)
+            );
+        }
+    }
 }
