@@ -17,7 +17,7 @@ pub struct Arguments {
     /// The directory of `delmora devnet` or `delmora testbed deploy`.
     #[arg(long, default_value = "devnet")]
     dir: PathBuf,
-    /// The scenario whose load to run: a built-in name or a file. Its faults are ignored.
+    /// The scenario whose load to run: a built-in name or a file. Its faults are not injected.
     #[arg(long, default_value = "healthy")]
     scenario: String,
     /// Run only the banks whose home validator's index is I modulo K, or with --region, part I of K of that region's banks.

@@ -3,8 +3,30 @@
 use anyhow::Result;
 use clap::Args;
 use delmora_testbed::deployment::merge_tables;
-use delmora_testbed::load::{IdFormat, TransferSizes};
 use delmora_testbed::scenario::Scenario;
+use delmora_testbed::workload::{IdFormat, TransferSizes};
+
+/// Overrides of a scenario's times.
+#[derive(Args)]
+pub struct TimingOverrides {
+    /// Seconds of measured load.
+    #[arg(long, value_name = "SECONDS")]
+    duration: Option<u64>,
+    /// Seconds of load before the measurement.
+    #[arg(long, value_name = "SECONDS")]
+    warmup: Option<u64>,
+    /// Seconds after the last arrival or heal at which pending transfers count as unfinished.
+    #[arg(long, value_name = "SECONDS")]
+    drain_timeout: Option<u64>,
+}
+
+impl TimingOverrides {
+    pub fn apply_overrides(&self, scenario: &mut Scenario) {
+        scenario.duration_s = self.duration.unwrap_or(scenario.duration_s);
+        scenario.warmup_s = self.warmup.unwrap_or(scenario.warmup_s);
+        scenario.drain_timeout_s = self.drain_timeout.unwrap_or(scenario.drain_timeout_s);
+    }
+}
 
 /// Overrides of a scenario's load.
 #[derive(Args)]
@@ -13,19 +35,15 @@ pub struct LoadOverrides {
     /// Transfers per second, over all banks.
     #[arg(long, value_name = "R")]
     rate: Option<f64>,
-    /// Seconds of measured load.
-    #[arg(long, value_name = "SECONDS")]
-    duration: Option<u64>,
-    /// Seconds of load before the measurement.
-    #[arg(long, value_name = "SECONDS")]
-    warmup: Option<u64>,
+    #[command(flatten)]
+    timing: TimingOverrides,
     /// Number of banks.
     #[arg(long, value_name = "COUNT")]
     banks: Option<u32>,
     /// Wire size of every transfer.
     #[arg(long, value_name = "BYTES")]
     transfer_bytes: Option<usize>,
-    /// Use random transfer ids instead of UUIDv7.
+    /// Use random transfer ids, even if the scenario asks for UUIDv7.
     #[arg(long)]
     random_ids: bool,
     /// Make this validator every bank's first choice.
@@ -38,11 +56,10 @@ pub struct LoadOverrides {
 
 impl LoadOverrides {
     pub fn apply_overrides(&self, scenario: &mut Scenario) {
-        scenario.duration_s = self.duration.unwrap_or(scenario.duration_s);
-        scenario.warmup_s = self.warmup.unwrap_or(scenario.warmup_s);
+        self.timing.apply_overrides(scenario);
         let load = &mut scenario.load;
         load.rate = self.rate.unwrap_or(load.rate);
-        load.banks = self.banks.unwrap_or(load.banks);
+        load.set_bank_count(self.banks.unwrap_or(load.banks));
         load.transfer_bytes = self
             .transfer_bytes
             .map_or(load.transfer_bytes, TransferSizes::from_constant);

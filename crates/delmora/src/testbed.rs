@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
+use delmora_testbed::bench::{HostOptions, run_host};
 use delmora_testbed::deployment::{Deployment, DeploymentOptions, Placement, create_deployment};
 use delmora_testbed::devnet::DEFAULT_MEMBER_COUNT;
 use delmora_testbed::history::History;
@@ -14,12 +15,14 @@ use delmora_testbed::report::{Report, print_figures};
 use delmora_testbed::scenario::Scenario;
 use delmora_testbed::{Shard, run_until_signal};
 
-use crate::scenario_arguments::NetworkOverrides;
+use crate::scenario_arguments::{NetworkOverrides, TimingOverrides};
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Writes genesis, keys, API certificates and configs. Equal arguments yield identical files.
     Deploy(DeployArguments),
+    /// Runs this machine's validators through a scenario and records them, then serves until SIGINT or SIGTERM.
+    Run(RunArguments),
     /// Records one validator's finalization times, chain hashes and metrics until SIGINT or SIGTERM.
     Observe {
         #[command(flatten)]
@@ -57,9 +60,9 @@ pub struct DeployArguments {
     /// The Unix time at which slot 1 starts.
     #[arg(long)]
     genesis_time_ms: u64,
-    /// Number of member banks.
-    #[arg(long, default_value_t = DEFAULT_MEMBER_COUNT)]
-    members: u32,
+    /// Number of member banks [default: 201, or the scenario's if that is more].
+    #[arg(long)]
+    members: Option<u32>,
     /// The scenario whose parameters and validator config to use: a built-in name or a file.
     #[arg(long, default_value = "healthy")]
     scenario: String,
@@ -77,6 +80,32 @@ pub struct DeployArguments {
     api_port: u16,
     #[command(flatten)]
     network: NetworkOverrides,
+}
+
+#[derive(Args)]
+pub struct RunArguments {
+    /// The directory of `delmora testbed deploy`.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The indexes of this machine's validators, separated by commas.
+    #[arg(
+        long = "validator",
+        value_name = "INDEX",
+        required = true,
+        value_delimiter = ','
+    )]
+    validators: Vec<usize>,
+    /// A built-in name or a file. Its faults of processes are injected, and those of links are not.
+    #[arg(long, default_value = "healthy")]
+    scenario: String,
+    /// The Unix time at which the load starts.
+    #[arg(long)]
+    start_time_ms: u64,
+    /// The record file to create. Name it *.records.
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    #[command(flatten)]
+    timing: TimingOverrides,
 }
 
 #[derive(Args)]
@@ -117,7 +146,9 @@ fn run_deploy(arguments: DeployArguments) -> Result<()> {
         placements: arguments.placements,
         seed: arguments.seed,
         genesis_time_ms: arguments.genesis_time_ms,
-        member_count: arguments.members,
+        member_count: arguments
+            .members
+            .unwrap_or(DEFAULT_MEMBER_COUNT.max(scenario.load.get_member_count())),
         parameters: scenario.parameters,
         validator_config: scenario.validator_config,
         data_root: arguments.data_root,
@@ -142,6 +173,19 @@ fn run_report(arguments: &ReportArguments) -> Result<()> {
 pub fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Deploy(arguments) => run_deploy(arguments),
+        Command::Run(arguments) => {
+            let mut scenario = Scenario::load_by_name(&arguments.scenario)?;
+            arguments.timing.apply_overrides(&mut scenario);
+            let options = HostOptions {
+                executable: std::env::current_exe()?,
+                directory: arguments.dir,
+                validators: arguments.validators.into_iter().collect(),
+                scenario,
+                start_time_ms: arguments.start_time_ms,
+                record_file: arguments.output,
+            };
+            run_until_signal(async |stop| run_host(options, stop).await)
+        }
         Command::Observe { source, duration } => run_until_signal(async |stop| {
             let deployment = Deployment::load_directory(&source.dir)?;
             run_observer(

@@ -18,6 +18,7 @@ pub mod report;
 mod runtime;
 pub mod scenario;
 mod shard;
+pub mod workload;
 
 pub use runtime::{StopSignal, run_until_signal};
 pub use shard::Shard;

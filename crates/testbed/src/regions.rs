@@ -40,13 +40,10 @@ pub fn list_region_validators(validator_regions: &[String], region: &str) -> Vec
         .collect()
 }
 
-/// Returns the validator that `bank` uses first. Banks rotate over the regions, and over the
-/// validators inside each region.
-pub fn get_home_validator(validator_regions: &[String], bank: u32) -> usize {
-    let regions = list_distinct_regions(validator_regions);
-    let bank = bank as usize;
-    let candidates = list_region_validators(validator_regions, regions[bank % regions.len()]);
-    candidates[bank / regions.len() % candidates.len()]
+/// Returns the reference round trip between two regions, or `None` unless both are reference regions.
+pub fn get_round_trip_ms(first: &str, second: &str) -> Option<u64> {
+    let find_index = |name| REGIONS.iter().position(|region| *region == name);
+    Some(ROUND_TRIP_MS[find_index(first)?][find_index(second)?])
 }
 
 #[cfg(test)]
@@ -60,12 +57,5 @@ mod tests {
                 assert_eq!(get_one_way_delay(from, to), get_one_way_delay(to, from));
             }
         }
-    }
-
-    #[test]
-    fn banks_rotate_over_regions_in_any_validator_order() {
-        let regions = ["a", "a", "b", "b"].map(String::from);
-        let homes = [0, 1, 2, 3, 4].map(|bank| get_home_validator(&regions, bank));
-        assert_eq!(homes, [0, 2, 1, 3, 0]);
     }
 }

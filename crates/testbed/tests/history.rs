@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use delmora_testbed::history::*;
-use delmora_testbed::load::{LoadPlan, Workload};
 use delmora_testbed::report::Report;
+use delmora_testbed::workload::{LoadPlan, Workload};
 
 const START_MS: u64 = 1_800_000_000_000;
 const SLOT_MS: u64 = 250;
@@ -41,9 +41,10 @@ fn build_records() -> Vec<Record> {
         start_time_ms: START_MS,
         warmup_ms: 0,
         duration_ms: LAST_SLOT * SLOT_MS,
+        validity_ms: 60_000,
         banks: vec![0, 1],
     };
-    let mut records = vec![Record::LoadStarted(plan.clone())];
+    let mut records = vec![Record::LoadStarted(plan.clone().into())];
     records.extend((0..4).map(|validator| Record::StreamOpened {
         validator,
         from_slot: 1,
@@ -54,7 +55,10 @@ fn build_records() -> Vec<Record> {
         let mut inclusions = Vec::new();
         for bank in 0..2 {
             let count_before = |slot: u64| {
-                plan.iter_arrivals_us(bank)
+                plan.iter_schedules()
+                    .nth(bank as usize)
+                    .unwrap()
+                    .1
                     .filter(|&time_us| time_us < slot * SLOT_MS * 1000)
                     .count() as u64
             };
@@ -232,9 +236,9 @@ fn repeated_transfer_breaks_p6_unless_it_is_skipped() {
 }
 
 #[test]
-fn receipt_for_a_skipped_occurrence_requires_an_earlier_effect() {
-    for (applied_slot, expected) in [(6, &[][..]), (8, &["P6"])] {
-        assert_broken_promises(expected, |history| {
+fn receipt_for_a_skipped_occurrence_breaks_p6() {
+    for applied_slot in [6, 8] {
+        assert_broken_promises(&["P6"], |history| {
             let applied = get_block(history, 7).inclusions[0].clone();
             get_block(history, 7).inclusions[0].is_applied = false;
             get_block(history, applied_slot).inclusions.push(applied);
@@ -402,4 +406,95 @@ fn record_files_round_trip_and_tolerate_only_truncation() {
         format!("{:#}", History::read_files(&paths).unwrap_err())
             .contains("run.records: the first line")
     );
+}
+
+/// Gives the first transfers of bank 0 `verdict` at `elapsed_ms`, and removes them from the chain.
+fn refuse_first_transfers(history: &mut History, verdict: Verdict, elapsed_ms: u64) -> Inclusion {
+    let completion = &mut history.shards[0].completions[0];
+    (completion.verdict, completion.elapsed_ms) = (verdict, elapsed_ms);
+    get_block(history, 1).inclusions.remove(0)
+}
+
+#[test]
+fn a_verified_refusal_must_be_true_and_stay_true() {
+    let (original, conflicting) = (START_MS, START_MS | 1 << 48);
+    for (verdict, elapsed_ms, applied_runs, expected) in [
+        (Verdict::Conflict, 350, &[conflicting][..], &[][..]),
+        (Verdict::Conflict, 350, &[], &["P6"]),
+        (Verdict::Conflict, 350, &[original], &["P6"]),
+        (Verdict::Conflict, 350, &[conflicting, original], &["P6"]),
+        (Verdict::Expired, 60_250, &[], &[]),
+        (Verdict::Expired, 60_250, &[original], &["P6"]),
+        (Verdict::Expired, 350, &[], &["P6"]),
+        (Verdict::Finalized(9), 350, &[conflicting], &["P5"]),
+    ] {
+        assert_broken_promises(expected, |history| {
+            let inclusion = refuse_first_transfers(history, verdict, elapsed_ms);
+            let applied = applied_runs.iter().map(|&run_id| Inclusion {
+                run_id,
+                ..inclusion.clone()
+            });
+            get_block(history, 9).inclusions.extend(applied);
+        });
+    }
+    assert_broken_promises(&["P5"], |history| {
+        let shard = &mut history.shards[0];
+        shard
+            .conflicting_completions
+            .push(shard.completions[0].clone());
+    });
+}
+
+#[test]
+fn a_sent_transfer_that_an_idle_chain_lacks_breaks_p5_until_it_expires() {
+    for (verdict, idle_slot_count, end_ms, expected) in [
+        (Verdict::Unknown, 40, 20_000, &["P5"][..]),
+        (Verdict::Unknown, 10, 20_000, &[]),
+        (Verdict::Unknown, 40, 61_000, &[]),
+        (Verdict::Refused, 40, 20_000, &[]),
+    ] {
+        assert_broken_promises(expected, |history| {
+            refuse_first_transfers(history, verdict, 0);
+            history.shards[0].end_time_ms = Some(START_MS + end_ms);
+            for slot in LAST_SLOT + 1..=LAST_SLOT + idle_slot_count {
+                let block = AuditedBlock {
+                    slot,
+                    parent_chain_hash: build_hash(slot - 1),
+                    chain_hash: build_hash(slot),
+                    timestamp_ms: START_MS + slot * SLOT_MS,
+                    inclusions: Vec::new(),
+                    ..get_block(history, 1).clone()
+                };
+                history.add_record(Record::Audited(block)).unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn a_validator_that_does_not_serve_its_old_blocks_breaks_p4() {
+    assert_broken_promises(&["P4"], |history| {
+        history
+            .add_record(Record::AuditFailed("HTTP 503".into()))
+            .unwrap()
+    });
+}
+
+#[test]
+fn a_sample_of_each_format_version_yields_its_report() {
+    for (version, offered_transfers, latency_p99_ms) in [(2, 489, 1363.0), (3, 489, 823.0)] {
+        let path = format!(
+            "{}/tests/samples/version-{version}.records",
+            env!("CARGO_MANIFEST_DIR")
+        );
+        let report = Report::from_history(&History::read_files(&[path.into()]).unwrap()).unwrap();
+        assert_eq!((report.violations, report.faults.len()), (0, 1));
+        assert_eq!(
+            (
+                report.load.offered_transfers,
+                report.load.latency_p99_ms.round()
+            ),
+            (offered_transfers, latency_p99_ms)
+        );
+    }
 }

@@ -54,7 +54,7 @@ pub(crate) fn get_retry_delay(elapsed: Duration) -> Duration {
 
 /// Returns how long other validators are preferred after `failure_count` failures in close succession.
 pub(super) fn get_avoidance_period(failure_count: u32) -> Duration {
-    Duration::from_secs(1 << failure_count.min(6))
+    Duration::from_secs(1 << failure_count.min(4))
 }
 
 /// Returns how long a probe may be unanswered before the standbys are probed too. Probes queue behind

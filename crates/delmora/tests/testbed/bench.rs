@@ -40,6 +40,8 @@ fn healthy_run_reports_every_figure_and_its_records_reproduce_the_report() {
         "/longest_stall_ms",
         "/validator_cpu_cores",
         "/validator_max_rss_mb",
+        "/periods/0/max_disk_mb",
+        "/periods/0/p99_ms",
         "/frames_per_second/healthy",
         "/cross_region_bytes_per_second/peak",
     ] {
@@ -171,4 +173,30 @@ fn invalid_arguments_name_the_cause() {
         assert_fails_with(directory.path(), arguments, expected);
     }
     assert_eq!(count_work_directories(directory.path()), 0);
+}
+
+#[test]
+fn banks_that_resend_poll_and_send_conflicts_get_true_answers_through_halts() {
+    let directory = create_test_directory();
+    let scenario = "[load]\nresend_after_ms = 500\npoll_interval_ms = 500\nconflict_percent = 5\n\
+        [[faults]]\neffect = 'cut'\nvalidators.count = 'f+1'\npeers = 'others'\nat = '1s'\nduration = '3s'";
+    std::fs::write(directory.path().join("storm.toml"), scenario).unwrap();
+    let report = run_scenario(directory.path(), "storm.toml --duration 6");
+    for name in ["resent_transfers", "polled_transfers", "conflicting_bodies"] {
+        assert!(
+            report["bank_counters"][name].as_u64().unwrap() > 0,
+            "{report}"
+        );
+    }
+}
+
+#[test]
+fn a_validator_above_the_memory_limit_fails_the_run() {
+    let directory = create_test_directory();
+    std::fs::write(directory.path().join("small.toml"), "memory_limit_mib = 1").unwrap();
+    assert_fails_with(
+        directory.path(),
+        &format!("bench small.toml --duration 1 {SMALL_RUN}"),
+        "more than memory_limit_mib",
+    );
 }

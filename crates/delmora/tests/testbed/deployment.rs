@@ -18,7 +18,8 @@ pub fn deploy_network(directory: &Path, flags: &str) {
     let (peer_port, genesis_time_ms) = (find_free_ports(), get_unix_time_ms() + 1000);
     let deploy = format!(
         "testbed deploy --dir net --seed 1 --genesis-time-ms {genesis_time_ms} --data-root data --listen-ip 127.0.0.1 \
-         --peer-port {peer_port} --api-port {} {flags} 127.0.0.1:a,127.0.0.1:a,127.0.0.1:b,127.0.0.1:b",
+         --peer-port {peer_port} --api-port {} {flags} \
+         127.0.0.1:us-east,127.0.0.1:us-west,127.0.0.1:eu-west,127.0.0.1:ap-northeast",
         peer_port + 4
     );
     run_successfully(directory, &deploy);
@@ -106,7 +107,60 @@ fn separately_recorded_files_merge_into_a_checked_report() {
     assert_eq!(report["rate"], 200.0);
     assert_fails_with(
         directory,
-        &format!("testbed report . --outage {start_time_ms}::a"),
+        &format!("testbed report . --outage {start_time_ms}::us-east,1"),
         "after the quorum was lost",
+    );
+}
+
+#[test]
+fn separate_machines_inject_their_faults_and_outlast_the_load() {
+    let directory = create_test_directory();
+    let directory = directory.path();
+    let scenario = "warmup_s = 0\nduration_s = 4\ndrain_timeout_s = 1\n\
+        [[faults]]\neffect = 'freeze'\nvalidators.indexes = [0, 2]\nat = '1s'\nduration = '1s'\n\
+        [[faults]]\neffect = 'kill'\nvalidators.indexes = [3]\nat = '3s'";
+    std::fs::write(directory.join("faults.toml"), scenario).unwrap();
+    deploy_network(directory, "");
+    let flags = format!(
+        "--dir net --scenario faults.toml --start-time-ms {}",
+        get_unix_time_ms() + 15_000
+    );
+    let machines = ["0,1", "2,3"].map(|validators| {
+        let output_path = directory.join(format!("{validators}.out"));
+        let arguments =
+            format!("testbed run {flags} --validator {validators} --output {validators}.records");
+        let output = std::fs::File::create(&output_path).unwrap();
+        (
+            BackgroundProcess::spawn_command(build_command(directory, &arguments).stdout(output)),
+            output_path,
+        )
+    });
+    run_successfully(
+        directory,
+        &format!("load {flags} --banks 8 --rate 200 --output load.records"),
+    );
+    for (_, output_path) in &machines {
+        wait_until("the records are complete", || {
+            std::fs::read_to_string(output_path)
+                .unwrap()
+                .contains("completed")
+                .then_some(())
+        });
+    }
+    let report = run_for_json(directory, "testbed report .");
+    let counts = report["faults"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|fault| &fault["validator_count"]);
+    assert_eq!(Vec::from_iter(counts), [2, 1]);
+    assert_eq!(
+        [&report["violations"], &report["observed_validators"]],
+        [0, 4]
+    );
+    assert!(
+        machines
+            .into_iter()
+            .all(|(process, _)| process.stop_with(Signal::SIGTERM))
     );
 }

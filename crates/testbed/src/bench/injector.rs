@@ -1,4 +1,4 @@
-//! Applies a fault schedule to a local network and records the actual times.
+//! Applies a fault schedule to this machine's validators and records the actual times.
 
 use std::collections::BTreeMap;
 
@@ -7,12 +7,14 @@ use nix::sys::signal::Signal;
 
 use crate::clock::{get_unix_time_ms, sleep_until_unix_time};
 use crate::history::{FaultInterval, Record, Recorder};
-use crate::network::LocalNetwork;
+use crate::network::{Links, ProcessSet, ResourceHandle};
 use crate::scenario::{Effect, ScheduledFault};
 
 /// Faults may overlap: a validator or link recovers when the last fault that affects it ends.
 pub(super) struct FaultInjector<'a> {
-    network: &'a mut LocalNetwork,
+    processes: &'a mut ProcessSet,
+    /// Without a link proxy, faults of links are skipped.
+    links: Option<&'a mut Links>,
     schedule: &'a [ScheduledFault],
     recorder: &'a Recorder,
     /// The Unix time of each active fault's onset, by index in `schedule`.
@@ -21,22 +23,46 @@ pub(super) struct FaultInjector<'a> {
 
 impl<'a> FaultInjector<'a> {
     pub fn new(
-        network: &'a mut LocalNetwork,
+        processes: &'a mut ProcessSet,
+        links: Option<&'a mut Links>,
         schedule: &'a [ScheduledFault],
         recorder: &'a Recorder,
     ) -> Self {
         Self {
-            network,
+            processes,
+            links,
             schedule,
             recorder,
             active: BTreeMap::new(),
         }
     }
 
+    pub fn list_resource_handles(&self) -> BTreeMap<usize, ResourceHandle> {
+        self.processes
+            .0
+            .iter()
+            .map(|(&index, process)| (index, process.resources.clone()))
+            .collect()
+    }
+
+    fn list_local_validators(&self, fault: &ScheduledFault) -> Vec<usize> {
+        fault
+            .validators
+            .iter()
+            .copied()
+            .filter(|index| self.processes.0.contains_key(index))
+            .collect()
+    }
+
     /// Starts and ends every fault at its time after `start_time_ms`.
     pub async fn run_schedule(&mut self, start_time_ms: u64) -> Result<()> {
         let mut events: Vec<(u64, usize)> = Vec::new();
         for (index, fault) in self.schedule.iter().enumerate() {
+            if self.list_local_validators(fault).is_empty()
+                || (self.links.is_none() && !fault.effect.is_process_fault())
+            {
+                continue;
+            }
             events.extend(
                 [Some(fault.start_ms), fault.end_ms]
                     .into_iter()
@@ -60,17 +86,17 @@ impl<'a> FaultInjector<'a> {
     /// Ends the faults that have no scheduled end.
     pub fn remove_faults(&mut self) -> Result<()> {
         self.record_unexpected_exits();
-        let peaks = self
-            .network
-            .processes
-            .iter()
-            .filter_map(|process| process.read_peak_rss_bytes());
-        let peak_rss_bytes = peaks.max().unwrap_or(0);
-        let proxy_late_percent = self.network.get_links()?.get_late_percent()?;
-        self.recorder.append_record(Record::LocalStatistics {
-            peak_rss_bytes,
-            proxy_late_percent,
-        });
+        if let Some(links) = &self.links {
+            let peaks = self
+                .processes
+                .0
+                .values()
+                .filter_map(|process| Some(process.resources.read_rss_bytes()?.1));
+            self.recorder.append_record(Record::LocalStatistics {
+                peak_rss_bytes: peaks.max().unwrap_or(0),
+                proxy_late_percent: links.get_late_percent()?,
+            });
+        }
         self.recorder.append_record(Record::FaultsRemoved {
             time_ms: get_unix_time_ms(),
         });
@@ -82,7 +108,7 @@ impl<'a> FaultInjector<'a> {
 
     /// Records the validators that have exited without a fault.
     pub fn record_unexpected_exits(&mut self) {
-        for (validator, description) in self.network.poll_exits() {
+        for (validator, description) in self.processes.poll_exits() {
             self.recorder.append_record(Record::UnexpectedExit {
                 validator,
                 description,
@@ -104,13 +130,13 @@ impl<'a> FaultInjector<'a> {
             } else {
                 Signal::SIGKILL
             };
-            self.network
+            self.processes
                 .stop_validators(&fault.validators, signal)
                 .await?;
         }
         if fault.effect == Effect::Wipe {
-            for &validator in &fault.validators {
-                let directory = &self.network.processes[validator].data_directory;
+            for (_, process) in self.processes.iter_selected(&fault.validators) {
+                let directory = &process.resources.data_directory;
                 if directory.exists() {
                     tokio::fs::remove_dir_all(directory)
                         .await
@@ -128,16 +154,20 @@ impl<'a> FaultInjector<'a> {
             fault.effect,
             fault.validators.len()
         );
-        self.recorder.append_record(Record::Fault(FaultInterval {
+        let interval = FaultInterval {
             name: fault.effect.to_string(),
-            validators: fault.validators.clone(),
-            is_outage: fault.is_outage(),
+            validators: self.list_local_validators(fault),
+            is_outage: fault.is_outage,
             start_ms: self
                 .active
                 .remove(&index)
                 .context("the fault is not active")?,
             end_ms,
-        }));
+        };
+        self.recorder.append_record(Record::ScheduledFault {
+            schedule_index: index,
+            fault: interval,
+        });
         self.apply_active_faults(fault)
     }
 
@@ -148,12 +178,11 @@ impl<'a> FaultInjector<'a> {
             .keys()
             .map(|&index| &self.schedule[index])
             .collect();
-        for &validator in &changed.validators {
+        for (validator, process) in self.processes.iter_selected(&changed.validators) {
             let faults = active
                 .iter()
-                .filter(|fault| fault.validators.contains(&validator));
+                .filter(|fault| fault.validators.contains(validator));
             let effects: Vec<Effect> = faults.map(|fault| fault.effect).collect();
-            let process = &mut self.network.processes[validator];
             if changed.effect.is_process_exit()
                 && !effects.iter().any(|effect| effect.is_process_exit())
             {
@@ -165,6 +194,8 @@ impl<'a> FaultInjector<'a> {
                 Signal::SIGCONT
             })?;
         }
-        self.network.get_links()?.set_faults(&active)
+        self.links
+            .as_mut()
+            .map_or(Ok(()), |links| links.set_faults(&active))
     }
 }

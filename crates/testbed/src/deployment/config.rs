@@ -9,7 +9,10 @@ use delmora_types::Parameters;
 use serde::Deserialize;
 use toml::{Table, Value};
 
-use super::{GENESIS_FILE, KEY_FILE, get_config_file, tls};
+use super::layout::{
+    COLD_STORE_DIRECTORY, GENESIS_FILE, KEY_FILE, get_config_file, get_validator_directory,
+};
+use super::tls;
 
 /// The `[parameters]` table of a scenario: the genesis parameters except the genesis time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -120,6 +123,16 @@ impl ValidatorSettings {
             );
         }
         merge_tables(&mut config, overrides);
+        if let Some(Value::Table(cold_store)) = config.get_mut("cold_store")
+            && !cold_store.contains_key("url")
+        {
+            let path = std::path::absolute(get_validator_directory(directory, self.index))?
+                .join(COLD_STORE_DIRECTORY);
+            std::fs::create_dir_all(&path)
+                .with_context(|| format!("cannot create {}", path.display()))?;
+            let url = reqwest::Url::from_file_path(path).expect("the path is absolute");
+            cold_store.insert("url".into(), url.as_str().into());
+        }
         // Each validator needs a cold store of its own, so overrides can refer to its index.
         let text = toml::to_string(&config)?.replace("{index}", &self.index.to_string());
         let path = get_config_file(directory, self.index);

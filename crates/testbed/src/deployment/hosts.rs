@@ -3,39 +3,12 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
-use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 
-use super::{
-    Addresses, ApiAddress, ChainParameters, DATA_DIRECTORY, Identities, ValidatorSettings,
-};
-
-/// The machine and region of one validator, written `HOST:REGION`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Placement {
-    /// A DNS name or an IPv4 address.
-    pub host: String,
-    /// Any non-empty name.
-    pub region: String,
-}
-
-impl FromStr for Placement {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let (host, region) = text
-            .split_once(':')
-            .filter(|(host, region)| {
-                !host.is_empty() && !region.is_empty() && !region.contains(':')
-            })
-            .with_context(|| format!("placement is {text:?}, expected HOST:REGION"))?;
-        Ok(Self {
-            host: host.to_owned(),
-            region: region.to_owned(),
-        })
-    }
-}
+use super::config::{ChainParameters, ValidatorSettings};
+use super::directory::{Addresses, ApiAddress, Identities, Placement};
+use super::layout::DATA_DIRECTORY;
 
 /// The inputs of [`create_deployment`]. Equal inputs yield identical files.
 #[derive(Clone, Debug)]

@@ -19,8 +19,10 @@ const SUBMIT_INTERVAL: Duration = Duration::from_millis(40);
 type Latencies = Arc<Mutex<BTreeMap<Slot, Duration>>>;
 
 pub(super) async fn run_demo(deployment: &Deployment) -> Result<()> {
-    let mut config =
-        deployment.build_client_config(0, &deployment.genesis.get_validators()[0].region);
+    let mut config = deployment.build_client_config(
+        0..deployment.genesis.get_validator_count(),
+        &deployment.genesis.get_validators()[0].region,
+    );
     // The demo continues after a halt that the user causes by stopping validators.
     config.read_timeout = Duration::from_secs(24 * 3600);
     let client = Client::new(

@@ -114,14 +114,14 @@ fn write_devnet_file(network: &LocalNetwork, directory: &Path) -> Result<()> {
     let deployment = &network.deployment;
     let validators = network
         .processes
+        .0
         .iter()
-        .enumerate()
-        .map(|(index, process)| DevnetValidator {
+        .map(|(&index, process)| DevnetValidator {
             index,
             region: &deployment.genesis.get_validators()[index].region,
             api_url: &deployment.addresses.validators[index].api_url,
             pid: process.get_pid(),
-            data_dir: &process.data_directory,
+            data_dir: &process.resources.data_directory,
             log_file: &process.log_file,
             command: &process.command,
         });
@@ -146,14 +146,14 @@ async fn supervise_network(
     write_devnet_file(network, directory)?;
     eprintln!(
         "{} validators are ready; validator 0 serves {}\n{} lists all of them. Press Ctrl-C to stop.",
-        network.processes.len(),
+        network.processes.0.len(),
         network.deployment.get_api_url(0)?,
         directory.join(DEVNET_FILE).display()
     );
     let deployment = network.deployment.clone();
     let report_exits = async {
         loop {
-            for (validator, description) in network.poll_exits() {
+            for (validator, description) in network.processes.poll_exits() {
                 eprintln!("validator {validator} {description}");
             }
             tokio::time::sleep(EXIT_POLL_INTERVAL).await;
@@ -199,6 +199,6 @@ pub async fn run_devnet(options: DevnetOptions, stop: StopSignal) -> Result<()> 
             options.has_demo,
         ))
         .await;
-    network.stop_network(Signal::SIGTERM).await?;
+    network.processes.stop_all(Signal::SIGTERM).await?;
     result.map(|_| ())
 }

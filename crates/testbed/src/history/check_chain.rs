@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::{HashPrefix, History, Violation};
+use super::merged::{History, Violation};
+use super::record::HashPrefix;
 
 /// Allowance for clock offsets and for the time that injecting or removing a fault takes.
 const FAULT_TIME_MARGIN_MS: u64 = 500;
@@ -12,12 +13,13 @@ const FAULT_TIME_MARGIN_MS: u64 = 500;
 type Check = fn(&History) -> Vec<String>;
 
 pub(super) fn check_chain(history: &History) -> Vec<Violation> {
-    let checks: [(&str, Check); 7] = [
+    let checks: [(&str, Check); 8] = [
         ("P1", find_forks),
         ("P2", find_uncertified_blocks),
         ("P2", find_underreplicated_receipt),
         ("P3", find_order_errors),
         ("P4", find_lagging_validators),
+        ("P4", |history| history.audit_failures.clone()),
         ("P5", find_progress_without_quorum),
         ("incomplete", find_missing_records),
     ];

@@ -1,8 +1,15 @@
 //! The checks of what clients were told against what the chain contains: P5 and P6.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
-use super::{Completion, History, Inclusion, Verdict, Violation};
+use super::merged::{History, LoadShard, Violation};
+use super::record::{Completion, Inclusion, Verdict};
+use crate::workload::CONFLICTING_RUN_BIT;
+
+/// A chain that applies nothing for this long has no backlog. It exceeds the client's longest timeout.
+const IDLE_PERIOD_MS: u64 = 8000;
+/// How far the chain's time may be ahead of a bank's clock (S3).
+const MAX_CLOCK_LEAD_MS: u64 = 2500;
 
 /// Violations of one kind are reported once, with a count and the first example.
 #[derive(Default)]
@@ -22,14 +29,17 @@ impl Findings {
     }
 }
 
-/// Where the chain holds one bank's transfers.
+/// Where the chain applies one bank's transfers.
 struct BankLedger {
     bank: u32,
-    /// The slot in which each planned transfer took effect, by sequence number; 0 if it did not.
-    applied_slots: Vec<u64>,
-    /// Sequence number and slot of each occurrence that did not take effect.
-    skipped: HashSet<(u64, u64)>,
+    /// The deadline of each planned transfer by sequence number, as time since the start of the load.
+    deadlines_ms: Vec<u64>,
+    /// The slot in which each id took effect, and whether it did so with the conflicting body.
+    effects: Vec<Option<(u64, bool)>>,
 }
+
+/// The applied ranges of each run and bank, with their slots.
+type Inclusions<'a> = HashMap<(u64, u32), Vec<(u64, &'a Inclusion)>>;
 
 pub(super) fn check_transfers(history: &History) -> Vec<Violation> {
     let mut findings = Findings::default();
@@ -49,9 +59,13 @@ pub(super) fn check_transfers(history: &History) -> Vec<Violation> {
         }
     }
 
-    let mut inclusions: HashMap<(u64, u32), Vec<(u64, &Inclusion)>> = HashMap::new();
+    let mut inclusions = Inclusions::new();
     for block in history.blocks.values().filter_map(|copies| copies.first()) {
-        for inclusion in &block.inclusions {
+        for inclusion in block
+            .inclusions
+            .iter()
+            .filter(|inclusion| inclusion.is_applied)
+        {
             let key = (inclusion.run_id, inclusion.bank);
             inclusions
                 .entry(key)
@@ -60,27 +74,7 @@ pub(super) fn check_transfers(history: &History) -> Vec<Violation> {
         }
     }
     for shard in &history.shards {
-        let mut ledgers = HashMap::new();
-        for &bank in &shard.plan.banks {
-            let mut ledger = BankLedger {
-                bank,
-                applied_slots: vec![0; shard.plan.iter_arrivals_us(bank).count()],
-                skipped: HashSet::new(),
-            };
-            for (slot, inclusion) in inclusions
-                .get(&(shard.plan.start_time_ms, bank))
-                .into_iter()
-                .flatten()
-            {
-                ledger.add_inclusion(*slot, inclusion, &mut findings);
-            }
-            ledgers.insert(bank, ledger);
-        }
-        for completion in &shard.completions {
-            if let Some(ledger) = ledgers.get(&completion.bank) {
-                ledger.check_completion(completion, history, &mut findings);
-            }
-        }
+        check_shard(history, shard, &inclusions, &mut findings);
     }
 
     let findings = findings.0.into_iter();
@@ -92,22 +86,93 @@ pub(super) fn check_transfers(history: &History) -> Vec<Violation> {
         .collect()
 }
 
+/// Checks one bank at a time, which bounds the memory by the largest bank's transfers.
+fn check_shard(
+    history: &History,
+    shard: &LoadShard,
+    inclusions: &Inclusions<'_>,
+    findings: &mut Findings,
+) {
+    let (plan, is_drained) = (&shard.plan, is_chain_drained(history, shard));
+    let bodies = [
+        (
+            false,
+            plan.start_time_ms,
+            Completion::group_by_bank(&shard.completions),
+        ),
+        (
+            true,
+            plan.start_time_ms | CONFLICTING_RUN_BIT,
+            Completion::group_by_bank(&shard.conflicting_completions),
+        ),
+    ];
+    for (bank, times_us) in plan.iter_schedules() {
+        let deadlines_ms: Vec<_> = times_us
+            .map(|time_us| plan.validity_ms.saturating_add(time_us / 1000))
+            .collect();
+        let mut ledger = BankLedger {
+            bank,
+            effects: vec![None; deadlines_ms.len()],
+            deadlines_ms,
+        };
+        for &(is_conflicting, run_id, _) in &bodies {
+            for &(slot, inclusion) in inclusions.get(&(run_id, bank)).into_iter().flatten() {
+                ledger.add_inclusion((slot, is_conflicting), inclusion, findings);
+            }
+        }
+        for (is_conflicting, _, completions) in &bodies {
+            for completion in completions.get(&bank).into_iter().flatten() {
+                ledger.check_completion(completion, *is_conflicting, history, findings);
+            }
+        }
+        if let Some(end_time_ms) = shard.end_time_ms.filter(|_| is_drained) {
+            let completions = bodies[0].2.get(&bank).map_or(&[][..], Vec::as_slice);
+            ledger.find_lost_transfers(
+                completions,
+                end_time_ms.saturating_sub(plan.start_time_ms),
+                findings,
+            );
+        }
+    }
+}
+
+/// Returns whether the chain had run out of transfers, with no scheduled fault in force, while the
+/// banks of `shard` were still retrying.
+fn is_chain_drained(history: &History, shard: &LoadShard) -> bool {
+    let heal_times_ms = history.faults.iter().filter_map(|fault| fault.end_ms);
+    let from_ms = heal_times_ms.fold(
+        shard.plan.start_time_ms + shard.plan.get_total_ms(),
+        u64::max,
+    );
+    let blocks = history
+        .blocks
+        .values()
+        .rev()
+        .filter_map(|copies| copies.first());
+    let idle_blocks = blocks
+        .filter(|block| (from_ms..shard.end_time_ms.unwrap_or(0)).contains(&block.timestamp_ms))
+        .take_while(|block| block.inclusions.is_empty());
+    idle_blocks.count() as u64 * history.network.slot_interval_ms >= IDLE_PERIOD_MS
+}
+
 impl BankLedger {
-    fn add_inclusion(&mut self, slot: u64, inclusion: &Inclusion, findings: &mut Findings) {
-        let bank = self.bank;
+    fn add_inclusion(
+        &mut self,
+        effect: (u64, bool),
+        inclusion: &Inclusion,
+        findings: &mut Findings,
+    ) {
+        let (bank, slot) = (self.bank, effect.0);
         for sequence in (inclusion.first_sequence..).take(inclusion.transfer_count as usize) {
             let describe = || format!("bank {bank}, sequence {sequence}, slot {slot}");
-            match self.applied_slots.get_mut(sequence as usize) {
+            match self.effects.get_mut(sequence as usize) {
                 None => findings.add_finding(
                     "P6",
                     "transfers in the chain were never submitted",
                     describe,
                 ),
-                Some(_) if !inclusion.is_applied => {
-                    self.skipped.insert((sequence, slot));
-                }
-                Some(applied_slot @ 0) => *applied_slot = slot,
-                Some(_) => findings.add_finding("P6", "transfers took effect again", describe),
+                Some(first @ None) => *first = Some(effect),
+                Some(_) => findings.add_finding("P6", "ids took effect again", describe),
             }
         }
     }
@@ -115,35 +180,40 @@ impl BankLedger {
     fn check_completion(
         &self,
         completion: &Completion,
+        is_conflicting: bool,
         history: &History,
         findings: &mut Findings,
     ) {
         for sequence in completion.get_sequences() {
-            let applied_slot = self
-                .applied_slots
-                .get(sequence as usize)
-                .copied()
-                .unwrap_or(0);
-            let (promise, kind) = match completion.verdict {
+            let effect = self.effects.get(sequence as usize).copied().flatten();
+            let applied_slot = effect
+                .filter(|effect| effect.1 == is_conflicting)
+                .map(|effect| effect.0);
+            let (promise, kind) = match (completion.verdict, applied_slot) {
+                (Verdict::Finalized(slot), Some(applied_slot)) if slot != applied_slot => (
+                    "P6",
+                    "transfers took effect in another slot than their receipt's",
+                ),
                 // An unaudited slot is reported as an incomplete history.
-                Verdict::Finalized(slot)
-                    if slot == applied_slot || !history.blocks.contains_key(&slot) =>
-                {
-                    continue;
+                (Verdict::Finalized(slot), None) if history.blocks.contains_key(&slot) => {
+                    ("P5", "transfers with a receipt did not take effect")
                 }
-                Verdict::Finalized(slot) if !self.skipped.contains(&(sequence, slot)) => (
-                    "P5",
-                    "transfers with a receipt are not in the receipt's block",
-                ),
-                Verdict::Finalized(slot) if !(1..slot).contains(&applied_slot) => (
-                    "P6",
-                    "transfers with a receipt had not taken effect by the receipt's slot",
-                ),
-                Verdict::Refused if applied_slot != 0 => ("P6", "refused transfers took effect"),
-                Verdict::Denied => (
-                    "P6",
-                    "valid transfers were reported as conflict, expired or rejected",
-                ),
+                (Verdict::Refused | Verdict::Conflict | Verdict::Expired, Some(_)) => {
+                    ("P6", "transfers took effect despite a definite refusal")
+                }
+                (Verdict::Conflict, None) if effect.is_none() => {
+                    ("P6", "conflicts have no applied body with their id")
+                }
+                (Verdict::Expired, None)
+                    if self.deadlines_ms.get(sequence as usize)
+                        > Some(&(completion.elapsed_ms + MAX_CLOCK_LEAD_MS)) =>
+                {
+                    (
+                        "P6",
+                        "transfers were reported as expired before their deadline",
+                    )
+                }
+                (Verdict::Denied, _) => ("P6", "valid transfers were rejected"),
                 _ => continue,
             };
             findings.add_finding(promise, kind, || {
@@ -152,6 +222,34 @@ impl BankLedger {
                     self.bank, completion.verdict
                 )
             });
+        }
+    }
+
+    /// Requires that every transfer that was sent has taken effect, or was past its deadline at `end_ms`.
+    fn find_lost_transfers(
+        &self,
+        completions: &[&Completion],
+        end_ms: u64,
+        findings: &mut Findings,
+    ) {
+        let mut is_sent = vec![true; self.effects.len()];
+        for completion in completions
+            .iter()
+            .filter(|completion| completion.verdict == Verdict::Refused)
+        {
+            let refused = is_sent.iter_mut().skip(completion.first_sequence as usize);
+            refused
+                .take(completion.transfer_count as usize)
+                .for_each(|is_sent| *is_sent = false);
+        }
+        for (sequence, is_sent) in is_sent.into_iter().enumerate() {
+            if is_sent && self.effects[sequence].is_none() && self.deadlines_ms[sequence] > end_ms {
+                let kind =
+                    "transfers neither took effect nor expired, although the chain became idle";
+                findings.add_finding("P5", kind, || {
+                    format!("bank {}, sequence {sequence}", self.bank)
+                });
+            }
         }
     }
 }

@@ -55,6 +55,11 @@ impl DeltaCoder {
                 self.transform_field(("sequence", bank), &mut range.first_sequence, count);
                 if let Verdict::Finalized(slot) = &mut range.verdict {
                     self.transform_field(("receipt_slot", 0), slot, 0);
+                }
+                if matches!(
+                    range.verdict,
+                    Verdict::Finalized(_) | Verdict::Conflict | Verdict::Expired
+                ) {
                     self.transform_field(("elapsed_ms", 0), &mut range.elapsed_ms, 0);
                 }
             }

@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 
-use super::{FaultInterval, History};
+use super::merged::History;
+use super::record::FaultInterval;
 use crate::regions::list_region_validators;
 
 impl History {

@@ -14,7 +14,9 @@ use super::record::{NetworkSummary, Record};
 
 /// File name extension of record files.
 pub const RECORD_EXTENSION: &str = "records";
-const VERSION_LINE: &[u8] = b"delmora-records 2\n";
+const VERSION_LINE: &[u8] = b"delmora-records 3\n";
+/// Version 2 has a subset of the record kinds.
+const VERSION_2_LINE: &[u8] = b"delmora-records 2\n";
 const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 const COMPRESSION_LEVEL: i32 = 3;
 
@@ -80,29 +82,35 @@ impl Recorder {
 }
 
 /// Reads a record file. If its writer was killed, the records up to the last flush are returned.
-pub fn read_record_file(path: &Path) -> Result<(NetworkSummary, Vec<Record>)> {
+pub fn read_record_file(
+    path: &Path,
+) -> Result<(NetworkSummary, impl Iterator<Item = Result<Record>> + use<>)> {
     let file_bytes = std::fs::read(path)?;
     let compressed = file_bytes
         .strip_prefix(VERSION_LINE)
-        .context("the first line is not \"delmora-records 2\"")?;
+        .or_else(|| file_bytes.strip_prefix(VERSION_2_LINE))
+        .context("the first line is not \"delmora-records 3\"")?;
     let mut bytes = Vec::new();
     let is_truncated = match zstd::Decoder::new(compressed)?.read_to_end(&mut bytes) {
         Ok(_) => false,
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => true,
         Err(error) => return Err(error.into()),
     };
-    let (network, mut remaining) = postcard::take_from_bytes(&bytes)?;
-    let (mut records, mut delta_coder) = (Vec::new(), DeltaCoder::new(Direction::Decode));
-    while !remaining.is_empty() {
-        match postcard::take_from_bytes(remaining) {
-            Ok((mut record, rest)) => {
-                delta_coder.transform_record(&mut record);
-                records.push(record);
-                remaining = rest;
-            }
-            Err(postcard::Error::DeserializeUnexpectedEnd) if is_truncated => break,
-            Err(error) => return Err(error.into()),
+    let (network, remaining) = postcard::take_from_bytes(&bytes)?;
+    let (mut offset, mut delta_coder) = (
+        bytes.len() - remaining.len(),
+        DeltaCoder::new(Direction::Decode),
+    );
+    let decode_record = move || match postcard::take_from_bytes(&bytes[offset..]) {
+        Ok((mut record, remaining)) => {
+            delta_coder.transform_record(&mut record);
+            offset = bytes.len() - remaining.len();
+            Some(Ok(record))
         }
-    }
-    Ok((network, records))
+        Err(postcard::Error::DeserializeUnexpectedEnd) if is_truncated || offset == bytes.len() => {
+            None
+        }
+        Err(error) => Some(Err(error.into())),
+    };
+    Ok((network, std::iter::from_fn(decode_record)))
 }

@@ -3,12 +3,13 @@
 //! Transfers are recorded as ranges of sequence numbers, and their arrival times are regenerated
 //! from the [`LoadPlan`], so the size of a history grows with slots and banks, not with the rate.
 
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use delmora_types::{Genesis, Hash};
 use serde::{Deserialize, Serialize};
 
-use crate::load::LoadPlan;
+use crate::workload::{IdFormat, LoadPlan, TransferSizes, Workload};
 
 /// The first 8 bytes of a SHA-256 hash: enough to detect a difference that nobody searched for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,11 +58,12 @@ impl From<&Genesis> for NetworkSummary {
     }
 }
 
-/// One entry of a record file.
+/// One entry of a record file. The encoding depends on the order of variants and fields, so add
+/// variants at the end and change none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record {
-    /// A load generator started. The file's later completions belong to this plan.
-    LoadStarted(LoadPlan),
+    /// [`Record::LoadStarted`] in a file of format version 2.
+    LoadStartedV2(LoadPlanV2),
     /// Transfers of one bank completed.
     Completed(Completion),
     /// A client verified a receipt for this block.
@@ -93,7 +95,7 @@ pub enum Record {
     CountersIncreased(Vec<(String, f64)>),
     /// An auditor read a whole block.
     Audited(AuditedBlock),
-    /// A fault was injected.
+    /// [`Record::ScheduledFault`] in a file of format version 2.
     Fault(FaultInterval),
     /// Every fault without an end was removed at this Unix time, after the measurement.
     FaultsRemoved {
@@ -114,6 +116,98 @@ pub enum Record {
         /// Percentage of the link proxy's deliveries that were late.
         proxy_late_percent: f64,
     },
+    /// A load generator started. The file's later completions belong to this plan.
+    LoadStarted(#[serde(with = "json_text")] Box<LoadPlan>),
+    /// Bodies that reuse the ids of these transfers completed.
+    ConflictingCompleted(Completion),
+    /// A load generator's banks stopped retrying.
+    BanksStopped {
+        /// Unix time.
+        time_ms: u64,
+        /// Counts of their actions, by name.
+        counters: BTreeMap<String, u64>,
+    },
+    /// A fault was injected on some or all of its validators.
+    ScheduledFault {
+        /// The index in the scenario's schedule.
+        schedule_index: usize,
+        /// What was injected.
+        fault: FaultInterval,
+    },
+    /// A validator's data directory was measured.
+    DiskMeasured {
+        /// Unix time.
+        time_ms: u64,
+        /// The allocated size.
+        byte_count: u64,
+    },
+    /// A validator's resident memory exceeded the scenario's limit.
+    MemoryExceeded {
+        /// The validator.
+        validator: usize,
+        /// Its high-water mark.
+        rss_bytes: u64,
+    },
+    /// A validator did not serve blocks that it had finalized, for this reason.
+    AuditFailed(String),
+}
+
+/// Stores a value as JSON, so that it can gain fields with defaults.
+mod json_text {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+    pub fn serialize<S: Serializer>(
+        value: &impl Serialize,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&serde_json::to_string(value).map_err(ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'de, T: de::DeserializeOwned, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        serde_json::from_str(&String::deserialize(deserializer)?).map_err(de::Error::custom)
+    }
+}
+
+/// The fields of a [`LoadPlan`] and its [`Workload`] in format version 2.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LoadPlanV2 {
+    rate: f64,
+    bank_count: u32,
+    zipf_exponent: f64,
+    transfer_bytes: TransferSizes,
+    bulk_rate: f64,
+    id_format: IdFormat,
+    home_validator: Option<usize>,
+    seed: u64,
+    start_time_ms: u64,
+    warmup_ms: u64,
+    duration_ms: u64,
+    banks: Vec<u32>,
+}
+
+impl From<LoadPlanV2> for LoadPlan {
+    fn from(plan: LoadPlanV2) -> Self {
+        Self {
+            workload: Workload {
+                rate: plan.rate,
+                banks: plan.bank_count,
+                zipf_exponent: plan.zipf_exponent,
+                transfer_bytes: plan.transfer_bytes,
+                bulk_rate: plan.bulk_rate,
+                id_format: plan.id_format,
+                home_validator: plan.home_validator,
+                ..Workload::default()
+            },
+            seed: plan.seed,
+            start_time_ms: plan.start_time_ms,
+            warmup_ms: plan.warmup_ms,
+            duration_ms: plan.duration_ms,
+            validity_ms: u64::MAX,
+            banks: plan.banks,
+        }
+    }
 }
 
 /// How a transfer's submission ended.
@@ -123,10 +217,14 @@ pub enum Verdict {
     Finalized(u64),
     /// The client's queue was full, so the transfer was never sent.
     Refused,
-    /// The client timed out. The transfer may still take effect.
+    /// The client has no definite answer. The transfer may still take effect.
     Unknown,
-    /// A validator answered `conflict`, `expired` or `rejected`, which is wrong for generated load.
+    /// The client found the transfer invalid, which is wrong for generated load.
     Denied,
+    /// The client verified that another body with its id took effect.
+    Conflict,
+    /// The client verified that its deadline passed without an effect.
+    Expired,
 }
 
 /// Consecutive transfers of one bank that completed in the same millisecond with the same verdict.
@@ -145,6 +243,15 @@ pub struct Completion {
 }
 
 impl Completion {
+    /// Returns the completions of each bank.
+    pub fn group_by_bank(completions: &[Self]) -> HashMap<u32, Vec<&Self>> {
+        let mut groups: HashMap<_, Vec<_>> = HashMap::new();
+        for completion in completions {
+            groups.entry(completion.bank).or_default().push(completion);
+        }
+        groups
+    }
+
     /// Returns the sequence numbers.
     pub fn get_sequences(&self) -> Range<u64> {
         self.first_sequence

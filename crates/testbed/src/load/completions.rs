@@ -1,23 +1,30 @@
 //! Collects the clients' results and records them as ranges.
 
 use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use delmora_client::{Error, Resolution};
+use delmora_types::Transfer;
 use parking_lot::Mutex;
 
-use super::transfers::Arrival;
 use crate::history::{Completion, HashPrefix, Record, Recorder, Verdict};
+use crate::workload::Arrival;
 
 #[derive(Default)]
 struct Unrecorded {
     completions: Vec<Completion>,
+    conflicting_completions: Vec<Completion>,
+    /// The number of bodies that got their first result.
+    completed_count: u64,
     receipts: Vec<(u64, HashPrefix)>,
 }
 
 /// The results that client callbacks have delivered.
 pub(super) struct CompletionQueue {
     start: Instant,
+    /// Later results are not recorded, so an observer that outlasts this time has seen every receipt's slot.
+    deadline: Instant,
     unrecorded: Mutex<Unrecorded>,
 }
 
@@ -25,7 +32,74 @@ pub(super) struct CompletionQueue {
 #[derive(Default)]
 pub(super) struct Progress {
     pub completed_count: u64,
-    pub receipts: BTreeSet<(u64, HashPrefix)>,
+    receipts: BTreeSet<(u64, HashPrefix)>,
+}
+
+/// One body, to which several clients and lookups may deliver a result.
+pub(super) struct SentTransfer {
+    pub arrival: Arrival,
+    pub transfer: Transfer,
+    pub is_conflicting: bool,
+    pub first_verdict: OnceLock<Verdict>,
+    pub queue: Arc<CompletionQueue>,
+}
+
+impl SentTransfer {
+    pub fn is_completed(&self) -> bool {
+        self.first_verdict.get().is_some()
+    }
+
+    /// Returns the time since the scheduled arrival.
+    pub fn get_age_ms(&self) -> u64 {
+        (self.queue.start.elapsed().as_millis() as u64)
+            .saturating_sub(self.arrival.offset_us / 1000)
+    }
+
+    /// Queues the first result, and any later one that differs from it.
+    pub fn push_result(&self, result: Result<Resolution, Error>) {
+        if Instant::now() > self.queue.deadline {
+            return;
+        }
+        // Only definite answers have a time, and equal times let long ranges of refusals merge.
+        let elapsed_ms = if result.is_ok() {
+            (self.queue.start.elapsed().as_micros() as u64).div_ceil(1000)
+        } else {
+            0
+        };
+        let mut receipt = None;
+        let verdict = match result {
+            Ok(Resolution::Finalized(finality)) => {
+                receipt = Some((finality.slot.0, finality.block_hash.into()));
+                Verdict::Finalized(finality.slot.0)
+            }
+            Ok(Resolution::Conflict) => Verdict::Conflict,
+            Ok(Resolution::Expired) => Verdict::Expired,
+            Ok(Resolution::Rejected { .. }) | Err(Error::InvalidTransfer(_)) => Verdict::Denied,
+            Err(Error::QueueFull { .. }) => Verdict::Refused,
+            Err(_) => Verdict::Unknown,
+        };
+        let is_first = self.first_verdict.set(verdict).is_ok();
+        if !is_first && self.first_verdict.get() == Some(&verdict) {
+            return;
+        }
+        let completion = Completion {
+            bank: self.arrival.bank,
+            first_sequence: self.arrival.sequence,
+            transfer_count: 1,
+            verdict,
+            elapsed_ms,
+        };
+        let mut unrecorded = self.queue.unrecorded.lock();
+        unrecorded.completed_count += u64::from(is_first);
+        if self.is_conflicting {
+            unrecorded.conflicting_completions.push(completion);
+        } else {
+            unrecorded.completions.push(completion);
+        }
+        if unrecorded.receipts.last() != receipt.as_ref() {
+            unrecorded.receipts.extend(receipt);
+        }
+    }
 }
 
 /// Sorts `completions` and joins those that continue each other.
@@ -51,44 +125,11 @@ fn merge_ranges(completions: &mut Vec<Completion>) {
 }
 
 impl CompletionQueue {
-    pub fn new(start: Instant) -> Self {
+    pub fn new(start: Instant, deadline: Instant) -> Self {
         Self {
             start,
+            deadline,
             unrecorded: Mutex::default(),
-        }
-    }
-
-    /// Notes that the transfer of `arrival` has completed now.
-    pub fn push_result(&self, arrival: Arrival, result: Result<Resolution, Error>) {
-        let mut elapsed_ms = (self.start.elapsed().as_micros() as u64).div_ceil(1000);
-        let (verdict, receipt) = match result {
-            Ok(Resolution::Finalized(finality)) => (
-                Verdict::Finalized(finality.slot.0),
-                Some((finality.slot.0, finality.block_hash.into())),
-            ),
-            Ok(_) => (Verdict::Denied, None),
-            Err(Error::QueueFull { .. }) => (Verdict::Refused, None),
-            Err(_) => (Verdict::Unknown, None),
-        };
-        if receipt.is_none() {
-            // Only receipts have a latency, and equal times let long ranges of refusals merge.
-            elapsed_ms = 0;
-        }
-        let mut unrecorded = self.unrecorded.lock();
-        let Arrival {
-            bank,
-            sequence: first_sequence,
-            ..
-        } = arrival;
-        unrecorded.completions.push(Completion {
-            bank,
-            first_sequence,
-            transfer_count: 1,
-            verdict,
-            elapsed_ms,
-        });
-        if unrecorded.receipts.last() != receipt.as_ref() {
-            unrecorded.receipts.extend(receipt);
         }
     }
 
@@ -96,17 +137,26 @@ impl CompletionQueue {
     pub fn record_results(&self, recorder: &Recorder, progress: &mut Progress) {
         let Unrecorded {
             mut completions,
+            conflicting_completions,
+            completed_count,
             receipts,
         } = std::mem::take(&mut *self.unrecorded.lock());
-        progress.completed_count += completions.len() as u64;
+        progress.completed_count += completed_count;
         for (slot, block_hash) in receipts {
             if progress.receipts.insert((slot, block_hash)) {
                 recorder.append_record(Record::Receipt { slot, block_hash });
             }
         }
         merge_ranges(&mut completions);
-        for completion in completions {
-            recorder.append_record(Record::Completed(completion));
+        let conflicting = conflicting_completions
+            .into_iter()
+            .map(Record::ConflictingCompleted);
+        for record in completions
+            .into_iter()
+            .map(Record::Completed)
+            .chain(conflicting)
+        {
+            recorder.append_record(record);
         }
     }
 }

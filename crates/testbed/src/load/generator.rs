@@ -6,19 +6,21 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use delmora_client::{Client, ProofVerifier};
+use delmora_client::ProofVerifier;
 use delmora_types::{Hash, SecretKey};
-use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use hdrhistogram::Histogram;
 use tokio::sync::oneshot;
+use tokio::task::JoinSet;
 
+use super::bank::Bank;
 use super::completions::{CompletionQueue, Progress};
 use super::signer::{SignedChunk, start_signer};
-use super::workload::{LoadPlan, Workload};
 use crate::clock::{convert_to_instant, get_unix_time_ms};
 use crate::deployment::Deployment;
 use crate::history::{GeneratorStatistics, Record, Recorder};
-use crate::regions::get_home_validator;
+use crate::scenario::{Scenario, ScheduledFault};
+use crate::workload::{BankPlacement, LoadPlan};
 
 /// The time that the signer needs before the first arrival.
 pub(crate) const SIGNING_LEAD_MS: u64 = 500;
@@ -27,23 +29,27 @@ const DISPATCH_TICK_US: u64 = 500;
 const RECORD_INTERVAL: Duration = Duration::from_millis(250);
 /// The generator's own deadline ends the run, so clients retry for longer than any run.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(72 * 3600);
+/// A regular bank queues its transfers through a halt of any length that a scenario has.
+const MAX_PENDING_BYTES: usize = 1 << 30;
+const MAX_CONNECTING_BANK_COUNT: usize = 200;
 
-/// One connected client for each bank of a shard.
+/// The connected banks of a shard.
 pub(crate) struct LoadGenerator {
     network_id: Hash,
     keys: BTreeMap<u32, SecretKey>,
-    clients: BTreeMap<u32, Client>,
+    banks: BTreeMap<u32, Arc<Bank>>,
 }
 
 struct Dispatcher {
     start: Instant,
-    clients: BTreeMap<u32, Client>,
+    banks: BTreeMap<u32, Arc<Bank>>,
     completions: Arc<CompletionQueue>,
 }
 
 struct DispatchSummary {
     lag_us: Histogram<u64>,
     late_signature_count: u64,
+    body_count: u64,
 }
 
 impl Dispatcher {
@@ -55,13 +61,15 @@ impl Dispatcher {
         let mut summary = DispatchSummary {
             lag_us: Histogram::new(2)?,
             late_signature_count: 0,
+            body_count: 0,
         };
         for chunk in chunks.iter().take_while(|_| !is_cancelled()) {
             let SignedChunk {
                 transfers,
                 signed_at,
             } = chunk?;
-            for (arrival, transfer) in transfers {
+            for generated in transfers {
+                let arrival = generated.arrival;
                 let scheduled = self.start + Duration::from_micros(arrival.offset_us);
                 if scheduled > Instant::now() {
                     let tick = self.start
@@ -70,10 +78,8 @@ impl Dispatcher {
                         );
                     std::thread::sleep(tick.saturating_duration_since(Instant::now()));
                 }
-                let completions = self.completions.clone();
-                self.clients[&arrival.bank].submit_with_callback(transfer, move |result| {
-                    completions.push_result(arrival, result)
-                });
+                summary.body_count += 1 + u64::from(generated.conflicting.is_some());
+                self.banks[&arrival.bank].submit_transfer(generated, &self.completions);
                 summary
                     .lag_us
                     .record(scheduled.elapsed().as_micros() as u64)?;
@@ -88,9 +94,11 @@ impl LoadGenerator {
     /// Creates a client for each of `banks` and waits until each has reached a ready validator.
     pub async fn connect_banks(
         deployment: &Deployment,
-        workload: &Workload,
+        scenario: &Scenario,
+        schedule: &[ScheduledFault],
         banks: &[u32],
     ) -> Result<Self> {
+        let workload = &scenario.load;
         let (member_count, bank_count) = (
             deployment.genesis.get_members().len(),
             workload.get_member_count(),
@@ -99,44 +107,50 @@ impl LoadGenerator {
             bank_count as usize <= member_count,
             "the load has {bank_count} banks, but the network has {member_count} members"
         );
-        if let Some(home) = workload.home_validator {
-            deployment
-                .get_api_url(home)
-                .context("invalid home_validator")?;
-        }
         let regions = deployment.summarize_network().validator_regions;
+        let (placement, fault_sets) = (
+            BankPlacement::new(workload, &regions),
+            scenario.list_fault_sets(schedule),
+        );
         let verifier = Arc::new(ProofVerifier::new(deployment.genesis.clone()));
-        let mut generator = Self {
-            network_id: deployment.genesis.get_network_id(),
-            keys: BTreeMap::new(),
-            clients: BTreeMap::new(),
+        let connect_bank = async |&bank: &u32| {
+            let validators = placement.list_known_validators(bank, &fault_sets);
+            let mut config = deployment.build_client_config(validators, placement.get_region(bank));
+            (config.submit_timeout, config.failover_strategy) =
+                (SUBMIT_TIMEOUT, workload.failover_strategy);
+            if !workload.is_bulk_bank(bank) {
+                config.max_pending_bytes = MAX_PENDING_BYTES;
+            }
+            let connected = Bank::start_clients(config, workload, &verifier)?;
+            connected
+                .client
+                .wait_until_connected()
+                .await
+                .context("no validator is ready")?;
+            anyhow::Ok((bank, Arc::new(connected)))
         };
-        for &bank in banks {
-            let home = get_home_validator(&regions, bank);
-            let mut config = deployment
-                .build_client_config(workload.home_validator.unwrap_or(home), &regions[home]);
-            config.submit_timeout = SUBMIT_TIMEOUT;
-            generator
-                .keys
-                .insert(bank, deployment.get_bank_key(bank)?.clone());
-            generator
-                .clients
-                .insert(bank, Client::new(config, verifier.clone())?);
-        }
-        try_join_all(generator.clients.values().map(Client::wait_until_connected))
-            .await
-            .context("no validator is ready")?;
-        Ok(generator)
+        let keys = banks
+            .iter()
+            .map(|&bank| Ok((bank, deployment.get_bank_key(bank)?.clone())));
+        Ok(Self {
+            network_id: deployment.genesis.get_network_id(),
+            keys: keys.collect::<Result<_>>()?,
+            banks: stream::iter(banks)
+                .map(connect_bank)
+                .buffer_unordered(MAX_CONNECTING_BANK_COUNT)
+                .try_collect()
+                .await?,
+        })
     }
 
     /// Runs `plan`, then waits until every transfer has completed or `deadline_ms` (Unix time) has
-    /// passed. Returns the highest slot of any receipt.
+    /// passed.
     pub async fn run_plan(
         self,
         plan: &LoadPlan,
         deadline_ms: u64,
         recorder: &Recorder,
-    ) -> Result<u64> {
+    ) -> Result<()> {
         let start = convert_to_instant(plan.start_time_ms).with_context(|| {
             format!(
                 "start_time_ms is {}, but it was {} when the clients were connected",
@@ -145,12 +159,12 @@ impl LoadGenerator {
             )
         })?;
         let deadline = start + Duration::from_millis(deadline_ms - plan.start_time_ms);
-        recorder.append_record(Record::LoadStarted(plan.clone()));
+        recorder.append_record(Record::LoadStarted(plan.clone().into()));
         let chunks = start_signer(plan.clone(), self.network_id, self.keys)?;
-        let completions = Arc::new(CompletionQueue::new(start));
+        let completions = Arc::new(CompletionQueue::new(start, deadline));
         let dispatcher = Dispatcher {
             start,
-            clients: self.clients.clone(),
+            banks: self.banks.clone(),
             completions: completions.clone(),
         };
         let (summary_sender, mut summary_receiver) = oneshot::channel();
@@ -162,6 +176,12 @@ impl LoadGenerator {
                 let _ = summary_sender.send(result);
             })?;
 
+        let _retries: JoinSet<()> = self
+            .banks
+            .values()
+            .cloned()
+            .map(Bank::retry_late_transfers)
+            .collect();
         let mut progress = Progress::default();
         let summary = loop {
             match tokio::time::timeout(RECORD_INTERVAL, &mut summary_receiver).await {
@@ -169,12 +189,20 @@ impl LoadGenerator {
                 Err(_) => completions.record_results(recorder, &mut progress),
             }
         };
-        while progress.completed_count < summary.lag_us.len() && Instant::now() < deadline {
+        while progress.completed_count < summary.body_count && Instant::now() < deadline {
             tokio::time::sleep(RECORD_INTERVAL).await;
             completions.record_results(recorder, &mut progress);
         }
 
-        let client_statistics = || self.clients.values().map(Client::get_statistics);
+        let mut counters = BTreeMap::new();
+        for (name, count) in self.banks.values().flat_map(|bank| bank.list_counters()) {
+            *counters.entry(name.to_owned()).or_default() += count;
+        }
+        recorder.append_record(Record::BanksStopped {
+            time_ms: get_unix_time_ms(),
+            counters,
+        });
+        let client_statistics = || self.banks.values().map(|bank| bank.client.get_statistics());
         recorder.append_record(Record::LoadFinished(GeneratorStatistics {
             scheduling_lag_p99_ms: summary.lag_us.value_at_quantile(0.99) as f64 / 1e3,
             scheduling_lag_max_ms: summary.lag_us.max() as f64 / 1e3,
@@ -186,6 +214,6 @@ impl LoadGenerator {
                 .map(|statistics| statistics.resubmitted_transfer_count)
                 .sum(),
         }));
-        Ok(progress.receipts.last().map_or(0, |(slot, _)| *slot))
+        Ok(())
     }
 }

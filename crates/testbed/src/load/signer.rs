@@ -5,11 +5,10 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Instant;
 
 use anyhow::Result;
-use delmora_types::{Hash, SecretKey, Transfer};
+use delmora_types::{Hash, SecretKey};
 use rayon::prelude::*;
 
-use super::transfers::{Arrival, build_transfer};
-use super::workload::LoadPlan;
+use crate::workload::{Arrival, GeneratedTransfer, LoadPlan, build_transfer};
 
 const CHUNK_US: u64 = 100_000;
 /// Two seconds of transfers are signed ahead: 32 MB at 80,000 a second.
@@ -19,7 +18,7 @@ const SIGNATURES_PER_THREAD_SECOND: f64 = 5_000.0;
 
 /// The signed transfers of one interval, in order of arrival.
 pub(super) struct SignedChunk {
-    pub transfers: Vec<(Arrival, Transfer)>,
+    pub transfers: Vec<GeneratedTransfer>,
     pub signed_at: Instant,
 }
 
@@ -29,11 +28,8 @@ pub(super) fn start_signer(
     network_id: Hash,
     keys: BTreeMap<u32, SecretKey>,
 ) -> Result<Receiver<Result<SignedChunk>>> {
-    let rate: f64 = plan
-        .banks
-        .iter()
-        .map(|&bank| plan.workload.get_bank_rate(bank))
-        .sum();
+    let rates = plan.workload.list_bank_rates();
+    let rate: f64 = plan.banks.iter().map(|&bank| rates[bank as usize]).sum();
     let thread_count = 1 + (rate / SIGNATURES_PER_THREAD_SECOND) as usize;
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(thread_count.min(std::thread::available_parallelism()?.get()))
@@ -43,17 +39,15 @@ pub(super) fn start_signer(
     std::thread::Builder::new()
         .name("load-scheduler".into())
         .spawn(move || {
-            let iter_arrivals = |&bank: &u32| {
-                let offsets = (0..).zip(plan.iter_arrivals_us(bank));
-                offsets
-                    .map(move |(sequence, offset_us)| Arrival {
-                        bank,
-                        sequence,
-                        offset_us,
-                    })
-                    .peekable()
-            };
-            let mut schedules: Vec<_> = plan.banks.iter().map(iter_arrivals).collect();
+            let schedules = plan.iter_schedules().map(|(bank, times_us)| {
+                let build_arrival = move |(sequence, offset_us)| Arrival {
+                    bank,
+                    sequence,
+                    offset_us,
+                };
+                (0..).zip(times_us).map(build_arrival).peekable()
+            });
+            let mut schedules: Vec<_> = schedules.collect();
             for chunk_index in 1..=(plan.get_total_ms() * 1000).div_ceil(CHUNK_US) {
                 let mut arrivals = Vec::new();
                 for schedule in &mut schedules {
@@ -63,10 +57,7 @@ pub(super) fn start_signer(
                 }
                 arrivals.sort_by_key(|arrival| arrival.offset_us);
                 let sign_arrival = |arrival: Arrival| {
-                    Ok((
-                        arrival,
-                        build_transfer(&plan, &network_id, &keys[&arrival.bank], arrival)?,
-                    ))
+                    build_transfer(&plan, &network_id, &keys[&arrival.bank], arrival)
                 };
                 let transfers: Result<_> =
                     pool.install(|| arrivals.into_par_iter().map(sign_arrival).collect());

@@ -16,8 +16,8 @@ use crate::scenario::{Effect, ScheduledFault};
 
 /// Each pair of validators has one connection for each of its three lanes.
 const CONNECTIONS_PER_PAIR: usize = 3;
-/// An allowance for 200 banks with a home connection and a few standby connections each.
-const BANK_CONNECTION_COUNT: usize = 1000;
+/// A bank connects to its active validator and to its standbys.
+const CONNECTIONS_PER_BANK: usize = 4;
 const PARTS_PER_MILLION: f64 = 1e6;
 
 /// The state of one direction of a link.
@@ -114,6 +114,7 @@ impl Links {
         executable: &Path,
         peers: &[SocketAddr],
         apis: &[SocketAddr],
+        bank_count: u32,
         seed: u64,
     ) -> Result<Self> {
         let validator_count = peers.len();
@@ -129,7 +130,7 @@ impl Links {
                 })
                 .collect(),
             connection_count: CONNECTIONS_PER_PAIR * validator_count * (validator_count - 1) / 2
-                + BANK_CONNECTION_COUNT,
+                + CONNECTIONS_PER_BANK * bank_count as usize,
             worker_command: Some(vec![executable.into(), "link-proxy".into()]),
             seed,
         })
@@ -229,6 +230,7 @@ mod tests {
             effect,
             validators: validators.to_vec(),
             peers,
+            is_outage: false,
             start_ms: 0,
             end_ms: None,
         }

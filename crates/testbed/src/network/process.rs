@@ -1,23 +1,50 @@
-//! One validator process.
+//! Validator processes.
 
+use std::collections::BTreeMap;
 use std::fs::OpenOptions;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use crate::deployment::{DATA_DIRECTORY, get_config_file, get_validator_directory};
+use crate::deployment::{get_config_file, get_validator_directory};
 
 const LOG_TAIL_LINE_COUNT: usize = 4;
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Gives another thread access to a validator's resource use, across restarts.
+#[derive(Clone)]
+pub(crate) struct ResourceHandle {
+    pub data_directory: PathBuf,
+    /// 0 while the validator is not running.
+    pid: Arc<AtomicU32>,
+}
+
+impl ResourceHandle {
+    /// Returns the resident memory of the running process, and the kernel's high-water mark of it.
+    pub fn read_rss_bytes(&self) -> Option<(u64, u64)> {
+        let status =
+            std::fs::read_to_string(format!("/proc/{}/status", self.pid.load(Relaxed))).ok()?;
+        let parse_field = |name| {
+            let value = status.lines().find_map(|line| line.strip_prefix(name))?;
+            Some(value.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
+        };
+        parse_field("VmRSS:").zip(parse_field("VmHWM:"))
+    }
+}
 
 /// A validator that may be running. Dropping it kills the process.
 pub(crate) struct ValidatorProcess {
     /// The argument vector that starts it.
     pub command: Vec<PathBuf>,
-    pub data_directory: PathBuf,
+    pub resources: ResourceHandle,
     pub log_file: PathBuf,
     child: Option<Child>,
 }
@@ -43,19 +70,30 @@ fn bind_to_parent(command: &mut Command) {
 }
 
 impl ValidatorProcess {
-    pub fn new(executable: &Path, directory: &Path, index: usize) -> Self {
+    fn load_config(executable: &Path, directory: &Path, index: usize) -> Result<Self> {
         let validator_directory = get_validator_directory(directory, index);
-        Self {
+        let config_file = get_config_file(directory, index);
+        let read_data_directory = || {
+            let config: toml::Table = std::fs::read_to_string(&config_file)?.parse()?;
+            let path = config.get("data_dir").and_then(toml::Value::as_str);
+            anyhow::Ok(validator_directory.join(path.context("data_dir is missing")?))
+        };
+        let data_directory = read_data_directory()
+            .with_context(|| format!("cannot read {}", config_file.display()))?;
+        Ok(Self {
             command: vec![
                 executable.into(),
                 "validator".into(),
                 "--config".into(),
-                get_config_file(directory, index),
+                config_file,
             ],
-            data_directory: validator_directory.join(DATA_DIRECTORY),
+            resources: ResourceHandle {
+                data_directory,
+                pid: Arc::default(),
+            },
             log_file: validator_directory.join("validator.log"),
             child: None,
-        }
+        })
     }
 
     /// Starts the process unless it is running. The calling thread must outlive it.
@@ -82,6 +120,9 @@ impl ValidatorProcess {
                 .spawn()
                 .with_context(|| format!("cannot start {:?}", self.command))?,
         );
+        self.resources
+            .pid
+            .store(self.get_pid().unwrap_or(0), Relaxed);
         Ok(())
     }
 
@@ -98,9 +139,9 @@ impl ValidatorProcess {
     }
 
     /// Reaps the process if it has exited, and returns its exit status and the end of its log.
-    pub fn poll_exit(&mut self) -> Option<String> {
+    fn poll_exit(&mut self) -> Option<String> {
         let status = self.child.as_mut()?.try_wait().ok()??;
-        self.child = None;
+        self.kill_process();
         let log = std::fs::read(&self.log_file).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let lines: Vec<&str> = log.lines().filter(|line| !line.is_empty()).collect();
@@ -112,26 +153,85 @@ impl ValidatorProcess {
     }
 
     /// Kills and reaps the process.
-    pub fn kill_process(&mut self) {
+    fn kill_process(&mut self) {
+        self.resources.pid.store(0, Relaxed);
         if let Some(mut child) = self.child.take() {
             // Both fail only if the child is already reaped.
             let _ = child.kill();
             let _ = child.wait();
         }
     }
-
-    /// Returns the kernel's high-water mark of the running process's resident memory.
-    pub fn read_peak_rss_bytes(&self) -> Option<u64> {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", self.get_pid()?)).ok()?;
-        let value = status
-            .lines()
-            .find_map(|line| line.strip_prefix("VmHWM:"))?;
-        Some(value.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
-    }
 }
 
 impl Drop for ValidatorProcess {
     fn drop(&mut self) {
         self.kill_process();
+    }
+}
+
+/// The validators that this process runs, by index. Dropping it kills them.
+pub(crate) struct ProcessSet(pub BTreeMap<usize, ValidatorProcess>);
+
+impl ProcessSet {
+    /// Starts `validators` of the deployment in `directory`. They end with the calling thread.
+    pub fn start_validators(
+        executable: &Path,
+        directory: &Path,
+        validators: impl IntoIterator<Item = usize>,
+    ) -> Result<Self> {
+        let start_validator = |index| {
+            let mut process = ValidatorProcess::load_config(executable, directory, index)?;
+            process.start_process()?;
+            Ok((index, process))
+        };
+        validators
+            .into_iter()
+            .map(start_validator)
+            .collect::<Result<_>>()
+            .map(Self)
+    }
+
+    /// Returns those of `validators`, which must be ascending, that are in this set.
+    pub fn iter_selected(
+        &mut self,
+        validators: &[usize],
+    ) -> impl Iterator<Item = (&usize, &mut ValidatorProcess)> {
+        self.0
+            .iter_mut()
+            .filter(|(index, _)| validators.binary_search(index).is_ok())
+    }
+
+    /// Reaps the validators that have exited, and returns each with a description.
+    pub fn poll_exits(&mut self) -> Vec<(usize, String)> {
+        self.0
+            .iter_mut()
+            .filter_map(|(&index, process)| Some((index, process.poll_exit()?)))
+            .collect()
+    }
+
+    /// Sends `signal` to `validators`, waits for their exit, and kills those that exceed the timeout.
+    pub async fn stop_validators(&mut self, validators: &[usize], signal: Signal) -> Result<()> {
+        for (_, process) in self.iter_selected(validators) {
+            process.send_signal(signal)?;
+            // A frozen process handles the signal only once it continues.
+            process.send_signal(Signal::SIGCONT)?;
+        }
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        for (_, process) in self.iter_selected(validators) {
+            while process.get_pid().is_some()
+                && process.poll_exit().is_none()
+                && Instant::now() < deadline
+            {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            process.kill_process();
+        }
+        Ok(())
+    }
+
+    /// Stops every validator with `signal`.
+    pub async fn stop_all(&mut self, signal: Signal) -> Result<()> {
+        self.stop_validators(&Vec::from_iter(self.0.keys().copied()), signal)
+            .await
     }
 }

@@ -8,9 +8,9 @@ use bytes::BytesMut;
 use delmora_types::api::{BINARY_CONTENT_TYPE, BlockStreamItem};
 use delmora_types::{FinalizedBlock, Genesis, GenesisVerifier, Outcome};
 
-use super::ValidatorApi;
+use super::api::ValidatorApi;
 use crate::history::{AuditedBlock, Inclusion, Record, Recorder};
-use crate::load::TransferTag;
+use crate::workload::TransferTag;
 
 const SEGMENT_SLOT_COUNT: u64 = 16;
 const SEGMENT_TIMEOUT: Duration = Duration::from_secs(60);

@@ -7,22 +7,29 @@ use bytes::BytesMut;
 use delmora_types::api::BlockSummary;
 use tokio::sync::watch;
 
-use super::ValidatorApi;
+use super::api::ValidatorApi;
 use crate::clock::get_unix_time_ms;
 use crate::history::{Finalization, Record, Recorder};
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Follows the slots after the value of `last_slot`, across restarts of the validator, until it is
-/// cancelled. `last_slot` tracks the latest delivery.
+/// The last slot that a validator delivered.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Tip {
+    pub slot: u64,
+    /// The proposer's timestamp.
+    pub timestamp_ms: u64,
+}
+
+/// Follows the slots after `tip`, across restarts of the validator, until it is cancelled.
 pub(crate) async fn record_finalizations(
     api: ValidatorApi,
-    last_slot: watch::Sender<u64>,
+    tip: watch::Sender<Tip>,
     recorder: Recorder,
 ) {
-    let mut recorded_from_slot = None;
+    let (mut recorded_from_slot, mut ready_slot) = (None, None);
     loop {
-        let from_slot = last_slot.borrow().saturating_add(1);
+        let from_slot = tip.borrow().slot.saturating_add(1);
         if recorded_from_slot.replace(from_slot) != Some(from_slot) {
             recorder.append_record(Record::StreamOpened {
                 validator: api.validator,
@@ -30,15 +37,26 @@ pub(crate) async fn record_finalizations(
             });
         }
         // Faults break streams. The checker reports a validator that never delivers again (P4).
-        let _ = follow_stream(&api, from_slot, &last_slot, &recorder).await;
+        let _ = follow_stream(&api, from_slot, &tip, &recorder).await;
+        // After a lost disk, a validator is at the tip before it has restored its older blocks.
+        if let Some(ready_slot) = ready_slot.filter(|&slot| slot > from_slot)
+            && tip.borrow().slot < from_slot
+        {
+            tip.send_modify(|tip| tip.slot = ready_slot - 1);
+        }
         tokio::time::sleep(RECONNECT_INTERVAL).await;
+        ready_slot = api
+            .get_ready_status()
+            .await
+            .ok()
+            .map(|status| status.finalized_slot.0);
     }
 }
 
 async fn follow_stream(
     api: &ValidatorApi,
     from_slot: u64,
-    last_slot: &watch::Sender<u64>,
+    tip: &watch::Sender<Tip>,
     recorder: &Recorder,
 ) -> Result<()> {
     let mut response = api
@@ -59,7 +77,10 @@ async fn follow_stream(
                 validator: api.validator,
                 finalization,
             });
-            last_slot.send_replace(summary.slot.0);
+            tip.send_replace(Tip {
+                slot: summary.slot.0,
+                timestamp_ms: summary.timestamp_ms,
+            });
         }
     }
     Ok(())

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::ValidatorApi;
+use super::api::ValidatorApi;
 use crate::clock::{get_unix_time_ms, sleep_until_unix_time};
 use crate::history::{Record, Recorder, Sample};
 
 pub(crate) const EVENTS_METRIC: &str = "delmora_core_events_total";
 pub(crate) const STAGES_METRIC: &str = "delmora_stage_seconds";
+pub(crate) const BYTES_SENT_METRIC: &str = "delmora_network_bytes_sent_total";
 const SCRAPE_INTERVAL_MS: u64 = 1000;
 /// Coprime to the interval, so that the validators of one machine are scraped at different times.
 const STAGGER_MS: u64 = 37;
@@ -49,7 +50,7 @@ fn parse_sample(validator: usize, time_ms: u64, text: &str) -> Sample {
             "delmora_wal_bytes" => sample.wal_bytes = value as u64,
             "delmora_network_frames_sent_total" => sample.frames_sent += value as u64,
             "delmora_network_messages_sent_total" => sample.messages_sent += value as u64,
-            "delmora_network_bytes_sent_total" => {
+            BYTES_SENT_METRIC => {
                 sample.bytes_sent += value as u64;
                 if find_label(series, "scope") == Some("cross_region") {
                     sample.cross_region_bytes_sent += value as u64;
@@ -61,7 +62,7 @@ fn parse_sample(validator: usize, time_ms: u64, text: &str) -> Sample {
     sample
 }
 
-/// Sums the increments of event counters and stage histograms since the first scrape.
+/// Sums the increments of event and byte counters and stage histograms since the first scrape.
 #[derive(Default)]
 struct CounterTracker {
     /// The CPU time and the counters of the previous scrape.
@@ -73,7 +74,9 @@ impl CounterTracker {
     fn add_scrape(&mut self, cpu_ms: u64, text: &str) {
         let current: BTreeMap<String, f64> = iter_series(text)
             .filter(|(series, _)| {
-                series.starts_with(EVENTS_METRIC) || series.starts_with(STAGES_METRIC)
+                [EVENTS_METRIC, STAGES_METRIC, BYTES_SENT_METRIC]
+                    .iter()
+                    .any(|metric| series.starts_with(metric))
             })
             .map(|(series, value)| (series.to_owned(), value))
             .collect();

@@ -44,6 +44,15 @@ impl Timeline {
         timeline
     }
 
+    /// Returns the slots that the median validator delivered during `window_ms`.
+    pub fn list_slots(&self, window_ms: &Range<u64>) -> Vec<u64> {
+        self.median_times
+            .iter()
+            .filter(|(_, time_ms)| window_ms.contains(time_ms))
+            .map(|(slot, _)| *slot)
+            .collect()
+    }
+
     /// Returns the longest time between consecutive slots at a validator during `window_ms`.
     /// Gaps that overlap the validator's own outage are excluded.
     pub fn find_longest_stall_ms(&self, history: &History, window_ms: &Range<u64>) -> Option<u64> {
@@ -74,6 +83,21 @@ impl Timeline {
             .filter_map(find_longest_gap)
             .max()
     }
+}
+
+/// Returns the audited blocks among `slots`.
+pub(super) fn list_blocks<'a>(history: &'a History, slots: &[u64]) -> Vec<&'a AuditedBlock> {
+    slots
+        .iter()
+        .filter_map(|slot| history.blocks.get(slot)?.first())
+        .collect()
+}
+
+/// Returns the size of `blocks`, and the percentage of it that is skipped transfers.
+pub(super) fn measure_blocks(blocks: &[&AuditedBlock]) -> (f64, f64) {
+    let total_bytes: f64 = blocks.iter().map(|block| block.byte_size as f64).sum();
+    let skipped_bytes: f64 = blocks.iter().map(|block| block.skipped_bytes as f64).sum();
+    (total_bytes, 100.0 * skipped_bytes / total_bytes)
 }
 
 /// Number of slots by the kind of view that produced their commit certificate.
@@ -123,24 +147,9 @@ impl ChainFigures {
         timeline: &Timeline,
         window_ms: &Range<u64>,
     ) -> Self {
-        let slots: Vec<u64> = timeline
-            .median_times
-            .iter()
-            .filter(|(_, time_ms)| window_ms.contains(time_ms))
-            .map(|(slot, _)| *slot)
-            .collect();
-        let blocks: Vec<&AuditedBlock> = slots
-            .iter()
-            .filter_map(|slot| history.blocks.get(slot)?.first())
-            .collect();
-        let total_bytes = blocks
-            .iter()
-            .map(|block| block.byte_size as f64)
-            .sum::<f64>();
-        let skipped_bytes = blocks
-            .iter()
-            .map(|block| block.skipped_bytes as f64)
-            .sum::<f64>();
+        let slots = timeline.list_slots(window_ms);
+        let blocks = list_blocks(history, &slots);
+        let (total_bytes, repeated_bytes_percent) = measure_blocks(&blocks);
         let mut slots_by_path = SlotsByPath::default();
         for block in &blocks {
             match View(block.view) {
@@ -168,7 +177,7 @@ impl ChainFigures {
             slot_series: slot_series.collect(),
             slots_per_second: slots.len() as f64 * 1e3 / (window_ms.end - window_ms.start) as f64,
             block_fullness_percent: 100.0 * total_bytes / capacity_bytes,
-            repeated_bytes_percent: 100.0 * skipped_bytes / total_bytes,
+            repeated_bytes_percent,
             slots_by_path,
         }
     }

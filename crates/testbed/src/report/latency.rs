@@ -1,6 +1,5 @@
 //! Latency from scheduled arrival to verified receipt, reconstructed for every planned transfer.
 
-use std::collections::HashMap;
 use std::ops::Range;
 
 use serde::Serialize;
@@ -53,25 +52,24 @@ pub(super) struct LatencyTable {
     timings: Vec<TransferTiming>,
     /// Transfers that their client's full queue refused.
     pub refused_count: u64,
+    pub expired_count: u64,
 }
 
 impl LatencyTable {
-    /// Builds the table of the bulk bank, or of all other banks.
-    pub fn build_table(history: &History, is_bulk: bool) -> Self {
+    /// Builds the table of the banks that `is_selected` accepts.
+    pub fn build_table(history: &History, is_selected: impl Fn(u32) -> bool) -> Self {
         let mut table = Self::default();
         for shard in &history.shards {
-            let mut completions: HashMap<u32, Vec<&Completion>> = HashMap::new();
-            for completion in &shard.completions {
-                completions
-                    .entry(completion.bank)
-                    .or_default()
-                    .push(completion);
-            }
-            for &bank in &shard.plan.banks {
-                if shard.plan.workload.is_bulk_bank(bank) == is_bulk {
-                    let arrivals_us: Vec<u64> = shard.plan.iter_arrivals_us(bank).collect();
-                    table.add_bank(&arrivals_us, &completions.remove(&bank).unwrap_or_default());
-                }
+            let mut completions = Completion::group_by_bank(&shard.completions);
+            for (bank, times_us) in shard
+                .plan
+                .iter_schedules()
+                .filter(|(bank, _)| is_selected(*bank))
+            {
+                table.add_bank(
+                    &Vec::from_iter(times_us),
+                    &completions.remove(&bank).unwrap_or_default(),
+                );
             }
         }
         table
@@ -89,7 +87,7 @@ impl LatencyTable {
             }));
         for completion in completions {
             match completion.verdict {
-                Verdict::Finalized(_) => {
+                Verdict::Finalized(_) | Verdict::Conflict => {
                     let sequences = completion.get_sequences().map(|sequence| sequence as usize);
                     for sequence in sequences.take_while(|&sequence| sequence < arrivals_us.len()) {
                         let completion_us = completion.elapsed_ms.saturating_mul(1000);
@@ -99,6 +97,7 @@ impl LatencyTable {
                     }
                 }
                 Verdict::Refused => self.refused_count += u64::from(completion.transfer_count),
+                Verdict::Expired => self.expired_count += u64::from(completion.transfer_count),
                 Verdict::Unknown | Verdict::Denied => {}
             }
         }
@@ -119,6 +118,15 @@ impl LatencyTable {
         self.timings
             .iter()
             .filter(|timing| timing.latency == UNFINISHED)
+            .count() as u64
+    }
+
+    /// Returns the number of transfers that had arrived but not completed at `time_ms`.
+    pub fn count_pending(&self, time_ms: u64) -> u64 {
+        let arrived = &self.timings[..self.count_arrivals_before(time_ms)];
+        arrived
+            .iter()
+            .filter(|timing| timing.get_completion_ms() > time_ms as f64)
             .count() as u64
     }
 

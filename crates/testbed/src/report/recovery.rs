@@ -1,11 +1,15 @@
 //! Figures about each fault: latency while it lasts, and the recovery after its heal.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::Serialize;
 
-use super::chain::Timeline;
+use super::chain::{Timeline, list_blocks, measure_blocks};
 use super::latency::LatencyTable;
 use crate::history::{FaultInterval, History};
-use crate::load::LoadPlan;
+use crate::observer::{BYTES_SENT_METRIC, find_label};
+use crate::scenario::Effect;
+use crate::workload::LoadPlan;
 
 /// One fault. Times in seconds count from the end of the warm-up.
 #[derive(Clone, Debug, Serialize)]
@@ -31,6 +35,12 @@ pub struct Recovery {
     pub first_block_ms: f64,
     /// Until all earlier transfers had receipts and no pending transfer was older than 2 s.
     pub backlog_cleared_ms: f64,
+    /// Transfers without a result at the heal.
+    pub backlog_transfers: u64,
+    /// The time that full blocks at the slot rate need for those and the continuing load.
+    pub full_blocks_cleared_ms: f64,
+    /// Percentage of block bytes in skipped transfers, from the heal until the backlog was cleared.
+    pub repeated_bytes_percent: f64,
     /// Until the last affected validator delivered a slot before the median validator delivered the next.
     pub at_tip_ms: f64,
     /// Chain time gained per real time until then, at the slowest affected validator.
@@ -90,14 +100,71 @@ impl FaultAnalysis<'_> {
             });
         let elapsed_ms = self.convert_to_elapsed_ms(heal_ms);
         let catch_up_interval = elapsed_ms..elapsed_ms.saturating_add(at_tip_ms as u64);
+        let backlog_cleared_ms = self.latencies.find_backlog_end_ms(elapsed_ms) - elapsed_ms as f64;
+        let backlog_transfers = self.latencies.count_pending(elapsed_ms);
+        let slots = self
+            .timeline
+            .list_slots(&(heal_ms..heal_ms.saturating_add(backlog_cleared_ms as u64)));
         Recovery {
             heal_s: self.convert_to_measured_s(heal_ms),
             first_block_ms,
-            backlog_cleared_ms: self.latencies.find_backlog_end_ms(elapsed_ms) - elapsed_ms as f64,
+            backlog_cleared_ms,
+            backlog_transfers,
+            full_blocks_cleared_ms: self.compute_clearing_limit_ms(backlog_transfers, elapsed_ms),
+            repeated_bytes_percent: measure_blocks(&list_blocks(self.history, &slots)).1,
             at_tip_ms,
             catch_up_speed,
             p99_during_catch_up_ms: self.latencies.compute_percentiles(catch_up_interval).p99_ms,
         }
+    }
+
+    fn compute_clearing_limit_ms(&self, backlog_transfers: u64, elapsed_ms: u64) -> f64 {
+        let (network, workload) = (&self.history.network, &self.plan.workload);
+        let capacity_per_ms = network.max_block_bytes as f64
+            / workload.transfer_bytes.mean as f64
+            / network.slot_interval_ms as f64;
+        let (backlog, arrivals_per_ms) = (backlog_transfers as f64, workload.rate / 1e3);
+        let remaining_arrivals =
+            arrivals_per_ms * self.plan.get_total_ms().saturating_sub(elapsed_ms) as f64;
+        (backlog / (capacity_per_ms - arrivals_per_ms).max(0.0))
+            .min((backlog + remaining_arrivals) / capacity_per_ms)
+    }
+
+    /// A validator misses the blocks from the onset of its outage until it is at the tip, and after a wipe all earlier ones.
+    pub fn compute_block_copies(&self) -> Option<f64> {
+        let mut missed_slots: BTreeMap<usize, BTreeSet<u64>> = BTreeMap::new();
+        for fault in self.history.faults.iter().filter(|fault| fault.is_outage) {
+            let Some(heal_ms) = fault.end_ms else {
+                continue;
+            };
+            let from_ms = if fault.name == Effect::Wipe.to_string() {
+                0
+            } else {
+                fault.start_ms
+            };
+            for &validator in &fault.validators {
+                let (at_tip_ms, _) = self
+                    .measure_catch_up(validator, heal_ms)
+                    .unwrap_or_default();
+                let slots = self
+                    .timeline
+                    .list_slots(&(from_ms..heal_ms.saturating_add(at_tip_ms as u64)));
+                missed_slots.entry(validator).or_default().extend(slots);
+            }
+        }
+        let slots: Vec<u64> = missed_slots.into_values().flatten().collect();
+        let (missed_bytes, _) = measure_blocks(&list_blocks(self.history, &slots));
+        let is_sync = |series: &str| {
+            series.starts_with(BYTES_SENT_METRIC) && find_label(series, "lane") == Some("sync")
+        };
+        let sync_bytes: f64 = self
+            .history
+            .counters
+            .iter()
+            .filter(|(series, _)| is_sync(series))
+            .map(|(_, bytes)| bytes)
+            .sum();
+        (missed_bytes > 0.0 && sync_bytes > 0.0).then_some(sync_bytes / missed_bytes)
     }
 
     /// Returns the time that an observed validator took to reach the tip, and its speed.

@@ -45,6 +45,8 @@ pub struct ResourceFigures {
     pub max_rss_mb_by_tenth: Vec<f64>,
     /// Largest WAL of any validator in each tenth.
     pub max_wal_mb_by_tenth: Vec<f64>,
+    /// Largest data directory of any validator in each tenth, without its cold store.
+    pub max_disk_mb_by_tenth: Vec<f64>,
     /// Socket writes to peers.
     pub frames_per_second: Rate,
     /// Messages to peers.
@@ -113,23 +115,42 @@ fn compute_rate(
     }
 }
 
-/// Returns the values of a gauge in megabytes, grouped by tenth of `window_ms`.
-fn group_by_tenth(
-    history: &History,
-    window_ms: &Range<u64>,
-    get_bytes: fn(&Sample) -> u64,
-) -> Vec<Vec<f64>> {
-    let mut tenths = vec![Vec::new(); 10];
-    for sample in history
-        .samples
-        .values()
-        .flatten()
-        .filter(|sample| window_ms.contains(&sample.time_ms))
-    {
-        let tenth = (sample.time_ms - window_ms.start) * 10 / (window_ms.end - window_ms.start);
-        tenths[tenth as usize].push(get_bytes(sample) as f64 / BYTES_PER_MB);
+/// The validators' memory and disk during one interval.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Footprint {
+    /// Mean resident memory of a validator.
+    pub mean_rss_mb: f64,
+    /// Highest resident memory of any validator.
+    pub max_rss_mb: f64,
+    /// Largest WAL.
+    pub max_wal_mb: f64,
+    /// Largest data directory.
+    pub max_disk_mb: f64,
+}
+
+impl Footprint {
+    pub(super) fn measure_interval(history: &History, interval_ms: &Range<u64>) -> Self {
+        let select_mb = |(time_ms, byte_count): (u64, u64)| {
+            interval_ms
+                .contains(&time_ms)
+                .then_some(byte_count as f64 / BYTES_PER_MB)
+        };
+        let list_gauge_mb = |get_bytes: fn(&Sample) -> u64| {
+            let samples = history.samples.values().flatten();
+            Vec::from_iter(
+                samples.filter_map(|sample| select_mb((sample.time_ms, get_bytes(sample)))),
+            )
+        };
+        let rss_mb = list_gauge_mb(|sample| sample.rss_bytes);
+        Self {
+            mean_rss_mb: compute_mean(&rss_mb),
+            max_rss_mb: find_max(&rss_mb),
+            max_wal_mb: find_max(&list_gauge_mb(|sample| sample.wal_bytes)),
+            max_disk_mb: find_max(&Vec::from_iter(
+                history.disk_samples.iter().copied().filter_map(select_mb),
+            )),
+        }
     }
-    tenths
 }
 
 /// Returns the series of `metric` that have `label`: label value, series and counter value.
@@ -170,21 +191,28 @@ fn compute_stage_latencies(history: &History) -> BTreeMap<String, StageLatency> 
 
 impl ResourceFigures {
     pub(super) fn compute_figures(history: &History, window_ms: &Range<u64>) -> Self {
-        let reduce_tenths = |get_bytes, reduce: fn(&[f64]) -> f64| -> Vec<f64> {
-            group_by_tenth(history, window_ms, get_bytes)
-                .iter()
-                .map(|values| reduce(values))
-                .collect()
-        };
-        let max_rss_mb_by_tenth = reduce_tenths(|sample| sample.rss_bytes, find_max);
+        let get_start_ms =
+            |tenth: u64| window_ms.start + (window_ms.end - window_ms.start) * tenth / 10;
+        let tenths: Vec<_> = (0..10)
+            .map(|tenth| {
+                Footprint::measure_interval(
+                    history,
+                    &(get_start_ms(tenth)..get_start_ms(tenth + 1)),
+                )
+            })
+            .collect();
+        let list_tenths =
+            |get_value: fn(&Footprint) -> f64| Vec::from_iter(tenths.iter().map(get_value));
+        let max_rss_mb_by_tenth = list_tenths(|tenth| tenth.max_rss_mb);
         Self {
             validator_cpu_cores: compute_rate(history, window_ms, |sample| sample.cpu_ms).mean
                 / 1e3,
             validator_max_rss_mb: find_max(&max_rss_mb_by_tenth)
                 .max(history.peak_rss_bytes as f64 / BYTES_PER_MB),
-            mean_rss_mb_by_tenth: reduce_tenths(|sample| sample.rss_bytes, compute_mean),
+            mean_rss_mb_by_tenth: list_tenths(|tenth| tenth.mean_rss_mb),
             max_rss_mb_by_tenth,
-            max_wal_mb_by_tenth: reduce_tenths(|sample| sample.wal_bytes, find_max),
+            max_wal_mb_by_tenth: list_tenths(|tenth| tenth.max_wal_mb),
+            max_disk_mb_by_tenth: list_tenths(|tenth| tenth.max_disk_mb),
             frames_per_second: compute_rate(history, window_ms, |sample| sample.frames_sent),
             messages_per_second: compute_rate(history, window_ms, |sample| sample.messages_sent),
             bytes_per_second: compute_rate(history, window_ms, |sample| sample.bytes_sent),

@@ -2,7 +2,9 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{FaultFigures, LoadFigures, Rate, Report, ResourceFigures};
+use super::recovery::FaultFigures;
+use super::resources::{Rate, ResourceFigures};
+use super::summary::{LoadFigures, Period, Report};
 
 fn write_row(formatter: &mut Formatter<'_>, label: &str, value: impl Display) -> Result {
     writeln!(formatter, "{label:<24}{value}")
@@ -58,6 +60,16 @@ impl Display for LoadFigures {
             "{finalized_per_second:.0}/s, {unfinished_transfers} of {offered_transfers} unfinished"
         );
         write_row(formatter, "finalized", finalized)?;
+        if self.expired_transfers > 0 {
+            write_row(formatter, "expired", self.expired_transfers)?;
+        }
+        if let Some(p99_ms) = self.shared_home_p99_ms {
+            write_row(
+                formatter,
+                "p99 at the shared home",
+                format!("{p99_ms:.0} ms"),
+            )?;
+        }
         if let Some(bulk) = &self.bulk_bank {
             let value = format!(
                 "{} of {} unfinished, {} of them refused by its client",
@@ -73,7 +85,12 @@ impl Display for LoadFigures {
             generator.failover_count,
             generator.resubmitted_transfer_count
         );
-        write_row(formatter, "generator", value)
+        write_row(formatter, "generator", value)?;
+        let counters = self.bank_counters.iter().filter(|(_, count)| **count > 0);
+        let counters: Vec<_> = counters
+            .map(|(name, count)| format!("{name} {count}"))
+            .collect();
+        write_row(formatter, "banks", counters.join(", "))
     }
 }
 
@@ -105,7 +122,14 @@ impl Display for FaultFigures {
             formatter,
             &format!("  heal at {:.1} s", recovery.heal_s),
             value,
-        )
+        )?;
+        let value = format!(
+            "{} transfers; full blocks need {:.0} ms; {:.1}% of bytes repeated",
+            recovery.backlog_transfers,
+            recovery.full_blocks_cleared_ms,
+            recovery.repeated_bytes_percent
+        );
+        write_row(formatter, "  backlog", value)
     }
 }
 
@@ -130,6 +154,11 @@ impl Display for ResourceFigures {
             formatter,
             "max WAL by tenth (MB)",
             join_rounded(self.max_wal_mb_by_tenth.clone()),
+        )?;
+        write_row(
+            formatter,
+            "max disk by tenth (MB)",
+            join_rounded(self.max_disk_mb_by_tenth.clone()),
         )?;
         for (label, rate, unit) in [
             ("frames/s", self.frames_per_second, 1.0),
@@ -199,6 +228,27 @@ impl Display for Report {
         self.faults
             .iter()
             .try_for_each(|fault| fault.fmt(formatter))?;
+        if let Some(copy_count) = self.block_copies_fetched {
+            write_row(
+                formatter,
+                "block copies fetched",
+                format!("{copy_count:.2}"),
+            )?;
+        }
+        if self.periods.len() > 1 {
+            let join_periods =
+                |get_value: fn(&Period) -> f64| join_rounded(self.periods.iter().map(get_value));
+            write_row(
+                formatter,
+                "p99 by period (ms)",
+                join_periods(|period| period.latency.percentiles.p99_ms),
+            )?;
+            write_row(
+                formatter,
+                "max RSS by period (MB)",
+                join_periods(|period| period.footprint.max_rss_mb),
+            )?;
+        }
         self.resources.fmt(formatter)?;
         if let Some(percent) = self.proxy_late_percent {
             write_row(

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use anyhow::{Context, Result, ensure};
+use delmora_types::Configuration;
 use serde::Deserialize;
 
 use super::selector::{Selector, parse_percent};
@@ -81,8 +82,18 @@ impl Effect {
         matches!(self, Self::Kill | Self::Restart | Self::Wipe)
     }
 
+    /// Returns whether the fault acts on a process instead of on links.
+    pub fn is_process_fault(self) -> bool {
+        self.is_process_exit() || self == Self::Freeze
+    }
+
+    /// Returns whether the fault can keep a validator from finalizing its banks' transfers.
+    pub fn is_disabling(self) -> bool {
+        self.is_process_fault() || matches!(self, Self::Cut | Self::CutInbound | Self::CutOutbound)
+    }
+
     fn is_pairwise(self) -> bool {
-        !self.is_process_exit() && !matches!(self, Self::Freeze | Self::BandwidthMbitS(_))
+        !self.is_process_fault() && !matches!(self, Self::BandwidthMbitS(_))
     }
 
     fn validate_limits(self) -> Result<()> {
@@ -122,6 +133,31 @@ impl fmt::Display for Effect {
     }
 }
 
+/// The other end of the links that a fault affects.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub enum Peers {
+    /// `"others"`: the validators that the fault does not select, and no bank.
+    Others,
+    /// These validators.
+    Selected(Selector),
+}
+
+impl TryFrom<toml::Value> for Peers {
+    type Error = anyhow::Error;
+
+    fn try_from(value: toml::Value) -> Result<Self> {
+        if value.is_table() {
+            return Ok(Self::Selected(value.try_into()?));
+        }
+        ensure!(
+            value.as_str() == Some("others"),
+            r#"peers is {value}, expected a selector or "others""#
+        );
+        Ok(Self::Others)
+    }
+}
+
 /// One `[[faults]]` table.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -132,7 +168,7 @@ pub struct Fault {
     #[serde(default)]
     pub validators: Selector,
     /// The other end of the affected links; every validator and bank by default.
-    pub peers: Option<Selector>,
+    pub peers: Option<Peers>,
     /// Onset, after the warm-up. Without it the fault starts with the warm-up.
     pub at: Option<TimeSpan>,
     /// Without it, `restart` and `wipe` end at once, and other faults outlast the measurement.
@@ -153,19 +189,12 @@ pub struct ScheduledFault {
     pub validators: Vec<usize>,
     /// The other end of the affected links; `None` is every validator and bank.
     pub peers: Option<Vec<usize>>,
+    /// Whether the affected validators cannot take part in agreement at all.
+    pub is_outage: bool,
     /// Onset.
     pub start_ms: u64,
     /// End; `None` if the fault outlasts the measurement.
     pub end_ms: Option<u64>,
-}
-
-impl ScheduledFault {
-    /// Returns whether the affected validators cannot take part in agreement at all.
-    pub fn is_outage(&self) -> bool {
-        self.effect.is_process_exit()
-            || self.effect == Effect::Freeze
-            || (matches!(self.effect, Effect::Cut | Effect::CutInbound) && self.peers.is_none())
-    }
 }
 
 impl Fault {
@@ -208,21 +237,32 @@ impl Fault {
             "period yields {repetition_count} repetitions, expected at most {MAX_REPETITION_COUNT}"
         );
 
-        let peers = self
-            .peers
-            .as_ref()
-            .map(|peers| peers.select_validators(validator_count, 0));
-        let peers = peers.transpose()?;
+        let quorum = validator_count - Configuration::compute_max_faults(validator_count);
         (0..repetition_count)
             .map(|repetition| {
                 let rotation = if self.rotate { repetition as usize } else { 0 };
                 let start_ms = first_start_ms + repetition * period_ms;
+                let validators = self
+                    .validators
+                    .select_validators(validator_count, rotation)?;
+                let (peers, is_isolated) = match &self.peers {
+                    None => (None, true),
+                    Some(Peers::Others) => {
+                        let others =
+                            (0..validator_count).filter(|index| !validators.contains(index));
+                        (Some(others.collect()), validators.len() < quorum)
+                    }
+                    Some(Peers::Selected(peers)) => {
+                        (Some(peers.select_validators(validator_count, 0)?), false)
+                    }
+                };
+                let lacks_quorum =
+                    is_isolated && matches!(self.effect, Effect::Cut | Effect::CutInbound);
                 Ok(ScheduledFault {
                     effect: self.effect,
-                    validators: self
-                        .validators
-                        .select_validators(validator_count, rotation)?,
-                    peers: peers.clone(),
+                    validators,
+                    peers,
+                    is_outage: self.effect.is_process_fault() || lacks_quorum,
                     start_ms,
                     end_ms: length_ms.map(|length_ms| start_ms + length_ms),
                 })

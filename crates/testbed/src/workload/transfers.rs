@@ -5,10 +5,12 @@ use delmora_types::{Hash, MemberId, SecretKey, Transfer, TransferBody, TransferR
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::workload::{IdFormat, LoadPlan, MIN_TRANSFER_BYTES};
+use super::plan::{IdFormat, LoadPlan, MIN_TRANSFER_BYTES};
 
 const TAG_PREFIX: &str = "LG";
 const TAG_FIELD_DIGITS: usize = 13;
+/// Set in the `run_id` of a body that reuses the id of the transfer with its sequence number.
+pub(crate) const CONFLICTING_RUN_BIT: u64 = 1 << 48;
 
 /// Identifies a generated transfer of a bank. It is stored as the debtor account, so that an
 /// auditor recognizes the transfer from the block alone, whatever its id.
@@ -50,20 +52,28 @@ impl TransferTag {
 
 /// One scheduled transfer.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Arrival {
+pub(crate) struct Arrival {
     pub bank: u32,
     pub sequence: u64,
     /// Time since the start of the load.
     pub offset_us: u64,
 }
 
+/// The signed bodies of one arrival.
+pub(crate) struct GeneratedTransfer {
+    pub arrival: Arrival,
+    pub transfer: Transfer,
+    /// Another body with the same id.
+    pub conflicting: Option<Transfer>,
+}
+
 /// Builds and signs the transfer of `arrival`. It depends only on its arguments.
-pub(super) fn build_transfer(
+pub(crate) fn build_transfer(
     plan: &LoadPlan,
     network_id: &Hash,
     secret_key: &SecretKey,
     arrival: Arrival,
-) -> Result<Transfer> {
+) -> Result<GeneratedTransfer> {
     let Arrival {
         bank,
         sequence,
@@ -73,11 +83,9 @@ pub(super) fn build_transfer(
     let mut rng = ChaCha8Rng::from_seed(std::array::from_fn(|index| {
         seed_words[index / 8][index % 8]
     }));
+    let arrival_ms = plan.start_time_ms + offset_us / 1000;
     let id = match plan.workload.id_format {
-        IdFormat::UuidV7 => uuid::Builder::from_unix_timestamp_millis(
-            plan.start_time_ms + offset_us / 1000,
-            &rng.random(),
-        ),
+        IdFormat::UuidV7 => uuid::Builder::from_unix_timestamp_millis(arrival_ms, &rng.random()),
         IdFormat::Random => uuid::Builder::from_random_bytes(rng.random()),
     };
     let bank_count = plan.workload.banks;
@@ -88,7 +96,7 @@ pub(super) fn build_transfer(
         creditor_member: MemberId((bank + rng.random_range(1..bank_count)) % bank_count),
         amount_minor: rng.random_range(1..10_000_000),
         currency: "EUR".into(),
-        expires_at_ms: 0,
+        expires_at_ms: arrival_ms + plan.validity_ms,
         debtor_account: TransferTag {
             run_id: plan.start_time_ms,
             sequence,
@@ -101,12 +109,31 @@ pub(super) fn build_transfer(
             .map(char::from)
             .collect(),
     };
-    Ok(body.sign(network_id, secret_key)?)
+    let transfer = body.sign(network_id, secret_key)?;
+    let conflicting = rng
+        .random_bool(plan.workload.conflict_percent / 100.0)
+        .then(|| TransferBody {
+            amount_minor: body.amount_minor + 1,
+            debtor_account: TransferTag {
+                run_id: plan.start_time_ms | CONFLICTING_RUN_BIT,
+                sequence,
+            }
+            .format_account(),
+            ..body
+        });
+    let conflicting = conflicting
+        .map(|body| body.sign(network_id, secret_key))
+        .transpose()?;
+    Ok(GeneratedTransfer {
+        arrival,
+        transfer,
+        conflicting,
+    })
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::workload::{MAX_TRANSFER_BYTES, TransferSizes, Workload};
+    use super::super::plan::{MAX_TRANSFER_BYTES, TransferSizes, Workload};
     use super::*;
 
     const START_TIME_MS: u64 = 1_800_000_000_000;
@@ -118,6 +145,7 @@ mod tests {
             start_time_ms: START_TIME_MS,
             warmup_ms: 0,
             duration_ms: 1,
+            validity_ms: 1000,
             banks: vec![3],
         };
         let arrival = Arrival {
@@ -132,6 +160,7 @@ mod tests {
             arrival,
         )
         .unwrap()
+        .transfer
     }
 
     #[test]
@@ -142,6 +171,7 @@ mod tests {
                 ..Workload::default()
             });
             assert_eq!(transfer.as_bytes().len(), byte_size);
+            assert_eq!(transfer.as_ref().get_expires_at_ms(), START_TIME_MS + 1005);
             assert_eq!(
                 TransferTag::from_transfer(transfer.as_ref()),
                 Some(TransferTag {

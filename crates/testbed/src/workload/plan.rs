@@ -1,6 +1,7 @@
 //! The offered load: rates, bank shares, transfer sizes and the deterministic arrival schedule.
 
 use anyhow::{Result, ensure};
+use delmora_client::failover::FailoverStrategy;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -21,9 +22,9 @@ const MAX_RUN_MS: u64 = 24 * 3_600_000;
 #[serde(rename_all = "kebab-case")]
 pub enum IdFormat {
     /// UUIDv7: ordered by time, as the clients generate them.
-    #[default]
     UuidV7,
     /// UUIDv4: uniformly distributed, the worst case for the transfer index.
+    #[default]
     Random,
 }
 
@@ -45,6 +46,28 @@ pub struct Workload {
     pub id_format: IdFormat,
     /// Makes this validator every bank's first choice. By default banks are spread over all.
     pub home_validator: Option<usize>,
+    /// Moves some banks to one validator and its region.
+    pub shared_home: Option<SharedHome>,
+    /// Number of validators that each bank knows.
+    pub known_validators: usize,
+    /// How the banks' clients handle the onset of a failure.
+    pub failover_strategy: FailoverStrategy,
+    /// After each such period without a result, the bank itself sends a transfer to one more of its validators.
+    pub resend_after_ms: Option<u64>,
+    /// At this interval, each bank looks up transfers that have been without a result for as long.
+    pub poll_interval_ms: Option<u64>,
+    /// Percentage of transfers whose id is sent at the same time, with another amount, to the bank's second validator.
+    pub conflict_percent: f64,
+}
+
+/// Banks, spread evenly over all sizes, that share one home validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SharedHome {
+    /// The validator's index.
+    pub validator: usize,
+    /// Number of banks.
+    pub banks: u32,
 }
 
 impl Default for Workload {
@@ -57,6 +80,12 @@ impl Default for Workload {
             bulk_rate: 0.0,
             id_format: IdFormat::default(),
             home_validator: None,
+            shared_home: None,
+            known_validators: 3,
+            failover_strategy: FailoverStrategy::default(),
+            resend_after_ms: None,
+            poll_interval_ms: None,
+            conflict_percent: 0.0,
         }
     }
 }
@@ -117,6 +146,30 @@ impl Workload {
             "zipf_exponent is {}, expected 0 to 10",
             self.zipf_exponent
         );
+        ensure!(
+            self.known_validators > 0,
+            "known_validators is 0, expected at least 1"
+        );
+        ensure!(
+            (0.0..=100.0).contains(&self.conflict_percent),
+            "conflict_percent is {}, expected 0 to 100",
+            self.conflict_percent
+        );
+        for (name, value, max) in [
+            ("resend_after_ms", self.resend_after_ms, MAX_RUN_MS),
+            ("poll_interval_ms", self.poll_interval_ms, MAX_RUN_MS),
+            (
+                "shared_home.banks",
+                self.shared_home.map(|shared| shared.banks.into()),
+                self.banks.into(),
+            ),
+        ] {
+            let value = value.unwrap_or(max);
+            ensure!(
+                (1..=max).contains(&value),
+                "{name} is {value}, expected 1 to {max}"
+            );
+        }
         let TransferSizes { min, mean, max } = self.transfer_bytes;
         ensure!(
             [MIN_TRANSFER_BYTES, min, mean, max, MAX_TRANSFER_BYTES].is_sorted(),
@@ -124,6 +177,40 @@ impl Workload {
              expected {MIN_TRANSFER_BYTES} <= min <= mean <= max <= {MAX_TRANSFER_BYTES}"
         );
         Ok(())
+    }
+
+    /// Checks the validator indexes against the size of a network.
+    pub fn validate_indexes(&self, validator_count: usize) -> Result<()> {
+        let shared_home = self.shared_home.map(|shared| shared.validator);
+        for (name, index) in [
+            ("home_validator", self.home_validator),
+            ("shared_home.validator", shared_home),
+        ] {
+            let index = index.unwrap_or(0);
+            ensure!(
+                index < validator_count,
+                "{name} is {index}, but the network has {validator_count} validators"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the validator of `shared_home` if `bank` is one of its banks.
+    pub fn find_shared_home(&self, bank: u32) -> Option<usize> {
+        let shared = self.shared_home.filter(|_| bank < self.banks)?;
+        ((bank + 1) * shared.banks / self.banks > bank * shared.banks / self.banks)
+            .then_some(shared.validator)
+    }
+
+    /// Sets `banks`, and keeps the fraction of them that have the shared home.
+    pub fn set_bank_count(&mut self, bank_count: u32) {
+        if let Some(shared) = &mut self.shared_home {
+            shared.banks = shared
+                .banks
+                .saturating_mul(bank_count)
+                .div_ceil(self.banks.max(1));
+        }
+        self.banks = bank_count;
     }
 
     /// Returns the number of members that submit: the regular banks and the bulk bank, if any.
@@ -134,7 +221,7 @@ impl Workload {
     /// Reduces `banks` so that `member_count` members suffice.
     pub fn limit_bank_count(&mut self, member_count: usize) {
         let available_count = member_count.saturating_sub(usize::from(self.bulk_rate > 0.0));
-        self.banks = (self.banks as usize).min(available_count) as u32;
+        self.set_bank_count((self.banks as usize).min(available_count) as u32);
     }
 
     /// Returns whether `bank` is the bulk bank.
@@ -142,13 +229,14 @@ impl Workload {
         bank == self.banks
     }
 
-    /// Returns the transfers per second of `bank`.
-    pub fn get_bank_rate(&self, bank: u32) -> f64 {
-        if self.is_bulk_bank(bank) {
-            return self.bulk_rate;
-        }
-        let get_weight = |bank: u32| f64::from(bank + 1).powf(-self.zipf_exponent);
-        self.rate * get_weight(bank) / (0..self.banks).map(get_weight).sum::<f64>()
+    /// Returns the transfers per second of each bank, the bulk bank last.
+    pub fn list_bank_rates(&self) -> Vec<f64> {
+        let weights = (1..=self.banks).map(|rank| f64::from(rank).powf(-self.zipf_exponent));
+        let total: f64 = weights.clone().sum();
+        weights
+            .map(|weight| self.rate * weight / total)
+            .chain([self.bulk_rate])
+            .collect()
     }
 }
 
@@ -165,6 +253,8 @@ pub struct LoadPlan {
     pub warmup_ms: u64,
     /// Measured period, after the warm-up.
     pub duration_ms: u64,
+    /// The time from a transfer's arrival to its deadline.
+    pub validity_ms: u64,
     /// The banks of this shard.
     pub banks: Vec<u32>,
 }
@@ -173,6 +263,11 @@ impl LoadPlan {
     /// Checks the workload and the run's length against their limits.
     pub fn validate_limits(&self) -> Result<()> {
         self.workload.validate_limits()?;
+        let member_count = self.workload.get_member_count();
+        ensure!(
+            self.banks.iter().all(|&bank| bank < member_count),
+            "a bank is not among the {member_count} of the load"
+        );
         ensure!(
             self.start_time_ms <= MAX_START_TIME_MS,
             "start_time_ms is {}, expected at most {MAX_START_TIME_MS}",
@@ -193,17 +288,24 @@ impl LoadPlan {
         self.warmup_ms + self.duration_ms
     }
 
-    /// Returns the Poisson arrival times of `bank`, in microseconds after the start.
+    /// Returns each bank with its Poisson arrival times, in microseconds after the start.
     /// The index of an arrival is its transfer's sequence number.
-    pub fn iter_arrivals_us(&self, bank: u32) -> impl Iterator<Item = u64> + Send + use<> {
-        let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
-        rng.set_stream(bank.into());
-        let mean_gap_us = 1e6 / self.workload.get_bank_rate(bank);
-        let end_us = self.get_total_ms() as f64 * 1e3;
-        let mut time_us = 0.0;
-        std::iter::from_fn(move || {
-            time_us -= mean_gap_us * (1.0 - rng.random::<f64>()).ln();
-            (time_us < end_us).then_some(time_us as u64)
+    pub fn iter_schedules(
+        &self,
+    ) -> impl Iterator<Item = (u32, impl Iterator<Item = u64> + Send + use<>)> {
+        let (rates, end_us) = (
+            self.workload.list_bank_rates(),
+            self.get_total_ms() as f64 * 1e3,
+        );
+        self.banks.iter().map(move |&bank| {
+            let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
+            rng.set_stream(bank.into());
+            let (mean_gap_us, mut time_us) = (1e6 / rates[bank as usize], 0.0);
+            let times_us = std::iter::from_fn(move || {
+                time_us -= mean_gap_us * (1.0 - rng.random::<f64>()).ln();
+                (time_us < end_us).then_some(time_us as u64)
+            });
+            (bank, times_us)
         })
     }
 }
@@ -219,6 +321,7 @@ mod tests {
             start_time_ms: 0,
             warmup_ms: 0,
             duration_ms: 10_000,
+            validity_ms: 1000,
             banks: vec![0],
         }
     }
@@ -226,18 +329,31 @@ mod tests {
     #[test]
     fn reference_shares_sum_to_the_rate_and_the_largest_is_26_percent() {
         let workload = Workload::default();
-        let total: f64 = (0..200).map(|bank| workload.get_bank_rate(bank)).sum();
+        let total: f64 = workload.list_bank_rates().iter().sum();
         assert!((total - 15_000.0).abs() < 1e-6);
-        assert_eq!((workload.get_bank_rate(0) / 150.0).round(), 26.0);
+        assert_eq!((workload.list_bank_rates()[0] / 150.0).round(), 26.0);
     }
 
     #[test]
     fn arrivals_are_poisson_and_determined_by_the_seed() {
-        let arrivals: Vec<u64> = build_plan(1).iter_arrivals_us(0).collect();
-        assert!(build_plan(1).iter_arrivals_us(0).eq(arrivals.clone()));
-        assert!(build_plan(2).iter_arrivals_us(0).ne(arrivals.clone()));
+        let arrivals: Vec<u64> = build_plan(1)
+            .iter_schedules()
+            .flat_map(|(_, times_us)| times_us)
+            .collect();
+        assert!(
+            build_plan(1)
+                .iter_schedules()
+                .flat_map(|(_, times_us)| times_us)
+                .eq(arrivals.clone())
+        );
+        assert!(
+            build_plan(2)
+                .iter_schedules()
+                .flat_map(|(_, times_us)| times_us)
+                .ne(arrivals.clone())
+        );
 
-        let rate = Workload::default().get_bank_rate(0);
+        let rate = Workload::default().list_bank_rates()[0];
         assert!((arrivals.len() as f64 / (10.0 * rate) - 1.0).abs() < 0.02);
         // A fraction 1/e of exponential gaps exceeds the mean.
         let long_gaps = arrivals

@@ -1,0 +1,148 @@
+//! `delmora bench`: runs a scenario on a local network with the reference delays and checks it.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use nix::sys::signal::Signal;
+
+use super::injector::FaultInjector;
+use super::supervisor::Supervisor;
+use super::work_directory::WorkDirectory;
+use crate::StopSignal;
+use crate::clock::get_unix_time_ms;
+use crate::history::{History, Recorder};
+use crate::load::{LoadGenerator, SIGNING_LEAD_MS};
+use crate::network::{LocalNetwork, NetworkOptions};
+use crate::report::Report;
+use crate::scenario::{Scenario, ScheduledFault};
+
+const RECORD_FILE: &str = "bench.records";
+/// Disk use of a validator: archive and index for each transfer byte, and the WAL.
+const DISK_BYTES_PER_TRANSFER_BYTE: f64 = 1.25;
+const FIXED_DISK_BYTES: f64 = 64e6;
+
+/// The inputs of [`run_bench`].
+#[derive(Clone, Debug)]
+pub struct BenchOptions {
+    /// The `delmora` binary.
+    pub executable: PathBuf,
+    /// What to run.
+    pub scenario: Scenario,
+    /// Seed of keys, arrivals, transfer contents and packet loss.
+    pub seed: u64,
+    /// The parent of the temporary directory that holds the validators' data.
+    pub work_directory: Option<PathBuf>,
+    /// Receives the record file and the validators' logs.
+    pub output_directory: Option<PathBuf>,
+}
+
+fn estimate_disk_bytes(scenario: &Scenario) -> Result<u64> {
+    let (load, parameters) = (&scenario.load, scenario.parameters.build_parameters(0)?);
+    let capacity = parameters.max_block_bytes as f64 * 1e3 / parameters.slot_interval_ms as f64;
+    let bytes_per_second =
+        ((load.rate + load.bulk_rate) * load.transfer_bytes.mean as f64).min(capacity);
+    let chain_bytes = bytes_per_second * (scenario.warmup_s + scenario.duration_s) as f64;
+    Ok(
+        ((chain_bytes * DISK_BYTES_PER_TRANSFER_BYTE + FIXED_DISK_BYTES)
+            * scenario.validators as f64) as u64,
+    )
+}
+
+async fn run_scenario(
+    network: &mut LocalNetwork,
+    options: &BenchOptions,
+    schedule: &[ScheduledFault],
+    recorder: &Recorder,
+) -> Result<()> {
+    let scenario = &options.scenario;
+    network.wait_until_ready().await?;
+    let genesis = &network.deployment.genesis;
+    let mut supervisor = Supervisor::start_observers(genesis, &network.apis, recorder);
+    let banks: Vec<u32> = (0..scenario.load.get_member_count()).collect();
+    let generator =
+        LoadGenerator::connect_banks(&network.deployment, scenario, schedule, &banks).await?;
+    supervisor.wait_for_slot_clock().await;
+
+    eprintln!(
+        "running {} s of warm-up and {} s of measurement",
+        scenario.warmup_s, scenario.duration_s
+    );
+    let plan = scenario.build_load_plan(
+        genesis,
+        options.seed,
+        get_unix_time_ms() + SIGNING_LEAD_MS,
+        banks,
+    );
+    let load = generator.run_plan(
+        &plan,
+        plan.start_time_ms + scenario.get_drain_end_ms(schedule),
+        recorder,
+    );
+    let injector = FaultInjector::new(
+        &mut network.processes,
+        network.links.as_mut(),
+        schedule,
+        recorder,
+    );
+    supervisor
+        .run_scenario(scenario, plan.start_time_ms, injector, load)
+        .await
+}
+
+fn copy_logs(network: &LocalNetwork, output_directory: &Path) -> Result<()> {
+    for (index, process) in &network.processes.0 {
+        std::fs::copy(
+            &process.log_file,
+            output_directory.join(format!("validator-{index}.log")),
+        )?;
+    }
+    Ok(())
+}
+
+/// Runs the scenario, removes its processes and data, and returns the report.
+pub async fn run_bench(options: BenchOptions, stop: StopSignal) -> Result<Report> {
+    let scenario = &options.scenario;
+    let schedule = scenario.build_fault_schedule()?;
+    let work_directory = WorkDirectory::create_directory(
+        options.work_directory.as_deref(),
+        estimate_disk_bytes(scenario)?,
+    )?;
+    let output_directory = options
+        .output_directory
+        .as_deref()
+        .unwrap_or(work_directory.get_path());
+    std::fs::create_dir_all(output_directory)
+        .with_context(|| format!("cannot create {}", output_directory.display()))?;
+
+    eprintln!(
+        "starting {} validators in {}, seed {}",
+        scenario.validators,
+        work_directory.get_path().display(),
+        options.seed
+    );
+    let mut network = LocalNetwork::start_network(&NetworkOptions {
+        executable: options.executable.clone(),
+        directory: work_directory.get_path().to_owned(),
+        validator_count: scenario.validators,
+        member_count: scenario.load.get_member_count(),
+        parameters: scenario.parameters,
+        validator_config: scenario.validator_config.clone(),
+        base_port: None,
+        has_delays: true,
+        has_tls: true,
+        seed: options.seed,
+    })?;
+    let record_file = output_directory.join(RECORD_FILE);
+    let recorder = Recorder::create_file(&record_file, &network.deployment.summarize_network())?;
+    let result = tokio::select! {
+        result = stop.run_cancellable(run_scenario(&mut network, &options, &schedule, &recorder)) => result,
+        result = work_directory.monitor_free_space() => result.map(Some),
+    };
+    network.processes.stop_all(Signal::SIGKILL).await?;
+    if let Some(output_directory) = &options.output_directory {
+        copy_logs(&network, output_directory)?;
+    }
+    recorder.finish_file()?;
+    result?.context("interrupted by a signal")?;
+    Report::from_history(&History::read_files(&[record_file])?)
+}

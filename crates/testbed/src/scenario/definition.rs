@@ -1,0 +1,280 @@
+//! A whole scenario, and the built-in ones.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use delmora_client::get_default_validity_ms;
+use delmora_types::{Configuration, Genesis};
+use serde::Deserialize;
+
+use super::fault::{Fault, Peers, ScheduledFault};
+use super::selector;
+use crate::deployment::{ChainParameters, validate_validator_count};
+use crate::workload::{LoadPlan, Workload};
+
+macro_rules! embed_scenarios {
+    ($($name:literal),* $(,)?) => {
+        &[$(($name, include_str!(concat!("../../scenarios/", $name, ".toml")))),*]
+    };
+}
+
+/// Names and TOML text of the built-in scenarios.
+const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
+    "healthy",
+    "large-transfers",
+    "full-blocks",
+    "many-banks",
+    "region-outage",
+    "max-faults",
+    "gray-failure",
+    "region-return",
+    "retry-storm",
+    "packet-loss",
+    "laggards",
+    "fallback-storm",
+    "asynchrony",
+    "coin-views",
+    "catch-up",
+    "overload",
+    "soak",
+    "one-hour",
+    "scale",
+];
+
+const MAX_SECONDS: u64 = 12 * 3600;
+
+/// Returns the names of the built-in scenarios, separated by commas.
+pub fn list_built_in_names() -> String {
+    let names: Vec<_> = BUILT_IN_SCENARIOS.iter().map(|(name, _)| *name).collect();
+    names.join(", ")
+}
+
+/// A scenario file. The default is the reference setting without faults.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    /// Number of validators.
+    pub validators: usize,
+    /// Load before the measurement starts.
+    pub warmup_s: u64,
+    /// Length of the measurement.
+    pub duration_s: u64,
+    /// Time after the last arrival or heal at which pending transfers count as unfinished.
+    pub drain_timeout_s: u64,
+    /// Limit on each validator's resident memory and the page cache of its data directory together.
+    pub memory_limit_mib: Option<u32>,
+    /// The region that [`Scenario::set_fault_region`] replaces.
+    pub fault_region: Option<String>,
+    /// The offered load.
+    pub load: Workload,
+    /// Genesis parameters.
+    pub parameters: ChainParameters,
+    /// Tables merged into every validator's config file.
+    pub validator_config: toml::Table,
+    /// Timed faults.
+    pub faults: Vec<Fault>,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            validators: 100,
+            warmup_s: 3,
+            duration_s: 60,
+            drain_timeout_s: 30,
+            memory_limit_mib: None,
+            fault_region: None,
+            load: Workload::default(),
+            parameters: ChainParameters::default(),
+            validator_config: toml::Table::new(),
+            faults: Vec::new(),
+        }
+    }
+}
+
+impl Scenario {
+    /// Returns the built-in scenario with this name, or else reads the file at this path.
+    pub fn load_by_name(name_or_path: &str) -> Result<Self> {
+        let text = match BUILT_IN_SCENARIOS
+            .iter()
+            .find(|(name, _)| *name == name_or_path)
+        {
+            Some((_, text)) => (*text).to_owned(),
+            None => std::fs::read_to_string(Path::new(name_or_path)).with_context(|| {
+                format!(
+                    "scenario {name_or_path:?} is neither built in ({}) nor a readable file",
+                    list_built_in_names()
+                )
+            })?,
+        };
+        toml::from_str(&text).with_context(|| format!("invalid scenario {name_or_path}"))
+    }
+
+    /// Exchanges `fault_region` and `region` in every selector.
+    pub fn set_fault_region(&mut self, region: &str) -> Result<()> {
+        selector::validate_region(region)?;
+        let previous = self
+            .fault_region
+            .replace(region.to_owned())
+            .context("the scenario has no fault_region to replace")?;
+        for fault in &mut self.faults {
+            fault.validators.swap_regions(&previous, region);
+            if let Some(Peers::Selected(selector)) = &mut fault.peers {
+                selector.swap_regions(&previous, region);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the plan of the load generator that runs `banks`.
+    pub fn build_load_plan(
+        &self,
+        genesis: &Genesis,
+        seed: u64,
+        start_time_ms: u64,
+        banks: Vec<u32>,
+    ) -> LoadPlan {
+        let (warmup_ms, duration_ms) = (self.warmup_s * 1000, self.duration_s * 1000);
+        LoadPlan {
+            workload: self.load.clone(),
+            seed,
+            start_time_ms,
+            warmup_ms,
+            duration_ms,
+            validity_ms: get_default_validity_ms(genesis),
+            banks,
+        }
+    }
+
+    /// Checks the load and its timing against their limits.
+    pub fn validate_load(&self) -> Result<()> {
+        self.load.validate_limits()?;
+        for (name, value, min) in [
+            ("duration_s", self.duration_s, 1),
+            ("warmup_s", self.warmup_s, 0),
+            ("drain_timeout_s", self.drain_timeout_s, 1),
+        ] {
+            ensure!(
+                (min..=MAX_SECONDS).contains(&value),
+                "{name} is {value}, expected {min} to {MAX_SECONDS}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the time after the start at which pending transfers count as unfinished.
+    pub fn get_drain_end_ms(&self, schedule: &[ScheduledFault]) -> u64 {
+        let heal_times_ms = schedule.iter().filter_map(|fault| fault.end_ms);
+        heal_times_ms.fold((self.warmup_s + self.duration_s) * 1000, u64::max)
+            + self.drain_timeout_s * 1000
+    }
+
+    /// Returns each set of validators that serve no bank at one time while the others are a quorum.
+    pub fn list_fault_sets(&self, schedule: &[ScheduledFault]) -> Vec<BTreeSet<usize>> {
+        let times_ms = schedule
+            .iter()
+            .flat_map(|fault| [Some(fault.start_ms), fault.end_ms])
+            .flatten();
+        let sets = times_ms.map(|time_ms| {
+            let is_active = |fault: &&ScheduledFault| {
+                fault.effect.is_disabling()
+                    && (fault.start_ms..fault.end_ms.unwrap_or(u64::MAX)).contains(&time_ms)
+            };
+            BTreeSet::from_iter(
+                schedule
+                    .iter()
+                    .filter(is_active)
+                    .flat_map(|fault| fault.validators.iter().copied()),
+            )
+        });
+        let max_faults = Configuration::compute_max_faults(self.validators);
+        Vec::from_iter(BTreeSet::from_iter(
+            sets.filter(|set| set.len() <= max_faults),
+        ))
+    }
+
+    /// Validates the scenario and returns every occurrence of its faults.
+    pub fn build_fault_schedule(&self) -> Result<Vec<ScheduledFault>> {
+        validate_validator_count(self.validators)?;
+        self.validate_load()?;
+        self.load.validate_indexes(self.validators)?;
+        let mut schedule = Vec::new();
+        for (index, fault) in self.faults.iter().enumerate() {
+            let occurrences = fault
+                .build_schedule(
+                    self.validators,
+                    self.warmup_s * 1000,
+                    self.duration_s * 1000,
+                )
+                .with_context(|| format!("invalid faults[{index}]"))?;
+            schedule.extend(occurrences);
+        }
+        Ok(schedule)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::fault::Effect;
+    use super::*;
+
+    #[test]
+    fn built_in_scenarios_keep_a_quorum_at_every_size_except_during_the_storms() {
+        for (name, _) in BUILT_IN_SCENARIOS {
+            for validator_count in (4..=13).chain([100, 400]) {
+                let mut scenario = Scenario::load_by_name(name).unwrap();
+                scenario.validators = validator_count;
+                let schedule = scenario.build_fault_schedule().unwrap();
+                let count_outages = |time_ms: u64| {
+                    let active = schedule.iter().filter(|fault| {
+                        fault.is_outage
+                            && (fault.start_ms..fault.end_ms.unwrap_or(u64::MAX)).contains(&time_ms)
+                    });
+                    active
+                        .flat_map(|fault| &fault.validators)
+                        .collect::<BTreeSet<_>>()
+                        .len()
+                };
+                let max_faults = (validator_count - 1) / 3;
+                let loses_quorum = schedule
+                    .iter()
+                    .any(|fault| count_outages(fault.start_ms) > max_faults);
+                assert_eq!(
+                    loses_quorum,
+                    name.ends_with("-storm"),
+                    "{name} at {validator_count}"
+                );
+                assert!(
+                    count_outages(u64::MAX - 1) <= max_faults,
+                    "{name} at {validator_count}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn built_in_scenarios_accept_a_short_duration() {
+        for (name, _) in BUILT_IN_SCENARIOS {
+            let mut scenario = Scenario::load_by_name(name).unwrap();
+            scenario.duration_s = 2;
+            assert!(scenario.build_fault_schedule().is_ok(), "{name}");
+        }
+    }
+
+    #[test]
+    fn fault_region_is_exchanged_in_all_selectors() {
+        let mut scenario = Scenario::load_by_name("fallback-storm").unwrap();
+        scenario.validators = 4;
+        scenario.set_fault_region("us-west").unwrap();
+        let schedule = scenario.build_fault_schedule().unwrap();
+        assert_eq!(
+            (schedule[0].effect, &schedule[0].validators),
+            (Effect::Freeze, &vec![1])
+        );
+        assert_eq!(
+            (schedule[1].effect, &schedule[1].validators),
+            (Effect::Cut, &vec![0])
+        );
+    }
+}

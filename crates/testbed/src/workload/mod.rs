@@ -1,0 +1,13 @@
+//! What the banks submit, when and where. All of it follows from a [`LoadPlan`].
+
+mod placement;
+mod plan;
+mod transfers;
+
+pub(crate) use placement::BankPlacement;
+pub use plan::{
+    IdFormat, LoadPlan, MAX_TRANSFER_BYTES, MIN_TRANSFER_BYTES, SharedHome, TransferSizes, Workload,
+};
+pub(crate) use transfers::{
+    Arrival, CONFLICTING_RUN_BIT, GeneratedTransfer, TransferTag, build_transfer,
+};
