@@ -5,7 +5,9 @@ use delmora_banking::range::{Range, TimeMs};
 use delmora_banking::reconcile::{Comparison, ComparisonCounts, reconcile_range};
 use delmora_banking::verify::{AuditOptions, ValidatorCheck, audit_chains, compare_validators};
 use delmora_client::mock::Behavior;
-use delmora_types::{CertifiedBlock, ChainStep, FinalizedBlock, Outcome, Slot, ValidatorIndex};
+use delmora_types::{
+    CertifiedBlock, ChainStep, FinalizedBlock, IndexUpdate, Outcome, Slot, ValidatorIndex,
+};
 
 use super::*;
 
@@ -252,6 +254,7 @@ async fn an_export_verifies_offline_and_any_alteration_fails() {
         ..block
     };
     hidden.execution.as_mut().unwrap().summary.outcomes_root = hidden.compute_outcomes_root();
+    hidden.execution.as_mut().unwrap().summary.index_hash = IndexUpdate::compute_list_hash(&[]);
     hidden.link.chain_hash = ChainStep::from(&hidden).compute_chain_hash(&hidden.parent_chain_hash);
     for (text, expected) in [
         (export.replace("\"500\"", "\"501\""), "batches_root"),
