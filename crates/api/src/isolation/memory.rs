@@ -12,8 +12,8 @@ use crate::error::ApiError;
 const CONNECTION_BYTES: usize = 64 << 10;
 /// Request memory that is charged with a connection, so that a small request is never refused.
 const GUARANTEED_REQUEST_BYTES: usize = 16 << 10;
-/// What the HTTP/2 tables keep of a stream. They never shrink, so their peak is charged.
-const STREAM_ENTRY_BYTES: usize = 512;
+/// What the HTTP/2 tables keep of a stream. They double and never shrink, so the peak counts.
+const STREAM_ENTRY_BYTES: usize = 1024;
 /// The streams that HTTP/2 remembers after it has reset them.
 const MAX_RESET_STREAMS: usize = 8192;
 

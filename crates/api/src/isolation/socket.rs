@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 const MAX_UNSENT_BYTES: usize = 64 << 10;
 /// Reading yields after this many bytes. HTTP/2 would otherwise decode every available request
 /// before the first one is charged.
-const READ_QUANTUM_BYTES: usize = 32 << 10;
+const READ_QUANTUM_BYTES: usize = 4 << 10;
 
 struct SocketState {
     stream: Option<TcpStream>,

@@ -21,9 +21,9 @@ use crate::isolation::connection::{Caller, Connection};
 use crate::isolation::memory::{Priority, Reservation};
 
 /// The HTTP stream, the task and the handler's future of one open request.
-const REQUEST_BYTES: usize = 6 << 10;
+const REQUEST_BYTES: usize = 7 << 10;
 /// The same for a refusal, which takes memory until the client reads it.
-const REFUSAL_BYTES: usize = 2 << 10;
+const REFUSAL_BYTES: usize = 3 << 10;
 
 pub(super) fn handle_request(
     pool: Arc<ConnectionPool>,
