@@ -1,5 +1,6 @@
 """Reads a stopped validator's data directory, in the formats of docs/storage.md. It writes nothing."""
 
+import json
 import struct
 from collections.abc import Iterator
 from pathlib import Path
@@ -17,8 +18,10 @@ STAGED_BATCH_TAG = 128
 INLINE_PART_TAG = 0
 EXTENT = struct.Struct("<QIQ")
 SLOTS_PER_SEGMENT = 256
-TABLE_BYTES = 24_576
-TABLE_ENTRY = struct.Struct("<QIIIQQQ8s32s8s")
+TABLE_BYTES = 16_384
+TABLE_ENTRY = struct.Struct("8s20s20s")
+TABLE_PREFIX_BYTES = 20
+SUMMARY_HEADER_OFFSET = 80
 
 
 class WalRecord(NamedTuple):
@@ -46,7 +49,7 @@ def scan_wal_file(path: Path) -> Iterator[tuple[int, WalRecord]]:
 
 def read_wal_payloads(directory: Path) -> list[bytes]:
     """Returns the records that recovery would replay: neither deleted ones nor a torn tail."""
-    records = dict(item for path in directory.glob("v1-*.wal") for item in scan_wal_file(path))
+    records = dict(item for path in directory.glob("v2-*.wal") for item in scan_wal_file(path))
     end = max((record.durable_count for record in records.values()), default=0)
     while end in records:
         end += 1
@@ -55,7 +58,7 @@ def read_wal_payloads(directory: Path) -> list[bytes]:
 
 
 def get_segment_path(data_directory: Path, segment_number: int) -> Path:
-    return data_directory / "archive" / f"v1-{segment_number * SLOTS_PER_SEGMENT + 1:012}.segment"
+    return data_directory / "archive" / f"v2-{segment_number * SLOTS_PER_SEGMENT + 1:012}.segment"
 
 
 def read_checked_range(path: Path, offset: int, length: int, checksum: int) -> bytes | None:
@@ -100,19 +103,19 @@ def find_wal_headers(data_directory: Path, min_slot: int) -> Iterator[Header]:
                 yield header
 
 
-def decode_slot_table(data: bytes) -> bytes:
+def decode_slot_table(data: bytes, seed: int) -> bytes:
     """Returns the entries of the first valid copy of the table, or none."""
     for copy in (data[:TABLE_BYTES], data[TABLE_BYTES:]):
         table = copy[12 : 12 + int.from_bytes(copy[8:12])]
-        if xxh3_64_intdigest(table) == int.from_bytes(copy[:8]):
-            return table[4:]
+        if xxh3_64_intdigest(table, seed) == int.from_bytes(copy[:8]):
+            return table[TABLE_PREFIX_BYTES:]
     return b""
 
 
-def check_archived_block(segment_path: Path, block: bytes) -> Header | None:
+def check_archived_block(segment_path: Path, body: bytes, summary: bytes) -> Header | None:
     """Returns the block's header if all its parts are readable and match `batches_root`."""
-    reader = Reader(block)
-    header = Header.decode(reader)
+    reader = Reader(body)
+    header = Header.decode(Reader(summary[SUMMARY_HEADER_OFFSET:]))
     digests = []
     for _ in range(int.from_bytes(reader.read_bytes(4), "little")):
         if reader.read_integer(1) == INLINE_PART_TAG:
@@ -130,14 +133,13 @@ def find_archived_header(data_directory: Path, slot: int) -> Header | None:
     path = get_segment_path(data_directory, (slot - 1) // SLOTS_PER_SEGMENT)
     if not path.exists():
         return None
+    network_id = bytes.fromhex(json.loads((data_directory / "identity.json").read_text())["network_id"])
     with path.open("rb") as file:
-        table = decode_slot_table(file.read(2 * TABLE_BYTES))
-    for entry in TABLE_ENTRY.iter_unpack(table):
-        offset, block_bytes, _, trailer_bytes, block_checksum, trailer_checksum, _, entry_slot, _, _ = entry
+        table = decode_slot_table(file.read(2 * TABLE_BYTES), xxh3_64_intdigest(network_id + path.name.encode()))
+    for entry_slot, *extents in TABLE_ENTRY.iter_unpack(table):
         if int.from_bytes(entry_slot) == slot:
-            block = read_checked_range(path, offset, block_bytes, block_checksum)
-            trailer = read_checked_range(path, offset + block_bytes, trailer_bytes, trailer_checksum)
-            return check_archived_block(path, block) if block and trailer else None
+            body, summary = (read_extent(path, Reader(extent)) for extent in extents)
+            return check_archived_block(path, body, summary) if body and summary else None
     return None
 
 

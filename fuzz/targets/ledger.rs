@@ -59,7 +59,6 @@ fn open_ledger(path: &Path, genesis: &Genesis) -> delmora_storage::Result<Ledger
     let public_key = &genesis.get_validators()[0].public_key;
     let directory = DataDirectory::open(&path.join("data"), &genesis.get_network_id(), public_key)?;
     let options = LedgerOptions {
-        index: Default::default(),
         sync_interval: Duration::from_secs(60),
         cold_store: Some(ColdStoreConfig {
             url: format!("file://{}/cold store", path.display())
@@ -68,6 +67,7 @@ fn open_ledger(path: &Path, genesis: &Genesis) -> delmora_storage::Result<Ledger
             local_budget_bytes: u64::MAX,
             options: Default::default(),
         }),
+        ..LedgerOptions::default()
     };
     Ledger::open(&directory, genesis, options)
 }
@@ -92,11 +92,8 @@ libfuzzer_sys::fuzz_target!(|patches: Vec<Patch>| {
             Ok(block) => assert_eq!(block, *expected),
             Err(error) => assert!(!patches.is_empty(), "{error}"),
         }
-        if let Ok(certified_header) = reader.read_certified_header(slot) {
-            assert_eq!(
-                certified_header,
-                (*expected.block.get_header(), expected.certificate.clone())
-            );
+        if let Ok(summary) = reader.read_summary(slot) {
+            assert_eq!(summary, expected.as_ref().into());
         }
         let keys: Vec<_> = expected
             .iter_outcomes()

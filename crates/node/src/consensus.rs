@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 
 use delmora_api::Api;
 use delmora_core::{Action, Input, Message, Now, Output, Replica};
 use delmora_network::Outgoing;
-use delmora_types::{Assertion, CertifiedBlock, Hash, SignatureSet, ValidatorIndex};
+use delmora_persistence::LedgerTask;
+use delmora_types::{Assertion, Hash, SignatureSet, ValidatorIndex};
 use tokio::sync::oneshot;
 
 use crate::clock::Clock;
@@ -16,7 +17,6 @@ use crate::history::HistoryServer;
 use crate::inbox::Command;
 use crate::ingress::convert_lane;
 use crate::jobs::JobPool;
-use crate::ledger::LedgerTask;
 use crate::state::{CoreSnapshot, SharedState};
 use crate::wal::WalWriter;
 
@@ -33,7 +33,6 @@ pub(crate) struct Sinks {
     pub jobs: JobPool,
     pub ledger: Sender<LedgerTask>,
     pub attester: Sender<Assertion>,
-    pub repairs: SyncSender<CertifiedBlock>,
     pub history: HistoryServer,
     pub api: Api,
 }
@@ -171,7 +170,7 @@ impl ConsensusLoop {
             Action::Finalize { block, is_logged } => {
                 drop(sinks.ledger.send(LedgerTask::Finalize { block, is_logged }));
             }
-            Action::Repair(block) => drop(sinks.repairs.try_send(block)),
+            Action::Repair(_) => {}
             Action::ServeBlock { peer, slot } => sinks.history.request_block(peer, slot),
             Action::ConfirmSubmission(id) => {
                 if let Some(persisted) = self.submissions.remove(&id) {

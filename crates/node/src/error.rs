@@ -25,15 +25,9 @@ pub enum Error {
     /// The data directory is locked, belongs to another network or key, or cannot be read.
     #[error(transparent)]
     Storage(#[from] delmora_storage::StorageError),
-    /// The WAL cannot be opened.
-    #[error("cannot open the WAL in {}: {cause}", path.display())]
-    Wal {
-        path: PathBuf,
-        cause: delmora_storage::WalError,
-    },
-    /// A WAL record has a valid checksum and an unknown encoding.
-    #[error("a record of the WAL in {} was written by an incompatible version: {cause}", path.display())]
-    WalRecord { path: PathBuf, cause: io::Error },
+    /// The WAL cannot be recovered.
+    #[error(transparent)]
+    Recovery(#[from] delmora_persistence::RecoveryError),
     /// The peer listener cannot start.
     #[error(transparent)]
     Network(#[from] delmora_network::StartError),

@@ -25,13 +25,10 @@ mod log_queue;
 mod log_throttle;
 mod metrics;
 mod process;
-mod recovery;
-mod repair;
 mod state;
 mod threads;
 mod validator;
 mod wal;
-mod wal_payload;
 mod watchdog;
 
 pub use config::{Config, HistoryConfig};

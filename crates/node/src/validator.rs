@@ -6,7 +6,8 @@ use std::sync::Arc;
 use delmora_api::{Api, Limits, Server};
 use delmora_core::Setup;
 use delmora_network::Network;
-use delmora_storage::{DataDirectory, Ledger, LedgerOptions};
+use delmora_persistence::{Recovered, recover_replica};
+use delmora_storage::{DataDirectory, Ledger, LedgerOptions, WalOptions};
 use delmora_types::{Genesis, GenesisVerifier, ValidatorKeys, Verifier};
 use parking_lot::RwLock;
 
@@ -20,8 +21,6 @@ use crate::ingress::start_ingress;
 use crate::jobs::JobPool;
 use crate::ledger::start_ledger;
 use crate::metrics::build_registry;
-use crate::recovery::{Recovered, recover_replica};
-use crate::repair::start_repair;
 use crate::state::{CoreSnapshot, SharedState};
 use crate::threads::Threads;
 use crate::wal::WalWriter;
@@ -61,9 +60,17 @@ impl Validator {
         let Recovered {
             replica,
             wal,
-            tip,
             pending_transfers,
-        } = recover_replica(&setup, &directory, &ledger, clock)?;
+            ..
+        } = recover_replica(
+            &setup,
+            &directory,
+            &ledger,
+            WalOptions::default(),
+            clock.get_now(),
+            |_| {},
+        )?;
+        let tip = ledger.get_reader().get_state().get_link();
         let state = Arc::new(SharedState::new(
             genesis.clone(),
             setup.index,
@@ -99,7 +106,6 @@ impl Validator {
             wal: WalWriter::start(
                 &mut threads,
                 wal,
-                Some(ledger.create_stager()),
                 Arc::clone(&state.wal_health),
                 state.metrics.wal_bytes.clone(),
                 inbox.clone(),
@@ -107,7 +113,6 @@ impl Validator {
             jobs: JobPool::start(&mut threads, &verifier, &inbox, &state.watchdog)?,
             ledger: start_ledger(&mut threads, ledger, &api, &state, &inbox)?,
             attester: start_attester(&mut threads, state.reader.clone(), inbox.clone())?,
-            repairs: start_repair(&mut threads, state.reader.clone(), inbox.clone())?,
             history: HistoryServer::start(&mut threads, config, network.get_handle(), &state)?,
             api: api.clone(),
         };

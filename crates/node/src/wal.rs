@@ -1,10 +1,10 @@
-//! The WAL thread: encoding and group commit (V1).
+//! The WAL thread: it writes what the consensus thread has queued during the last fsync (V1).
 
 use std::mem;
 use std::sync::Arc;
 
 use delmora_core::{Input, LogEntry, SyncId};
-use delmora_storage::{BatchStager, Wal};
+use delmora_persistence::{GroupWriter, WalGroup};
 use delmora_types::Slot;
 use parking_lot::{Condvar, Mutex};
 use prometheus_client::metrics::gauge::Gauge;
@@ -13,32 +13,10 @@ use crate::Error;
 use crate::health::{DiskHealth, Stopped};
 use crate::inbox::Inbox;
 use crate::threads::Threads;
-use crate::wal_payload::build_payloads;
-
-/// Beyond this, the consensus thread waits for the disk and consumes no input.
-const MAX_QUEUED_BYTES: usize = 32 << 20;
-/// Records are written without an fsync request once they have this size.
-const MAX_UNSYNCED_BYTES: usize = 4 << 20;
-
-/// The merged requests of consecutive outputs.
-#[derive(Default)]
-struct Group {
-    records: Vec<LogEntry>,
-    record_bytes: usize,
-    sync: Option<SyncId>,
-    prune_through: Option<Slot>,
-}
-
-impl Group {
-    /// Records alone do not wake the thread, and pruning waits for the next write.
-    fn is_due(&self) -> bool {
-        self.sync.is_some() || self.record_bytes >= MAX_UNSYNCED_BYTES
-    }
-}
 
 #[derive(Default)]
 struct Pending {
-    group: Group,
+    group: WalGroup,
     is_closed: bool,
 }
 
@@ -51,7 +29,7 @@ struct WalQueue {
 
 impl WalQueue {
     /// Waits until a write is due. Returns `None` at shutdown: nothing relies on the remainder.
-    fn take_group(&self) -> Option<Group> {
+    fn take_group(&self) -> Option<WalGroup> {
         let mut pending = self.pending.lock();
         self.changed.wait_while(&mut pending, |pending| {
             !pending.group.is_due() && !pending.is_closed
@@ -75,8 +53,7 @@ pub(crate) struct WalWriter(Arc<WalQueue>);
 impl WalWriter {
     pub fn start(
         threads: &mut Threads,
-        wal: Wal,
-        stager: Option<BatchStager>,
+        wal: GroupWriter,
         health: Arc<DiskHealth>,
         disk_bytes: Gauge,
         inbox: Inbox,
@@ -85,7 +62,6 @@ impl WalWriter {
         let writer = Self(Arc::clone(&queue));
         let mut worker = WalWorker {
             wal,
-            stager,
             health,
             disk_bytes,
             inbox,
@@ -107,21 +83,13 @@ impl WalWriter {
         sync: Option<SyncId>,
         prune_through: Option<Slot>,
     ) {
-        let measure_entry = |entry: &LogEntry| {
-            size_of::<LogEntry>()
-                + borsh::object_length(&entry.record).expect("records are encodable")
-        };
-        let record_bytes: usize = records.iter().map(measure_entry).sum();
+        let group = WalGroup::new(records, sync, prune_through);
         let mut pending = self.0.pending.lock();
         self.0.changed.wait_while(&mut pending, |pending| {
-            pending.group.record_bytes >= MAX_QUEUED_BYTES && !pending.is_closed
+            pending.group.is_full() && !pending.is_closed
         });
-        let group = &mut pending.group;
-        group.records.extend(records);
-        group.record_bytes += record_bytes;
-        group.sync = sync.or(group.sync);
-        group.prune_through = prune_through.or(group.prune_through);
-        let is_due = group.is_due();
+        pending.group.append_group(group);
+        let is_due = pending.group.is_due();
         drop(pending);
         if is_due {
             self.0.changed.notify_one();
@@ -136,40 +104,20 @@ impl Drop for WalWriter {
 }
 
 struct WalWorker {
-    wal: Wal,
-    stager: Option<BatchStager>,
+    wal: GroupWriter,
     health: Arc<DiskHealth>,
     disk_bytes: Gauge,
     inbox: Inbox,
 }
 
 impl WalWorker {
-    fn write_group(&mut self, group: Group) -> Result<(), Stopped> {
-        let Self {
-            wal,
-            stager,
-            health,
-            disk_bytes,
-            inbox,
-        } = self;
-        let mut bytes = Vec::new();
-        for (retain_through, payload) in build_payloads(group.records, stager.as_mut()) {
-            if wal.get_unsynced_bytes() >= MAX_QUEUED_BYTES {
-                health.retry_operation(|| wal.sync())?;
-            }
-            bytes.clear();
-            payload.encode(&mut bytes);
-            wal.append(retain_through.0, &bytes)
-                .expect("the WAL's buffer limit exceeds any record");
+    fn write_group(&mut self, group: WalGroup) -> Result<(), Stopped> {
+        self.wal.start_group(group);
+        if let Some(id) = self.health.retry_operation(|| self.wal.sync_records())? {
+            self.inbox.send_input(Input::Synced(id));
         }
-        health.retry_operation(|| wal.sync())?;
-        if let Some(id) = group.sync {
-            inbox.send_input(Input::Synced(id));
-        }
-        if let Some(slot) = group.prune_through {
-            health.retry_operation(|| wal.prune(slot.0))?;
-        }
-        disk_bytes.set(wal.get_disk_bytes() as i64);
+        self.health.retry_operation(|| self.wal.prune_records())?;
+        self.disk_bytes.set(self.wal.get_disk_bytes() as i64);
         Ok(())
     }
 }
@@ -181,7 +129,7 @@ mod tests {
     use std::time::Duration;
 
     use delmora_core::{Record, RejoinState};
-    use delmora_storage::{MemoryFileSystem, WalOptions};
+    use delmora_storage::{MemoryFileSystem, Wal, WalOptions};
 
     use super::*;
     use crate::inbox::Command;
@@ -201,8 +149,7 @@ mod tests {
         let ((inbox, commands), mut threads) = (Inbox::new(), Threads::default());
         let writer = WalWriter::start(
             &mut threads,
-            wal,
-            None,
+            GroupWriter::new(wal, None),
             health.clone(),
             Gauge::default(),
             inbox,
@@ -273,7 +220,7 @@ mod tests {
             threads,
             ..
         } = start_failing_writer();
-        let entry_count = MAX_QUEUED_BYTES / size_of::<LogEntry>();
+        let entry_count = delmora_persistence::MAX_GROUP_BYTES / size_of::<LogEntry>();
         writer.submit_records(vec![build_entry(2); entry_count], None, None);
         let caller = thread::spawn(move || writer.submit_records(vec![build_entry(3)], None, None));
         thread::sleep(Duration::from_millis(100));

@@ -1,6 +1,8 @@
 //! The reference chain. The first finalization of a slot extends it, and every later one must
 //! match it, so each validator's archive and transfer index are a prefix of it.
 
+use std::sync::Arc;
+
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, Checkpoint, ExecutionCertificate, FinalizedBlock, Hash,
     MemoryLedger, Outcome, Slot, TransferKey,
@@ -13,7 +15,7 @@ use crate::violation::require;
 
 pub(crate) struct Chain {
     genesis_link: ChainLink,
-    blocks: Vec<FinalizedBlock>,
+    blocks: Vec<Arc<FinalizedBlock>>,
     ledger: MemoryLedger,
     /// The last undecided block that was executed, and its link.
     speculation: Option<(Hash, ChainLink)>,
@@ -37,6 +39,10 @@ impl Chain {
     }
 
     pub fn get_block(&self, slot: Slot) -> Option<&FinalizedBlock> {
+        self.get_shared_block(slot).map(Arc::as_ref)
+    }
+
+    pub fn get_shared_block(&self, slot: Slot) -> Option<&Arc<FinalizedBlock>> {
         self.blocks.get(slot.0.checked_sub(1)? as usize)
     }
 
@@ -106,7 +112,7 @@ impl Chain {
                 "{key:?} took effect again in slot {slot}"
             );
         }
-        self.blocks.push(finalized);
+        self.blocks.push(finalized.into());
         Ok(())
     }
 

@@ -1,11 +1,17 @@
-//! One validator's durable state: the production WAL's files, and a model of the archive.
+//! One validator's durable state: its files, and what they are obliged to hold.
 
 use std::collections::BTreeSet;
 
 use delmora_core::{LogEntry, Record};
-use delmora_storage::{MemoryFileSystem, Wal, WalOptions};
-use delmora_types::{Hash, Manifest, Slot};
+use delmora_persistence::recover_wal;
+use delmora_storage::{
+    ColdStore, DataDirectory, Ledger, LedgerOptions, LedgerReader, MemoryFileSystem, Result,
+    WalOptions,
+};
+use delmora_types::{Genesis, Hash, Manifest, Slot, ValidatorIndex};
 use rustc_hash::FxHashMap;
+
+use crate::scenario::Scenario;
 
 pub(crate) struct Disk {
     pub file_system: MemoryFileSystem,
@@ -13,8 +19,6 @@ pub(crate) struct Disk {
     pub archive_tip: Slot,
     /// A power loss may cut the archive back to this slot.
     pub archive_synced: Slot,
-    /// Archived slots that cannot be read.
-    pub damaged_slots: BTreeSet<Slot>,
     pub wal_contents: WalContents,
     /// The synced WAL, unless [`crate::Scenario::uses_real_storage`].
     pub shared_entries: Vec<LogEntry>,
@@ -78,7 +82,6 @@ impl Disk {
             file_system: MemoryFileSystem::new(seed),
             archive_tip: Slot(0),
             archive_synced: Slot(0),
-            damaged_slots: BTreeSet::new(),
             shared_entries: Vec::new(),
             wal_contents: WalContents::default(),
         }
@@ -89,24 +92,62 @@ impl Disk {
         let file_system = self.file_system.create_snapshot();
         file_system.lose_power();
         file_system.set_full(false);
+        file_system.clear_pending_faults();
         Self {
             file_system,
             archive_tip: self.archive_synced,
             archive_synced: self.archive_synced,
-            damaged_slots: self.damaged_slots.clone(),
             shared_entries: self.shared_entries.clone(),
             wal_contents: WalContents::default(),
         }
     }
 
+    /// Opens the production ledger of `validator` on this disk.
+    pub fn open_ledger(
+        &self,
+        scenario: &Scenario,
+        genesis: &Genesis,
+        validator: ValidatorIndex,
+        cold_disk: Option<&MemoryFileSystem>,
+    ) -> Result<(DataDirectory, Ledger)> {
+        let public_key = &genesis.get_validators()[validator.to_usize()].public_key;
+        let directory = DataDirectory::open_unlocked(
+            self.file_system.get_root(),
+            &genesis.get_network_id(),
+            public_key,
+        )?;
+        let options = LedgerOptions {
+            slots_per_segment: scenario.slots_per_segment,
+            min_staged_bytes: scenario.min_staged_bytes,
+            index: scenario.index_options,
+            ..LedgerOptions::default()
+        };
+        let cold_store = cold_disk
+            .zip(scenario.local_budget_bytes)
+            .map(|(disk, budget_bytes)| ColdStore::from_memory(disk, budget_bytes));
+        let ledger = Ledger::open_without_threads(&directory, genesis, options, cold_store)?;
+        Ok((directory, ledger))
+    }
+
+    pub fn observe_ledger(&mut self, reader: &LedgerReader) {
+        (self.archive_tip, self.archive_synced) =
+            (reader.get_last_slot(), reader.get_durable_slot());
+    }
+
     /// Returns whether a restart would report WAL damage, which it does until a prune passes it.
-    pub fn is_wal_damaged(&self) -> bool {
-        let recovered = Wal::open(
-            self.create_backup().file_system.get_root(),
-            WalOptions::default(),
-            |_, _| {},
-        );
-        recovered.is_ok_and(|(_, recovery)| recovery.is_damaged)
+    pub fn is_wal_damaged(
+        &self,
+        scenario: &Scenario,
+        genesis: &Genesis,
+        validator: ValidatorIndex,
+    ) -> bool {
+        let opened = self
+            .create_backup()
+            .open_ledger(scenario, genesis, validator, None);
+        let (directory, ledger) = opened.expect("the ledger opens on a working disk");
+        recover_wal(&directory, &ledger, WalOptions::default(), drop)
+            .expect("the WAL opens on a working disk")
+            .1
     }
 
     /// Returns whether the block would survive a power loss, or its slot is archived.

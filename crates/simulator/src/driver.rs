@@ -3,22 +3,19 @@
 use std::mem;
 use std::rc::Rc;
 
-use delmora_core::{Action, Input, LogEntry, Message, Now, Output, Record, Rejection};
-use delmora_types::{CertifiedBlock, Slot, ValidatorIndex};
+use delmora_core::{Action, Input, Now, Output, Rejection};
+use delmora_persistence::{LedgerTask, WalGroup};
+use delmora_types::ValidatorIndex;
 use rand::Rng;
 
 use crate::cost;
-use crate::lifecycle::append_entry;
-use crate::node::{Arrival, Process, WalWrite};
+use crate::node::{Arrival, Process};
 use crate::packet::Packet;
 use crate::queue::{NodeIndex, Task, Work};
 use crate::scenario::START_WALL_MS;
-use crate::trace::describe_record;
 use crate::violation::require;
 use crate::{Fault, Simulation, Verdict};
 
-const MAX_ARCHIVE_SYNC_DELAY_MS: u64 = 1_500;
-const FULL_DISK_RETRY_MS: u64 = 100;
 const MAX_OVERDUE_POLL_COUNT: u32 = 100;
 
 impl Simulation {
@@ -47,7 +44,7 @@ impl Simulation {
     }
 
     /// Except for a timer, `delay_ms` counts from the end of the CPU time of the current step.
-    fn schedule_work(&mut self, node: NodeIndex, delay_ms: u64, work: Work) {
+    pub(crate) fn schedule_work(&mut self, node: NodeIndex, delay_ms: u64, work: Work) {
         let step_delay_ms = match work {
             Work::FireTimer => 0,
             _ => self.nodes[node]
@@ -64,12 +61,12 @@ impl Simulation {
         );
     }
 
-    fn draw_local_delay_ms(&mut self) -> u64 {
+    pub(crate) fn draw_local_delay_ms(&mut self) -> u64 {
         self.random
             .random_range(0..=self.scenario.max_local_delay_ms)
     }
 
-    fn draw_disk_delay_ms(&mut self, node: NodeIndex) -> u64 {
+    pub(crate) fn draw_disk_delay_ms(&mut self, node: NodeIndex) -> u64 {
         let (validator, local_delay_ms) = (self.nodes[node].validator, self.draw_local_delay_ms());
         self.iter_faults()
             .fold(local_delay_ms, |sum_ms, fault| match fault {
@@ -115,11 +112,8 @@ impl Simulation {
             Work::FireTimer => {}
             Work::DeliverInput(input) => self.push_input(node, *input),
             Work::CompleteWalWrite => self.complete_wal_write(node)?,
-            Work::ExecuteBlocks => self.execute_blocks(node)?,
-            Work::SyncArchive => {
-                process.is_archive_sync_scheduled = false;
-                self.sync_archive(node);
-            }
+            Work::RunLedgerTasks { is_retry } => self.run_ledger_tasks(node, is_retry)?,
+            Work::RunBackgroundStep(task) => self.run_background_step(node, task)?,
         }
         Ok(())
     }
@@ -268,16 +262,7 @@ impl Simulation {
             prune_through,
             actions,
         } = output;
-        if !records.is_empty() || sync.is_some() || prune_through.is_some() {
-            let write = WalWrite {
-                entries: records,
-                sync,
-                prune_through,
-            };
-            self.check_wal_write(node, &write)?;
-            self.get_running_process(node).wal_writes.push_back(write);
-            self.schedule_wal_write(node);
-        }
+        self.submit_wal_group(node, WalGroup::new(records, sync, prune_through))?;
         actions
             .into_iter()
             .try_for_each(|action| self.perform_action(node, action))
@@ -322,27 +307,20 @@ impl Simulation {
                 let execution_ms = self.nodes[node]
                     .processor
                     .run_background(self.queue.now_ms, cost::get_execution_us(&block.block));
-                self.check_finalization(node, block, is_logged)?;
-                let process = self.get_running_process(node);
-                process.delivered = slot;
-                process.has_unlogged_block |= !is_logged;
+                self.check_finalization(node, block.clone(), is_logged)?;
+                self.get_running_process(node).delivered = slot;
                 let delay_ms = if is_logged {
                     self.draw_local_delay_ms()
                 } else {
                     self.draw_disk_delay_ms(node)
                 };
-                self.schedule_work(node, execution_ms + delay_ms, Work::ExecuteBlocks);
-            }
-            Action::Repair(block) => {
-                let slot = block.certificate.slot;
-                require!(
-                    slot <= self.nodes[node].disk.archive_tip,
-                    Order,
-                    "node {node} repairs unarchived slot {slot}"
+                self.submit_ledger_task(
+                    node,
+                    execution_ms + delay_ms,
+                    LedgerTask::Finalize { block, is_logged },
                 );
-                self.chain.check_block(&self.keyring, block, u64::MAX)?;
-                self.nodes[node].disk.damaged_slots.remove(&slot);
             }
+            Action::Repair(block) => self.repair_block(node, block)?,
             Action::ServeBlock { peer, slot } => self.serve_block(node, peer, slot)?,
             Action::ConfirmSubmission(id) => self.workload.confirm_submission(id),
             Action::PublishCheckpoint(checkpoint) => {
@@ -350,14 +328,9 @@ impl Simulation {
                 self.chain.check_checkpoint(&self.keyring, &checkpoint)?
             }
             Action::Speculate(block) => {
-                if let Some(link) = self.chain.speculate_block(&block) {
-                    let block_hash = block.get_block_hash();
-                    // The CPU time is charged once, when the block is finalized.
-                    let delay_ms =
-                        cost::get_execution_us(&block) / 1_000 + self.draw_local_delay_ms();
-                    let input = Input::Speculated { block_hash, link };
-                    self.schedule_work(node, delay_ms, Work::DeliverInput(input.into()));
-                }
+                // The CPU time is charged once, when the block is finalized.
+                let delay_ms = cost::get_execution_us(&block) / 1_000 + self.draw_local_delay_ms();
+                self.submit_ledger_task(node, delay_ms, LedgerTask::Speculate(block));
             }
             Action::PublishExecutionCertificate(certificate) => {
                 self.record_chain_proof(node, certificate.slot);
@@ -367,178 +340,5 @@ impl Simulation {
             Action::FinishAttestations { .. } | Action::ObserveStage { .. } => {}
         }
         Ok(())
-    }
-
-    fn serve_block(&mut self, node: NodeIndex, peer: ValidatorIndex, slot: Slot) -> Verdict {
-        let disk = &self.nodes[node].disk;
-        let finalized = self
-            .chain
-            .get_block(slot)
-            .filter(|_| slot <= disk.archive_tip);
-        require!(
-            finalized.is_some(),
-            Order,
-            "node {node} serves slot {slot}, which its archive does not hold"
-        );
-        match finalized.filter(|_| !disk.damaged_slots.contains(&slot)) {
-            Some(finalized) => {
-                let certified = CertifiedBlock {
-                    block: finalized.block.clone(),
-                    certificate: finalized.certificate.clone(),
-                };
-                self.send_through_behaviors(node, &[peer], Message::Finalized(certified));
-            }
-            None => self.push_input(node, Input::ArchiveDamaged(slot)),
-        }
-        Ok(())
-    }
-
-    fn schedule_wal_write(&mut self, node: NodeIndex) {
-        let process = self.get_running_process(node);
-        let needs_disk = process
-            .wal_writes
-            .iter()
-            .any(|write| write.sync.is_some() || write.prune_through.is_some());
-        if needs_disk && !mem::replace(&mut process.is_wal_write_scheduled, true) {
-            let delay_ms = self.draw_disk_delay_ms(node)
-                + if self.is_disk_full(node) {
-                    FULL_DISK_RETRY_MS
-                } else {
-                    0
-                };
-            self.schedule_work(node, delay_ms, Work::CompleteWalWrite);
-        }
-    }
-
-    /// Performs the pending writes through the last sync or prune request, with one fsync.
-    /// Later records stay in memory, where a crash loses them.
-    fn complete_wal_write(&mut self, node: NodeIndex) -> Verdict {
-        self.nodes[node]
-            .disk
-            .file_system
-            .set_full(self.is_disk_full(node));
-        let uses_real_storage = self.scenario.uses_real_storage;
-        let process = self.get_running_process(node);
-        process.is_wal_write_scheduled = false;
-        let last_index = process
-            .wal_writes
-            .iter()
-            .rposition(|write| write.sync.is_some() || write.prune_through.is_some());
-        let write_count = last_index.map_or(0, |index| index + 1);
-        for write in process.wal_writes.iter_mut().take(write_count) {
-            if uses_real_storage {
-                write
-                    .entries
-                    .iter()
-                    .for_each(|entry| append_entry(&mut process.wal, entry));
-            }
-            process.unsynced_entries.append(&mut write.entries);
-        }
-        let writes = process.wal_writes.iter().take(write_count);
-        let sync = writes.clone().filter_map(|write| write.sync).max();
-        let prune_through = writes.filter_map(|write| write.prune_through).max();
-        if process
-            .wal
-            .sync()
-            .and_then(|()| prune_through.map_or(Ok(()), |slot| process.wal.prune(slot.0)))
-            .is_ok()
-        {
-            process.wal_writes.drain(..write_count);
-            let entries = mem::take(&mut process.unsynced_entries);
-            if !uses_real_storage {
-                let shared_entries = &mut self.nodes[node].disk.shared_entries;
-                shared_entries.extend_from_slice(&entries);
-                if let Some(slot) = prune_through {
-                    shared_entries.retain(|entry| entry.retain_through > slot);
-                }
-            }
-            self.record_durable_entries(node, &entries)?;
-            if entries
-                .iter()
-                .any(|entry| matches!(entry.record, Record::Rejoin(state) if state.is_state_lost))
-            {
-                self.history
-                    .record_loss_detection(self.nodes[node].validator);
-            }
-            prune_through
-                .into_iter()
-                .for_each(|slot| self.nodes[node].disk.wal_contents.prune(slot));
-            sync.into_iter()
-                .for_each(|id| self.push_input(node, Input::Synced(id)));
-        }
-        self.schedule_wal_write(node);
-        Ok(())
-    }
-
-    pub(crate) fn record_durable_entries(
-        &mut self,
-        node: NodeIndex,
-        entries: &[LogEntry],
-    ) -> Verdict {
-        entries
-            .iter()
-            .for_each(|entry| self.nodes[node].disk.wal_contents.insert(entry));
-        for entry in entries {
-            if self.scenario.is_traced {
-                self.trace(format_args!(
-                    "v{node} on disk: {}",
-                    describe_record(&entry.record)
-                ));
-            }
-            if self.nodes[node].is_honest {
-                self.history.check_record(
-                    &self.keyring,
-                    &self.committee,
-                    self.nodes[node].validator,
-                    &entry.record,
-                )?;
-            }
-        }
-        Ok(())
-    }
-
-    fn execute_blocks(&mut self, node: NodeIndex) -> Verdict {
-        if self.is_disk_full(node) && self.get_running_process(node).has_unlogged_block {
-            self.schedule_work(node, FULL_DISK_RETRY_MS, Work::ExecuteBlocks);
-            return Ok(());
-        }
-        let process = self.get_running_process(node);
-        let (delivered, has_unlogged_block) = (
-            process.delivered,
-            mem::take(&mut process.has_unlogged_block),
-        );
-        let previous_tip = mem::replace(&mut self.nodes[node].disk.archive_tip, delivered);
-        for slot in previous_tip.0 + 1..=delivered.0 {
-            self.push_input(node, Input::Executed(self.chain.get_link(Slot(slot))));
-        }
-        self.nodes[node].published = self.nodes[node].published.max(delivered);
-        if has_unlogged_block {
-            self.sync_archive(node);
-        } else if previous_tip < delivered {
-            self.schedule_archive_sync(node);
-        }
-        Ok(())
-    }
-
-    fn schedule_archive_sync(&mut self, node: NodeIndex) {
-        if !mem::replace(
-            &mut self.get_running_process(node).is_archive_sync_scheduled,
-            true,
-        ) {
-            let delay_ms = self.random.random_range(1..=MAX_ARCHIVE_SYNC_DELAY_MS);
-            self.schedule_work(node, delay_ms, Work::SyncArchive);
-        }
-    }
-
-    fn sync_archive(&mut self, node: NodeIndex) {
-        if self.is_disk_full(node) {
-            return self.schedule_archive_sync(node);
-        }
-        let disk = &mut self.nodes[node].disk;
-        let tip = disk.archive_tip;
-        if mem::replace(&mut disk.archive_synced, tip) < tip {
-            self.push_input(node, Input::Archived(tip));
-            self.record_archive_progress(node);
-        }
     }
 }

@@ -3,6 +3,7 @@
 
 use std::ops::RangeInclusive;
 
+use delmora_storage::DiskFault;
 use delmora_types::ValidatorIndex;
 
 use crate::{Selector, ValidatorSet};
@@ -28,8 +29,18 @@ pub enum DiskLoss {
     Wipe,
     /// Restores the copy made by [`Simulation::create_backup`], or an empty disk if there is none.
     Rollback,
-    /// Inverts one byte of the WAL.
-    FlipByte,
+    /// One fault in the WAL or the archive.
+    Damage(Store, DiskFault),
+}
+
+/// A part of a validator's storage. Each local one is named like its directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr, strum::VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum Store {
+    Wal,
+    Archive,
+    Index,
+    ColdStore,
 }
 
 /// What happens to the messages of a directed link.
@@ -83,8 +94,10 @@ pub enum Fault {
         validators: ValidatorSet,
         delay_ms: u64,
     },
-    /// WAL writes stop part-way and fail, and are retried.
+    /// Writes stop part-way and fail, and are retried.
     FullDisk(ValidatorSet),
+    /// Requests to the cold stores fail.
+    ColdStoreOutage(ValidatorSet),
     /// The adversarial scheduler controls agreement messages.
     Adversary,
 }

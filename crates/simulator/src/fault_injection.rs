@@ -1,7 +1,6 @@
 //! Starts and ends faults.
 
-use delmora_core::Input;
-use delmora_types::{Slot, ValidatorIndex};
+use delmora_types::ValidatorIndex;
 
 use crate::queue::NodeIndex;
 use crate::{Crash, Fault, FaultId, Simulation, ValidatorSet, Verdict};
@@ -56,6 +55,14 @@ impl Simulation {
                 (None, true) => self.resume_process(node),
                 (Some(_), false) => {}
             }
+            self.nodes[node]
+                .disk
+                .file_system
+                .set_full(self.is_disk_full(node));
+            let has_outage = self.iter_faults().any(|fault| matches!(fault, Fault::ColdStoreOutage(validators) if validators.contains(validator)));
+            self.nodes[node]
+                .cold_disk
+                .fail_after_operations(has_outage.then_some(0));
         }
         self.refresh_links();
         Ok(())
@@ -82,32 +89,12 @@ impl Simulation {
         )
     }
 
-    /// Copies `validator`'s disk for a later [`DiskLoss::Rollback`].
-    pub fn create_backup(&mut self, validator: ValidatorIndex) {
-        let node = &mut self.nodes[validator.to_usize()];
-        node.backup = Some(node.disk.create_backup());
-    }
-
-    /// Makes an archived slot unreadable until the core repairs it.
-    pub fn damage_archive(&mut self, validator: ValidatorIndex, slot: Slot) {
-        let node = validator.to_usize();
-        assert!(
-            (1..=self.nodes[node].disk.archive_synced.0).contains(&slot.0),
-            "slot {slot} is not archived"
-        );
-        self.trace(format_args!("v{validator} archive damaged at slot {slot}"));
-        self.summary.count_injection("damage_archive");
-        self.nodes[node].disk.damaged_slots.insert(slot);
-        self.push_input(node, Input::ArchiveDamaged(slot));
-    }
-
     /// Returns the validators that count among the `f` faults: Byzantine ones, those that lost
     /// synced data and have not recovered (R6.4), and those with a stepped clock (S3).
     pub fn get_faulty_validators(&self) -> ValidatorSet {
         let nodes = self.nodes.iter();
-        let faulty_nodes = nodes.filter(|node| {
-            !node.is_honest || node.is_recovering || !node.disk.damaged_slots.is_empty()
-        });
+        let faulty_nodes =
+            nodes.filter(|node| !node.is_honest || node.is_recovering || node.may_lack_blocks);
         self.iter_faults().fold(
             faulty_nodes.map(|node| node.validator).collect(),
             |faulty, fault| match fault {

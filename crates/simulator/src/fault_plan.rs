@@ -9,7 +9,8 @@ use strum::VariantArray;
 
 use crate::random::draw_choice;
 use crate::{
-    Crash, DiskLoss, Fault, LinkEffect, MessageClass, Selector, Simulation, ValidatorSet, Verdict,
+    Crash, DiskFault, DiskLoss, Fault, LinkEffect, MessageClass, Selector, Simulation, Store,
+    ValidatorSet, Verdict,
 };
 
 #[derive(Clone, Copy, Debug, VariantArray)]
@@ -26,6 +27,8 @@ enum FaultKind {
     FullDisk,
     DiskLoss,
     ArchiveDamage,
+    DiskError,
+    ColdStoreOutage,
     Adversary,
 }
 
@@ -192,6 +195,13 @@ impl Simulation {
             },
             FaultKind::FullDisk => Fault::FullDisk(validators),
             FaultKind::Adversary => Fault::Adversary,
+            FaultKind::ColdStoreOutage => Fault::ColdStoreOutage(validators),
+            FaultKind::DiskError => {
+                validators
+                    .iter()
+                    .for_each(|validator| self.inject_harmless_disk_fault(validator));
+                return Ok(None);
+            }
             FaultKind::DiskLoss => return self.inject_disk_loss().map(|()| None),
             FaultKind::ArchiveDamage => {
                 self.inject_archive_damage();
@@ -202,13 +212,15 @@ impl Simulation {
 
     fn inject_disk_loss(&mut self) -> Verdict {
         for validator in self.draw_faulty_candidates().iter() {
+            let damage = self.draw_disk_damage();
             let loss = draw_choice(
                 &mut self.random,
                 &[
                     DiskLoss::Wipe,
                     DiskLoss::Rollback,
                     DiskLoss::Rollback,
-                    DiskLoss::FlipByte,
+                    damage,
+                    damage,
                 ],
             );
             if loss == DiskLoss::Rollback && self.nodes[validator.to_usize()].backup.is_none() {
@@ -226,7 +238,9 @@ impl Simulation {
     fn inject_archive_damage(&mut self) {
         for validator in self.draw_faulty_candidates().iter() {
             let archived = self.nodes[validator.to_usize()].disk.archive_synced;
-            if let Some(slot) = (1..=archived.0).choose(&mut self.random) {
+            if self.random.random_ratio(1, 4) {
+                self.inject_disk_fault(validator, Store::ColdStore, DiskFault::DeletedFile);
+            } else if let Some(slot) = (1..=archived.0).choose(&mut self.random) {
                 self.damage_archive(validator, Slot(slot));
             }
         }

@@ -2,9 +2,9 @@
 
 use delmora_core::message::VoteKind;
 use delmora_core::{Footprint, Message, Record};
+use delmora_persistence::WalGroup;
 use delmora_types::{CertifiedBlock, Slot, ValidatorIndex};
 
-use crate::node::WalWrite;
 use crate::queue::NodeIndex;
 use crate::scenario::START_WALL_MS;
 use crate::violation::require;
@@ -17,7 +17,7 @@ const LOADED_FOOTPRINT_STEPS: u64 = 257;
 
 impl Simulation {
     /// S4, and R8: nothing is pruned that the archive could still lose.
-    pub(crate) fn check_wal_write(&self, node: NodeIndex, write: &WalWrite) -> Verdict {
+    pub(crate) fn check_wal_write(&self, node: NodeIndex, write: &WalGroup) -> Verdict {
         let archived = self.nodes[node].disk.archive_synced;
         let is_prune_safe = write.prune_through.is_none_or(|slot| slot <= archived);
         require!(
@@ -30,7 +30,7 @@ impl Simulation {
             .process
             .as_ref()
             .map_or(archived, |process| process.executed);
-        for entry in &write.entries {
+        for entry in &write.records {
             let slot = match &entry.record {
                 Record::Proposal(proposal) => proposal.get_slot(),
                 Record::Vote(vote) => vote.statement.slot,
@@ -210,7 +210,9 @@ impl Simulation {
             node.is_recovering = !report.is_ready
                 || report.is_awaiting_floor
                 || node.disk.archive_synced < floor
-                || node.disk.is_wal_damaged();
+                || node
+                    .disk
+                    .is_wal_damaged(&self.scenario, &self.keyring.genesis, node.validator);
         }
         let archived = self
             .nodes

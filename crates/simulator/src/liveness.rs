@@ -85,10 +85,10 @@ impl Simulation {
             PROGRESS_TIMEOUT_MS,
             |simulation| {
                 honest.iter().all(|validator| {
-                    simulation.nodes[validator.to_usize()]
-                        .disk
-                        .damaged_slots
-                        .is_empty()
+                    !simulation.nodes[validator.to_usize()].may_lack_blocks
+                        && simulation
+                            .get_storage_status(validator)
+                            .is_none_or(|status| status.missing_slot_count == 0)
                         && simulation
                             .get_report(validator)
                             .is_some_and(|report| report.is_ready && !report.is_awaiting_floor)

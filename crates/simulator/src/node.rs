@@ -1,10 +1,11 @@
 //! One simulated machine, and the validator process that may be running on it.
 
-use std::collections::VecDeque;
+use std::mem;
 use std::rc::Rc;
 
-use delmora_core::{FairQueue, Ingress, Input, Lane, LogEntry, Replica, SyncId};
-use delmora_storage::Wal;
+use delmora_core::{FairQueue, Ingress, Input, Lane, Replica};
+use delmora_persistence::{Finalizer, GroupWriter, WalGroup};
+use delmora_storage::{Ledger, MemoryFileSystem};
 use delmora_types::{Genesis, Slot, ValidatorIndex};
 
 use crate::ValidatorSet;
@@ -22,7 +23,11 @@ pub(crate) struct Node {
     pub clock_skew_ms: i64,
     pub processor: Processor,
     pub disk: Disk,
+    /// Outlives the loss of `disk`.
+    pub cold_disk: MemoryFileSystem,
     pub backup: Option<Disk>,
+    /// The archive may be damaged: not every block has been read since the last fault.
+    pub may_lack_blocks: bool,
     /// Counts crashes.
     pub incarnation: u32,
     pub process: Option<Process>,
@@ -38,11 +43,10 @@ pub(crate) enum Arrival {
     Input(Box<Input>),
 }
 
-/// The WAL work of one [`delmora_core::Output`].
-pub(crate) struct WalWrite {
-    pub entries: Vec<LogEntry>,
-    pub sync: Option<SyncId>,
-    pub prune_through: Option<Slot>,
+/// The production stores of a process.
+pub(crate) struct Files {
+    pub ledger: Ledger,
+    pub wal: GroupWriter,
 }
 
 /// Everything that a crash destroys.
@@ -50,7 +54,9 @@ pub(crate) struct Process {
     pub replica: Replica,
     pub ingress: Ingress,
     pub peer_limits: PeerLimits,
-    pub wal: Wal,
+    /// `None` unless [`crate::Scenario::uses_real_storage`].
+    pub files: Option<Files>,
+    pub finalizer: Finalizer,
     /// The monotonic clock is the virtual clock plus this.
     pub monotonic_offset_ms: i64,
     pub inbox: Vec<Arrival>,
@@ -59,20 +65,18 @@ pub(crate) struct Process {
     pub timer_ms: Option<u64>,
     /// Consecutive polls whose next deadline had already passed.
     pub overdue_poll_count: u32,
-    /// Writes that have not reached the WAL, oldest first.
-    pub wal_writes: VecDeque<WalWrite>,
-    /// Entries that were appended to the WAL and not synced.
-    pub unsynced_entries: Vec<LogEntry>,
+    /// Requests that have not reached the WAL.
+    pub wal_group: WalGroup,
+    /// Requests whose write has failed so far.
+    pub unsynced_group: WalGroup,
     pub is_wal_write_scheduled: bool,
     /// The highest slot of an [`delmora_core::Action::Finalize`].
     pub delivered: Slot,
-    /// A delivered block that is not executed yet is missing from the WAL.
-    pub has_unlogged_block: bool,
     /// The highest slot that the replica knows as executed.
     pub executed: Slot,
     /// The highest slot with agreement state in the WAL when the process started.
     pub restored_through: Slot,
-    pub is_archive_sync_scheduled: bool,
+    pub is_ledger_retry_scheduled: bool,
 }
 
 /// What a process holds for its peers besides the replica.
@@ -105,5 +109,30 @@ impl Process {
             .iter()
             .filter_map(FairQueue::get_retry_ms);
         retries_ms.fold(self.replica.get_next_deadline_ms(), u64::min)
+    }
+
+    /// Writes the queued WAL requests. Returns those that have become durable, or `None` after a failure.
+    pub fn write_wal_group(&mut self, is_disk_full: bool) -> Option<WalGroup> {
+        let group = mem::take(&mut self.wal_group);
+        let Some(Files { wal, .. }) = &mut self.files else {
+            self.unsynced_group.append_group(group);
+            return (!is_disk_full).then(|| mem::take(&mut self.unsynced_group));
+        };
+        self.unsynced_group.append_group(WalGroup::new(
+            group.records.clone(),
+            None,
+            group.prune_through,
+        ));
+        wal.start_group(group);
+        self.unsynced_group.sync = wal.sync_records().ok()?;
+        // After a failure, the next group prunes.
+        let _ = wal.prune_records();
+        Some(mem::take(&mut self.unsynced_group))
+    }
+
+    pub fn get_wal_bytes(&self) -> u64 {
+        self.files
+            .as_ref()
+            .map_or(0, |files| files.wal.get_disk_bytes())
     }
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use delmora_core::Input;
+use delmora_storage::BackgroundTask;
 
 use crate::banks::BankTask;
 use crate::packet::Packet;
@@ -43,8 +44,8 @@ pub(crate) enum Work {
     FireTimer,
     DeliverInput(Box<Input>),
     CompleteWalWrite,
-    ExecuteBlocks,
-    SyncArchive,
+    RunLedgerTasks { is_retry: bool },
+    RunBackgroundStep(BackgroundTask),
 }
 
 /// Tasks run in time order, and in scheduling order within one millisecond.

@@ -2,6 +2,7 @@
 
 use delmora_client::failover::FailoverStrategy;
 use delmora_core::{BatchRouting, Config, VoteRouting};
+use delmora_storage::IndexOptions;
 use delmora_types::{Parameters, ValidatorIndex};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -104,6 +105,12 @@ pub struct Scenario {
     pub submission_interval_ms: u64,
     pub max_submission_transfers: usize,
     pub wal_segment_bytes: u64,
+    pub slots_per_segment: u64,
+    pub index_options: IndexOptions,
+    /// Groups of batches from this size on are staged in the archive.
+    pub min_staged_bytes: usize,
+    /// The local budget of each validator's cold store, if it has one.
+    pub local_budget_bytes: Option<u64>,
     /// Prints every message, record and fault to standard output.
     pub is_traced: bool,
 }
@@ -161,6 +168,10 @@ impl Scenario {
             submission_interval_ms: 100,
             max_submission_transfers: 3,
             wal_segment_bytes: 16_384,
+            slots_per_segment: 64,
+            index_options: IndexOptions::default(),
+            min_staged_bytes: 0,
+            local_budget_bytes: Some(0),
             is_traced: false,
         }
     }
@@ -219,6 +230,10 @@ impl Scenario {
         scenario.max_clock_skew_ms = draw_choice(random, &[0, 30, 300]);
         scenario.submission_interval_ms = draw_choice(random, &[150, 400, 1_000]);
         scenario.wal_segment_bytes = draw_choice(random, &[1_024, 16_384]);
+        scenario.slots_per_segment = draw_choice(random, &[2, 8, 16, 64]);
+        scenario.index_options = IndexOptions::SMALL;
+        scenario.min_staged_bytes = draw_choice(random, &[0, 400]);
+        scenario.local_budget_bytes = draw_choice(random, &[None, Some(0), Some(0), Some(100_000)]);
         scenario
     }
 

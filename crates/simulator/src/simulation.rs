@@ -3,6 +3,7 @@
 use std::fmt;
 
 use delmora_core::{Committee, Event, Footprint, Report};
+use delmora_storage::{MemoryFileSystem, StorageStatus};
 use delmora_types::{FinalizedBlock, Slot, ValidatorIndex};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -75,7 +76,9 @@ fn create_nodes(scenario: &Scenario, random: &mut SmallRng) -> Vec<Node> {
             clock_skew_ms: random.random_range(-max_skew_ms..=max_skew_ms),
             processor: Processor::new(scenario.charges_costs && is_honest),
             disk: Disk::new(random.random()),
+            cold_disk: MemoryFileSystem::new(random.random()),
             backup: None,
+            may_lack_blocks: false,
             incarnation: 0,
             process: None,
             published: Slot(0),
@@ -257,7 +260,12 @@ impl Simulation {
 
     /// Returns the size of the WAL's files, or `None` while `validator` is down.
     pub fn get_wal_bytes(&self, validator: ValidatorIndex) -> Option<u64> {
-        Some(self.get_process(validator)?.wal.get_disk_bytes())
+        Some(self.get_process(validator)?.get_wal_bytes())
+    }
+
+    /// Returns `None` while `validator` is down, and without real storage.
+    pub fn get_storage_status(&self, validator: ValidatorIndex) -> Option<StorageStatus> {
+        Some(self.get_ledger_reader(validator.to_usize())?.get_status())
     }
 
     /// Returns the latencies of [`Scenario::bank_load`] so far.

@@ -62,7 +62,7 @@ impl Simulation {
     fn sample_sizes(&self, period: &mut SoakPeriod) {
         for process in self.nodes.iter().filter_map(|node| node.process.as_ref()) {
             let footprint = process.replica.get_footprint();
-            period.max_wal_bytes = period.max_wal_bytes.max(process.wal.get_disk_bytes());
+            period.max_wal_bytes = period.max_wal_bytes.max(process.get_wal_bytes());
             period.max_pool_bytes = period.max_pool_bytes.max(footprint.pool_bytes);
             period.max_pool_entry_count =
                 period.max_pool_entry_count.max(footprint.pool_entry_count);

@@ -1,12 +1,17 @@
 //! Borsh values with a checksum, for small stored structures.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Returns the XXH3 checksum (u64), the length (u32) and the borsh encoding of `value`.
 pub(crate) fn encode_checked(value: &impl BorshSerialize) -> Vec<u8> {
+    encode_seeded(value, 0)
+}
+
+/// Like [`encode_checked`]. The checksum is valid only for a reader with the same `seed`.
+pub(crate) fn encode_seeded(value: &impl BorshSerialize, seed: u64) -> Vec<u8> {
     let encoding = borsh::to_vec(value).expect("sequence lengths fit in u32");
-    let (checksum, length) = (xxh3_64(&encoding), encoding.len() as u32);
+    let (checksum, length) = (xxh3_64_with_seed(&encoding, seed), encoding.len() as u32);
     [
         &checksum.to_be_bytes()[..],
         &length.to_be_bytes(),
@@ -17,10 +22,15 @@ pub(crate) fn encode_checked(value: &impl BorshSerialize) -> Vec<u8> {
 
 /// Inverse of [`encode_checked`]. `bytes` may end with padding.
 pub(crate) fn decode_checked<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+    decode_seeded(bytes, 0)
+}
+
+/// Inverse of [`encode_seeded`].
+pub(crate) fn decode_seeded<T: BorshDeserialize>(bytes: &[u8], seed: u64) -> Option<T> {
     let (checksum, bytes) = bytes.split_first_chunk()?;
     let (length, bytes) = bytes.split_first_chunk()?;
     let encoding = bytes.get(..u32::from_be_bytes(*length) as usize)?;
-    if xxh3_64(encoding) != u64::from_be_bytes(*checksum) {
+    if xxh3_64_with_seed(encoding, seed) != u64::from_be_bytes(*checksum) {
         return None;
     }
     borsh::from_slice(encoding).ok()

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use delmora_types::{Hash, PublicKey};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::WithPath;
 use crate::{Directory, DiskFileSystem, OpenMode, Result, StorageError};
@@ -16,7 +17,7 @@ use crate::{Directory, DiskFileSystem, OpenMode, Result, StorageError};
 const IDENTITY_FILE: &str = "identity.json";
 const TEMPORARY_IDENTITY_FILE: &str = "identity.tmp";
 /// The version of the directory layout. A release refuses a higher one.
-pub(crate) const LAYOUT_VERSION: u32 = 1;
+pub(crate) const LAYOUT_VERSION: u32 = 2;
 /// A killed process holds its lock until its last thread has exited, so a restart waits up to 2 s.
 const LOCK_RETRY_COUNT: u32 = 100;
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -85,6 +86,7 @@ impl Drop for DirectoryLock {
 #[derive(Clone)]
 pub struct DataDirectory {
     root: Directory,
+    owner_id: u64,
     _lock: Option<Arc<DirectoryLock>>,
 }
 
@@ -145,7 +147,12 @@ impl DataDirectory {
                 });
             }
         }
-        Ok(Self { root, _lock: None })
+        let owner_id = xxh3_64(&[network_id.0, public_key.0].concat());
+        Ok(Self {
+            root,
+            owner_id,
+            _lock: None,
+        })
     }
 
     /// Returns the directory.
@@ -153,7 +160,12 @@ impl DataDirectory {
         &self.root
     }
 
-    /// Returns its absolute path.
+    /// Returns a hash of the network and the validator, which binds the WAL's files to them.
+    pub fn get_owner_id(&self) -> u64 {
+        self.owner_id
+    }
+
+    /// Returns the directory's absolute path.
     pub fn get_path(&self) -> &Path {
         self.root.get_path()
     }

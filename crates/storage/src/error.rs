@@ -30,12 +30,12 @@ pub enum StorageError {
     /// The slot is 0 or above the last one.
     #[error("slot {slot} is not in the ledger")]
     NotFound { slot: Slot },
-    /// The stored block is damaged or missing. [`crate::LedgerReader::repair_block`] replaces it.
+    /// The block is damaged, or a state sync skipped it. [`crate::LedgerReader::restore_blocks`] stores it.
     #[error("the archived block of slot {slot} is corrupt or missing")]
     Corrupt { slot: Slot },
-    /// The chain state that a start needs cannot be read.
+    /// The last links of a version 1 archive, which its migration needs, cannot be read.
     #[error(
-        "both slot tables of archive segment {path} are unreadable; restore the file, or move the data directory away to sync from peers"
+        "archive segment {path} is missing or incomplete, or both of its slot tables are unreadable; restore the file, or move the data directory away to sync from peers"
     )]
     UnreadableSegment { path: PathBuf },
     /// The block passed to `append_block` is not the next one.

@@ -4,10 +4,8 @@ mod archive;
 mod checksum;
 mod cold_store;
 mod data_directory;
-mod direct_io;
 mod error;
 mod file_system;
-mod files;
 mod index;
 mod ledger;
 mod operation_tracker;
@@ -15,7 +13,9 @@ mod parallel;
 mod wal;
 mod worker;
 
-pub use archive::{ArchiveReader, SLOTS_PER_SEGMENT, StagedBatch};
+pub use archive::{
+    ArchiveReader, SLOTS_PER_SEGMENT, ScrubStatus, SlotSummary, StagedBatch, StorageStatus,
+};
 pub use cold_store::{ColdStore, ColdStoreConfig, ColdStoreStatus};
 pub use data_directory::DataDirectory;
 pub use error::{Result, StorageError};
@@ -27,5 +27,5 @@ pub use file_system::{DiskFault, MemoryFileSystem};
 pub use index::{
     DiskIndex, HistoryAnswer, HistoryQuery, IndexOptions, IndexStatistics, IndexTip, KeyListSource,
 };
-pub use ledger::{BatchStager, Ledger, LedgerOptions, LedgerReader, open_index};
+pub use ledger::{BackgroundTask, BatchStager, Ledger, LedgerOptions, LedgerReader, open_index};
 pub use wal::{Wal, WalError, WalOptions, WalRecovery};

@@ -21,7 +21,7 @@ pub(super) enum Item {
 
 pub(super) enum Source {
     Archive {
-        reader: ArchiveReader,
+        reader: Box<ArchiveReader>,
         next_slot: Slot,
         last_slot: Slot,
     },
@@ -37,7 +37,7 @@ impl Source {
         cold_store: Option<&ColdStoreConfig>,
     ) -> Result<Self> {
         if path.metadata()?.is_dir() {
-            let reader = ArchiveReader::open(path, cold_store)?;
+            let reader = Box::new(ArchiveReader::open(path, cold_store)?);
             let first_slot = reader.read_first_local_slot()?;
             ensure!(
                 cold_store.is_some() || first_slot == Slot(1),

@@ -8,7 +8,7 @@ use nix::sys::signal::Signal;
 use crate::deployment::deploy_network;
 use crate::support::*;
 
-const FIRST_SEGMENT: &str = "v1-000000000001.segment";
+const FIRST_SEGMENT: &str = "v2-000000000001.segment";
 
 /// Returns the first segment's object in `cold_path`, below the network and validator directories.
 fn find_first_object(cold_path: &Path) -> Option<PathBuf> {

@@ -185,6 +185,10 @@ impl Cluster {
     pub fn list_segments(&self, index: usize) -> Vec<PathBuf> {
         let entries = fs::read_dir(self.get_data_path(index).join("archive")).unwrap();
         let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+        paths.retain(|path| {
+            path.extension()
+                .is_some_and(|extension| extension == "segment")
+        });
         paths.sort();
         paths
     }

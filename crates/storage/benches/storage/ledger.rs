@@ -83,9 +83,9 @@ pub fn run_benchmark(arguments: &Arguments) {
     let data_directory = open_data_directory(directory.path(), &genesis);
     // About two slots per background sync, as in real time.
     let options = LedgerOptions {
-        index: Default::default(),
         sync_interval: Duration::from_millis(if arguments.real_time { 500 } else { 10 }),
         cold_store: None,
+        ..LedgerOptions::default()
     };
     let mut ledger = Ledger::open(&data_directory, &genesis, options).unwrap();
     let generate_next_block = |ledger: &Ledger| {

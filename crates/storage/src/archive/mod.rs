@@ -1,15 +1,167 @@
-//! The block archive (R8): one file for each range of 256 slots. Records are never overwritten.
+//! The block archive (R8): one segment file for each range of slots, and a catalog that commits them.
 
+mod adoption;
+mod catalog;
+mod commit;
+mod eviction;
+mod extent;
+mod gaps;
+mod layout;
+mod open;
 mod reader;
 mod record;
+mod scrub;
+mod segment;
 mod staging;
+mod status;
 mod table;
+mod version_1;
+mod version_1_chain;
+mod writable_directory;
 mod writer;
 
+use std::collections::BTreeSet;
+
+use catalog::{Catalog, CatalogFiles};
+use delmora_types::{FinalizedBlock, Slot};
+pub use layout::SLOTS_PER_SEGMENT;
+use parking_lot::Mutex;
 pub use reader::ArchiveReader;
-pub(crate) use reader::LocalSegment;
+pub(crate) use reader::Tier;
+use record::Record;
+pub use record::SlotSummary;
+use scrub::ScrubPacing;
+use segment::Segment;
 pub use staging::StagedBatch;
-pub(crate) use staging::Staging;
-pub use table::SLOTS_PER_SEGMENT;
-pub(crate) use table::{format_segment_name, get_segment_number};
-pub(crate) use writer::ArchiveWriter;
+use staging::Staging;
+pub use status::{ScrubStatus, StorageStatus};
+use writer::SegmentWriter;
+
+use crate::{Result, StorageError};
+
+const ARCHIVE_DIRECTORY: &str = "archive";
+const MAX_SUSPECT_SEGMENT_COUNT: usize = 1024;
+
+/// Held during writes.
+struct Files {
+    segments: SegmentWriter,
+    catalog: CatalogFiles,
+    /// The encoded chain state after the catalog's last slot.
+    chain_state: Vec<u8>,
+}
+
+/// Never held during I/O.
+#[derive(Default)]
+struct State {
+    catalog: Catalog,
+    /// Segments with a damaged slot, whose other slots are checked ahead of the scrub.
+    suspect_segments: BTreeSet<u64>,
+    /// The first slot of a gap that is being filled from this validator's own storage.
+    adopting_slot: Option<Slot>,
+    /// Bytes restored since the last eviction that left no segment due.
+    unevicted_restored_bytes: u64,
+    scrub_pacing: [[ScrubPacing; 2]; 2],
+    status: StorageStatus,
+}
+
+/// The archive of a running validator. Locks are taken in the order of the fields.
+pub(crate) struct Archive {
+    files: Mutex<Files>,
+    pub staging: Staging,
+    state: Mutex<State>,
+    pub reader: ArchiveReader,
+}
+
+impl Archive {
+    /// Returns the farthest tier that a read of `slot` searches.
+    pub fn get_tier(&self, slot: Slot) -> Tier {
+        match self.reader.cold_store.is_some()
+            && (Slot(1)..=self.state.lock().catalog.last_cold_slot).contains(&slot)
+        {
+            true => Tier::Cold,
+            false => Tier::Local,
+        }
+    }
+
+    pub fn read_block(&self, slot: Slot) -> Result<FinalizedBlock> {
+        self.read_slot(slot, Segment::read_block)
+    }
+
+    pub fn read_record(&self, slot: Slot) -> Result<Record> {
+        self.read_slot(slot, Segment::read_record)
+    }
+
+    pub fn read_summary(&self, slot: Slot) -> Result<SlotSummary> {
+        self.read_slot(slot, Segment::read_summary)
+    }
+
+    fn read_slot<T>(
+        &self,
+        slot: Slot,
+        read_copy: fn(&Segment, Slot) -> Result<Option<T>>,
+    ) -> Result<T> {
+        self.find_slot(slot, read_copy)?
+            .ok_or(StorageError::Corrupt { slot })
+    }
+
+    /// Reads the committed `slot`. If no copy is intact, the slot becomes part of a gap.
+    fn find_slot<T>(
+        &self,
+        slot: Slot,
+        read_copy: fn(&Segment, Slot) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        if self.is_in_gap(slot) {
+            return Ok(None);
+        }
+        // The first attempt can overlap the move or the rewrite of the segment.
+        for _ in 0..2 {
+            if let Some(value) = self
+                .reader
+                .read_any_copy(slot, self.get_tier(slot), read_copy)?
+            {
+                return Ok(Some(value));
+            }
+            self.reader
+                .invalidate_cold_tables(self.reader.layout.get_segment_number(slot));
+        }
+        self.record_damage([slot]);
+        Ok(None)
+    }
+
+    fn get_last_slot(&self) -> Slot {
+        self.state.lock().catalog.last_slot
+    }
+
+    fn is_in_gap(&self, slot: Slot) -> bool {
+        self.state.lock().catalog.gaps.find_range(slot).is_some()
+    }
+
+    /// Adds the ascending `slots` of one segment to the gaps.
+    fn record_damage(&self, slots: impl IntoIterator<Item = Slot>) {
+        let mut state = self.state.lock();
+        let slots: Vec<_> = slots
+            .into_iter()
+            .filter(|slot| state.catalog.gaps.find_range(*slot).is_none())
+            .collect();
+        let Some(&first_slot) = slots.first() else {
+            return;
+        };
+        slots
+            .iter()
+            .for_each(|slot| state.catalog.gaps.insert_range(*slot, *slot));
+        state.catalog.is_changed = true;
+        state.status.damaged_slot_count += slots.len() as u64;
+        let number = self.reader.layout.get_segment_number(first_slot);
+        if state.suspect_segments.len() < MAX_SUSPECT_SEGMENT_COUNT {
+            state.suspect_segments.insert(number);
+        }
+        drop(state);
+        tracing::error!(
+            segment = self.reader.layout.format_name(layout::Version::Two, number),
+            tier = ?self.get_tier(first_slot),
+            %first_slot,
+            slot_count = slots.len(),
+            "archived blocks are damaged or missing; restoring them from peers"
+        );
+    }
+}

@@ -1,216 +1,214 @@
-//! Checksummed reads of the archive, from local files or through to the cold store.
+//! Finds an intact copy of a slot among the local files and the cold store's objects.
 
-use std::fs::File;
-use std::io;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::collections::VecDeque;
+use std::path::Path;
 
-use bytes::Bytes;
-use delmora_types::{Batch, CommitCertificate, FinalizedBlock, Header, Slot};
+use delmora_types::{Batch, FinalizedBlock, Slot};
+use parking_lot::Mutex;
 
-use super::StagedBatch;
-use super::record::{Record, decode_trailer};
-use super::table::{SLOTS_PER_SEGMENT, SlotTable, TABLE_BYTES, TableEntry};
-use super::table::{format_segment_name, get_segment_number, parse_segment_name};
-use crate::cold_store::ColdStore;
+use super::catalog::{Catalog, CatalogFiles};
+use super::layout::{Layout, Version};
+use super::segment::{Segment, Source};
+use super::version_1_chain::Version1Chain;
+use super::{ARCHIVE_DIRECTORY, SLOTS_PER_SEGMENT, StagedBatch};
 use crate::data_directory::Identity;
 use crate::error::WithPath;
-use crate::{ColdStoreConfig, Result, StorageError, direct_io, files};
+use crate::{
+    ColdStore, ColdStoreConfig, Directory, DiskFileSystem, OpenMode, Result, StorageError,
+};
 
-/// An open segment file with a valid slot table.
-pub(crate) struct LocalSegment {
-    pub path: PathBuf,
-    pub file: File,
-    pub table: SlotTable,
-}
+const MAX_CACHED_SEGMENT_COUNT: usize = 32;
 
-fn open_existing_file(path: &Path) -> Result<Option<File>> {
-    match direct_io::open_for_reading(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some).with_path(path),
-    }
-}
-
-/// An unreadable sector yields no bytes, so that the data counts as corrupt and is repaired.
-fn read_sectors(file: &File, path: &Path, offset: u64, length: usize) -> Result<Bytes> {
-    match direct_io::read_range(file, offset, length) {
-        Err(error) if files::is_unreadable_sector(&error) => Ok(Bytes::new()),
-        result => result.with_path(path),
-    }
-}
-
-impl LocalSegment {
-    /// Reads `length` bytes at `offset`, or fewer if they are missing or unreadable.
-    pub fn read_range(&self, offset: u64, length: usize) -> Result<Bytes> {
-        read_sectors(&self.file, &self.path, offset, length)
-    }
-
-    /// Requires valid checksums in every record.
-    pub fn verify_records(&self) -> Result<()> {
-        self.table.entries.iter().try_for_each(|entry| {
-            Record::read(*entry, |offset, length| self.read_range(offset, length)).map(drop)
-        })
-    }
-}
-
-enum Source<'a> {
-    Local(LocalSegment),
-    Cold(&'a ColdStore),
-}
-
-impl Source<'_> {
-    fn read_range(&self, slot: Slot, offset: u64, length: usize) -> Result<Bytes> {
-        match self {
-            Self::Local(segment) => segment.read_range(offset, length),
-            Self::Cold(store) => store.read_range(
-                &format_segment_name(get_segment_number(slot)),
-                offset,
-                length,
-            ),
-        }
-    }
+/// Where a segment is stored. As the limit of a search, `Cold` includes `Local`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Tier {
+    Local,
+    Cold,
 }
 
 /// Read-only access to the durable blocks of a data directory. It takes no lock and writes
 /// nothing there, so it also works while the validator runs.
-#[derive(Clone)]
 pub struct ArchiveReader {
-    pub(super) directory: PathBuf,
-    pub(crate) cold_store: Option<Arc<ColdStore>>,
+    root: Directory,
+    pub(super) directory: Directory,
+    pub(crate) layout: Layout,
+    pub(crate) cold_store: Option<ColdStore>,
+    pub(super) version_1_chain: Option<Version1Chain>,
+    /// Recently opened objects, newest first. `None` stands for one that is missing.
+    cold_segments: Mutex<VecDeque<(Version, u64, Option<Segment>)>>,
+}
+
+fn read_catalog(root: &Directory, layout: &Layout) -> Result<Catalog> {
+    let directory = root.get_subdirectory(ARCHIVE_DIRECTORY);
+    if Identity::load(root)?.version == 1 {
+        return Ok(Catalog::from_version_1(&directory, layout)?.0);
+    }
+    let stored = CatalogFiles::new(directory.clone(), *layout).load_catalog()?;
+    let catalog = stored.map(|(catalog, _)| catalog);
+    catalog
+        .ok_or_else(|| std::io::Error::other("no catalog file is readable"))
+        .with_path(directory.get_path())
 }
 
 impl ArchiveReader {
     /// Opens the archive of `data_directory`. Blocks that were moved to a cold store are readable
     /// only with its `cold_store` configuration.
     pub fn open(data_directory: &Path, cold_store: Option<&ColdStoreConfig>) -> Result<Self> {
-        let identity = Identity::load(&crate::DiskFileSystem::get_directory(data_directory)?)?;
+        let root = DiskFileSystem::get_directory(data_directory)?;
+        let identity = Identity::load(&root)?;
         let cold_store = cold_store.map(|config| ColdStore::open(config, &identity));
-        Ok(Self {
-            directory: data_directory.join("archive"),
-            cold_store: cold_store.transpose()?.map(Arc::new),
-        })
+        let layout = Layout {
+            network_id: identity.network_id,
+            slots_per_segment: SLOTS_PER_SEGMENT,
+        };
+        let catalog = read_catalog(&root, &layout)?;
+        Self::new(root, layout, &catalog, cold_store.transpose()?)
     }
 
-    /// Returns the first slot of the oldest local segment. Earlier blocks can only be in a cold store.
-    pub fn read_first_local_slot(&self) -> Result<Slot> {
-        let number = self.list_segments()?.first().copied().unwrap_or(0);
-        Ok(Slot(number * SLOTS_PER_SEGMENT + 1))
+    pub(super) fn new(
+        root: Directory,
+        layout: Layout,
+        catalog: &Catalog,
+        cold_store: Option<ColdStore>,
+    ) -> Result<Self> {
+        let directory = root.get_subdirectory(ARCHIVE_DIRECTORY);
+        let layout = Layout {
+            slots_per_segment: catalog.slots_per_segment,
+            ..layout
+        };
+        let version_1_chain =
+            (catalog.version_1_link).map(|link| Version1Chain::load(&directory, &layout, link));
+        Ok(Self {
+            version_1_chain: version_1_chain.transpose()?,
+            root,
+            directory,
+            layout,
+            cold_store,
+            cold_segments: Mutex::default(),
+        })
     }
 
     /// Returns the last archived slot, or 0.
     pub fn read_last_slot(&self) -> Result<Slot> {
-        let Some(&number) = self.list_segments()?.last() else {
-            return Ok(Slot(0));
-        };
-        let table = self.read_required_table(number)?;
-        Ok(table
-            .entries
-            .last()
-            .map_or(Slot(number * SLOTS_PER_SEGMENT), |entry| entry.link.slot))
+        Ok(read_catalog(&self.root, &self.layout)?.last_slot)
+    }
+
+    /// Returns the slot after the last one that was moved to a cold store.
+    pub fn read_first_local_slot(&self) -> Result<Slot> {
+        Ok(read_catalog(&self.root, &self.layout)?
+            .last_cold_slot
+            .next())
     }
 
     /// Returns the block of `slot`, which must be between 1 and [`Self::read_last_slot`].
-    /// Checksums and the batches root are verified, but no signature.
+    /// Checksums and hashes are verified, but no signature.
     pub fn read_block(&self, slot: Slot) -> Result<FinalizedBlock> {
-        self.read_record(slot)?
-            .decode_block()
-            .ok_or(StorageError::Corrupt { slot })
-    }
-
-    pub(crate) fn read_record(&self, slot: Slot) -> Result<Record> {
-        let (entry, source) = self.locate_record(slot)?;
-        Record::read(entry, |offset, length| {
-            source.read_range(slot, offset, length)
-        })
+        if slot == Slot(0) {
+            return Err(StorageError::NotFound { slot });
+        }
+        let block = self.read_any_copy(slot, Tier::Cold, Segment::read_block)?;
+        block.ok_or(StorageError::Corrupt { slot })
     }
 
     /// Returns `None` if the batch is damaged or missing.
     pub(crate) fn read_staged_batch(&self, staged: &StagedBatch) -> Result<Option<Batch>> {
-        let (path, extent) = (self.get_segment_path(staged.segment_number), staged.extent);
-        let Some(file) = open_existing_file(&path)? else {
-            return Ok(None);
-        };
-        let bytes = read_sectors(&file, &path, extent.offset, extent.length as usize)?;
-        let content = extent.select_bytes(extent.offset, &bytes);
-        Ok(content.and_then(|content| borsh::from_slice(content).ok()))
-    }
-
-    pub(crate) fn read_certified_header(&self, slot: Slot) -> Result<(Header, CommitCertificate)> {
-        let (entry, source) = self.locate_record(slot)?;
-        let offset = entry.offset + u64::from(entry.block_bytes);
-        let trailer = source.read_range(slot, offset, entry.trailer_bytes as usize)?;
-        decode_trailer(&entry, &trailer).ok_or(StorageError::Corrupt { slot })
-    }
-
-    pub(crate) fn read_entry(&self, slot: Slot) -> Result<TableEntry> {
-        Ok(self.locate_record(slot)?.0)
-    }
-
-    /// Returns the local table of a segment without which the ledger cannot start.
-    pub(crate) fn read_required_table(&self, number: u64) -> Result<SlotTable> {
-        let table = self.open_segment(number)?.map(|segment| segment.table);
-        table.ok_or_else(|| StorageError::UnreadableSegment {
-            path: self.get_segment_path(number),
-        })
-    }
-
-    /// Returns the numbers of the local segments, ascending.
-    pub(crate) fn list_segments(&self) -> Result<Vec<u64>> {
-        let names = files::list_directory(&self.directory).with_path(&self.directory)?;
-        let mut numbers: Vec<_> = names
-            .iter()
-            .filter_map(|name| parse_segment_name(name))
-            .collect();
-        numbers.sort_unstable();
-        Ok(numbers)
-    }
-
-    pub(crate) fn get_segment_path(&self, number: u64) -> PathBuf {
-        self.directory.join(format_segment_name(number))
-    }
-
-    /// Returns `None` if the file is missing or has no valid table.
-    pub(crate) fn open_segment(&self, number: u64) -> Result<Option<LocalSegment>> {
-        let path = self.get_segment_path(number);
-        let Some(file) = open_existing_file(&path)? else {
-            return Ok(None);
-        };
-        // A slow read can overlap the writes of both copies, so an invalid result is read again.
-        for _ in 0..3 {
-            let bytes = direct_io::read_range(&file, 0, 2 * TABLE_BYTES).with_path(&path)?;
-            if let Some(table) = SlotTable::decode(&bytes) {
-                return Ok(Some(LocalSegment { path, file, table }));
+        let StagedBatch {
+            segment_number,
+            extent,
+        } = *staged;
+        for version in self.iter_versions(segment_number) {
+            let name = self.layout.format_name(version, segment_number);
+            if let Some(file) = self.directory.find_file(&name, OpenMode::Read)?
+                && let bytes = file.read_at(extent.offset, extent.length as usize)?
+                && let Some(content) = extent.select_bytes(extent.offset, &bytes)
+            {
+                return Ok(borsh::from_slice(&content).ok());
             }
         }
         Ok(None)
     }
 
-    pub(crate) fn locate_local_record(
+    /// Returns the first result of `read_copy` among the copies of `slot` through `max_tier`.
+    pub(super) fn read_any_copy<T>(
         &self,
         slot: Slot,
-    ) -> Result<Option<(TableEntry, LocalSegment)>> {
-        let segment = self.open_segment(get_segment_number(slot))?;
-        Ok(segment.and_then(|segment| Some((segment.table.get_entry(slot)?, segment))))
+        max_tier: Tier,
+        read_copy: fn(&Segment, Slot) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        for segment in self.iter_copies(self.layout.get_segment_number(slot), max_tier) {
+            let segment = segment?;
+            if segment.get_table().entries.contains_key(&slot)
+                && self.is_in_chain(&segment)?
+                && let Some(value) = read_copy(&segment, slot)?
+            {
+                return Ok(Some(value));
+            }
+        }
+        Ok(None)
     }
 
-    fn locate_record(&self, slot: Slot) -> Result<(TableEntry, Source<'_>)> {
-        if slot == Slot(0) {
-            return Err(StorageError::NotFound { slot });
+    /// Opens the copies of segment `number` one at a time. They may fail [`Self::is_in_chain`].
+    pub(super) fn iter_copies(
+        &self,
+        number: u64,
+        max_tier: Tier,
+    ) -> impl Iterator<Item = Result<Segment>> {
+        let local =
+            (self.iter_versions(number)).map(move |version| self.open_local(version, number));
+        let cold = (self
+            .iter_versions(number)
+            .filter(move |_| max_tier == Tier::Cold))
+        .map(move |version| self.open_cold(version, number));
+        local.chain(cold).filter_map(Result::transpose)
+    }
+
+    /// Returns whether `segment` is from this network. The table's checksum shows that for version 2.
+    pub(super) fn is_in_chain(&self, segment: &Segment) -> Result<bool> {
+        let last_entry = segment.get_table().entries.values().next_back();
+        match (
+            last_entry.and_then(|entry| entry.version_1_link),
+            &self.version_1_chain,
+        ) {
+            (Some(link), Some(chain)) => chain.contains_link(self, link),
+            (link, _) => Ok(link.is_none()),
         }
-        if let Some((entry, segment)) = self.locate_local_record(slot)? {
-            return Ok((entry, Source::Local(segment)));
-        }
-        let number = get_segment_number(slot);
-        if let Some(store) = &self.cold_store
-            && let Some(entry) = SlotTable::decode(&store.read_range(
-                &format_segment_name(number),
-                0,
-                2 * TABLE_BYTES,
-            )?)
-            .and_then(|table| table.get_entry(slot))
+    }
+
+    /// Returns the formats in which segment `number` can be stored, newest first.
+    pub(super) fn iter_versions(&self, number: u64) -> impl Iterator<Item = Version> + use<> {
+        let first_slot = self.layout.get_first_slot(number);
+        let has_version_1 =
+            (self.version_1_chain.iter()).any(|chain| first_slot <= chain.last_link.slot);
+        [Version::Two]
+            .into_iter()
+            .chain(has_version_1.then_some(Version::One))
+    }
+
+    pub(super) fn open_local(&self, version: Version, number: u64) -> Result<Option<Segment>> {
+        Segment::open_local(&self.directory, &self.layout, version, number)
+    }
+
+    fn open_cold(&self, version: Version, number: u64) -> Result<Option<Segment>> {
+        let Some(store) = &self.cold_store else {
+            return Ok(None);
+        };
+        if let Some(cached) = (self.cold_segments.lock().iter())
+            .find(|cached| (cached.0, cached.1) == (version, number))
         {
-            return Ok((entry, Source::Cold(store)));
+            return Ok(cached.2.clone());
         }
-        Err(StorageError::Corrupt { slot })
+        let source = Source::Cold(store.clone(), self.layout.format_name(version, number));
+        let segment = Segment::open(source, &self.layout, version, number)?;
+        let mut cold_segments = self.cold_segments.lock();
+        cold_segments.truncate(MAX_CACHED_SEGMENT_COUNT - 1);
+        cold_segments.push_front((version, number, segment.clone()));
+        Ok(segment)
+    }
+
+    /// Makes the next read of segment `number` fetch the tables of its objects again.
+    pub(super) fn invalidate_cold_tables(&self, number: u64) {
+        self.cold_segments
+            .lock()
+            .retain(|cached| cached.1 != number);
     }
 }

@@ -1,167 +1,198 @@
-//! One archived block: the block, then a trailer of certificate, header, parent chain hash and outcomes.
+//! One archived block: a body of batches and results, and a summary that can be read alone.
 //!
-//! A batch that was staged is stored as its extent. The batches are joined into the encoding of a
-//! `CertifiedBlock`, so a peer is served without decoding. The trailer alone holds a certified header.
-
-use std::io;
+//! A batch that was staged is stored as its extent. The pieces are joined into the encodings of
+//! `FinalizedBlock` and `CertifiedBlock`, so a peer is served without decoding.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use delmora_types::{Batch, CommitCertificate, FinalizedBlock, Header};
-use xxhash_rust::xxh3::xxh3_64;
+use delmora_types::{
+    Batch, ChainLink, ChainStep, CommitCertificate, ExecutionRecord, ExecutionSummary,
+    FinalizedBlock, Hash, Header, SlotCommitment,
+};
 
-use super::staging::Extent;
+use super::extent::Extent;
 use super::table::TableEntry;
-use crate::{Result, StorageError};
 
 /// Extents that are at most this far apart share one read.
 const MAX_READ_GAP_BYTES: u64 = 512 << 10;
 
+/// What the ledger knows about a slot without its batches.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SlotSummary {
+    pub link: ChainLink,
+    pub parent_chain_hash: Hash,
+    pub header: Header,
+    pub certificate: CommitCertificate,
+    pub step: ChainStep,
+    /// `None` in a slot of protocol version 1.
+    pub execution: Option<ExecutionSummary>,
+}
+
+impl SlotSummary {
+    /// Returns the preimage of the chain hash of a version 2 slot.
+    pub fn get_commitment(&self) -> Option<SlotCommitment> {
+        Some(SlotCommitment {
+            parent_chain_hash: self.parent_chain_hash,
+            window_start_ms: self.link.window_start_ms,
+            summary: self.execution?,
+        })
+    }
+}
+
+impl From<&FinalizedBlock> for SlotSummary {
+    fn from(finalized: &FinalizedBlock) -> Self {
+        Self {
+            link: finalized.link,
+            parent_chain_hash: finalized.parent_chain_hash,
+            header: *finalized.block.get_header(),
+            certificate: finalized.certificate.clone(),
+            step: finalized.into(),
+            execution: finalized
+                .execution
+                .as_ref()
+                .map(|execution| execution.summary),
+        }
+    }
+}
+
 /// The encoding of one batch, or where to find it.
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Part {
+pub(super) enum Part {
     Inline(Vec<u8>),
     Staged(Extent),
 }
 
-/// Encodes `finalized` for the file position `offset`. `take_extent` locates the staged batches.
-pub(super) fn encode_record(
-    finalized: &FinalizedBlock,
-    offset: u64,
-    mut take_extent: impl FnMut(&Batch) -> Option<Extent>,
-) -> io::Result<(TableEntry, Vec<u8>)> {
-    let FinalizedBlock {
-        block,
-        certificate,
-        outcomes,
-        execution,
-        parent_chain_hash,
-        link,
-    } = finalized;
-    let build_part = |batch| match take_extent(batch) {
-        Some(extent) => Ok(Part::Staged(extent)),
-        None => borsh::to_vec(batch).map(Part::Inline),
-    };
-    let parts = block.get_batches().iter().map(build_part);
-    let parts = parts.collect::<io::Result<Vec<_>>>()?;
-    let mut trailer =
-        borsh::to_vec(&(certificate, block.get_header(), parent_chain_hash, outcomes))?;
-    if let Some(execution) = execution {
-        execution.serialize(&mut trailer)?;
-    }
-    let block_bytes = borsh::object_length(&(block.get_header(), &parts))?;
-    let mut record = Vec::with_capacity(block_bytes + trailer.len());
-    (block.get_header(), parts).serialize(&mut record)?;
-    let entry = TableEntry {
-        offset,
-        block_bytes: block_bytes as u32,
-        certificate_bytes: borsh::object_length(certificate)? as u32,
-        trailer_bytes: trailer.len() as u32,
-        block_checksum: xxh3_64(&record),
-        trailer_checksum: xxh3_64(&trailer),
-        timestamp_ms: block.get_header().timestamp_ms,
-        link: *link,
-    };
-    record.extend(trailer);
-    Ok((entry, record))
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Body {
+    pub parts: Vec<Part>,
+    pub outcomes: Vec<u8>,
+    pub execution: Option<ExecutionRecord>,
 }
 
-/// A block's encoding and its trailer, with valid checksums.
+fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("sequence lengths fit in u32")
+}
+
+/// Appends the record of `finalized` to `buffer`, to which the entry's offsets are relative.
+/// `take_extent` locates the staged batches.
+pub(super) fn append_record(
+    buffer: &mut Vec<u8>,
+    finalized: &FinalizedBlock,
+    mut take_extent: impl FnMut(&Batch) -> Option<Extent>,
+) -> TableEntry {
+    let build_part =
+        |batch| take_extent(batch).map_or_else(|| Part::Inline(encode_value(batch)), Part::Staged);
+    let body = Body {
+        parts: finalized
+            .block
+            .get_batches()
+            .iter()
+            .map(build_part)
+            .collect(),
+        outcomes: finalized
+            .outcomes
+            .iter()
+            .map(|outcome| *outcome as u8)
+            .collect(),
+        execution: finalized.execution.clone(),
+    };
+    TableEntry {
+        body: Extent::append_value(buffer, &body),
+        summary: Extent::append_value(buffer, &SlotSummary::from(finalized)),
+        version_1_link: None,
+    }
+}
+
+impl Body {
+    /// Returns the start and end offsets of the reads that cover all staged parts.
+    pub fn merge_extents(&self) -> Vec<(u64, u64)> {
+        let mut ranges: Vec<_> = (self.parts.iter())
+            .filter_map(|part| match part {
+                Part::Staged(extent) => Some((extent.offset, extent.get_end_offset())),
+                Part::Inline(_) => None,
+            })
+            .collect();
+        ranges.sort_unstable();
+        ranges.dedup_by(|(offset, end_offset), (_, merged_end_offset)| {
+            let is_near = offset.saturating_sub(*merged_end_offset) <= MAX_READ_GAP_BYTES;
+            if is_near {
+                *merged_end_offset = (*merged_end_offset).max(*end_offset);
+            }
+            is_near
+        });
+        ranges
+    }
+}
+
+/// A block whose pieces all have valid checksums.
 pub(crate) struct Record {
-    entry: TableEntry,
-    bytes: Bytes,
+    pub summary: SlotSummary,
+    batches: Vec<Bytes>,
+    outcomes: Vec<u8>,
+    execution: Option<ExecutionRecord>,
 }
 
 impl Record {
-    /// Reads the record of `entry` and its extents by `read_range(offset, length)`.
-    pub fn read(
-        entry: TableEntry,
-        read_range: impl Fn(u64, usize) -> Result<Bytes>,
-    ) -> Result<Self> {
-        let corrupt = || StorageError::Corrupt {
-            slot: entry.link.slot,
-        };
-        let stored = read_range(entry.offset, entry.get_record_bytes())?;
-        let (header, parts, trailer) = decode_parts(&entry, &stored).ok_or_else(corrupt)?;
-        let mut spans = Vec::new();
-        for (offset, end_offset) in merge_extents(&parts) {
-            spans.push((offset, read_range(offset, (end_offset - offset) as usize)?));
-        }
-        let (header, count) = (borsh::to_vec(&header), (parts.len() as u32).to_be_bytes());
-        let header = header.expect("a header is encodable");
-        let mut pieces = vec![&header[..], &count];
-        for part in &parts {
-            pieces.push(match part {
-                Part::Inline(bytes) => bytes,
-                Part::Staged(extent) => (spans.iter())
-                    .find_map(|(offset, bytes)| extent.select_bytes(*offset, bytes))
-                    .ok_or_else(corrupt)?,
-            });
-        }
-        pieces.push(trailer);
-        let bytes = pieces.concat().into();
-        Ok(Self { entry, bytes })
+    /// `spans` holds the offset and the bytes of each read of [`Body::merge_extents`].
+    pub(super) fn assemble(
+        summary: SlotSummary,
+        body: Body,
+        spans: &[(u64, Bytes)],
+    ) -> Option<Self> {
+        let batches = body.parts.into_iter().map(|part| match part {
+            Part::Inline(bytes) => Some(bytes.into()),
+            Part::Staged(extent) => {
+                (spans.iter()).find_map(|(offset, bytes)| extent.select_bytes(*offset, bytes))
+            }
+        });
+        Some(Self {
+            summary,
+            batches: batches.collect::<Option<_>>()?,
+            outcomes: body.outcomes,
+            execution: body.execution,
+        })
     }
 
-    pub fn get_certified_bytes(&self) -> Bytes {
-        let block_bytes = self.bytes.len() - self.entry.trailer_bytes as usize;
-        self.bytes
-            .slice(..block_bytes + self.entry.certificate_bytes as usize)
+    pub fn get_batch_bytes(&self) -> u64 {
+        self.batches.iter().map(|batch| batch.len() as u64).sum()
     }
 
-    pub fn decode_block(&self) -> Option<FinalizedBlock> {
-        let mut input = &self.bytes[..];
-        let (block, certificate, _, parent_chain_hash, outcomes): (_, _, Header, _, _) =
-            BorshDeserialize::deserialize(&mut input).ok()?;
-        let execution = (!input.is_empty()).then(|| borsh::from_slice(input));
-        Some(FinalizedBlock {
-            block,
-            certificate,
-            outcomes,
-            execution: execution.transpose().ok()?,
+    /// Returns the encoding of the `Block` between `prefix` and `suffix`.
+    fn join_block(&self, prefix: &[u8], suffix: &[&[u8]]) -> Vec<u8> {
+        let (header, count) = (
+            encode_value(&self.summary.header),
+            (self.batches.len() as u32).to_be_bytes(),
+        );
+        let mut pieces = vec![prefix, &header, &count];
+        pieces.extend(self.batches.iter().map(|batch| &batch[..]));
+        pieces.extend(suffix);
+        pieces.concat()
+    }
+
+    pub fn encode_certified_block(&self) -> Vec<u8> {
+        self.join_block(&[], &[&encode_value(&self.summary.certificate)])
+    }
+
+    pub fn encode_finalized_block(&self) -> Vec<u8> {
+        let SlotSummary {
+            link,
             parent_chain_hash,
-            link: self.entry.link,
-        })
+            certificate,
+            ..
+        } = &self.summary;
+        let outcome_count = (self.outcomes.len() as u32).to_be_bytes();
+        self.join_block(
+            &encode_value(&(link, parent_chain_hash, certificate)),
+            &[
+                &outcome_count,
+                &self.outcomes,
+                &encode_value(&self.execution),
+            ],
+        )
     }
-}
 
-/// Verifies both checksums of `stored`, and returns its header, its parts and its trailer.
-fn decode_parts<'a>(entry: &TableEntry, stored: &'a [u8]) -> Option<(Header, Vec<Part>, &'a [u8])> {
-    let (block, trailer) = stored.split_at_checked(entry.block_bytes as usize)?;
-    if (xxh3_64(block), xxh3_64(trailer)) != (entry.block_checksum, entry.trailer_checksum) {
-        return None;
+    /// Decodes the block, which recomputes every hash in it.
+    pub fn decode_block(&self) -> Option<FinalizedBlock> {
+        FinalizedBlock::decode(&self.encode_finalized_block()).ok()
     }
-    let (header, parts) = borsh::from_slice(block).ok()?;
-    Some((header, parts, trailer))
-}
-
-/// Returns the start and end offsets of the reads that cover all extents of `parts`.
-fn merge_extents(parts: &[Part]) -> Vec<(u64, u64)> {
-    let mut ranges: Vec<_> = (parts.iter())
-        .filter_map(|part| match part {
-            Part::Staged(extent) => Some((extent.offset, extent.get_end_offset())),
-            Part::Inline(_) => None,
-        })
-        .collect();
-    ranges.sort_unstable();
-    ranges.dedup_by(|(offset, end_offset), (_, merged_end_offset)| {
-        let is_near = offset.saturating_sub(*merged_end_offset) <= MAX_READ_GAP_BYTES;
-        if is_near {
-            *merged_end_offset = (*merged_end_offset).max(*end_offset);
-        }
-        is_near
-    });
-    ranges
-}
-
-/// Verifies the checksum of `trailer` and decodes its certified header.
-pub(super) fn decode_trailer(
-    entry: &TableEntry,
-    mut trailer: &[u8],
-) -> Option<(Header, CommitCertificate)> {
-    if xxh3_64(trailer) != entry.trailer_checksum {
-        return None;
-    }
-    let (certificate, header) = BorshDeserialize::deserialize(&mut trailer).ok()?;
-    Some((header, certificate))
 }

@@ -2,42 +2,17 @@
 //! record then refer to the same bytes, which halves the writes (`journal/write-amplification.md`).
 
 use std::collections::HashMap;
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_types::{Batch, Hash};
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::direct_io::{self, AlignedBuffer, BLOCK_BYTES};
+use super::extent::Extent;
+use crate::{File, Result};
 
 /// Bounds the bytes of a segment that no block uses, whatever batches the peers send.
 const MAX_UNUSED_BYTES: usize = 16 << 20;
-
-/// The encoding of one batch in a segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Extent {
-    pub offset: u64,
-    pub length: u32,
-    checksum: u64,
-}
-
-impl Extent {
-    pub fn get_end_offset(&self) -> u64 {
-        self.offset.saturating_add(self.length.into())
-    }
-
-    /// Returns the extent's part of `bytes`, which start at `offset`, if its checksum is valid.
-    pub fn select_bytes<'a>(&self, offset: u64, bytes: &'a [u8]) -> Option<&'a [u8]> {
-        let start = usize::try_from(self.offset.checked_sub(offset)?).ok()?;
-        let content = bytes.get(start..)?.get(..self.length as usize)?;
-        (xxh3_64(content) == self.checksum).then_some(content)
-    }
-}
 
 /// The location of a batch that is durable in the archive, whether or not a block holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,30 +24,34 @@ pub struct StagedBatch {
 /// The end of the newest segment, to which batches and records are both appended.
 pub(super) struct SegmentEnd {
     pub number: u64,
+    pub file_id: u64,
     /// `None` once the segment has its last record, or after a failure.
-    file: Option<Arc<File>>,
-    /// No record may start below this offset.
-    pub staged_end_offset: u64,
-    /// No batch may start below this offset.
-    record_end_offset: u64,
+    pub file: Option<Arc<File>>,
+    /// Everything below this aligned offset is reserved.
+    pub end_offset: u64,
+    block_bytes: u64,
     /// Durable batches that no record refers to.
     unused_extents: HashMap<Hash, Extent>,
     unused_bytes: usize,
 }
 
 impl SegmentEnd {
-    /// Preserves the whole file, because the WAL of an earlier process may refer to any of it.
-    pub fn open(number: u64, path: &Path) -> io::Result<Self> {
-        let file = direct_io::open_for_writing(path)?;
-        let length = file.metadata()?.len();
-        Ok(Self {
+    pub fn new(
+        number: u64,
+        file_id: u64,
+        file: Arc<File>,
+        min_offset: u64,
+        block_bytes: u64,
+    ) -> Self {
+        Self {
             number,
-            file: Some(Arc::new(file)),
-            staged_end_offset: length.next_multiple_of(BLOCK_BYTES as u64),
-            record_end_offset: 0,
+            file_id,
+            file: Some(file),
+            end_offset: min_offset.next_multiple_of(block_bytes),
+            block_bytes,
             unused_extents: HashMap::new(),
             unused_bytes: 0,
-        })
+        }
     }
 
     /// Yields each extent once, so that a repair never refers to the bytes that it replaces.
@@ -82,17 +61,18 @@ impl SegmentEnd {
         Some(extent)
     }
 
-    /// Reserves the file through `end_offset` for records. With `is_last`, no batch follows them.
-    pub fn reserve_records(&mut self, end_offset: u64, is_last: bool) {
-        self.record_end_offset = self.record_end_offset.max(end_offset);
-        self.file.take_if(|_| is_last);
+    /// Returns the offset of `byte_count` newly reserved bytes.
+    pub fn reserve_bytes(&mut self, byte_count: usize) -> u64 {
+        let offset = self.end_offset;
+        self.end_offset += (byte_count as u64).next_multiple_of(self.block_bytes);
+        offset
     }
 }
 
-/// Shared by the archive's writer and the WAL's thread.
-#[derive(Clone, Default)]
+/// Shared by the archive's writer and the WAL's thread. The lock is not held during I/O.
+#[derive(Default)]
 pub(crate) struct Staging {
-    pub(super) end: Arc<Mutex<Option<SegmentEnd>>>,
+    pub(super) end: Mutex<Option<SegmentEnd>>,
 }
 
 impl Staging {
@@ -101,55 +81,49 @@ impl Staging {
         &self,
         number: u64,
         batches: &[&Batch],
-        buffer: &mut AlignedBuffer,
-    ) -> io::Result<Option<Vec<StagedBatch>>> {
-        let mut lengths = Vec::with_capacity(batches.len());
-        for batch in batches {
-            lengths.push(borsh::object_length(batch)?);
-        }
-        let byte_count: usize = lengths.iter().sum();
+        buffer: &mut Vec<u8>,
+    ) -> Result<Option<Vec<StagedBatch>>> {
+        let measure_batch =
+            |batch| borsh::object_length(batch).expect("sequence lengths fit in u32");
+        let Some((file, file_id, offset)) =
+            self.reserve_space(number, batches.iter().map(measure_batch).sum())
+        else {
+            return Ok(None);
+        };
+        buffer.clear();
+        let mut extents: Vec<_> = batches
+            .iter()
+            .map(|batch| Extent::append_value(buffer, batch))
+            .collect();
+        extents
+            .iter_mut()
+            .for_each(|extent| extent.offset += offset);
+        let result = file
+            .write_at(offset, buffer)
+            .and_then(|()| file.sync_data());
+
         let mut guard = self.end.lock();
-        let has_capacity = |end: &&mut SegmentEnd| {
-            end.number == number && end.unused_bytes + byte_count <= MAX_UNUSED_BYTES
+        let Some(end) = guard.as_mut().filter(|end| end.file_id == file_id) else {
+            return result.map(|()| None);
         };
-        let Some(end) = guard.as_mut().filter(has_capacity) else {
-            return Ok(None);
-        };
-        let Some(file) = end.file.clone() else {
-            return Ok(None);
-        };
-        let offset = end.staged_end_offset.max(end.record_end_offset);
-        let blocks = buffer.get_blocks(byte_count);
-        end.staged_end_offset = offset + blocks.len() as u64;
-        end.unused_bytes += byte_count;
-        drop(guard);
-
-        let (mut extents, mut start) = (Vec::with_capacity(batches.len()), 0);
-        for (batch, length) in batches.iter().zip(lengths) {
-            let content = &mut blocks[start..start + length];
-            batch.serialize(&mut &mut *content)?;
-            extents.push(Extent {
-                offset: offset + start as u64,
-                length: length as u32,
-                checksum: xxh3_64(content),
-            });
-            start += length;
-        }
-        let result = (file.write_all_at(blocks, offset)).and_then(|()| file.sync_data());
-
-        if let Some(end) = self.end.lock().as_mut().filter(|end| end.number == number) {
-            if result.is_ok() {
-                let digests = batches.iter().map(|batch| batch.get_digest());
-                end.unused_extents.extend(digests.zip(extents.clone()));
-            } else {
-                end.file = None;
-            }
-        }
-        result?;
-        let locate = |extent| StagedBatch {
+        result.inspect_err(|_| end.file = None)?;
+        let digests = batches.iter().map(|batch| batch.get_digest());
+        end.unused_extents.extend(digests.zip(extents.clone()));
+        let locate_batch = |extent| StagedBatch {
             segment_number: number,
             extent,
         };
-        Ok(Some(extents.into_iter().map(locate).collect()))
+        Ok(Some(extents.into_iter().map(locate_batch).collect()))
+    }
+
+    /// Returns the file, its `file_id` and the reserved offset.
+    fn reserve_space(&self, number: u64, byte_count: usize) -> Option<(Arc<File>, u64, u64)> {
+        let mut guard = self.end.lock();
+        let end = (guard.as_mut()).filter(|end| {
+            end.number == number && end.unused_bytes + byte_count <= MAX_UNUSED_BYTES
+        })?;
+        let file = end.file.clone()?;
+        end.unused_bytes += byte_count;
+        Some((file, end.file_id, end.reserve_bytes(byte_count)))
     }
 }

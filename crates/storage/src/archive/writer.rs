@@ -1,144 +1,156 @@
-//! Durable, atomic additions to archive segments.
+//! Durable additions to segment files.
 
-use std::fs::{self, File};
-use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
 use delmora_types::FinalizedBlock;
 
-use super::record::encode_record;
-use super::staging::SegmentEnd;
-use super::table::{SLOTS_PER_SEGMENT, SlotTable, TABLE_BYTES, get_segment_number};
-use super::{ArchiveReader, LocalSegment, Staging};
-use crate::direct_io::{self, AlignedBuffer, BLOCK_BYTES};
-use crate::error::WithPath;
-use crate::{Result, files};
+use super::layout::{Layout, Version};
+use super::record::append_record;
+use super::segment::Source;
+use super::staging::{SegmentEnd, Staging};
+use super::table::{SlotTable, StoredTable, get_table_bytes};
+use super::writable_directory::WritableDirectory;
+use crate::checksum::encode_seeded;
+use crate::{Directory, File, Result};
 
-/// The only writer of an archive. Every call starts from what the file holds, so a call that
-/// failed at any step can be repeated.
-pub(crate) struct ArchiveWriter {
-    archive: ArchiveReader,
-    staging: Staging,
-    buffer: AlignedBuffer,
-    /// Whether a created segment's directory entry may not be durable yet.
-    is_directory_dirty: bool,
+/// The only writer of records and tables. Every call starts from what the file holds, so a call
+/// that failed at any step can be repeated.
+pub(super) struct SegmentWriter {
+    directory: WritableDirectory,
+    layout: Layout,
 }
 
-impl ArchiveWriter {
-    /// Creates the archive directory if it is missing, and makes what a crashed process wrote durable.
-    pub fn open(archive: ArchiveReader, staging: Staging) -> Result<Self> {
-        let directory = &archive.directory;
-        files::create_directory(directory).with_path(directory)?;
-        files::sync_directory(directory).with_path(directory)?;
-        if let Some(&number) = archive.list_segments()?.last() {
-            let path = archive.get_segment_path(number);
-            File::open(&path)
-                .and_then(|file| file.sync_data())
-                .with_path(&path)?;
+/// Encoded records and the range of the file that is reserved for them.
+struct Allocation {
+    records: Vec<u8>,
+    offset: u64,
+    end_offset: u64,
+}
+
+impl SegmentWriter {
+    pub fn new(directory: Directory, layout: Layout) -> Self {
+        Self {
+            directory: WritableDirectory::new(directory),
+            layout,
         }
-        Ok(Self {
-            archive,
-            staging,
-            buffer: AlignedBuffer::default(),
-            is_directory_dirty: false,
-        })
     }
 
-    /// Durably adds or replaces `blocks`, which must be non-empty and belong to one segment.
-    pub fn commit_blocks(&mut self, blocks: &[Arc<FinalizedBlock>]) -> Result<()> {
-        let path = self
-            .archive
-            .get_segment_path(get_segment_number(blocks[0].link.slot));
-        self.write_blocks(&path, blocks).with_path(&path)
-    }
-
-    /// Removes the file of `segment`, unless a repair has changed it since it was opened.
-    pub fn remove_segment(&mut self, number: u64, segment: &LocalSegment) -> Result<()> {
-        if self.archive.read_required_table(number)? == segment.table {
-            // If a power loss undoes the removal, the segment is uploaded again.
-            fs::remove_file(&segment.path).with_path(&segment.path)?;
-        }
-        Ok(())
-    }
-
-    fn write_blocks(&mut self, path: &Path, blocks: &[Arc<FinalizedBlock>]) -> io::Result<()> {
-        if !path.try_exists()? {
-            self.create_segment(path)?;
-        }
-        if self.is_directory_dirty {
-            files::sync_directory(&self.archive.directory)?;
-            self.is_directory_dirty = false;
-        }
-        let file = direct_io::open_for_writing(path)?;
-        let [primary, backup] =
-            SlotTable::decode_copies(&direct_io::read_range(&file, 0, 2 * TABLE_BYTES)?);
-        if let Some(table) = &primary
-            && primary != backup
-        {
-            // The backup must be current before the primary is overwritten.
-            self.buffer
-                .write_copy(&file, TABLE_BYTES as u64, &table.encode())?;
-        }
-        let mut table = primary.or(backup).unwrap_or_default();
-        let records = self.allocate_records(path, blocks, &mut table)?;
-        for (offset, record) in records {
-            self.buffer.write_copy(&file, offset, &record)?;
-        }
-        // A table lists only durable records, so an invalid record is damage and never a torn write.
+    /// Durably adds or replaces `blocks` in segment `number`, writes both copies of its table, and
+    /// returns that table. With `is_newest`, batches are staged in this segment from now on.
+    ///
+    /// A power loss can leave entries of torn records. They have no effect, because the catalog does
+    /// not count their slots yet.
+    pub fn write_blocks(
+        &mut self,
+        staging: &Staging,
+        number: u64,
+        blocks: &[&FinalizedBlock],
+        is_newest: bool,
+    ) -> Result<SlotTable> {
+        let name = self.layout.format_name(Version::Two, number);
+        let file = Arc::new(self.directory.open_file(&name)?);
+        let (mut table, first_copy) = self.prepare_table(&file, number)?;
+        let allocation =
+            self.allocate_records(staging, &file, number, blocks, is_newest, &mut table)?;
+        let table_bytes = encode_seeded(&table, self.layout.compute_seed(&name));
+        let write_table = |copy| file.write_at(copy * self.get_table_bytes(), &table_bytes);
+        file.write_at(allocation.offset, &allocation.records)
+            .inspect_err(|_| {
+                // The retries on a full disk then reuse the same range.
+                let mut newest = staging.end.lock();
+                let reservation = (table.file_id, allocation.end_offset);
+                if let Some(end) = newest
+                    .as_mut()
+                    .filter(|end| (end.file_id, end.end_offset) == reservation)
+                {
+                    end.end_offset = allocation.offset;
+                }
+            })?;
+        write_table(first_copy)?;
         file.sync_data()?;
-        let table_bytes = table.encode();
-        self.buffer.write_copy(&file, 0, &table_bytes)?;
-        file.sync_data()?;
-        // The next commit's first fsync covers the backup; a complete segment has no next commit.
-        self.buffer
-            .write_copy(&file, TABLE_BYTES as u64, &table_bytes)?;
-        if table.is_complete() {
+        // This copy stays unsynced, so the next commit overwrites it first.
+        write_table(1 - first_copy)?;
+        Ok(table)
+    }
+
+    fn get_table_bytes(&self) -> u64 {
+        get_table_bytes(&self.layout, Version::Two) as u64
+    }
+
+    /// Returns the table with its next generation, and the copy that can be overwritten first.
+    fn prepare_table(&self, file: &Arc<File>, number: u64) -> Result<(SlotTable, u64)> {
+        let read_table =
+            || Source::Local(file.clone()).read_table(&self.layout, Version::Two, number);
+        // One wrong read must not discard the entries.
+        let stored = read_table()
+            .transpose()
+            .or_else(|| read_table().transpose())
+            .transpose()?;
+        let Some(StoredTable {
+            mut table,
+            outdated_copy,
+        }) = stored
+        else {
+            let file_id = self.directory.get_directory().generate_salt();
+            return Ok((
+                SlotTable {
+                    file_id,
+                    ..SlotTable::default()
+                },
+                0,
+            ));
+        };
+        table.generation += 1;
+        if let Some(copy) = outdated_copy {
+            // An interrupted commit may have left the only valid copy unsynced.
             file.sync_data()?;
+            table.generation += (table.generation + copy as u64) % 2;
         }
-        Ok(())
+        let first_copy = table.generation % 2;
+        Ok((table, first_copy))
     }
 
-    /// Encodes `blocks`, enters them in `table`, and returns each record with its reserved offset.
+    /// Encodes `blocks`, reserves their space and enters them in `table`.
     fn allocate_records(
         &self,
-        path: &Path,
-        blocks: &[Arc<FinalizedBlock>],
+        staging: &Staging,
+        file: &Arc<File>,
+        number: u64,
+        blocks: &[&FinalizedBlock],
+        is_newest: bool,
         table: &mut SlotTable,
-    ) -> io::Result<Vec<(u64, Vec<u8>)>> {
-        let number = get_segment_number(blocks[0].link.slot);
-        let mut newest = self.staging.end.lock();
-        if newest.as_ref().is_none_or(|end| end.number < number) {
-            *newest = Some(SegmentEnd::open(number, path)?);
-        }
-        let mut end = newest.as_mut().filter(|end| end.number == number);
-        let staged_end_offset = end.as_ref().map_or(0, |end| end.staged_end_offset);
-        let mut offset = table.get_end_offset().max(staged_end_offset);
-        let mut records = Vec::with_capacity(blocks.len());
-        for block in blocks {
-            let (entry, record) = encode_record(block, offset, |batch| {
-                end.as_mut()?.take_extent(&batch.get_digest())
-            })?;
-            table.set_entry(entry);
-            offset += record.len().next_multiple_of(BLOCK_BYTES) as u64;
-            records.push((entry.offset, record));
-            if let Some(end) = &mut end {
-                end.reserve_records(offset, block.link.slot.0.is_multiple_of(SLOTS_PER_SEGMENT));
+    ) -> Result<Allocation> {
+        // The whole file is preserved, because the WAL of an earlier process may refer to any of it.
+        let length = file.read_length()?.max(2 * self.get_table_bytes());
+        let block_bytes = self.directory.get_directory().get_block_bytes() as u64;
+        let mut file_end =
+            SegmentEnd::new(number, table.file_id, file.clone(), length, block_bytes);
+        let mut newest = staging.end.lock();
+        let end = match newest.as_mut().filter(|end| end.number == number) {
+            Some(end) if end.file_id == table.file_id => end,
+            Some(end) => {
+                // The file or its tables were lost. A batch may still be on its way into it.
+                file_end.end_offset = file_end.end_offset.max(end.end_offset);
+                newest.insert(file_end)
             }
+            None if is_newest => newest.insert(file_end),
+            None => &mut file_end,
+        };
+        let mut records = Vec::new();
+        for block in blocks {
+            let mut entry = append_record(&mut records, block, |batch| {
+                end.take_extent(&batch.get_digest())
+            });
+            entry.body.offset += end.end_offset;
+            entry.summary.offset += end.end_offset;
+            table.entries.insert(block.link.slot, entry);
+            end.file
+                .take_if(|_| block.link.slot == self.layout.get_last_slot(number));
         }
-        Ok(records)
-    }
-
-    /// Creates a segment with two empty tables. It gets its name only once they are durable.
-    fn create_segment(&mut self, path: &Path) -> io::Result<()> {
-        let temporary_path = self.archive.directory.join("new-segment.tmp");
-        File::create(&temporary_path)?;
-        let file = direct_io::open_for_writing(&temporary_path)?;
-        let mut table_bytes = SlotTable::default().encode();
-        table_bytes.resize(TABLE_BYTES, 0);
-        self.buffer.write_copy(&file, 0, &table_bytes.repeat(2))?;
-        file.sync_data()?;
-        self.is_directory_dirty = true;
-        fs::rename(&temporary_path, path)
+        Ok(Allocation {
+            offset: end.reserve_bytes(records.len()),
+            end_offset: end.end_offset,
+            records,
+        })
     }
 }

@@ -37,7 +37,9 @@ impl Backend for MemoryBackend {
             let file = root.create_file(UPLOAD_NAME)?;
             file.write_at(0, &content)?;
             file.set_length(content.len() as u64)?;
-            root.rename_file(UPLOAD_NAME, &get_file_name(name))
+            file.sync_data()?;
+            root.rename_file(UPLOAD_NAME, &get_file_name(name))?;
+            root.sync_entries()
         };
         write_file().map_err(build_error)
     }

@@ -133,7 +133,8 @@ impl ColdStore {
     }
 
     /// Atomically and durably creates or replaces the object `name` with the content of `file`.
-    /// Then reads it back and requires the same bytes.
+    /// Then reads it back and requires the same bytes. A bad sector is uploaded as zeros, because it
+    /// may be unused; the caller's checksums decide that.
     pub fn upload_file(&self, name: &str, file: &File) -> Result<()> {
         let length = file.read_length()?;
         let result = self.record_result(self.write_and_compare(name, file, length));
@@ -185,7 +186,7 @@ impl ColdStore {
 fn read_part(file: &File, offset: u64, file_length: u64) -> Result<Bytes> {
     let length = (file_length - offset).min(PART_BYTES as u64) as usize;
     let bytes = file.read_at(offset, length)?;
-    if bytes.len() < length || file.has_bad_sector() {
+    if bytes.len() < length {
         let error = io::Error::other(format!("cannot read {length} bytes at offset {offset}"));
         return Err(error).with_path(file.get_path());
     }

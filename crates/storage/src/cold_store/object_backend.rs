@@ -102,11 +102,10 @@ impl ObjectBackend {
             .as_ref()
             .expect("the runtime exists until drop");
         let (sender, receiver) = std::sync::mpsc::channel();
-        let task = runtime.spawn(async move { sender.send(future.await) });
-        let output = self
-            .tracker
-            .track_operation(|| receiver.recv_timeout(timeout));
-        task.abort();
+        let output = self.tracker.track_operation(|| {
+            let task = runtime.spawn(async move { sender.send(future.await) });
+            receiver.recv_timeout(timeout).inspect_err(|_| task.abort())
+        });
         output.map_err(|_| build_error(format!("no response within {timeout:?}")))
     }
 }

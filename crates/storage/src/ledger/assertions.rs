@@ -20,7 +20,7 @@ impl LedgerReader {
 
     fn check_absences(&self, claims: &[AbsenceClaim]) -> Result<bool> {
         // The state is read first, so that the lookup reflects every block before the deadlines.
-        let state = self.0.read_state(self.get_last_slot())?;
+        let state = self.get_state();
         let window_ms = state
             .get_configuration()
             .get_parameters()
@@ -42,7 +42,7 @@ impl LedgerReader {
             let is_absent = match answer {
                 HistoryAnswer::Absent => true,
                 HistoryAnswer::Applied(entry) if entry.retain_until_ms != IndexEntry::PERMANENT => {
-                    Some(self.read_certified_header(entry.slot)?.0.timestamp_ms) > query.deadline_ms
+                    Some(self.read_summary(entry.slot)?.header.timestamp_ms) > query.deadline_ms
                 }
                 _ => false,
             };

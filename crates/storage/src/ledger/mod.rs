@@ -1,7 +1,7 @@
 //! The finalized chain: executes certified blocks in slot order (R7) and stores them (R8).
 
 mod assertions;
-mod eviction;
+mod background;
 mod index;
 mod reader;
 mod shared;
@@ -11,9 +11,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use background::BackgroundTask;
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, ExecutedBlock, FinalizedBlock, Genesis, Slot,
-    TransferIndex,
 };
 pub use index::open_index;
 use parking_lot::{Mutex, RwLock};
@@ -21,26 +21,30 @@ pub use reader::LedgerReader;
 use shared::{Shared, Tail};
 pub use stager::BatchStager;
 
-use crate::archive::{ArchiveWriter, SLOTS_PER_SEGMENT, Staging, get_segment_number};
-use crate::error::WithPath;
-use crate::index::IndexOptions;
+use crate::archive::{Archive, SLOTS_PER_SEGMENT};
+use crate::data_directory::Identity;
 use crate::worker::Worker;
-use crate::{ArchiveReader, ColdStoreConfig, DataDirectory, Result, StorageError};
+use crate::{ColdStore, ColdStoreConfig, DataDirectory, IndexOptions, Result, StorageError};
 
 /// Above either limit, an append syncs first.
 const MAX_UNSYNCED_BYTES: usize = 16 << 20;
 const MAX_UNSYNCED_BLOCK_COUNT: usize = 256;
-/// The cold store is checked this many times less often than the archive is synced.
-const EVICTION_INTERVAL_FACTOR: u32 = 20;
 
 /// Settings of a [`Ledger`].
 #[derive(Clone, Debug)]
 pub struct LedgerOptions {
-    /// Mean pause between background syncs of the archive and flushes of the index.
+    /// Mean pause between background syncs of the archive. The other tasks use multiples of it.
     pub sync_interval: Duration,
     /// Without one, every segment stays local.
     pub cold_store: Option<ColdStoreConfig>,
-    /// The memory and table sizes of the transfer index.
+    /// The bytes of blocks that the scrub reads in each step and tier. By default a step runs
+    /// every second.
+    pub scrub_step_bytes: u64,
+    /// Applies to a new archive. Simulations lower it, to reach many segments in a short chain.
+    pub slots_per_segment: u64,
+    /// A smaller group of batches is not worth an fsync of its own, and goes to the WAL.
+    pub min_staged_bytes: usize,
+    /// The sizes of the transfer index.
     pub index: IndexOptions,
 }
 
@@ -49,88 +53,75 @@ impl Default for LedgerOptions {
         Self {
             sync_interval: Duration::from_millis(500),
             cold_store: None,
+            scrub_step_bytes: 2 << 20,
+            slots_per_segment: SLOTS_PER_SEGMENT,
+            min_staged_bytes: 64 << 10,
             index: IndexOptions::default(),
         }
     }
 }
 
-/// The single writer of the archive and the transfer index. Background threads make appended
+/// The single writer of the archive and the transfer index. Background tasks make appended
 /// blocks durable; dropping the ledger stops them without a final sync.
 pub struct Ledger {
     shared: Arc<Shared>,
-    state: ChainState,
-    _workers: Vec<Worker>,
+    /// The last result of [`Self::speculate_block`].
+    speculation: Option<ExecutedBlock>,
+    workers: Vec<Worker>,
 }
 
 impl Ledger {
-    /// Opens the ledger at its durable slot and replays the index up to it. If that needs a corrupt
-    /// block or an unreachable cold store, the ledger opens anyway and appends fail until it is resolved.
+    /// Opens the ledger at its durable slot, and starts a thread for each [`BackgroundTask`]. If the
+    /// index lacks live entries, appends fail until its gaps are filled.
     pub fn open(
         data_directory: &DataDirectory,
         genesis: &Genesis,
         options: LedgerOptions,
     ) -> Result<Self> {
-        let archive = ArchiveReader::open(data_directory.get_path(), options.cold_store.as_ref())?;
-        let staging = Staging::default();
-        let archive_writer = ArchiveWriter::open(archive.clone(), staging.clone())?;
-        let durable_slot = archive.read_last_slot()?;
-        let tail = Tail {
-            links: read_recent_links(&archive, genesis, durable_slot)?,
-            durable_slot,
-            unsynced_blocks: VecDeque::new(),
-        };
-        let shared = Arc::new(Shared {
-            index: open_index(
-                data_directory,
-                genesis,
-                options.index,
-                archive.cold_store.as_deref().cloned(),
-            )?,
-            archive_writer: Mutex::new(archive_writer),
-            tail: RwLock::new(tail),
-            corrupt_slots: Mutex::default(),
-            sync_error: Mutex::default(),
-            staging,
-            archive,
-            genesis: genesis.clone(),
-            _data_directory: data_directory.clone(),
-        });
-        let state = shared.read_state(durable_slot)?;
-        shared.align_index(&state);
+        let identity = Identity::load(data_directory.get_root())?;
+        let cold_store =
+            (options.cold_store.as_ref()).map(|config| ColdStore::open(config, &identity));
+        let mut ledger =
+            Self::open_without_threads(data_directory, genesis, options, cold_store.transpose()?)?;
+        ledger.workers = background::spawn_workers(&ledger.shared)?;
+        Ok(ledger)
+    }
 
-        let spawn_worker = |name, interval, run_task: fn(&Shared) -> Result<bool>| {
-            let shared = shared.clone();
-            Worker::spawn(name, interval, move || run_task(&shared))
-                .with_path(data_directory.get_path())
-        };
-        let mut workers = vec![
-            spawn_worker("archive-sync", options.sync_interval, |shared| {
-                shared.sync_archive().map(|_| false)
-            })?,
-            spawn_worker("index-merge", options.sync_interval, Shared::maintain_index)?,
-            spawn_worker("index-refill", options.sync_interval, Shared::refill_index)?,
-            spawn_worker(
-                "index-history",
-                options.sync_interval * EVICTION_INTERVAL_FACTOR,
-                |shared| shared.index.run_history_step().map(|()| false),
-            )?,
-        ];
-        if options.cold_store.is_some() {
-            let interval = options.sync_interval * EVICTION_INTERVAL_FACTOR;
-            workers.push(spawn_worker("cold-store", interval, |shared| {
-                shared.evict_segments().map(|()| false)
-            })?);
-        }
+    /// Like [`Self::open`], but deterministic: the caller runs [`Self::run_step`], and `cold_store`
+    /// replaces that of `options`.
+    pub fn open_without_threads(
+        data_directory: &DataDirectory,
+        genesis: &Genesis,
+        options: LedgerOptions,
+        cold_store: Option<ColdStore>,
+    ) -> Result<Self> {
+        let root = data_directory.get_root();
+        let (archive, state) =
+            Archive::open(root, genesis, options.slots_per_segment, cold_store.clone())?;
+        let shared = Arc::new(Shared {
+            index: open_index(data_directory, genesis, options.index, cold_store)?,
+            commit_lock: Mutex::default(),
+            tail: RwLock::new(Tail {
+                state: Arc::new(state),
+                unsynced_blocks: VecDeque::new(),
+            }),
+            sync_error: Mutex::default(),
+            archive,
+            options,
+            genesis: genesis.clone(),
+            data_directory: data_directory.clone(),
+        });
+        shared.align_index(&shared.get_state());
         Ok(Self {
-            state,
             shared,
-            _workers: workers,
+            speculation: None,
+            workers: Vec::new(),
         })
     }
 
     /// Returns the links of the last `window` slots, oldest first. Slot 0 counts, so it is never empty.
     pub fn get_recent_links(&self) -> Vec<ChainLink> {
-        self.shared.tail.read().links.iter().copied().collect()
+        self.shared.get_state().get_links().to_vec()
     }
 
     /// Returns a handle for other threads.
@@ -142,64 +133,87 @@ impl Ledger {
     pub fn create_stager(&self) -> BatchStager {
         BatchStager {
             shared: self.shared.clone(),
-            buffer: Default::default(),
+            buffer: Vec::new(),
         }
     }
 
-    /// Returns the link that `block` would yield, or `None` unless it is the next slot's.
+    /// Runs one step of `task`, and returns whether the next one is due at once.
+    pub fn run_step(&self, task: BackgroundTask) -> Result<bool> {
+        self.shared.run_step(task)
+    }
+
+    /// Returns the link that the valid `block` yields if it is decided, and keeps the result for
+    /// [`Self::append_block`]. Returns `None` unless the block can be appended now.
     pub fn speculate_block(&mut self, block: &Block) -> Option<ChainLink> {
-        if block.get_header().slot != self.state.get_link().slot.next() {
-            return None;
-        }
-        Some(
-            self.state
-                .execute_block(block, &self.shared.index)
-                .ok()?
-                .state
-                .get_link(),
-        )
+        let executed = self.execute_block(block).ok()?;
+        Some(self.speculation.insert(executed).state.get_link())
     }
 
     /// Executes the verified block of the next slot. Readers see it when this returns, before it
-    /// is durable. It writes only when the background threads have fallen behind their limits.
-    /// After an error nothing was appended; `Corrupt` means that the named slot needs a repair first.
+    /// is durable. It writes only when the background tasks have fallen behind their limits.
+    /// After an error nothing was appended.
     pub fn append_block(&mut self, certified: CertifiedBlock) -> Result<Arc<FinalizedBlock>> {
-        let shared = &*self.shared;
-        let (parent, found) = (shared.get_last_link(), certified.block.get_header().slot);
-        if found != parent.slot.next() {
-            return Err(StorageError::UnexpectedSlot {
-                expected: parent.slot.next(),
-                found,
-            });
-        }
-        // S1: a quorum has certified the anchor, so a difference means wrong local outcomes.
-        let anchor_link = shared.tail.read().links[0];
-        if certified.block.get_header().anchor != anchor_link.chain_hash {
-            return Err(StorageError::Diverged {
-                slot: anchor_link.slot,
-            });
+        let header = certified.block.get_header();
+        if certified.certificate.check_header(header).is_err() {
+            return Err(StorageError::WrongBlock { slot: header.slot });
         }
         if self.is_tail_full() {
-            shared.sync_archive()?;
+            self.shared.sync_archive()?;
         }
-        shared.reserve_index_memory()?;
-        let (finalized, executed) = execute_block(&shared.index, &self.state, certified)?;
-        (shared.index).insert_slot((&executed.state).into(), &executed.index_updates);
-        let finalized = Arc::new(finalized);
-        self.state = executed.state;
-        let mut tail = shared.tail.write();
-        if tail.links.len() as u64 == shared.genesis.get_parameters().window {
-            tail.links.pop_front();
-        }
-        tail.links.push_back(finalized.link);
+        self.shared.reserve_index_memory()?;
+        let executed = self.execute_block(&certified.block)?;
+        let finalized = Arc::new(executed.to_finalized(certified.certificate));
+        (self.shared.index).insert_slot((&executed.state).into(), &executed.index_updates);
+        let mut tail = self.shared.tail.write();
+        tail.state = Arc::new(executed.state);
         tail.unsynced_blocks.push_back(finalized.clone());
         Ok(finalized)
+    }
+
+    /// Atomically and durably advances to the verified `state` of a later slot, whose block is `tip`.
+    /// The skipped slots become gaps of the archive and of the index.
+    pub fn install_state(&mut self, state: ChainState, tip: &FinalizedBlock) -> Result<()> {
+        let (shared, found) = (&self.shared, tip.link.slot);
+        let expected = shared.sync_archive()?.next();
+        if found < expected {
+            return Err(StorageError::UnexpectedSlot { expected, found });
+        }
+        if tip.link != state.get_link() {
+            return Err(StorageError::WrongBlock { slot: found });
+        }
+        let _guard = shared.commit_lock.lock();
+        shared.archive.commit_blocks(&[tip], &state)?;
+        shared.index.skip_to((&state).into());
+        shared.tail.write().state = Arc::new(state);
+        Ok(())
     }
 
     /// Makes every appended block durable now, and returns the durable slot. After a failure the
     /// blocks stay in memory and the next sync writes them again.
     pub fn sync_archive(&mut self) -> Result<Slot> {
         self.shared.sync_archive()
+    }
+
+    /// Executes `block` on the last state, unless a speculation has done that.
+    fn execute_block(&mut self, block: &Block) -> Result<ExecutedBlock> {
+        let (state, header) = (self.shared.get_state(), block.get_header());
+        let (expected, found) = (state.get_link().slot.next(), header.slot);
+        if found != expected {
+            return Err(StorageError::UnexpectedSlot { expected, found });
+        }
+        // S1: a quorum has certified the anchor, so a difference means wrong local outcomes.
+        let anchor_link = state.get_links()[0];
+        if header.anchor != anchor_link.chain_hash {
+            return Err(StorageError::Diverged {
+                slot: anchor_link.slot,
+            });
+        }
+        match self.speculation.take() {
+            Some(executed) if executed.block.get_block_hash() == block.get_block_hash() => {
+                Ok(executed)
+            }
+            _ => state.execute_block(block, &self.shared.index),
+        }
     }
 
     fn is_tail_full(&self) -> bool {
@@ -214,79 +228,8 @@ impl Ledger {
 
 impl Drop for Ledger {
     fn drop(&mut self) {
-        if let Some(cold_store) = &self.shared.archive.cold_store {
+        if let Some(cold_store) = &self.shared.archive.reader.cold_store {
             cold_store.cancel_requests();
         }
     }
-}
-
-fn execute_block(
-    index: &impl TransferIndex<Error = StorageError>,
-    parent: &ChainState,
-    certified: CertifiedBlock,
-) -> Result<(FinalizedBlock, ExecutedBlock)> {
-    let header = certified.block.get_header();
-    if certified.certificate.check_header(header).is_err() {
-        return Err(StorageError::WrongBlock { slot: header.slot });
-    }
-    let executed = parent.execute_block(&certified.block, index)?;
-    Ok((executed.to_finalized(certified.certificate), executed))
-}
-
-impl Shared {
-    /// Returns the state after the archived `slot`.
-    fn read_state(&self, slot: Slot) -> Result<ChainState> {
-        if self.genesis.get_protocol_version() == 1 {
-            let first_slot = slot.saturating_sub(self.genesis.get_parameters().window - 1);
-            let links = (first_slot.0..=slot.0).map(|slot| self.read_link(Slot(slot)));
-            return Ok(ChainState::from_version_1_links(
-                &self.genesis,
-                links.collect::<Result<_>>()?,
-            ));
-        }
-        (1..=slot.0)
-            .map(Slot)
-            .try_fold(ChainState::from_genesis(&self.genesis), |state, slot| {
-                let executed = state.replay_block(&*self.read_block(slot)?);
-                Ok(executed.map_err(|_| StorageError::Diverged { slot })?.state)
-            })
-    }
-
-    fn evict_segments(&self) -> Result<()> {
-        let Some(cold_store) = &self.archive.cold_store else {
-            return Ok(());
-        };
-        let flushed_slot = self.index.get_flushed_slot();
-        self.record_corruption(eviction::evict_segments(
-            &self.archive,
-            cold_store,
-            &self.archive_writer,
-            flushed_slot,
-        ))
-    }
-}
-
-/// Reads the links of the `window` slots through `last_slot` from the local slot tables.
-fn read_recent_links(
-    archive: &ArchiveReader,
-    genesis: &Genesis,
-    last_slot: Slot,
-) -> Result<VecDeque<ChainLink>> {
-    let first_slot = last_slot.saturating_sub(genesis.get_parameters().window - 1);
-    let mut links = VecDeque::from([ChainLink::from_genesis(genesis)]);
-    if last_slot > Slot(0) {
-        for number in get_segment_number(first_slot.max(Slot(1)))..=get_segment_number(last_slot) {
-            let entries = archive.read_required_table(number)?.entries;
-            if entries.len() as u64
-                != SLOTS_PER_SEGMENT.min(last_slot.0 - number * SLOTS_PER_SEGMENT)
-            {
-                return Err(StorageError::UnreadableSegment {
-                    path: archive.get_segment_path(number),
-                });
-            }
-            links.extend(entries.iter().map(|entry| entry.link));
-        }
-    }
-    links.retain(|link| link.slot >= first_slot);
-    Ok(links)
 }

@@ -1,38 +1,29 @@
-//! Reads of the ledger from any thread, and the repair of corrupt blocks.
+//! Reads of the ledger from any thread, and the restoration of missing blocks.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use delmora_types::{
-    CertifiedBlock, CommitCertificate, FinalizedBlock, Header, IndexEntry, Slot, TransferKey,
-};
+use delmora_types::{ChainLink, ChainState, FinalizedBlock, Gap, GapContent, Slot};
 
 use super::shared::Shared;
-use crate::{Result, SLOTS_PER_SEGMENT, StorageError};
+use crate::archive::Tier;
+use crate::{Result, SlotSummary, StorageStatus};
 
 /// A handle that sees every block whose [`super::Ledger::append_block`] has returned. Methods named
-/// `get_*` do no I/O; the others can block on the disk or the cold store. No read returns damaged data.
+/// `get_*`, `is_*` and `list_*` do no I/O; the others can block on the disk or the cold store.
+/// No read returns damaged data: it fails with `Corrupt`, and the slot becomes part of a gap.
 #[derive(Clone)]
 pub struct LedgerReader(pub(super) Arc<Shared>);
-
-/// The entries that were applied through a slot.
-struct EarlierIndex<'a>(&'a LedgerReader, Slot);
-
-impl delmora_types::TransferIndex for EarlierIndex<'_> {
-    type Error = StorageError;
-
-    fn find_entries(&self, keys: &[TransferKey]) -> Result<Vec<Option<IndexEntry>>> {
-        let entries = self.0.look_up_transfers(keys)?.into_iter();
-        Ok(entries
-            .map(|entry| entry.filter(|entry| entry.slot <= self.1))
-            .collect())
-    }
-}
 
 impl LedgerReader {
     /// Returns the last appended slot, or 0.
     pub fn get_last_slot(&self) -> Slot {
         self.0.get_last_link().slot
+    }
+
+    /// Returns the state after the last appended slot.
+    pub fn get_state(&self) -> Arc<ChainState> {
+        self.0.get_state()
     }
 
     /// Returns the last slot that is fsynced in the archive. The WAL must cover the later ones.
@@ -45,18 +36,36 @@ impl LedgerReader {
         self.0.sync_error.lock().clone()
     }
 
-    /// Returns the lowest slots that any read has found corrupt and that wait for [`Self::repair_block`].
-    pub fn get_corrupt_slots(&self) -> Vec<Slot> {
-        self.0.corrupt_slots.lock().iter().copied().collect()
+    /// Returns the health of the disk, the archive and the cold store. It never waits for them.
+    pub fn get_status(&self) -> StorageStatus {
+        self.0.archive.get_status()
     }
 
-    /// Returns whether a read of `slot` avoids the cold store. It reads at most one local slot table.
+    /// Returns whether a read of `slot` is certain to avoid the cold store.
     pub fn is_slot_local(&self, slot: Slot) -> bool {
-        let is_recent =
-            slot == Slot(0) || slot > self.get_durable_slot().saturating_sub(SLOTS_PER_SEGMENT);
-        is_recent
-            || self.0.archive.cold_store.is_none()
-            || matches!(self.0.archive.locate_local_record(slot), Ok(Some(_)))
+        self.0.archive.get_tier(slot) == Tier::Local
+    }
+
+    /// Returns what peers must supply: the gaps of the index, then those of the archive, each newest
+    /// first. A gap can also shrink by itself, and an old one is omitted while the cold store lags.
+    pub fn list_gaps(&self) -> Vec<Gap> {
+        let get_recent_hash = |slot| Some(self.0.get_recent_link(slot)?.chain_hash);
+        let key_lists = self.list_missing_ranges().into_iter().map(|range| Gap {
+            content: GapContent::KeyLists,
+            first: *range.start(),
+            last: *range.end(),
+            last_chain_hash: get_recent_hash(*range.end()),
+        });
+        let ranges = self.0.archive.list_gaps(self.0.index.get_flushed_slot());
+        let blocks = ranges.into_iter().map(|range| Gap {
+            content: GapContent::Blocks,
+            first: range.first,
+            last: range.last,
+            last_chain_hash: range
+                .last_chain_hash
+                .or_else(|| get_recent_hash(range.last)),
+        });
+        key_lists.chain(blocks).collect()
     }
 
     /// Returns the block of `slot`.
@@ -64,61 +73,36 @@ impl LedgerReader {
         self.0.read_block(slot)
     }
 
-    /// Returns the borsh encoding of the slot's [`CertifiedBlock`], without decoding or rehashing it.
+    /// Returns the header, certificate, link and execution summary of `slot`, without reading its batches.
+    pub fn read_summary(&self, slot: Slot) -> Result<SlotSummary> {
+        self.0.read_summary(slot)
+    }
+
+    /// Returns the link after `slot`, which may be 0.
+    pub fn read_link(&self, slot: Slot) -> Result<ChainLink> {
+        self.0.read_link(slot)
+    }
+
+    /// Returns the encoding of the slot's `CertifiedBlock`, without decoding or rehashing it.
     pub fn read_certified_bytes(&self, slot: Slot) -> Result<Bytes> {
-        if let Some(finalized) = self.0.get_unsynced_block(slot)? {
-            let encoding = borsh::to_vec(&(&finalized.block, &finalized.certificate));
-            return Ok(encoding.expect("sequence lengths fit in u32").into());
-        }
-        Ok(self
-            .0
-            .record_corruption(self.0.archive.read_record(slot))?
-            .get_certified_bytes())
+        Ok(Bytes::from(match self.0.get_unsynced_block(slot)? {
+            Some(finalized) => borsh::to_vec(&(&finalized.block, &finalized.certificate))
+                .expect("sequence lengths fit in u32"),
+            None => self.0.archive.read_record(slot)?.encode_certified_block(),
+        }))
     }
 
-    /// Returns the header and certificate of `slot`, without reading its batches.
-    pub fn read_certified_header(&self, slot: Slot) -> Result<(Header, CommitCertificate)> {
-        match self.0.get_unsynced_block(slot)? {
-            Some(finalized) => Ok((*finalized.block.get_header(), finalized.certificate.clone())),
-            None => self
-                .0
-                .record_corruption(self.0.archive.read_certified_header(slot)),
-        }
+    /// Returns the encoding of the slot's [`FinalizedBlock`], without decoding or rehashing it.
+    pub fn read_finalized_bytes(&self, slot: Slot) -> Result<Bytes> {
+        Ok(Bytes::from(match self.0.get_unsynced_block(slot)? {
+            Some(finalized) => finalized.encode(),
+            None => self.0.archive.read_record(slot)?.encode_finalized_block(),
+        }))
     }
 
-    /// Durably replaces a corrupt block by `certified`, whose certificate the caller has verified.
-    /// Its outcomes are computed again from the index. Does nothing if the stored block is intact.
-    /// Fails with `Corrupt` for an earlier slot if that one must be repaired first.
-    pub fn repair_block(&self, certified: CertifiedBlock) -> Result<()> {
-        let slot = certified.block.get_header().slot;
-        match self.read_certified_bytes(slot) {
-            Err(StorageError::Corrupt { .. }) => self.replace_block(certified)?,
-            result => drop(result?),
-        }
-        self.0.corrupt_slots.lock().remove(&slot);
-        Ok(())
-    }
-
-    fn replace_block(&self, certified: CertifiedBlock) -> Result<()> {
-        let slot = certified.block.get_header().slot;
-        let parent = self.0.read_link(slot.saturating_sub(1))?;
-        let (finalized, _) = super::execute_block(
-            &EarlierIndex(self, parent.slot),
-            &self.0.read_state(parent.slot)?,
-            certified,
-        )?;
-        if self
-            .0
-            .read_link(slot)
-            .is_ok_and(|link| link != finalized.link)
-        {
-            return Err(StorageError::WrongBlock { slot });
-        }
-        self.0
-            .archive_writer
-            .lock()
-            .commit_blocks(&[Arc::new(finalized)])?;
-        tracing::info!(%slot, "repaired an archived block");
-        Ok(())
+    /// Stores those of `blocks` that are in a gap. The caller has verified their certificates and
+    /// chain hashes. After a crash before the next archive sync, their slots may be in a gap again.
+    pub fn restore_blocks(&self, blocks: &[FinalizedBlock]) -> Result<()> {
+        self.0.archive.restore_blocks(blocks)
     }
 }

@@ -1,117 +1,118 @@
-//! The state that the ledger's writer, readers and background threads share.
+//! The state that the ledger's writer, readers and background tasks share.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use delmora_types::{ChainLink, FinalizedBlock, Genesis, Slot};
+use delmora_types::{ChainLink, ChainState, FinalizedBlock, Genesis, Hash, Slot};
 use parking_lot::{Mutex, RwLock};
 
-use crate::archive::{ArchiveWriter, Staging, get_segment_number};
+use crate::archive::Archive;
 use crate::index::DiskIndex;
-use crate::{ArchiveReader, DataDirectory, Result, StorageError};
-
-const MAX_CORRUPT_SLOT_COUNT: usize = 1024;
+use crate::{DataDirectory, LedgerOptions, Result, SlotSummary, StorageError};
 
 /// The end of the chain, in memory.
+#[derive(Clone)]
 pub(super) struct Tail {
-    /// The links of the last `window` slots; slot 0 counts.
-    pub links: VecDeque<ChainLink>,
-    pub durable_slot: Slot,
-    /// The blocks after `durable_slot`.
+    pub state: Arc<ChainState>,
+    /// The last blocks, which the archive lacks.
     pub unsynced_blocks: VecDeque<Arc<FinalizedBlock>>,
 }
 
 impl Tail {
-    pub fn get_last_link(&self) -> ChainLink {
-        *self
-            .links
-            .back()
-            .expect("the tail has at least the genesis link")
+    fn get_durable_slot(&self) -> Slot {
+        self.state
+            .get_link()
+            .slot
+            .saturating_sub(self.unsynced_blocks.len() as u64)
     }
 }
 
-/// Locks are taken in the order of the fields.
 pub(super) struct Shared {
     pub index: DiskIndex,
-    pub archive_writer: Mutex<ArchiveWriter>,
+    /// Held to move blocks from the tail to the archive, and taken before all other locks.
+    pub commit_lock: Mutex<()>,
     pub tail: RwLock<Tail>,
-    pub corrupt_slots: Mutex<BTreeSet<Slot>>,
     pub sync_error: Mutex<Option<String>>,
-    pub staging: Staging,
-    pub archive: ArchiveReader,
+    pub archive: Archive,
+    pub options: LedgerOptions,
     pub genesis: Genesis,
     /// Last, so that the lock is released after the index has closed.
-    pub _data_directory: DataDirectory,
+    pub data_directory: DataDirectory,
 }
 
 impl Shared {
+    pub fn get_state(&self) -> Arc<ChainState> {
+        self.tail.read().state.clone()
+    }
+
     pub fn get_last_link(&self) -> ChainLink {
-        self.tail.read().get_last_link()
+        self.tail.read().state.get_link()
     }
 
     pub fn get_durable_slot(&self) -> Slot {
-        self.tail.read().durable_slot
+        self.tail.read().get_durable_slot()
     }
 
     /// Returns the block of `slot` if it is in memory, and `None` if it is in the archive.
     pub fn get_unsynced_block(&self, slot: Slot) -> Result<Option<Arc<FinalizedBlock>>> {
         let tail = self.tail.read();
-        if slot == Slot(0) || slot > tail.get_last_link().slot {
+        if slot == Slot(0) || slot > tail.state.get_link().slot {
             return Err(StorageError::NotFound { slot });
         }
-        let index = slot.0.checked_sub(tail.durable_slot.0 + 1);
+        let index = slot.0.checked_sub(tail.get_durable_slot().0 + 1);
         Ok(index.map(|index| tail.unsynced_blocks[index as usize].clone()))
+    }
+
+    /// Returns the link of `slot` if it is among the last `window`.
+    pub fn get_recent_link(&self, slot: Slot) -> Option<ChainLink> {
+        let state = &self.tail.read().state;
+        let index = slot.0.checked_sub(state.get_links()[0].slot.0)?;
+        state.get_links().get(index as usize).copied()
     }
 
     pub fn read_block(&self, slot: Slot) -> Result<Arc<FinalizedBlock>> {
         match self.get_unsynced_block(slot)? {
             Some(block) => Ok(block),
-            None => self
-                .record_corruption(self.archive.read_block(slot))
-                .map(Arc::new),
+            None => self.archive.read_block(slot).map(Arc::new),
+        }
+    }
+
+    pub fn read_summary(&self, slot: Slot) -> Result<SlotSummary> {
+        match self.get_unsynced_block(slot)? {
+            Some(block) => Ok(block.as_ref().into()),
+            None => self.archive.read_summary(slot),
         }
     }
 
     /// Returns the link after `slot`, which may be 0.
     pub fn read_link(&self, slot: Slot) -> Result<ChainLink> {
-        if slot == Slot(0) {
-            return Ok(ChainLink::from_genesis(&self.genesis));
+        match self.get_recent_link(slot) {
+            Some(link) => Ok(link),
+            None if slot == Slot(0) => Ok(ChainLink::from_genesis(&self.genesis)),
+            None => Ok(self.read_summary(slot)?.link),
         }
-        if let Some(finalized) = self.get_unsynced_block(slot)? {
-            return Ok(finalized.link);
-        }
-        Ok(self.record_corruption(self.archive.read_entry(slot))?.link)
     }
 
-    /// Remembers the slot of a `Corrupt` error until it is repaired.
-    pub fn record_corruption<T>(&self, result: Result<T>) -> Result<T> {
-        if let Err(StorageError::Corrupt { slot }) = &result {
-            let mut corrupt_slots = self.corrupt_slots.lock();
-            if corrupt_slots.insert(*slot) {
-                tracing::error!(%slot, "an archived block is corrupt or missing");
-            }
-            if corrupt_slots.len() > MAX_CORRUPT_SLOT_COUNT {
-                corrupt_slots.pop_last();
-            }
+    /// Returns the chain hash of the missing `slot`, unless the next slot is missing too.
+    pub fn find_chain_hash(&self, slot: Slot) -> Result<Option<Hash>> {
+        if let Some(link) = self.get_recent_link(slot) {
+            return Ok(Some(link.chain_hash));
         }
-        result
+        match self.read_summary(slot.next()) {
+            Err(StorageError::Corrupt { .. } | StorageError::NotFound { .. }) => Ok(None),
+            result => Ok(Some(result?.parent_chain_hash)),
+        }
     }
 
     /// Makes every appended block durable and returns the durable slot.
     pub fn sync_archive(&self) -> Result<Slot> {
-        let mut writer = self.archive_writer.lock();
-        let blocks = Vec::from(self.tail.read().unsynced_blocks.clone());
-        let get_number = |block: &FinalizedBlock| get_segment_number(block.link.slot);
-        let result = blocks
-            .chunk_by(|left, right| get_number(left) == get_number(right))
-            .try_for_each(|blocks| {
-                writer.commit_blocks(blocks)?;
-                let mut tail = self.tail.write();
-                tail.unsynced_blocks.drain(..blocks.len());
-                tail.durable_slot = tail.durable_slot + blocks.len() as u64;
-                Ok(())
-            });
+        let _guard = self.commit_lock.lock();
+        let tail = self.tail.read().clone();
+        let blocks: Vec<_> = tail.unsynced_blocks.iter().map(Arc::as_ref).collect();
+        let result = self.archive.commit_blocks(&blocks, &tail.state);
         *self.sync_error.lock() = result.as_ref().err().map(StorageError::to_string);
-        result.map(|()| self.get_durable_slot())
+        result?;
+        self.tail.write().unsynced_blocks.drain(..blocks.len());
+        Ok(tail.state.get_link().slot)
     }
 }

@@ -5,19 +5,15 @@ use std::sync::Arc;
 use delmora_types::{Batch, Slot};
 
 use super::shared::Shared;
-use crate::archive::{SLOTS_PER_SEGMENT, get_segment_number};
-use crate::direct_io::AlignedBuffer;
 use crate::{Result, StagedBatch};
 
-/// Smaller groups are not worth an fsync of their own.
-const MIN_STAGED_BYTES: usize = 64 << 10;
 /// A batch is expected to be finalized within this many slots. A later segment cannot refer to it.
 const HORIZON_SLOTS: u64 = 4;
 
 /// Stores batches in the archive ahead of their block, so that they are written only once.
 pub struct BatchStager {
     pub(super) shared: Arc<Shared>,
-    pub(super) buffer: AlignedBuffer,
+    pub(super) buffer: Vec<u8>,
 }
 
 impl BatchStager {
@@ -29,13 +25,20 @@ impl BatchStager {
         retain_through: Slot,
     ) -> Option<Vec<StagedBatch>> {
         let byte_count: usize = batches.iter().map(|batch| batch.get_byte_size()).sum();
+        let layout = &self.shared.archive.reader.layout;
         let last_slot = self.shared.get_last_link().slot;
         // The segment can move to the cold store once the next one is complete.
-        if byte_count < MIN_STAGED_BYTES || retain_through > last_slot + SLOTS_PER_SEGMENT {
+        if byte_count < self.shared.options.min_staged_bytes
+            || retain_through > last_slot + layout.slots_per_segment
+        {
             return None;
         }
-        let number = get_segment_number(last_slot + HORIZON_SLOTS);
-        let result = (self.shared.staging).stage_batches(number, batches, &mut self.buffer);
+        let number = layout.get_segment_number(last_slot + HORIZON_SLOTS);
+        let result = self
+            .shared
+            .archive
+            .staging
+            .stage_batches(number, batches, &mut self.buffer);
         result.unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot stage batches; the WAL holds them until the next segment");
             None
@@ -44,6 +47,6 @@ impl BatchStager {
 
     /// Returns a batch that this or an earlier process staged, or `None` if it is damaged or missing.
     pub fn read_batch(&self, staged: &StagedBatch) -> Result<Option<Batch>> {
-        self.shared.archive.read_staged_batch(staged)
+        self.shared.archive.reader.read_staged_batch(staged)
     }
 }

@@ -21,9 +21,11 @@ const MAX_FREE_FILE_COUNT: usize = 8;
 /// Capacity of the append buffer that is kept after a burst.
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
 
-/// Size limits of a [`Wal`].
+/// Settings of a [`Wal`].
 #[derive(Clone, Copy, Debug)]
 pub struct WalOptions {
+    /// Part of each file's name: see [`crate::DataDirectory::get_owner_id`].
+    pub owner_id: u64,
     /// A segment receives no further sync once it has this size.
     pub segment_bytes: u64,
     /// [`Wal::append`] refuses a record that would bring the unsynced bytes over this limit.
@@ -33,6 +35,7 @@ pub struct WalOptions {
 impl Default for WalOptions {
     fn default() -> Self {
         Self {
+            owner_id: 0,
             segment_bytes: 4 << 20,
             max_unsynced_bytes: 256 << 20,
         }
@@ -64,8 +67,11 @@ pub enum WalError {
         limit_bytes: u32,
     },
     /// A segment has an unknown format version or a malformed name.
-    #[error("WAL file {name} does not have the format v1-NUMBER-SALT.wal")]
+    #[error("WAL file {name} does not have the format v2-OWNER-NUMBER-SALT.wal")]
     UnsupportedFile { name: String },
+    /// A segment has another `owner_id`.
+    #[error("WAL file {name} belongs to another network or validator")]
+    WrongOwner { name: String },
     /// The directory mixes the files of two logs.
     #[error(
         "WAL file {name} has the number of another file; restore a backup into an empty directory"
@@ -107,7 +113,7 @@ impl Wal {
         options: WalOptions,
         visit_record: impl FnMut(u64, &[u8]),
     ) -> Result<(Self, WalRecovery), WalError> {
-        let log = recovery::recover_log(&directory, visit_record)?;
+        let log = recovery::recover_log(&directory, options.owner_id, visit_record)?;
         let is_damaged = log.is_damaged;
         let open_file = (log.segments.back())
             .filter(|last| !is_damaged && last.end_offset < options.segment_bytes)
@@ -250,7 +256,7 @@ impl Wal {
     fn grow_pool(&mut self) -> Result<()> {
         let file = match self.uncreated_file.take() {
             Some(file) => file,
-            None => SegmentFile::generate(&self.directory, self.files.len()),
+            None => SegmentFile::generate(&self.directory, self.options.owner_id, self.files.len()),
         };
         self.uncreated_file
             .insert(file)

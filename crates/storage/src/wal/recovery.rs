@@ -25,6 +25,7 @@ struct ScannedFile {
 /// A power loss at any step leaves a directory from which this function gets the same result.
 pub(super) fn recover_log(
     directory: &Directory,
+    owner_id: u64,
     mut visit_record: impl FnMut(u64, &[u8]),
 ) -> Result<RecoveredLog, WalError> {
     // After a process crash, entries and content can be visible without being durable.
@@ -34,9 +35,13 @@ pub(super) fn recover_log(
     let mut has_bad_sector = false;
     let mut scanned_files = BTreeMap::new();
     for name in names.into_iter().filter(|name| name.ends_with(".wal")) {
-        let mut file = SegmentFile::parse_name(name)?;
+        let mut file = SegmentFile::parse_name(&name, owner_id)?;
         if scanned_files.contains_key(&file.number) {
-            return Err(WalError::DuplicateFile { name: file.name });
+            return Err(WalError::DuplicateFile { name });
+        }
+        if name != file.name {
+            // Both names are valid, so a power loss may undo this.
+            directory.rename_file(&name, &file.name)?;
         }
         let handle = directory.open_file(&file.name, OpenMode::Write)?;
         handle.sync_data()?;
@@ -73,7 +78,7 @@ pub(super) fn recover_log(
     let mut records_by_file = Vec::new();
     for number in 0..file_count.max(1) {
         let Some(ScannedFile { mut file, records }) = scanned_files.remove(&number) else {
-            let file = SegmentFile::generate(directory, number);
+            let file = SegmentFile::generate(directory, owner_id, number);
             file.create_file(directory)?;
             files.push(file);
             continue;

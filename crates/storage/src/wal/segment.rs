@@ -3,8 +3,6 @@
 use super::WalError;
 use crate::{Directory, OpenMode, Result};
 
-const FORMAT_VERSION: &str = "v1";
-
 /// One file of the pool. Files are numbered consecutively from 0 and the last one is always empty,
 /// so recovery notices any missing file.
 pub(super) struct SegmentFile {
@@ -16,11 +14,14 @@ pub(super) struct SegmentFile {
 
 impl SegmentFile {
     /// Chooses the name of a new file.
-    pub fn generate(directory: &Directory, number: usize) -> Self {
-        let salt = directory.generate_salt();
+    pub fn generate(directory: &Directory, owner_id: u64, number: usize) -> Self {
+        Self::new(owner_id, number, directory.generate_salt())
+    }
+
+    fn new(owner_id: u64, number: usize, salt: u64) -> Self {
         Self {
             number,
-            name: format!("{FORMAT_VERSION}-{number:06}-{salt:016x}.wal"),
+            name: format!("v2-{owner_id:016x}-{number:06}-{salt:016x}.wal"),
             salt,
             length: 0,
         }
@@ -43,21 +44,25 @@ impl SegmentFile {
         Ok(())
     }
 
-    /// Parses a file name that ends with `.wal`.
-    pub fn parse_name(name: String) -> Result<Self, WalError> {
+    /// Parses a file name that ends with `.wal`. The result has the current format of the name, which
+    /// is all that version 2 changed.
+    pub fn parse_name(name: &str, owner_id: u64) -> Result<Self, WalError> {
+        let parse_hex = |field| u64::from_str_radix(field, 16).ok();
         let parse_fields = || {
-            let fields = name.strip_suffix(".wal")?.strip_prefix(FORMAT_VERSION)?;
-            let (number, salt) = fields.strip_prefix('-')?.split_once('-')?;
-            let number = number.parse::<u16>().ok()?;
-            Some((usize::from(number), u64::from_str_radix(salt, 16).ok()?))
+            let fields: Vec<_> = name.strip_suffix(".wal")?.split('-').collect();
+            let (stated_id, number, salt) = match fields[..] {
+                ["v1", number, salt] => (owner_id, number, salt),
+                ["v2", stated_id, number, salt] => (parse_hex(stated_id)?, number, salt),
+                _ => return None,
+            };
+            Some((stated_id, number.parse::<u16>().ok()?, parse_hex(salt)?))
         };
+        let name = name.to_owned();
         match parse_fields() {
-            Some((number, salt)) => Ok(Self {
-                number,
-                name,
-                salt,
-                length: 0,
-            }),
+            Some((stated_id, number, salt)) if stated_id == owner_id => {
+                Ok(Self::new(owner_id, number.into(), salt))
+            }
+            Some(_) => Err(WalError::WrongOwner { name }),
             None => Err(WalError::UnsupportedFile { name }),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use delmora_storage::{ArchiveReader, ColdStoreConfig, Ledger, LedgerOptions, Sto
 use delmora_types::Slot;
 use url::Url;
 
-use crate::fixture::{FIRST_RECORD_OFFSET, Fixture, assert_corrupt, flip_byte, wait_until};
+use crate::fixture::{FIRST_RECORD_OFFSET, Fixture, flip_byte, wait_until};
 
 /// Several eviction rounds of [`Fixture::open_ledger`].
 const EVICTION_WAIT: Duration = Duration::from_millis(600);
@@ -39,14 +40,14 @@ pub fn build_s3_config(port: u16) -> ColdStoreConfig {
     }
 }
 
-fn get_first_object_path(fixture: &Fixture) -> PathBuf {
+pub fn get_object_path(fixture: &Fixture, name: &str) -> PathBuf {
     let (network_id, public_key) = (
         fixture.genesis.get_network_id(),
         fixture.genesis.get_validators()[0].public_key,
     );
     fixture
         .get_cold_path()
-        .join(format!("{network_id}/{public_key}/v1-000000000001.segment"))
+        .join(format!("{network_id}/{public_key}/{name}"))
 }
 
 /// Returns a ledger of three segments, of which the first is only in the cold store.
@@ -71,6 +72,7 @@ fn evicted_segments_serve_reads_and_an_index_rebuild() {
     drop(reader);
     fs::remove_dir_all(fixture.get_data_path().join("index")).unwrap();
     let ledger = fixture.open_ledger(Some(config.clone()));
+    wait_until(|| ledger.get_reader().list_gaps().is_empty());
     fixture.check_reader(&ledger.get_reader());
     let archive = ArchiveReader::open(&fixture.get_data_path(), Some(&config)).unwrap();
     assert!(archive.read_block(Slot(1)).unwrap() == fixture.blocks[0]);
@@ -88,38 +90,27 @@ fn segments_within_the_budget_stay_local() {
 }
 
 #[test]
-fn damaged_object_is_reported_and_repaired_locally() {
+fn damaged_object_is_found_repaired_and_rewritten() {
     let mut fixture = Fixture::new();
     let config = build_directory_config(&fixture, 0);
     let ledger = open_evicted_ledger(&mut fixture, &config, 20);
-    let (reader, object_path) = (ledger.get_reader(), get_first_object_path(&fixture));
+    let (reader, object_path) = (
+        ledger.get_reader(),
+        get_object_path(&fixture, "v2-000000000001.segment"),
+    );
     flip_byte(&object_path, FIRST_RECORD_OFFSET + 100);
     let object = fs::File::options().write(true).open(&object_path).unwrap();
-    // Each record takes three blocks, so this cuts off slot 256 and the end of slot 255.
     object
-        .set_len(object.metadata().unwrap().len() - 4 * 4_096)
+        .set_len(object.metadata().unwrap().len() - 4_096)
         .unwrap();
-    for slot in [1, 255, 256] {
-        assert_corrupt(reader.read_block(Slot(slot)), slot);
+    wait_until(|| {
         reader
-            .repair_block(fixture.get_certified_block(slot))
-            .unwrap();
-    }
-    fixture.check_reader(&reader);
-    fs::remove_file(object_path).unwrap();
-    assert_corrupt(reader.read_block(Slot(2)), 2);
-}
-
-#[test]
-fn corrupt_local_segment_is_uploaded_only_after_its_repair() {
-    let mut fixture = Fixture::new();
-    fixture.extend_ledger(&mut fixture.open_manual_ledger(), 800, 2);
-    flip_byte(&fixture.get_segment_path(1), FIRST_RECORD_OFFSET + 100);
-    let ledger = fixture.open_ledger(Some(build_directory_config(&fixture, 0)));
-    let reader = ledger.get_reader();
-    wait_until(|| reader.get_corrupt_slots() == [Slot(1)]);
-    assert!(!get_first_object_path(&fixture).exists() && !fixture.get_segment_path(257).exists());
-    reader.repair_block(fixture.get_certified_block(1)).unwrap();
+            .list_gaps()
+            .iter()
+            .map(|gap| gap.first.0..=gap.last.0)
+            .eq([256..=256, 1..=1])
+    });
+    reader.restore_blocks(&fixture.blocks).unwrap();
     wait_until(|| !fixture.get_segment_path(1).exists());
     fixture.check_reader(&reader);
 }
@@ -137,7 +128,7 @@ fn unmounted_directory_receives_nothing_and_blocks_no_restart() {
     let reader = ledger.get_reader();
     let error = reader.read_block(Slot(1)).unwrap_err();
     assert!(matches!(error, StorageError::ColdStore { .. }), "{error}");
-    assert_eq!(reader.get_corrupt_slots(), []);
+    assert_eq!(reader.list_gaps(), []);
     std::thread::sleep(EVICTION_WAIT);
     assert!(fixture.get_segment_path(257).exists() && !fixture.get_cold_path().exists());
 
@@ -160,6 +151,51 @@ fn silent_store_blocks_neither_appends_nor_shutdown_and_loses_nothing() {
     fixture.extend_ledger(&mut ledger, 300, 2);
     drop(ledger);
     fixture.check_reader(&fixture.open_manual_ledger().get_reader());
+}
+
+#[test]
+fn shutdown_aborts_an_unfinished_upload() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut config = build_s3_config(listener.local_addr().unwrap().port());
+    config
+        .options
+        .insert("timeout".to_owned(), "1day".to_owned());
+    // Answers listings and the start of an upload, and returns the first request with `method`.
+    let serve_until = |method| loop {
+        let mut stream = listener.accept().unwrap().0;
+        let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+        let head: String = lines.take_while(|line| !line.is_empty()).collect();
+        if head.starts_with(method) {
+            return (head, stream);
+        }
+        let body = "<Result><UploadId>first</UploadId></Result>";
+        let _ = write!(
+            stream,
+            "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
+            body.len()
+        );
+    };
+    let mut fixture = Fixture::new();
+    let mut ledger = fixture.open_ledger(Some(config));
+    fixture.extend_ledger(&mut ledger, 520, 2);
+    let _unanswered_part = serve_until("PUT");
+    assert!(
+        ledger
+            .get_reader()
+            .get_status()
+            .cold_store
+            .unwrap()
+            .oldest_request_age
+            > Duration::ZERO
+    );
+    std::thread::scope(|scope| {
+        let server = scope.spawn(|| serve_until("DELETE").0);
+        drop(ledger);
+        // This ends the server if no abort has arrived.
+        let mut stream = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        stream.write_all(b"DELETE\r\n\r\n").unwrap();
+        assert!(server.join().unwrap().contains("uploadId=first"));
+    });
 }
 
 #[test]

@@ -28,7 +28,7 @@ fn second_open_wrong_identity_and_unknown_version_are_refused() {
     let identity = std::fs::read_to_string(&identity_path).unwrap();
     std::fs::write(
         identity_path,
-        identity.replace("\"version\": 1", "\"version\": 3"),
+        identity.replace("\"version\": 2", "\"version\": 3"),
     )
     .unwrap();
     assert!(get_error(1, 2).contains("found 3"));

@@ -19,7 +19,7 @@ use crate::chain::{
 };
 
 /// The offset of a segment's first record, after both copies of its table.
-pub const FIRST_RECORD_OFFSET: u64 = 2 * 24_576;
+pub const FIRST_RECORD_OFFSET: u64 = 2 * 16_384;
 
 pub struct Fixture {
     pub directory: TempDir,
@@ -53,7 +53,7 @@ impl Fixture {
 
     pub fn get_segment_path(&self, first_slot: u64) -> PathBuf {
         self.get_data_path()
-            .join(format!("archive/v1-{first_slot:012}.segment"))
+            .join(format!("archive/v2-{first_slot:012}.segment"))
     }
 
     pub fn try_open(&self, options: LedgerOptions) -> Result<Ledger, StorageError> {
@@ -67,9 +67,8 @@ impl Fixture {
     /// Opens a ledger whose background threads never run.
     pub fn open_manual_ledger(&self) -> Ledger {
         self.try_open(LedgerOptions {
-            index: Default::default(),
             sync_interval: Duration::from_secs(86_400),
-            cold_store: None,
+            ..LedgerOptions::default()
         })
         .unwrap()
     }
@@ -77,9 +76,10 @@ impl Fixture {
     /// Opens a ledger whose background threads run almost continuously.
     pub fn open_ledger(&self, cold_store: Option<ColdStoreConfig>) -> Ledger {
         self.try_open(LedgerOptions {
-            index: Default::default(),
             sync_interval: Duration::from_millis(5),
             cold_store,
+            scrub_step_bytes: 64 << 10,
+            ..LedgerOptions::default()
         })
         .unwrap()
     }
@@ -171,10 +171,7 @@ impl Fixture {
                 reader.read_certified_bytes(slot).unwrap() == certified_bytes,
                 "slot {slot}"
             );
-            assert_eq!(
-                reader.read_certified_header(slot).unwrap(),
-                (*expected.block.get_header(), expected.certificate.clone())
-            );
+            assert_eq!(reader.read_summary(slot).unwrap(), expected.into());
         }
         assert!(self.is_index_correct(reader).unwrap());
     }

@@ -3,12 +3,11 @@
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use delmora_storage::{ArchiveReader, LedgerOptions, StorageError};
+use delmora_storage::{ArchiveReader, StorageError};
 use delmora_types::{Outcome, Slot};
-use proptest::prelude::*;
 
-use crate::chain::{GENESIS_TIME_MS, build_block, build_body};
-use crate::fixture::{FIRST_RECORD_OFFSET, Fixture, assert_corrupt, flip_byte, wait_until};
+use crate::chain::{GENESIS_TIME_MS, build_block};
+use crate::fixture::{Fixture, wait_until};
 
 #[test]
 fn outcomes_match_the_model_across_flushes_and_restarts() {
@@ -37,7 +36,7 @@ fn outcomes_match_the_model_across_flushes_and_restarts() {
 fn append_flushes_by_itself_when_the_background_threads_lag() {
     let mut fixture = Fixture::new();
     let mut ledger = fixture.open_manual_ledger();
-    fixture.generate_blocks(40, 9_000);
+    fixture.generate_blocks(60, 9_000);
     fixture.append_missing_blocks(&mut ledger);
     assert!(ledger.get_reader().get_durable_slot() >= Slot(30));
     fixture.check_reader(&ledger.get_reader());
@@ -138,8 +137,8 @@ fn failed_sync_loses_nothing_and_can_be_retried() {
     let mut ledger = fixture.open_manual_ledger();
     fixture.extend_ledger(&mut ledger, 250, 2);
     // A directory at this path makes the creation of the second segment fail.
-    let temporary_path = fixture.get_data_path().join("archive/new-segment.tmp");
-    fs::create_dir(&temporary_path).unwrap();
+    let segment_path = fixture.get_segment_path(257);
+    fs::create_dir(&segment_path).unwrap();
     fixture.generate_blocks(20, 2);
     fixture.append_missing_blocks(&mut ledger);
     assert!(matches!(
@@ -147,11 +146,11 @@ fn failed_sync_loses_nothing_and_can_be_retried() {
         Err(StorageError::Io { .. })
     ));
     // Memory is bounded: the 257th unsynced block is refused.
-    fixture.generate_blocks(242, 2);
+    fixture.generate_blocks(236, 2);
     fixture.append_missing_blocks(&mut ledger);
     fixture.generate_blocks(1, 2);
     assert!(matches!(
-        ledger.append_block(fixture.get_certified_block(513)),
+        ledger.append_block(fixture.get_certified_block(507)),
         Err(StorageError::Io { .. })
     ));
     let reader = ledger.get_reader();
@@ -159,111 +158,12 @@ fn failed_sync_loses_nothing_and_can_be_retried() {
         reader
             .get_sync_error()
             .unwrap()
-            .contains("v1-000000000257.segment")
+            .contains("v2-000000000257.segment")
     );
-    assert_eq!(reader.get_durable_slot(), Slot(256));
-    fs::remove_dir(temporary_path).unwrap();
+    assert_eq!(reader.get_durable_slot(), Slot(250));
+    fs::remove_dir(segment_path).unwrap();
     fixture.extend_ledger(&mut ledger, 0, 0);
     assert_eq!(reader.get_sync_error(), None);
     drop((ledger, reader));
     fixture.check_reader(&fixture.open_manual_ledger().get_reader());
-}
-
-#[test]
-fn corrupt_block_is_never_served_and_is_repaired_with_its_outcomes() {
-    let mut fixture = Fixture::new();
-    let mut ledger = fixture.open_ledger(None);
-    fixture.extend_ledger(&mut ledger, 20, 50);
-    let offset = fixture.get_segment_path(1).metadata().unwrap().len();
-    fixture.extend_ledger(&mut ledger, 600, 50);
-    flip_byte(&fixture.get_segment_path(1), offset + 500);
-    let reader = ledger.get_reader();
-    assert_corrupt(reader.read_block(Slot(21)), 21);
-    assert_corrupt(reader.read_certified_bytes(Slot(21)), 21);
-    assert_eq!(reader.get_corrupt_slots(), [Slot(21)]);
-    let other_block = build_block(
-        Slot(21),
-        GENESIS_TIME_MS,
-        fixture.get_anchor(Slot(21)),
-        [build_body(0, 1)],
-    );
-    assert!(matches!(
-        reader.repair_block(other_block),
-        Err(StorageError::WrongBlock { .. })
-    ));
-    reader
-        .repair_block(fixture.get_certified_block(21))
-        .unwrap();
-    assert_eq!(reader.get_corrupt_slots(), []);
-    fixture.check_reader(&reader);
-}
-
-#[test]
-fn missing_segment_is_repaired_in_slot_order() {
-    let mut fixture = Fixture::new();
-    let mut ledger = fixture.open_ledger(None);
-    fixture.extend_ledger(&mut ledger, 600, 5);
-    fs::remove_file(fixture.get_segment_path(1)).unwrap();
-    let reader = ledger.get_reader();
-    assert_corrupt(reader.repair_block(fixture.get_certified_block(9)), 8);
-    for slot in 1..=256 {
-        reader
-            .repair_block(fixture.get_certified_block(slot))
-            .unwrap();
-    }
-    fixture.check_reader(&reader);
-}
-
-#[test]
-fn start_survives_one_damaged_table_and_names_the_file_for_two() {
-    let mut fixture = Fixture::new();
-    fixture.extend_ledger(&mut fixture.open_manual_ledger(), 5, 5);
-    flip_byte(&fixture.get_segment_path(1), 100);
-    fixture.check_reader(&fixture.open_manual_ledger().get_reader());
-    flip_byte(&fixture.get_segment_path(1), FIRST_RECORD_OFFSET / 2 + 100);
-    let error = fixture.try_open(LedgerOptions::default()).err().unwrap();
-    assert!(
-        error.to_string().contains("v1-000000000001.segment"),
-        "{error}"
-    );
-}
-
-proptest! {
-    #![proptest_config(ProptestConfig::with_cases(32))]
-
-    /// A commit writes the records, the primary table and the backup table, with an fsync between
-    /// them. A power loss keeps the earlier steps and any subset of the sectors of the current one.
-    #[test]
-    fn power_loss_in_a_commit_keeps_the_old_or_the_new_slots(
-        old_count in 1..30usize,
-        new_count in 1..30usize,
-        step in 0..3usize,
-        kept_sectors: [bool; 29],
-    ) {
-        let mut fixture = Fixture::new();
-        let (path, mut ledger) = (fixture.get_segment_path(1), fixture.open_manual_ledger());
-        fixture.extend_ledger(&mut ledger, old_count, 5);
-        let mut image = fs::read(&path).unwrap();
-        fixture.extend_ledger(&mut ledger, new_count, 5);
-        drop(ledger);
-        let committed = fs::read(&path).unwrap();
-        let table_bytes = FIRST_RECORD_OFFSET as usize / 2;
-        let writes = [image.len()..committed.len(), 0..table_bytes, table_bytes..2 * table_bytes];
-        image.resize(committed.len(), 0);
-        for (index, range) in writes.into_iter().enumerate().take(step + 1) {
-            for (offset, is_kept) in range.step_by(512).zip(kept_sectors.iter().cycle()) {
-                if index < step || *is_kept {
-                    image[offset..offset + 512].copy_from_slice(&committed[offset..offset + 512]);
-                }
-            }
-        }
-        fs::write(&path, image).unwrap();
-
-        let mut ledger = fixture.open_manual_ledger();
-        let (old_slot, new_slot) = (old_count as u64, (old_count + new_count) as u64);
-        let allowed_slots = [[old_slot; 2], [old_slot, new_slot], [new_slot; 2]][step];
-        prop_assert!(allowed_slots.contains(&ledger.get_reader().get_last_slot().0));
-        fixture.extend_ledger(&mut ledger, 1, 5);
-        fixture.check_reader(&ledger.get_reader());
-    }
 }

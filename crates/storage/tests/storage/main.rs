@@ -1,13 +1,18 @@
 //! Tests of the storage crate through its public interface.
 
+mod archive;
 mod chain;
 mod cold_store;
 mod data_directory;
+mod eviction;
 mod fixture;
 mod full_disk;
 mod ledger;
+mod ledger_faults;
 mod s3;
 mod samples;
+mod simulated;
 mod staging;
+mod sync_sites;
 mod tarball;
 mod wal;

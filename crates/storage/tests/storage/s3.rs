@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use delmora_storage::StorageError;
+use delmora_storage::{ArchiveReader, StorageError};
 use delmora_types::Slot;
 use object_store::ObjectStoreExt;
 use object_store::aws::AmazonS3Builder;
@@ -105,6 +105,14 @@ fn segments_move_to_s3_and_survive_its_outage() {
     let reader = ledger.get_reader();
     fixture.check_reader(&reader);
 
+    let mut other_bucket = build_s3_config(ports[0]);
+    other_bucket.url = "s3://missing/prefix".parse().unwrap();
+    let archive = ArchiveReader::open(&fixture.get_data_path(), Some(&other_bucket)).unwrap();
+    assert!(matches!(
+        archive.read_block(Slot(1)),
+        Err(StorageError::ColdStore { .. })
+    ));
+
     drop(server);
     assert!(matches!(
         reader.read_block(Slot(1)),
@@ -112,7 +120,7 @@ fn segments_move_to_s3_and_survive_its_outage() {
     ));
     fixture.extend_ledger(&mut ledger, 256, 5);
     assert!(fixture.get_segment_path(257).exists());
-    assert_eq!(reader.get_corrupt_slots(), []);
+    assert_eq!(reader.list_gaps(), []);
 
     let _server = S3Server::start(server_directory.path(), ports);
     wait_until(|| !fixture.get_segment_path(257).exists() && reader.read_block(Slot(1)).is_ok());

@@ -3,7 +3,7 @@
 use std::fs;
 
 use delmora_storage::{ColdStoreConfig, LedgerOptions};
-use delmora_types::Genesis;
+use delmora_types::{Genesis, Slot};
 
 use crate::chain::{build_ascending_id, build_body};
 use crate::cold_store::build_directory_config;
@@ -37,12 +37,12 @@ fn check_sample(fixture: &mut Fixture, config: ColdStoreConfig) {
     // A rebuild of the index would hide an unreadable format. It would remove this file.
     let marker_path = fixture.get_data_path().join("index/marker");
     fs::write(&marker_path, "").unwrap();
-    assert!(!fixture.get_segment_path(1).exists());
     let options = LedgerOptions {
         cold_store: Some(config),
         ..LedgerOptions::default()
     };
     let mut ledger = fixture.try_open(options).unwrap();
+    assert!(!ledger.get_reader().is_slot_local(Slot(1)));
     fixture.check_reader(&ledger.get_reader());
     (0..800).for_each(|_| push_sample_block(fixture));
     fixture.extend_ledger(&mut ledger, 0, 0);

@@ -4,8 +4,11 @@ use delmora_storage::{
     Directory, DiskFault, DiskFileSystem, MemoryFileSystem, OpenMode, Wal, WalError, WalOptions,
 };
 use proptest::prelude::*;
+use proptest::strategy::ValueTree;
+use proptest::test_runner::{RngAlgorithm, TestRng, TestRunner};
 
 const OPTIONS: WalOptions = WalOptions {
+    owner_id: 1,
     segment_bytes: 300,
     max_unsynced_bytes: 1 << 22,
 };
@@ -102,8 +105,7 @@ impl Model {
     }
 
     /// Runs `steps` with a power loss after `operation_count` disk operations.
-    fn run_steps(seed: u64, steps: &[Step], operation_count: u64) {
-        let disk = MemoryFileSystem::new(seed);
+    fn run_steps(disk: MemoryFileSystem, seed: u64, steps: &[Step], operation_count: u64) {
         let mut model = Self::default();
         disk.fail_after_operations(Some(operation_count));
         let mut wal = model.restart_wal(&disk);
@@ -153,11 +155,98 @@ impl Model {
     }
 }
 
+/// Runs random steps, with a crash at a random operation.
+pub fn run_wal_crashes(disk: MemoryFileSystem, seed: u64) {
+    let random = TestRng::from_seed(RngAlgorithm::ChaCha, &seed.to_le_bytes().repeat(4));
+    let mut runner = TestRunner::new_with_rng(ProptestConfig::default(), random);
+    let (steps, operation_count) = (generate_steps(), 0..200u64)
+        .new_tree(&mut runner)
+        .unwrap()
+        .current();
+    Model::run_steps(disk, seed, &steps, operation_count);
+}
+
+/// Kills the process in a sync or in the recovery of a damaged log. A power loss after the next
+/// recovery must not change its result.
+pub fn run_wal_kill(disk: MemoryFileSystem, seed: u64) {
+    write_groups(&disk, &[2, 2, 1]);
+    if seed.is_multiple_of(2) {
+        disk.inject_fault(DiskFault::DeletedFile, "");
+    }
+    disk.fail_after_operations(Some(seed / 2 % 16));
+    let _ = open_wal(disk.get_root()).and_then(|(mut wal, ..)| {
+        (0..2).try_for_each(|_| wal.append(9, &[1; 200]).and_then(|()| wal.sync()))
+    });
+    disk.fail_after_operations(None);
+    let (mut wal, mut expected, was_damaged) = open_wal(disk.get_root()).unwrap();
+    for _ in 0..2 {
+        let snapshot = disk.create_snapshot();
+        snapshot.lose_power();
+        let (_, delivered, is_damaged) = open_wal(snapshot.get_root()).unwrap();
+        assert_eq!((&delivered, is_damaged), (&expected, was_damaged));
+        wal.append(10, &[2]).and_then(|()| wal.sync()).unwrap();
+        expected.push((10, vec![2]));
+    }
+}
+
+/// Tears two syncs in a row, which use the same indexes. Recovery must not join their records.
+pub fn run_wal_torn_tails(disk: MemoryFileSystem, _: u64) {
+    let mut appended = write_groups(&disk, &[1]);
+    for (attempt, record_count) in [(1, 4), (2, 1), (3, 0)] {
+        let (mut wal, delivered, _) = open_wal(disk.get_root()).unwrap();
+        assert!(appended.starts_with(&delivered));
+        appended = [delivered, vec![(attempt, vec![0; 8]); record_count]].concat();
+        (0..record_count).for_each(|_| wal.append(attempt, &[0; 8]).unwrap());
+        disk.fail_after_operations(Some(1));
+        let _ = wal.sync();
+        disk.fail_after_operations(None);
+        disk.lose_power();
+    }
+}
+
+/// Lets the pool shrink after a burst, and then cuts the power.
+pub fn run_wal_burst(disk: MemoryFileSystem, _: u64) {
+    write_groups(&disk, &[2; 100]);
+    let (mut wal, ..) = open_wal(disk.get_root()).unwrap();
+    assert_eq!(wal.get_disk_bytes(), 100 * 312);
+    for slot in 200..400 {
+        wal.append(slot, &[0; 264]).unwrap();
+        wal.prune(slot - 1).unwrap();
+        wal.sync().unwrap();
+    }
+    assert!(wal.get_disk_bytes() <= 12 * 320);
+    disk.lose_power();
+    assert!(!open_wal(disk.get_root()).unwrap().2);
+}
+
+/// Removes one file, which must count as damage across crashes until it is pruned. 80 seeds cover
+/// every file and every crash point.
+pub fn run_wal_damage(disk: MemoryFileSystem, seed: u64) {
+    write_groups(&disk, &[2; 4]);
+    let names = disk.get_root().list_files().unwrap();
+    assert_eq!(names.len(), 5);
+    assert!(disk.inject_fault(DiskFault::DeletedFile, &names[seed as usize % 5]));
+    disk.fail_after_operations(Some(seed / 5 % 16));
+    drop(open_wal(disk.get_root()));
+    disk.fail_after_operations(None);
+    disk.lose_power();
+    let (mut wal, _, is_damaged) = open_wal(disk.get_root()).unwrap();
+    assert!(is_damaged);
+    for _ in 0..3 {
+        wal.append(100, b"state was lost").unwrap();
+        wal.sync().unwrap();
+        wal.prune(99).unwrap();
+    }
+    disk.lose_power();
+    let (_, delivered, is_damaged) = open_wal(disk.get_root()).unwrap();
+    assert_eq!((delivered.len(), is_damaged), (3, false));
+}
+
 proptest! {
     #[test]
     fn power_loss_at_every_operation_keeps_synced_records(seed: u64, steps in generate_steps()) {
         for operation_count in 0..200 {
-            Model::run_steps(seed, &steps, operation_count);
+            Model::run_steps(MemoryFileSystem::new(seed), seed, &steps, operation_count);
         }
     }
 
@@ -195,32 +284,52 @@ fn write_groups(disk: &MemoryFileSystem, group_sizes: &[usize]) -> Records {
 }
 
 #[test]
-fn every_missing_file_is_damage_across_crashes_until_pruned() {
-    let original = MemoryFileSystem::new(1);
-    write_groups(&original, &[2; 4]);
-    let names = original.get_root().list_files().unwrap();
-    assert_eq!(names.len(), 5);
-    for (name, operation_count) in names
-        .iter()
-        .flat_map(|name| (0..16).map(move |count| (name, count)))
-    {
-        let disk = original.create_snapshot();
-        disk.get_root().remove_file(name).unwrap();
-        disk.get_root().sync_entries().unwrap();
-        disk.fail_after_operations(Some(operation_count));
-        drop(open_wal(disk.get_root()));
-        disk.fail_after_operations(None);
-        disk.lose_power();
-        let (mut wal, _, is_damaged) = open_wal(disk.get_root()).unwrap();
-        assert!(is_damaged, "{name}");
-        for _ in 0..3 {
-            wal.append(100, b"state was lost").unwrap();
-            wal.sync().unwrap();
-            wal.prune(99).unwrap();
+fn lost_or_misdirected_write_before_the_last_sync_is_harmless_or_reported() {
+    let mut damaged_count = 0;
+    for seed in 0..200 {
+        let disk = MemoryFileSystem::new(seed);
+        let (mut wal, mut expected, _) = open_wal(disk.get_root()).unwrap();
+        for index in 0..12 {
+            if index == 1 + seed % 9 {
+                disk.inject_fault(
+                    [DiskFault::LostWrite, DiskFault::MisdirectedWrite][seed as usize % 2],
+                    "",
+                );
+            }
+            wal.append(index, &[1; 50])
+                .and_then(|()| wal.sync())
+                .unwrap();
+            expected.push((index, vec![1; 50]));
         }
         let (_, delivered, is_damaged) = open_wal(disk.get_root()).unwrap();
-        assert_eq!((delivered.len(), is_damaged), (3, false), "{name}");
+        assert!(is_damaged || delivered == expected, "seed {seed}");
+        damaged_count += usize::from(is_damaged);
     }
+    assert!(damaged_count > 150);
+}
+
+#[test]
+fn bad_sector_in_the_last_sync_is_damage_and_spares_the_other_records() {
+    let disk = MemoryFileSystem::new(1);
+    let expected = write_groups(&disk, &[1, 1]);
+    disk.mark_bad_sector(&disk.get_root().list_files().unwrap()[0], 200);
+    let (_, delivered, is_damaged) = open_wal(disk.get_root()).unwrap();
+    assert_eq!((&delivered[..], is_damaged), (&expected[..1], true));
+}
+
+#[test]
+fn log_of_another_owner_is_refused() {
+    let disk = MemoryFileSystem::new(1);
+    write_groups(&disk, &[1]);
+    let result = Wal::open(
+        disk.get_root(),
+        WalOptions {
+            owner_id: 2,
+            ..OPTIONS
+        },
+        |_, _| {},
+    );
+    assert!(matches!(result, Err(WalError::WrongOwner { .. })));
 }
 
 #[test]
@@ -243,21 +352,6 @@ fn record_embedded_in_a_payload_is_never_delivered() {
     file.write_at(0, &[0; 16]).unwrap();
     let (_, delivered, is_damaged) = open_wal(disk.get_root()).unwrap();
     assert_eq!((delivered.len(), is_damaged), (0, false));
-}
-
-#[test]
-fn disk_usage_returns_to_a_bound_after_a_burst() {
-    let disk = MemoryFileSystem::new(1);
-    write_groups(&disk, &[2; 100]);
-    let (mut wal, ..) = open_wal(disk.get_root()).unwrap();
-    assert_eq!(wal.get_disk_bytes(), 100 * 312);
-    for slot in 200..400 {
-        wal.append(slot, &[0; 264]).unwrap();
-        wal.prune(slot - 1).unwrap();
-        wal.sync().unwrap();
-    }
-    assert!(wal.get_disk_bytes() <= 12 * 320);
-    assert!(!open_wal(disk.get_root()).unwrap().2);
 }
 
 #[test]

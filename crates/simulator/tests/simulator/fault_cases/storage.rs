@@ -1,7 +1,7 @@
 //! Disks lose power, data or space.
 
 use delmora_core::Event;
-use delmora_simulator::{Crash, DiskLoss, Fault, Simulation, Verdict};
+use delmora_simulator::{Crash, DiskFault, DiskLoss, Fault, Simulation, Store, Verdict};
 use delmora_types::{Slot, ValidatorIndex};
 
 use crate::support::{
@@ -93,7 +93,7 @@ fn validator_with_a_flipped_wal_byte_never_votes_past_the_damage() -> Verdict {
     let crash = simulation.start_fault(Fault::Crash(FAULTY.into(), Crash::Kill))?;
     // One flip may hit padding or a pruned record.
     for _ in 0..16 {
-        simulation.lose_disk(FAULTY, DiskLoss::FlipByte)?;
+        simulation.lose_disk(FAULTY, DiskLoss::Damage(Store::Wal, DiskFault::FlippedByte))?;
     }
     simulation.end_fault(crash)?;
     assert_eq!(simulation.get_event_count(Event::StateLost), 1);

@@ -15,7 +15,8 @@ use super::namespace::{Entry, InodeNumber, Namespace};
 use crate::file_system::SyncSite;
 
 /// A fault for [`super::MemoryFileSystem::inject_fault`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr, strum::VariantArray)]
+#[strum(serialize_all = "snake_case")]
 pub enum DiskFault {
     /// One durable byte is inverted.
     FlippedByte,
@@ -41,6 +42,8 @@ pub enum DiskFault {
 pub(super) struct Disk {
     pub namespace: Namespace,
     pub inodes: BTreeMap<InodeNumber, Inode>,
+    /// Inodes without a name, which are freed once they are closed.
+    unlinked_inodes: Vec<InodeNumber>,
     next_inode_number: InodeNumber,
     pub random: SmallRng,
     pub is_full: bool,
@@ -57,6 +60,7 @@ impl Disk {
         Self {
             namespace: Namespace::default(),
             inodes: BTreeMap::new(),
+            unlinked_inodes: Vec::new(),
             next_inode_number: 0,
             random: SmallRng::seed_from_u64(seed),
             is_full: false,
@@ -70,6 +74,21 @@ impl Disk {
 
     pub fn get_inode(&mut self, number: InodeNumber) -> &mut Inode {
         (self.inodes.get_mut(&number)).expect("a linked or open inode exists")
+    }
+
+    pub fn sync_directory(&mut self, path: &Path) {
+        self.unlinked_inodes
+            .extend(self.namespace.sync_changes(path));
+        self.unlinked_inodes.retain(|number| {
+            let is_open = self
+                .inodes
+                .get(number)
+                .is_some_and(|inode| inode.handle_count > 0);
+            if !is_open {
+                self.inodes.remove(number);
+            }
+            is_open
+        });
     }
 
     pub fn free_unused_inodes(&mut self) {
@@ -93,7 +112,7 @@ impl Disk {
                 let files = self.namespace.list_files(prefix);
                 let (path, _) = files.choose(&mut self.random)?;
                 self.namespace.move_file(path, None).ok()?;
-                self.namespace.sync_changes(path.parent()?);
+                self.sync_directory(path.parent()?);
             }
             _ => self.pending_faults.push((fault, prefix.to_owned())),
         }

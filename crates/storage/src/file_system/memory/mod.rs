@@ -13,10 +13,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use disk::Disk;
 pub use disk::DiskFault;
-use inode::BLOCK_BYTES;
+use inode::{BLOCK_BYTES, Inode};
 use namespace::{Entry, InodeNumber};
 use parking_lot::{Mutex, MutexGuard};
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::{Directory, FileHandle, FileSystem, OpenMode, ReadRequest, SyncSite};
 
@@ -40,9 +41,12 @@ impl MemoryFileSystem {
         Directory::new(Arc::new(self.clone()), Path::new("/"))
     }
 
-    /// Returns an independent copy of the disk. File contents are copied on write.
+    /// Returns an independent copy of the disk, with a random sequence of its own. File contents are
+    /// copied on write.
     pub fn create_snapshot(&self) -> Self {
-        let mut disk = self.0.lock().clone();
+        let original = &mut *self.0.lock();
+        let mut disk = original.clone();
+        disk.random = SmallRng::from_rng(&mut original.random);
         disk.inodes
             .values_mut()
             .for_each(|inode| inode.handle_count = 0);
@@ -58,6 +62,14 @@ impl MemoryFileSystem {
         for inode in disk.inodes.values_mut() {
             inode.lose_unsynced_changes(&mut disk.random);
         }
+    }
+
+    /// Makes every write and directory change durable.
+    pub fn flush_disk(&self) {
+        let mut disk = self.0.lock();
+        disk.namespace.sync_all_changes();
+        disk.free_unused_inodes();
+        disk.inodes.values_mut().for_each(Inode::sync_changes);
     }
 
     /// With `Some(count)`, lets `count` more mutating operations succeed and fails all later ones
@@ -174,8 +186,7 @@ impl FileSystem for MemoryFileSystem {
         let mut disk = self.begin_operation()?;
         disk.namespace.check_directory(path)?;
         if disk.record_sync(site) {
-            disk.namespace.sync_changes(path);
-            disk.free_unused_inodes();
+            disk.sync_directory(path);
         }
         Ok(())
     }

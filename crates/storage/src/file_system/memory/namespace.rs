@@ -17,7 +17,7 @@ pub(super) enum Entry {
 
 type Entries = BTreeMap<PathBuf, Entry>;
 
-/// An atomic change of one directory: each path gets an entry, or loses it.
+/// An atomic change of one directory: each path gets an entry, or loses it. A rename ends with its target.
 type Change = Vec<(PathBuf, Option<Entry>)>;
 
 fn apply_change(entries: &mut Entries, change: &Change) {
@@ -125,11 +125,23 @@ impl Namespace {
         self.unsynced_changes.push(change);
     }
 
-    pub fn sync_changes(&mut self, directory: &Path) {
+    /// Returns the inodes that have lost their name permanently.
+    pub fn sync_changes(&mut self, directory: &Path) -> Vec<InodeNumber> {
+        let mut unlinked = Vec::new();
         let is_in_directory = |change: &mut Change| change[0].0.parent() == Some(directory);
         for change in self.unsynced_changes.extract_if(.., is_in_directory) {
+            let replaced = change
+                .last()
+                .and_then(|(path, _)| self.durable_entries.get(path));
+            unlinked.extend(replaced.and_then(get_inode_number));
             apply_change(&mut self.durable_entries, &change);
         }
+        unlinked
+    }
+
+    pub fn sync_all_changes(&mut self) {
+        self.unsynced_changes.clear();
+        self.durable_entries.clone_from(&self.entries);
     }
 
     /// Keeps a random subset of the unsynced changes. A lost directory loses its subtree.

@@ -1,0 +1,149 @@
+//! Executes certified blocks, and decides when clients may see them (R1, R7).
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+
+use delmora_core::Input;
+use delmora_storage::{Ledger, Result};
+use delmora_types::{Block, CertifiedBlock, ChainLink, FinalizedBlock, Slot};
+
+/// Withheld blocks share one fsync up to this size.
+const MAX_WITHHELD_BYTES: usize = 8 << 20;
+
+/// Work for a [`Finalizer`].
+pub enum LedgerTask {
+    /// The next block of the chain. The core delivers at most a window of unexecuted blocks.
+    Finalize {
+        block: CertifiedBlock,
+        /// Whether the WAL holds the block.
+        is_logged: bool,
+    },
+    /// An undecided block of the next slot.
+    Speculate(Block),
+}
+
+/// The methods of [`Ledger`] that a [`Finalizer`] uses. Simulations of a full load substitute a model.
+pub trait BlockStore {
+    fn speculate_block(&mut self, block: &Block) -> Option<ChainLink>;
+    fn append_block(&mut self, block: CertifiedBlock) -> Result<Arc<FinalizedBlock>>;
+    fn sync_archive(&mut self) -> Result<Slot>;
+    fn get_durable_slot(&self) -> Slot;
+}
+
+impl BlockStore for Ledger {
+    fn speculate_block(&mut self, block: &Block) -> Option<ChainLink> {
+        Ledger::speculate_block(self, block)
+    }
+
+    fn append_block(&mut self, block: CertifiedBlock) -> Result<Arc<FinalizedBlock>> {
+        Ledger::append_block(self, block)
+    }
+
+    fn sync_archive(&mut self) -> Result<Slot> {
+        Ledger::sync_archive(self)
+    }
+
+    fn get_durable_slot(&self) -> Slot {
+        self.get_reader().get_durable_slot()
+    }
+}
+
+/// The results of a [`Finalizer`]. The driver publishes `blocks` before it passes on `inputs`.
+#[derive(Default)]
+pub struct LedgerProgress {
+    /// Consecutive blocks that would survive a power loss.
+    pub blocks: Vec<Arc<FinalizedBlock>>,
+    /// For the core.
+    pub inputs: Vec<Input>,
+}
+
+/// The queue of one ledger.
+#[derive(Default)]
+pub struct Finalizer {
+    tasks: VecDeque<LedgerTask>,
+    /// R1: a block that the WAL does not hold waits for the archive's fsync, as do all later ones.
+    withheld_blocks: Vec<Arc<FinalizedBlock>>,
+    /// The last slot reported as [`Input::Archived`].
+    archived_slot: Slot,
+    progress: LedgerProgress,
+}
+
+impl Finalizer {
+    /// `archived_slot` is the last slot of the ledger, with which the core has started.
+    pub fn new(archived_slot: Slot) -> Self {
+        Self {
+            archived_slot,
+            ..Self::default()
+        }
+    }
+
+    /// Queues `task`, without I/O.
+    pub fn push_task(&mut self, task: LedgerTask) {
+        self.tasks.push_back(task);
+    }
+
+    /// Returns whether [`Self::run_step`] has anything to do.
+    pub fn has_work(&self) -> bool {
+        !self.tasks.is_empty() || !self.withheld_blocks.is_empty()
+    }
+
+    /// Performs one task or one fsync. After an error, the next call repeats it.
+    pub fn run_step(&mut self, store: &mut dyn BlockStore) -> Result<()> {
+        let withheld_bytes: usize = (self.withheld_blocks.iter())
+            .map(|finalized| finalized.block.get_byte_size())
+            .sum();
+        match self
+            .tasks
+            .front()
+            .filter(|_| withheld_bytes < MAX_WITHHELD_BYTES)
+        {
+            Some(LedgerTask::Finalize { block, is_logged }) => {
+                let finalized = store.append_block(block.clone())?;
+                if *is_logged && self.withheld_blocks.is_empty() {
+                    self.release_block(finalized);
+                } else {
+                    self.withheld_blocks.push(finalized);
+                }
+            }
+            Some(LedgerTask::Speculate(block)) => {
+                let block_hash = block.get_block_hash();
+                let link = store.speculate_block(block);
+                self.progress
+                    .inputs
+                    .extend(link.map(|link| Input::Speculated { block_hash, link }));
+            }
+            None => {
+                let durable_slot = store.sync_archive()?;
+                self.release_durable_blocks(durable_slot);
+                return Ok(());
+            }
+        }
+        self.tasks.pop_front();
+        Ok(())
+    }
+
+    /// Returns the results since the last call, with the progress of the archive's background fsync.
+    pub fn take_progress(&mut self, store: &dyn BlockStore) -> LedgerProgress {
+        let durable_slot = store.get_durable_slot();
+        self.release_durable_blocks(durable_slot);
+        if mem::replace(&mut self.archived_slot, durable_slot) < durable_slot {
+            self.progress.inputs.push(Input::Archived(durable_slot));
+        }
+        mem::take(&mut self.progress)
+    }
+
+    fn release_durable_blocks(&mut self, durable_slot: Slot) {
+        let count =
+            (self.withheld_blocks).partition_point(|finalized| finalized.link.slot <= durable_slot);
+        let durable_blocks: Vec<_> = self.withheld_blocks.drain(..count).collect();
+        durable_blocks
+            .into_iter()
+            .for_each(|finalized| self.release_block(finalized));
+    }
+
+    fn release_block(&mut self, finalized: Arc<FinalizedBlock>) {
+        self.progress.inputs.push(Input::Executed(finalized.link));
+        self.progress.blocks.push(finalized);
+    }
+}

@@ -1,0 +1,135 @@
+//! Rebuilds the core from the archive and the WAL.
+
+use std::io;
+use std::path::PathBuf;
+
+use delmora_core::{LogEntry, Now, Record, Replica, Restorer, Setup};
+use delmora_storage::{DataDirectory, Ledger, StorageError, Wal, WalError, WalOptions};
+use delmora_types::{Slot, Transfer};
+
+use crate::GroupWriter;
+use crate::wal_payload::Payload;
+
+/// Why a data directory cannot be recovered.
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    /// The archive cannot be read.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    /// The WAL cannot be opened.
+    #[error("cannot open the WAL in {}: {cause}", path.display())]
+    Wal { path: PathBuf, cause: WalError },
+    /// A WAL record has a valid checksum and an unknown encoding.
+    #[error("a record of the WAL in {} was written by an incompatible version: {cause}", path.display())]
+    WalRecord { path: PathBuf, cause: io::Error },
+}
+
+/// The result of [`recover_replica`].
+pub struct Recovered {
+    pub replica: Replica,
+    pub wal: GroupWriter,
+    /// Accepted transfers that are not finalized. The core seals them again.
+    pub pending_transfers: Vec<Transfer>,
+    /// See [`recover_wal`].
+    pub is_damaged: bool,
+}
+
+/// Opens the WAL of `directory`, and passes its entries to `visit_entry` in order. Also returns
+/// whether a record or a staged batch is lost (R6.2). `directory` sets the `owner_id` of `options`.
+pub fn recover_wal(
+    directory: &DataDirectory,
+    ledger: &Ledger,
+    options: WalOptions,
+    mut visit_entry: impl FnMut(LogEntry),
+) -> Result<(GroupWriter, bool), RecoveryError> {
+    let wal_directory = directory.create_wal_directory()?;
+    let path = wal_directory.get_path().to_owned();
+    let (stager, archived_slot) = (ledger.create_stager(), ledger.get_reader().get_last_slot());
+    let (mut lost_batch_count, mut result) = (0_u64, Ok(()));
+    let mut decode_record = |payload: &[u8]| match Payload::decode(payload) {
+        Ok(Payload::Record(record)) => Ok(Some(record)),
+        Ok(Payload::StagedBatch(_, slot)) if slot <= archived_slot => Ok(None),
+        Ok(Payload::StagedBatch(staged, slot)) => {
+            let batch = stager.read_batch(&staged)?;
+            lost_batch_count += u64::from(batch.is_none());
+            Ok(batch.map(|batch| Record::Batch(batch, slot)))
+        }
+        Err(cause) => Err(RecoveryError::WalRecord {
+            path: path.clone(),
+            cause,
+        }),
+    };
+    let visit_payload = |slot, payload: &[u8]| match decode_record(payload) {
+        Ok(Some(record)) => visit_entry(LogEntry {
+            retain_through: Slot(slot),
+            record,
+        }),
+        Ok(None) => {}
+        Err(error) => result = Err(error),
+    };
+    let options = WalOptions {
+        owner_id: directory.get_owner_id(),
+        ..options
+    };
+    let (wal, recovery) =
+        Wal::open(wal_directory, options, visit_payload).map_err(|cause| RecoveryError::Wal {
+            path: path.clone(),
+            cause,
+        })?;
+    result?;
+    let is_damaged = recovery.is_damaged || lost_batch_count > 0;
+    if is_damaged {
+        tracing::warn!(path = %path.display(), lost_batch_count, "the WAL is damaged, which counts as lost state");
+    }
+    Ok((GroupWriter::new(wal, Some(stager)), is_damaged))
+}
+
+/// Restores the core at the last slot of the newly opened `ledger`. `observe_entry` sees each WAL entry.
+pub fn recover_replica(
+    setup: &Setup,
+    directory: &DataDirectory,
+    ledger: &Ledger,
+    wal_options: WalOptions,
+    now: Now,
+    mut observe_entry: impl FnMut(&LogEntry),
+) -> Result<Recovered, RecoveryError> {
+    let reader = ledger.get_reader();
+    let last_certificate = match reader.read_summary(reader.get_last_slot()) {
+        Ok(summary) => Some(summary.certificate),
+        // An empty chain has no certificate, and a corrupt block is restored from peers.
+        Err(StorageError::NotFound { .. } | StorageError::Corrupt { .. }) => None,
+        Err(error) => return Err(error.into()),
+    };
+    let mut restorer = Restorer::new(
+        setup.clone(),
+        &ledger.get_recent_links(),
+        last_certificate,
+        now,
+    );
+    let mut record_count = 0_u64;
+    let (wal, is_damaged) = recover_wal(directory, ledger, wal_options, |entry| {
+        record_count += 1;
+        observe_entry(&entry);
+        restorer.replay_record(entry.record);
+    })?;
+
+    // While the index has a gap every transfer counts as pending; R7 skips the repeats.
+    let is_pending = |transfer: &Transfer| {
+        !reader
+            .look_up_transfers(&[transfer.as_ref().get_key()])
+            .is_ok_and(|entries| entries[0].is_some())
+    };
+    let (replica, pending_transfers) = restorer.finish(is_damaged, is_pending);
+    tracing::info!(
+        archived_slot = %reader.get_last_slot(),
+        record_count,
+        pending_transfer_count = pending_transfers.len(),
+        "recovered the data directory"
+    );
+    Ok(Recovered {
+        replica,
+        wal,
+        pending_transfers,
+        is_damaged,
+    })
+}

@@ -1,0 +1,136 @@
+//! Extends the archive at its end, and fills its gaps.
+
+use delmora_types::{ChainState, FinalizedBlock, Slot};
+
+use super::gaps::SlotRange;
+use super::{Archive, Files};
+use crate::{Result, StorageError};
+
+/// Old gaps are not listed while this many restored bytes wait for the cold store.
+const MAX_UNEVICTED_RESTORED_BYTES: u64 = 2 << 30;
+
+pub(super) fn encode_state(state: &ChainState) -> Vec<u8> {
+    borsh::to_vec(&state.to_snapshot()).expect("sequence lengths fit in u32")
+}
+
+impl Archive {
+    /// Atomically and durably adds the consecutive `blocks`, and `state`, which follows the last of
+    /// them. Slots between the archive's last one and `blocks` become a gap.
+    pub fn commit_blocks(&self, blocks: &[&FinalizedBlock], state: &ChainState) -> Result<()> {
+        let (mut files, layout) = (self.files.lock(), &self.reader.layout);
+        let old_last_slot = self.get_last_slot();
+        let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else {
+            return self.save_changes(&mut files);
+        };
+        for (number, blocks) in self.group_by_segment(blocks) {
+            let table = files
+                .segments
+                .write_blocks(&self.staging, number, blocks, true)?;
+            self.record_damage(
+                layout
+                    .iter_slots(number, old_last_slot)
+                    .filter(|slot| !table.entries.contains_key(slot)),
+            );
+        }
+        let parent_slot = first.link.slot.saturating_sub(1);
+        let chain_state = encode_state(state);
+        self.update_catalog(&mut files.catalog, &chain_state, |catalog| {
+            catalog.last_slot = last.link.slot;
+            if old_last_slot < parent_slot {
+                catalog.gaps.insert_range(old_last_slot.next(), parent_slot);
+            }
+            catalog
+                .gaps
+                .set_chain_hash(parent_slot, first.parent_chain_hash);
+        })?;
+        files.chain_state = chain_state;
+        Ok(())
+    }
+
+    /// Saves the catalog if its gaps or its last cold slot have changed.
+    pub(super) fn save_changes(&self, files: &mut Files) -> Result<()> {
+        if !self.state.lock().catalog.is_changed {
+            return Ok(());
+        }
+        self.update_catalog(&mut files.catalog, &files.chain_state, |_| {})
+    }
+
+    /// Applies `change_catalog` to the files, and then to memory.
+    fn update_catalog(
+        &self,
+        files: &mut super::CatalogFiles,
+        chain_state: &[u8],
+        change_catalog: impl Fn(&mut super::Catalog),
+    ) -> Result<()> {
+        let mut catalog = {
+            let catalog = &mut self.state.lock().catalog;
+            catalog.is_changed = false;
+            catalog.clone()
+        };
+        change_catalog(&mut catalog);
+        let result = files.save_catalog(&catalog, chain_state);
+        let catalog = &mut self.state.lock().catalog;
+        catalog.is_changed |= result.is_err();
+        result.map(|()| change_catalog(catalog))
+    }
+
+    /// Returns the gaps that peers should fill, newest first. Those that end before
+    /// `first_required_slot` are omitted while filling them would overrun the local budget.
+    pub fn list_gaps(&self, first_required_slot: Slot) -> Vec<SlotRange> {
+        let state = self.state.lock();
+        let has_space = self.reader.cold_store.is_none()
+            || state.unevicted_restored_bytes < MAX_UNEVICTED_RESTORED_BYTES;
+        (state.catalog.gaps.get_ranges().iter().rev().copied())
+            .filter(|range| has_space || range.last >= first_required_slot)
+            .filter(|range| state.adopting_slot != Some(range.first))
+            .collect()
+    }
+
+    /// Durably stores those of the verified `blocks` that are in a gap. The next commit records that.
+    pub fn restore_blocks(&self, blocks: &[FinalizedBlock]) -> Result<()> {
+        let mut files = self.files.lock();
+        let mut missing = Vec::new();
+        for block in blocks {
+            let (state, slot) = (self.state.lock(), block.link.slot);
+            let Some(range) = state.catalog.gaps.find_range(slot) else {
+                continue;
+            };
+            if range.last == slot
+                && range
+                    .last_chain_hash
+                    .is_some_and(|hash| hash != block.link.chain_hash)
+            {
+                return Err(StorageError::WrongBlock { slot });
+            }
+            missing.extend((state.adopting_slot != Some(range.first)).then_some(block));
+        }
+        missing.sort_unstable_by_key(|block| block.link.slot);
+        for (number, blocks) in self.group_by_segment(&missing).rev() {
+            files
+                .segments
+                .write_blocks(&self.staging, number, blocks, false)?;
+            let mut state = self.state.lock();
+            for block in blocks.iter().rev() {
+                let slot = block.link.slot;
+                state
+                    .catalog
+                    .gaps
+                    .remove_range(slot, slot, block.parent_chain_hash);
+                state.unevicted_restored_bytes += borsh::object_length(block).unwrap_or(0) as u64;
+            }
+            state.catalog.is_changed = true;
+            state.status.restored_slot_count += blocks.len() as u64;
+        }
+        Ok(())
+    }
+
+    fn group_by_segment<'a>(
+        &self,
+        blocks: &'a [&'a FinalizedBlock],
+    ) -> impl DoubleEndedIterator<Item = (u64, &'a [&'a FinalizedBlock])> + use<'a> {
+        let layout = self.reader.layout;
+        let get_number = move |block: &FinalizedBlock| layout.get_segment_number(block.link.slot);
+        (blocks.chunk_by(move |left, right| get_number(left) == get_number(right)))
+            .map(move |blocks| (get_number(blocks[0]), blocks))
+    }
+}

@@ -1,0 +1,161 @@
+//! Moves segments beyond the local budget to the cold store, and rewrites repaired objects (R8).
+
+use std::collections::BTreeMap;
+
+use delmora_types::{FinalizedBlock, Slot};
+
+use super::layout::Version;
+use super::segment::Segment;
+use super::table::SlotTable;
+use super::{Archive, Tier};
+use crate::{ColdStore, OpenMode, Result};
+
+/// The WAL can refer to batches that are staged in these newest segments.
+const PINNED_SEGMENT_COUNT: u64 = 2;
+/// Blocks are copied between files in groups of this size.
+const COPY_GROUP_BYTES: usize = 4 << 20;
+
+impl Archive {
+    /// Verifies, uploads, reads back and removes the oldest segments until the rest fit the budget,
+    /// and each segment that holds repairs of a cold one. A segment with a gap stays until that is
+    /// filled. The slots from `first_required_slot` on also stay.
+    pub fn evict_segments(&self, first_required_slot: Slot) -> Result<()> {
+        let Some(store) = &self.reader.cold_store else {
+            return Ok(());
+        };
+        let restored_bytes = self.state.lock().unevicted_restored_bytes;
+        let (layout, sizes) = (&self.reader.layout, self.measure_local_segments()?);
+        let mut local_bytes: u64 = sizes.values().sum();
+        self.state.lock().status.local_segment_bytes = local_bytes;
+        store.check_access()?;
+        let end_number = (layout.get_segment_number(self.get_last_slot()) + 1)
+            .saturating_sub(PINNED_SEGMENT_COUNT)
+            .min(layout.get_segment_number(first_required_slot));
+        for (&number, segment_bytes) in sizes.range(..end_number) {
+            let is_cold = self.get_tier(layout.get_first_slot(number)) == Tier::Cold;
+            if (is_cold || local_bytes > store.get_local_budget_bytes())
+                && self.evict_segment(store, number)?
+            {
+                local_bytes -= segment_bytes;
+                self.state.lock().status.local_segment_bytes = local_bytes;
+            }
+        }
+        self.state.lock().unevicted_restored_bytes -= restored_bytes;
+        Ok(())
+    }
+
+    /// Returns the bytes of each local segment. The budget bounds their count.
+    fn measure_local_segments(&self) -> Result<BTreeMap<u64, u64>> {
+        let (directory, mut sizes) = (&self.reader.directory, BTreeMap::new());
+        for name in directory.list_files()? {
+            let parse_name = |version| self.reader.layout.parse_name(version, &name);
+            if let Some(number) = parse_name(Version::Two).or(parse_name(Version::One))
+                && let Some(file) = directory.find_file(&name, OpenMode::Read)?
+            {
+                *sizes.entry(number).or_default() += file.read_length()?;
+            }
+        }
+        Ok(sizes)
+    }
+
+    /// Returns whether the local files were removed.
+    fn evict_segment(&self, store: &ColdStore, number: u64) -> Result<bool> {
+        let (reader, layout) = (&self.reader, &self.reader.layout);
+        let (first_slot, last_slot) = (layout.get_first_slot(number), layout.get_last_slot(number));
+        let has_gap = || {
+            self.state
+                .lock()
+                .catalog
+                .gaps
+                .overlaps_range(first_slot, last_slot)
+        };
+        if has_gap() {
+            return Ok(false);
+        }
+        let Some(table) = self.rebuild_local_segment(number)? else {
+            return Ok(false);
+        };
+        let name = layout.format_name(Version::Two, number);
+        let result = store.upload_file(&name, &reader.directory.open_file(&name, OpenMode::Read)?);
+        reader.invalidate_cold_tables(number);
+        result?;
+        for version in reader.iter_versions(number).skip(1) {
+            store.remove_object(&layout.format_name(version, number))?;
+        }
+
+        let mut files = self.files.lock();
+        let segment = reader.open_local(Version::Two, number)?;
+        if has_gap() || segment.is_none_or(|segment| segment.get_table().entries != table.entries) {
+            return Ok(false);
+        }
+        self.raise_last_cold_slot(last_slot);
+        // The removal goes ahead on a full disk. After a crash the object is then adopted.
+        let result = self.save_changes(&mut files);
+        // If a power loss undoes a removal, the segment is uploaded again.
+        for version in reader.iter_versions(number) {
+            reader
+                .directory
+                .remove_file(&layout.format_name(version, number))?;
+        }
+        tracing::info!(segment = name, "moved an archive segment to the cold store");
+        result.map(|()| true)
+    }
+
+    pub(super) fn raise_last_cold_slot(&self, slot: Slot) {
+        let catalog = &mut self.state.lock().catalog;
+        catalog.is_changed |= slot > catalog.last_cold_slot;
+        catalog.last_cold_slot = catalog.last_cold_slot.max(slot);
+    }
+
+    /// Copies each slot that is not intact in the local version 2 file of segment `number` from the
+    /// other copies, and rewrites both tables. Returns the table if every slot is then intact.
+    pub(super) fn rebuild_local_segment(&self, number: u64) -> Result<Option<SlotTable>> {
+        let write_group = |blocks: Vec<FinalizedBlock>| {
+            let blocks: Vec<_> = blocks.iter().collect();
+            self.files
+                .lock()
+                .segments
+                .write_blocks(&self.staging, number, &blocks, false)
+        };
+        let slots = self.list_unreadable_local_slots(
+            number,
+            self.reader.layout.iter_slots(number, self.get_last_slot()),
+        )?;
+        let (mut group, mut group_bytes) = (Vec::new(), 0);
+        for slot in &slots {
+            let block = self.find_slot(*slot, Segment::read_block)?;
+            group_bytes += block
+                .as_ref()
+                .map_or(0, |block| block.block.get_byte_size());
+            group.extend(block);
+            if group_bytes >= COPY_GROUP_BYTES {
+                write_group(std::mem::take(&mut group))?;
+                group_bytes = 0;
+            }
+        }
+        let table = write_group(group)?;
+        // The copies are read back, because the file is about to replace their source.
+        Ok(self
+            .list_unreadable_local_slots(number, slots)?
+            .is_empty()
+            .then_some(table))
+    }
+
+    fn list_unreadable_local_slots(
+        &self,
+        number: u64,
+        slots: impl IntoIterator<Item = Slot>,
+    ) -> Result<Vec<Slot>> {
+        let (segment, mut unreadable) = (self.reader.open_local(Version::Two, number)?, Vec::new());
+        for slot in slots {
+            if segment
+                .as_ref()
+                .map_or(Ok(None), |segment| segment.read_record(slot))?
+                .is_none()
+            {
+                unreadable.push(slot);
+            }
+        }
+        Ok(unreadable)
+    }
+}

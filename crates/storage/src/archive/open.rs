@@ -1,0 +1,106 @@
+//! Opens the archive from its catalog, without listing the segments. Migrates a version 1 archive.
+
+use std::io;
+
+use delmora_types::{ChainLink, ChainState, Genesis};
+use parking_lot::Mutex;
+
+use super::catalog::{Catalog, CatalogFiles};
+use super::commit::encode_state;
+use super::layout::Layout;
+use super::writer::SegmentWriter;
+use super::{ARCHIVE_DIRECTORY, Archive, ArchiveReader, Files, State};
+use crate::data_directory::{Identity, LAYOUT_VERSION};
+use crate::error::WithPath;
+use crate::{ColdStore, Directory, Result};
+
+impl Archive {
+    /// Returns the archive in the data directory `root`, and the durable chain state.
+    /// `slots_per_segment` applies to a new archive.
+    pub fn open(
+        root: &Directory,
+        genesis: &Genesis,
+        slots_per_segment: u64,
+        cold_store: Option<ColdStore>,
+    ) -> Result<(Self, ChainState)> {
+        let (identity, directory) = (
+            Identity::load(root)?,
+            root.create_subdirectory(ARCHIVE_DIRECTORY)?,
+        );
+        let layout = Layout {
+            network_id: identity.network_id,
+            slots_per_segment,
+        };
+        let mut catalog_files = CatalogFiles::new(directory.clone(), layout);
+        let (catalog, chain_state) = match catalog_files.load_catalog()? {
+            // Until the identity has the new version, the earlier release may have added slots.
+            Some((catalog, bytes)) if identity.version == LAYOUT_VERSION => {
+                catalog_files.sync_loaded_catalog()?;
+                (
+                    catalog,
+                    decode_state(genesis, &bytes).with_path(directory.get_path())?,
+                )
+            }
+            _ => {
+                let (catalog, chain_state) =
+                    build_catalog(&directory, &layout, genesis, identity.version)?;
+                catalog_files.save_catalog(&catalog, &encode_state(&chain_state))?;
+                (catalog, chain_state)
+            }
+        };
+        if identity.version != LAYOUT_VERSION {
+            Identity {
+                version: LAYOUT_VERSION,
+                ..identity
+            }
+            .save(root)?;
+        }
+        let reader = ArchiveReader::new(root.clone(), layout, &catalog, cold_store)?;
+        let archive = Self {
+            files: Mutex::new(Files {
+                segments: SegmentWriter::new(directory, reader.layout),
+                catalog: catalog_files,
+                chain_state: encode_state(&chain_state),
+            }),
+            staging: Default::default(),
+            state: Mutex::new(State {
+                catalog,
+                ..State::default()
+            }),
+            reader,
+        };
+        Ok((archive, chain_state))
+    }
+}
+
+fn decode_state(genesis: &Genesis, bytes: &[u8]) -> io::Result<ChainState> {
+    ChainState::from_snapshot(genesis, borsh::from_slice(bytes)?).map_err(io::Error::other)
+}
+
+/// Returns the first catalog of a data directory whose identity has `version`.
+fn build_catalog(
+    directory: &Directory,
+    layout: &Layout,
+    genesis: &Genesis,
+    version: u32,
+) -> Result<(Catalog, ChainState)> {
+    if version == LAYOUT_VERSION {
+        if directory
+            .list_files()?
+            .iter()
+            .any(|name| name.ends_with(".segment"))
+        {
+            tracing::error!(directory = %directory.get_path().display(), "both catalog files are damaged or missing; syncing the state from peers");
+        }
+        return Ok((Catalog::new(layout), ChainState::from_genesis(genesis)));
+    }
+    let (catalog, mut links) = Catalog::from_version_1(directory, layout)?;
+    links.insert(0, ChainLink::from_genesis(genesis));
+    links.drain(
+        ..links
+            .len()
+            .saturating_sub(genesis.get_parameters().window as usize),
+    );
+    tracing::info!(last_slot = %catalog.last_slot, "migrating the data directory from version 1");
+    Ok((catalog, ChainState::from_version_1_links(genesis, links)))
+}

@@ -1,0 +1,183 @@
+//! Finds damage before a read does (`journal/archive.md`).
+//!
+//! Each tier has two passes, both from the newest slot down, so that they end although the chain
+//! grows. One reads only tables, and soon finds a lost, truncated or foreign file. The other reads
+//! every block at a limited rate.
+
+use std::collections::BTreeSet;
+
+use delmora_types::Slot;
+
+use super::segment::Segment;
+use super::{Archive, Tier};
+use crate::Result;
+
+const TABLES_PER_STEP: u64 = 4;
+/// Steps between two passes.
+const IDLE_STEP_COUNT: u64 = 60;
+/// The least that a slot counts toward the rate, by tier. It bounds the requests for small blocks.
+const MIN_SLOT_BYTES: [u64; 2] = [32 << 10, 256 << 10];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Depth {
+    Tables,
+    Blocks,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct ScrubPacing {
+    /// The cost that earlier steps spent beyond their budget.
+    debt: u64,
+}
+
+/// What the tables of all copies of a segment show.
+pub(super) struct TableReport {
+    /// Committed slots that no table lists.
+    pub missing_slots: BTreeSet<Slot>,
+    has_outdated_table: bool,
+    is_truncated: bool,
+}
+
+impl Archive {
+    /// Advances both passes over `tier`. On average a step reads `step_bytes` of blocks.
+    pub fn scrub_tier(&self, tier: Tier, step_bytes: u64) -> Result<()> {
+        if let Some(chain) = &self.reader.version_1_chain {
+            chain.save_hashes(&self.reader.directory, &self.reader.layout)?;
+        }
+        let result = self.check_suspect_segment(tier);
+        let result = result.and(self.advance_pass(tier, Depth::Tables, TABLES_PER_STEP));
+        result.and(self.advance_pass(tier, Depth::Blocks, step_bytes))
+    }
+
+    fn advance_pass(&self, tier: Tier, depth: Depth, budget: u64) -> Result<()> {
+        let (tier_index, depth_index) = (tier as usize, depth as usize);
+        let mut state = self.state.lock();
+        let mut cost = std::mem::take(&mut state.scrub_pacing[tier_index][depth_index].debt);
+        while cost < budget {
+            let catalog = &state.catalog;
+            let slot = match (catalog.scrub_slots[tier_index][depth_index], tier) {
+                (Slot(0), Tier::Local) => catalog.last_slot,
+                (Slot(0), Tier::Cold) => catalog.last_cold_slot,
+                (slot, _) => slot,
+            };
+            drop(state);
+            let (next_slot, slot_cost) = self.check_position(tier, depth, slot)?;
+            cost += slot_cost;
+            state = self.state.lock();
+            state.catalog.scrub_slots[tier_index][depth_index] = next_slot;
+            let is_finished = next_slot == Slot(0);
+            if depth == Depth::Blocks {
+                let status = match tier {
+                    Tier::Local => &mut state.status.local_scrub,
+                    Tier::Cold => &mut state.status.cold_scrub,
+                };
+                status.verified_slot_count += u64::from(slot_cost > 0);
+                status.pass_count += u64::from(is_finished);
+            }
+            if is_finished {
+                cost = budget.saturating_mul(IDLE_STEP_COUNT + 1);
+            }
+        }
+        state.scrub_pacing[tier_index][depth_index].debt = cost - budget;
+        Ok(())
+    }
+
+    /// Checks `slot` or its segment. Returns the next slot of the pass, or 0, and the cost.
+    fn check_position(&self, tier: Tier, depth: Depth, slot: Slot) -> Result<(Slot, u64)> {
+        if slot == Slot(0) || self.get_tier(slot) != tier {
+            return Ok((Slot(0), 0));
+        }
+        let gap = self.state.lock().catalog.gaps.find_range(slot);
+        let (first_slot, cost) = match (gap, depth) {
+            (Some(range), _) => (range.first, 0),
+            (None, Depth::Tables) => {
+                let number = self.reader.layout.get_segment_number(slot);
+                self.check_tables(number)?;
+                (self.reader.layout.get_first_slot(number), 1)
+            }
+            (None, Depth::Blocks) => {
+                let record = self.find_slot(slot, Segment::read_record)?;
+                let read_bytes = record.map_or(0, |record| record.get_batch_bytes());
+                (slot, read_bytes.max(MIN_SLOT_BYTES[tier as usize]))
+            }
+        };
+        Ok((first_slot.saturating_sub(1), cost))
+    }
+
+    /// Damage is rarely confined to one block, so the rest of its segment is checked at full speed.
+    fn check_suspect_segment(&self, tier: Tier) -> Result<()> {
+        let (layout, numbers) = (
+            &self.reader.layout,
+            self.state.lock().suspect_segments.clone(),
+        );
+        let is_in_tier = |number: &u64| self.get_tier(layout.get_first_slot(*number)) == tier;
+        if let Some(number) = numbers.into_iter().rfind(is_in_tier) {
+            self.check_tables(number)?;
+            for slot in layout.iter_slots(number, self.get_last_slot()).rev() {
+                self.find_slot(slot, Segment::read_record)?;
+            }
+            self.state.lock().suspect_segments.remove(&number);
+        }
+        Ok(())
+    }
+
+    fn check_tables(&self, number: u64) -> Result<()> {
+        let layout = &self.reader.layout;
+        let read_report = || -> Result<TableReport> {
+            // A slot that is restored during the read need not be in the tables.
+            let gaps = self.state.lock().catalog.gaps.clone();
+            self.reader.invalidate_cold_tables(number);
+            let mut report =
+                self.read_tables(number, self.get_tier(layout.get_first_slot(number)))?;
+            report
+                .missing_slots
+                .retain(|slot| gaps.find_range(*slot).is_none());
+            Ok(report)
+        };
+        let mut report = read_report()?;
+        if !report.missing_slots.is_empty() {
+            // The first attempt can overlap the move of the segment.
+            report = read_report()?;
+        }
+        self.record_damage(report.missing_slots);
+        if report.is_truncated {
+            self.state.lock().suspect_segments.insert(number);
+        }
+        // Each commit rewrites both tables of the newest segment.
+        if report.has_outdated_table && layout.get_last_slot(number) <= self.get_last_slot() {
+            self.rebuild_local_segment(number)?;
+        }
+        Ok(())
+    }
+
+    /// Reads the tables of segment `number` through `max_tier`, until they list every slot.
+    pub(super) fn read_tables(&self, number: u64, max_tier: Tier) -> Result<TableReport> {
+        let mut report = TableReport {
+            missing_slots: self
+                .reader
+                .layout
+                .iter_slots(number, self.get_last_slot())
+                .collect(),
+            has_outdated_table: false,
+            is_truncated: false,
+        };
+        let mut copies = self.reader.iter_copies(number, max_tier);
+        while !report.missing_slots.is_empty()
+            && let Some(segment) = copies.next().transpose()?
+        {
+            if !self.reader.is_in_chain(&segment)? {
+                continue;
+            }
+            let entries = &segment.get_table().entries;
+            let slots = report
+                .missing_slots
+                .extract_if(.., |slot| entries.contains_key(slot));
+            if let Some(slot) = slots.max_by_key(|slot| entries[slot].summary.offset) {
+                report.has_outdated_table |= segment.has_outdated_table();
+                report.is_truncated |=
+                    !self.is_in_gap(slot) && segment.read_summary(slot)?.is_none();
+            }
+        }
+        Ok(report)
+    }
+}

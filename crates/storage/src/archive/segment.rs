@@ -1,0 +1,133 @@
+//! Checksummed reads of one copy of a segment. `None` means that the data is damaged or missing.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use delmora_types::{FinalizedBlock, Slot};
+
+use super::layout::{Layout, Version};
+use super::record::{Body, Record, SlotSummary};
+use super::table::{SlotTable, StoredTable, TableEntry, get_table_bytes};
+use super::version_1;
+use crate::{ColdStore, Directory, File, OpenMode, Result};
+
+#[derive(Clone)]
+pub(super) enum Source {
+    Local(Arc<File>),
+    Cold(ColdStore, String),
+}
+
+impl Source {
+    fn read_range(&self, offset: u64, end_offset: u64) -> Result<Bytes> {
+        let length = (end_offset - offset) as usize;
+        match self {
+            Self::Local(file) => file.read_at(offset, length),
+            Self::Cold(store, name) => store.read_range(name, offset, length),
+        }
+    }
+
+    pub fn read_table(
+        &self,
+        layout: &Layout,
+        version: Version,
+        number: u64,
+    ) -> Result<Option<StoredTable>> {
+        let bytes = self.read_range(0, 2 * get_table_bytes(layout, version) as u64)?;
+        Ok(StoredTable::decode(
+            layout,
+            version,
+            &layout.format_name(version, number),
+            &bytes,
+        ))
+    }
+}
+
+/// A file or an object with a valid slot table.
+#[derive(Clone)]
+pub(super) struct Segment {
+    source: Source,
+    stored: Arc<StoredTable>,
+}
+
+fn decode_summary(entry: &TableEntry, bytes: &[u8]) -> Option<SlotSummary> {
+    match entry.version_1_link {
+        Some(link) => version_1::decode_summary(link, bytes),
+        None => borsh::from_slice(bytes).ok(),
+    }
+}
+
+fn decode_record(entry: &TableEntry, bytes: &Bytes) -> Option<(SlotSummary, Body)> {
+    let body = entry.body.select_bytes(entry.body.offset, bytes)?;
+    let summary = entry.summary.select_bytes(entry.body.offset, bytes)?;
+    let body = match entry.version_1_link {
+        Some(_) => version_1::decode_body(&body, &summary),
+        None => borsh::from_slice(&body).ok(),
+    };
+    decode_summary(entry, &summary).zip(body)
+}
+
+impl Segment {
+    pub fn open(
+        source: Source,
+        layout: &Layout,
+        version: Version,
+        number: u64,
+    ) -> Result<Option<Self>> {
+        let stored = source.read_table(layout, version, number)?.map(Arc::new);
+        Ok(stored.map(|stored| Self { source, stored }))
+    }
+
+    pub fn open_local(
+        directory: &Directory,
+        layout: &Layout,
+        version: Version,
+        number: u64,
+    ) -> Result<Option<Self>> {
+        match directory.find_file(&layout.format_name(version, number), OpenMode::Read)? {
+            Some(file) => Self::open(Source::Local(Arc::new(file)), layout, version, number),
+            None => Ok(None),
+        }
+    }
+
+    pub fn get_table(&self) -> &SlotTable {
+        &self.stored.table
+    }
+
+    pub fn has_outdated_table(&self) -> bool {
+        self.stored.outdated_copy.is_some()
+    }
+
+    pub fn read_summary(&self, slot: Slot) -> Result<Option<SlotSummary>> {
+        let Some(entry @ TableEntry { summary, .. }) = self.get_table().entries.get(&slot) else {
+            return Ok(None);
+        };
+        let bytes = self
+            .source
+            .read_range(summary.offset, summary.get_end_offset())?;
+        let bytes = summary.select_bytes(summary.offset, &bytes);
+        Ok(bytes.and_then(|bytes| decode_summary(entry, &bytes)))
+    }
+
+    pub fn read_record(&self, slot: Slot) -> Result<Option<Record>> {
+        let Some(entry) = self.get_table().entries.get(&slot) else {
+            return Ok(None);
+        };
+        let bytes = self
+            .source
+            .read_range(entry.body.offset, entry.summary.get_end_offset())?;
+        let Some((summary, body)) = decode_record(entry, &bytes) else {
+            return Ok(None);
+        };
+        let mut spans = Vec::new();
+        for (offset, end_offset) in body.merge_extents() {
+            spans.push((offset, self.source.read_range(offset, end_offset)?));
+        }
+        Ok(Record::assemble(summary, body, &spans))
+    }
+
+    pub fn read_block(&self, slot: Slot) -> Result<Option<FinalizedBlock>> {
+        Ok(self
+            .read_record(slot)?
+            .and_then(|record| record.decode_block()))
+    }
+}

@@ -1,0 +1,52 @@
+//! The health of a validator's storage, for metrics and readiness.
+
+use std::time::Duration;
+
+use delmora_types::Slot;
+
+use super::Archive;
+use crate::{ColdStore, ColdStoreStatus};
+
+/// The progress of the scrub of local files or of the cold store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ScrubStatus {
+    pub verified_slot_count: u64,
+    /// Completed passes over every block.
+    pub pass_count: u64,
+}
+
+/// See [`crate::LedgerReader::get_status`]. Counts of events start with the process.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StorageStatus {
+    /// How long the oldest unfinished operation in the data directory has run.
+    pub oldest_disk_operation_age: Duration,
+    /// The slots that the archive lacks now.
+    pub missing_slot_count: u64,
+    /// The slots that were found damaged or lost.
+    pub damaged_slot_count: u64,
+    /// The missing slots that peers supplied.
+    pub restored_slot_count: u64,
+    /// The missing slots that were found intact in this validator's own files or cold store.
+    pub adopted_slot_count: u64,
+    /// The last slot that was moved to the cold store, or 0.
+    pub last_cold_slot: Slot,
+    /// The size of the local segments. It is measured only with a cold store.
+    pub local_segment_bytes: u64,
+    pub local_scrub: ScrubStatus,
+    pub cold_scrub: ScrubStatus,
+    /// `None` without a cold store.
+    pub cold_store: Option<ColdStoreStatus>,
+}
+
+impl Archive {
+    pub fn get_status(&self) -> StorageStatus {
+        let state = self.state.lock();
+        StorageStatus {
+            oldest_disk_operation_age: self.reader.directory.get_oldest_operation_age(),
+            missing_slot_count: state.catalog.gaps.count_slots(),
+            last_cold_slot: state.catalog.last_cold_slot,
+            cold_store: self.reader.cold_store.as_ref().map(ColdStore::get_status),
+            ..state.status
+        }
+    }
+}

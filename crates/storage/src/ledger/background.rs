@@ -1,0 +1,84 @@
+//! The ledger's background work, as steps. A validator runs each task on a thread of its own, so
+//! that one which waits for the cold store delays no other. A simulation interleaves them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use strum::VariantArray;
+
+use super::shared::Shared;
+use crate::Result;
+use crate::archive::Tier;
+use crate::error::WithPath;
+use crate::worker::Worker;
+
+/// A kind of step for [`super::Ledger::run_step`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "kebab-case")]
+pub enum BackgroundTask {
+    /// Makes the appended blocks durable.
+    ArchiveSync,
+    /// Fills gaps from this validator's own files and cold store.
+    ArchiveAdopt,
+    /// Moves segments to the cold store.
+    ArchiveEvict,
+    LocalScrub,
+    ColdScrub,
+    /// Flushes and merges the tables of the index.
+    IndexMaintain,
+    /// Fills gaps of the index from the archive.
+    IndexRefill,
+    /// Moves the index's history to the cold store.
+    IndexHistory,
+}
+
+impl BackgroundTask {
+    /// Returns the mean pause between two steps.
+    pub fn get_interval(self, sync_interval: Duration) -> Duration {
+        match self {
+            Self::ArchiveSync | Self::IndexMaintain | Self::IndexRefill => sync_interval,
+            Self::ArchiveAdopt | Self::LocalScrub | Self::ColdScrub => 2 * sync_interval,
+            Self::ArchiveEvict | Self::IndexHistory => 20 * sync_interval,
+        }
+    }
+
+    fn needs_cold_store(self) -> bool {
+        matches!(self, Self::ArchiveEvict | Self::ColdScrub)
+    }
+}
+
+pub(super) fn spawn_workers(shared: &Arc<Shared>) -> Result<Vec<Worker>> {
+    let spawn_worker = |&task: &BackgroundTask| {
+        let (interval, shared) = (
+            task.get_interval(shared.options.sync_interval),
+            shared.clone(),
+        );
+        Worker::spawn(task.into(), interval, move || shared.run_step(task))
+    };
+    (BackgroundTask::VARIANTS.iter())
+        .filter(|task| shared.archive.reader.cold_store.is_some() || !task.needs_cold_store())
+        .map(|task| spawn_worker(task).with_path(shared.data_directory.get_path()))
+        .collect()
+}
+
+impl Shared {
+    pub fn run_step(&self, task: BackgroundTask) -> Result<bool> {
+        let (archive, scrub_bytes) = (&self.archive, self.options.scrub_step_bytes);
+        match task {
+            BackgroundTask::ArchiveSync => _ = self.sync_archive()?,
+            BackgroundTask::ArchiveAdopt => {
+                archive.adopt_stored_blocks(|slot| self.find_chain_hash(slot))?
+            }
+            // A start replays the slots after the flushed one, which must not wait for the cold store.
+            BackgroundTask::ArchiveEvict => {
+                archive.evict_segments(self.index.get_flushed_slot())?
+            }
+            BackgroundTask::LocalScrub => archive.scrub_tier(Tier::Local, scrub_bytes)?,
+            BackgroundTask::ColdScrub => archive.scrub_tier(Tier::Cold, scrub_bytes)?,
+            BackgroundTask::IndexMaintain => return self.maintain_index(),
+            BackgroundTask::IndexRefill => return self.refill_index(),
+            BackgroundTask::IndexHistory => self.index.run_history_step()?,
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,169 @@
+//! The archive with a simulated cold store: bounded local files, repair of objects, and adoption.
+
+use delmora_storage::{BackgroundTask, DiskFault, Ledger, MemoryFileSystem, StorageError};
+use delmora_types::Slot;
+use strum::VariantArray;
+
+use crate::fixture::assert_corrupt;
+use crate::simulated::{
+    CHAIN, Machine, OTHER_CHAIN, TABLE_BYTES, get_object_name, get_segment_path, invert_byte,
+    list_block_gaps, read_file, run_tasks, scrub_ledger, write_file,
+};
+
+fn prepare_ledger(last_slot: u64) -> (Machine, MemoryFileSystem, Ledger) {
+    let machine = Machine::new(MemoryFileSystem::new(1), true);
+    let (cold_disk, ledger) = (
+        machine.cold_disk.clone().unwrap(),
+        machine.fill_ledger(last_slot),
+    );
+    (machine, cold_disk, ledger)
+}
+
+fn count_local_segments(machine: &Machine) -> usize {
+    let names = machine
+        .disk
+        .get_root()
+        .get_subdirectory("archive")
+        .list_files()
+        .unwrap();
+    names
+        .iter()
+        .filter(|name| name.ends_with(".segment"))
+        .count()
+}
+
+#[test]
+fn local_archive_does_not_grow_with_the_chain() {
+    let (machine, ..) = prepare_ledger(200);
+    let young_bytes = machine.disk.get_stored_bytes("archive");
+    let reader = machine.fill_ledger(1_000).get_reader();
+    assert_eq!(
+        (
+            count_local_segments(&machine),
+            machine.disk.get_stored_bytes("archive")
+        ),
+        (2, young_bytes)
+    );
+    assert!(!reader.is_slot_local(Slot(984)) && reader.is_slot_local(Slot(985)));
+    CHAIN.check_reader(&machine.open_ledger().unwrap().get_reader());
+}
+
+#[test]
+fn scrub_finds_each_kind_of_damage_and_the_object_is_rewritten() {
+    let other = Machine {
+        chain: &OTHER_CHAIN,
+        ..Machine::new(MemoryFileSystem::new(1), true)
+    };
+    other.fill_ledger(40);
+    let name = &get_object_name(9);
+    let check_damage = |expected: &[_], damage_disk: &dyn Fn(&MemoryFileSystem)| {
+        let (machine, cold_disk, ledger) = prepare_ledger(40);
+        damage_disk(&cold_disk);
+        assert_eq!(scrub_ledger(&ledger), expected);
+        for slot in expected.iter().cloned().flatten() {
+            assert_corrupt(ledger.get_reader().read_block(Slot(slot)), slot);
+        }
+        machine.repair_ledger(&ledger);
+        assert_eq!(count_local_segments(&machine), 2);
+        let object = read_file(&cold_disk, name);
+        assert!(object[..TABLE_BYTES] == object[TABLE_BYTES..2 * TABLE_BYTES]);
+    };
+    check_damage(&[9..=9], &|disk| {
+        invert_byte(disk, name, 2 * TABLE_BYTES + 100)
+    });
+    check_damage(&[], &|disk| invert_byte(disk, name, 100));
+    check_damage(&[9..=16], &|disk| {
+        assert!(disk.inject_fault(DiskFault::DeletedFile, name))
+    });
+    check_damage(&[9..=16], &|disk| {
+        write_file(disk, name, &read_file(disk, &get_object_name(1)))
+    });
+    check_damage(&[9..=16], &|disk| {
+        write_file(
+            disk,
+            name,
+            &read_file(other.cold_disk.as_ref().unwrap(), name),
+        )
+    });
+}
+
+#[test]
+fn damaged_local_segment_is_uploaded_only_after_its_repair() {
+    let (machine, cold_disk, mut ledger) = prepare_ledger(8);
+    invert_byte(&machine.disk, &get_segment_path(1), 2 * TABLE_BYTES + 100);
+    CHAIN.append_through(&mut ledger, 80).unwrap();
+    run_tasks(&ledger, 2);
+    assert_eq!(
+        (
+            cold_disk.get_stored_bytes(&get_object_name(1)),
+            count_local_segments(&machine)
+        ),
+        (0, 3)
+    );
+    machine.repair_ledger(&ledger);
+    assert_eq!(count_local_segments(&machine), 2);
+}
+
+#[test]
+fn upload_that_the_store_loses_keeps_the_local_segment() {
+    let (machine, cold_disk, mut ledger) = prepare_ledger(8);
+    CHAIN.append_through(&mut ledger, 80).unwrap();
+    ledger.sync_archive().unwrap();
+    cold_disk.inject_fault(DiskFault::LostWrite, "");
+    ledger.run_step(BackgroundTask::ArchiveEvict).unwrap_err();
+    assert_eq!(count_local_segments(&machine), 10);
+    assert!(
+        ledger
+            .get_reader()
+            .get_status()
+            .cold_store
+            .unwrap()
+            .error
+            .unwrap()
+            .contains("differs")
+    );
+    assert_eq!(scrub_ledger(&ledger), []);
+}
+
+#[test]
+fn outage_is_reported_is_no_damage_and_delays_no_local_repair() {
+    let (machine, cold_disk, _) = prepare_ledger(40);
+    cold_disk.fail_after_operations(Some(0));
+    let ledger = machine.open_ledger().unwrap();
+    let reader = ledger.get_reader();
+    assert!(matches!(
+        reader.read_block(Slot(1)),
+        Err(StorageError::ColdStore { .. })
+    ));
+    invert_byte(&machine.disk, &get_segment_path(25), 2 * TABLE_BYTES + 100);
+    BackgroundTask::VARIANTS
+        .iter()
+        .for_each(|task| drop(ledger.run_step(*task)));
+    assert_eq!(list_block_gaps(&reader), [25..=25]);
+    CHAIN.serve_gaps(&reader).unwrap();
+    reader.read_block(Slot(25)).unwrap();
+    assert!(reader.get_status().cold_store.unwrap().error.is_some());
+
+    cold_disk.fail_after_operations(None);
+    assert_eq!(scrub_ledger(&ledger), []);
+    assert_eq!(reader.get_status().cold_store.unwrap().error, None);
+}
+
+#[test]
+fn empty_disk_adopts_its_cold_store() {
+    let (mut machine, cold_disk, _) = prepare_ledger(800);
+    let object = read_file(&cold_disk, &get_object_name(401));
+    cold_disk.inject_fault(DiskFault::DeletedFile, &get_object_name(81));
+    machine.disk = MemoryFileSystem::new(2);
+    let mut ledger = machine.open_ledger().unwrap();
+    CHAIN.install_state(&mut ledger, 810).unwrap();
+    machine.repair_ledger(&ledger);
+    // Peers supply the 25 slots that were never uploaded and the lost segment, three at a time.
+    let status = ledger.get_reader().get_status();
+    assert_eq!(
+        (status.restored_slot_count, status.adopted_slot_count),
+        (27 + 9, 809 - 36)
+    );
+    assert!(read_file(&cold_disk, &get_object_name(401)) == object);
+    assert_eq!(count_local_segments(&machine), 2);
+}
