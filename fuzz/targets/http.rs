@@ -59,6 +59,18 @@ impl Backend for HaltedBackend {
         Ok(keys.iter().map(find_entry).collect())
     }
 
+    fn look_up_history(
+        &self,
+        queries: &[HistoryQuery],
+    ) -> Result<Vec<HistoryAnswer>, BackendError> {
+        Ok(vec![HistoryAnswer::Indeterminate; queries.len()])
+    }
+
+    fn get_chain_state(&self) -> Arc<ChainState> {
+        let executed = ChainState::from_genesis(&NETWORK.genesis).replay_block(&BLOCK);
+        Arc::new(executed.unwrap().state)
+    }
+
     fn read_block(&self, slot: Slot) -> Result<Arc<FinalizedBlock>, BackendError> {
         assert_eq!(slot, BLOCK.link.slot, "read of an unpublished block");
         Ok(BLOCK.clone())
@@ -82,7 +94,6 @@ static SERVER: LazyLock<(Runtime, std::net::SocketAddr)> = LazyLock::new(|| {
             verifier,
             backend,
             Limits::default(),
-            BLOCK.link.slot,
         );
         api.set_ready();
         let config = Config {

@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use delmora_types::api::Status;
 use delmora_types::{
-    Assertion, Checkpoint, FinalizedBlock, IndexEntry, SignatureSet, Slot, Transfer, TransferKey,
+    Assertion, ChainState, Checkpoint, FinalizedBlock, HistoryAnswer, HistoryQuery, IndexEntry,
+    SignatureSet, Slot, SlotSummary, Transfer, TransferKey,
 };
 use tokio::sync::oneshot;
 
 /// A storage failure. The API logs it and answers with a retryable error.
 pub type BackendError = Box<dyn std::error::Error + Send + Sync>;
 
-/// What the API needs from the validator. Only [`Backend::read_block`] may block for long.
+/// What the API needs from the validator. Only the methods `look_up_*` and `read_*` may block; they
+/// are called on blocking threads.
 pub trait Backend: Send + Sync + 'static {
     /// Returns the body of `GET /v1/status`.
     fn get_status(&self) -> Status;
@@ -40,20 +42,36 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Returns the index entry of each key, in order. The result must reflect every block that was
     /// passed to [`crate::Api::publish_block`], and may reflect later finalized blocks.
-    ///
-    /// Small submissions call this on an I/O thread.
+    /// An entry whose retention has ended may be omitted.
     fn look_up_transfers(
         &self,
         keys: &[TransferKey],
     ) -> Result<Vec<Option<IndexEntry>>, BackendError>;
 
-    /// Returns whether a read of a published `slot` avoids the cold store. Called on the blocking
-    /// thread pool.
+    /// Like [`Self::look_up_transfers`], but returns `None` instead of doing I/O or failing.
+    fn find_cached_entries(&self, _keys: &[TransferKey]) -> Option<Vec<Option<IndexEntry>>> {
+        None
+    }
+
+    /// Answers from the index and from the entries that have left it, in order.
+    fn look_up_history(&self, queries: &[HistoryQuery])
+    -> Result<Vec<HistoryAnswer>, BackendError>;
+
+    /// Returns the state after the last executed block, which later lookups reflect. That block
+    /// need not be published yet.
+    fn get_chain_state(&self) -> Arc<ChainState>;
+
+    /// Returns whether a read of a published `slot` avoids the cold store.
     fn is_slot_local(&self, _slot: Slot) -> bool {
         true
     }
 
-    /// Reads a published block. Called on the blocking thread pool.
+    /// Reads a published block without its batches.
+    fn read_summary(&self, slot: Slot) -> Result<SlotSummary, BackendError> {
+        Ok(SlotSummary::from(&*self.read_block(slot)?))
+    }
+
+    /// Reads a published block.
     fn read_block(&self, slot: Slot) -> Result<Arc<FinalizedBlock>, BackendError>;
 
     /// Asks all validators to check and sign `assertion` (R9). The result has `f + 1` signatures.

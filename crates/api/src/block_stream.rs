@@ -53,33 +53,34 @@ pub(crate) async fn encode_block(
     slot: Slot,
     format: Format,
 ) -> Result<EncodedBlock, ApiError> {
-    let encode = |block: Arc<FinalizedBlock>| {
-        caller.run_job(WorkClass::Query, move || match format {
-            Format::Json => encode_json_line(&*block),
-            Format::Binary => BlockStreamItem::Block(Arc::unwrap_or_clone(block))
-                .encode()
-                .into(),
-        })
+    let encode = move |block: Arc<FinalizedBlock>| match format {
+        Format::Json => encode_json_line(&*block),
+        Format::Binary => BlockStreamItem::Block(Arc::unwrap_or_clone(block))
+            .encode()
+            .into(),
     };
     let (bytes, bound) = if let Some(recent) = state.chain.get_recent_block(slot) {
-        let cell = match format {
-            Format::Json => &recent.json_line,
-            Format::Binary => &recent.binary_frame,
+        let cached = recent.encodings[format as usize].get().cloned();
+        let job = move || {
+            let encoding = &recent.encodings[format as usize];
+            encoding
+                .get_or_init(|| encode(recent.block.clone()))
+                .clone()
         };
-        let bytes = cell
-            .get_or_try_init(|| encode(recent.block.clone()))
-            .await?;
-        (bytes.clone(), None)
+        match cached {
+            Some(bytes) => (bytes, None),
+            None => (caller.run_job(WorkClass::Tip, job).await?, None),
+        }
     } else {
-        let class = match state.chain.is_slot_local(caller, slot).await? {
-            true => WorkClass::LocalBlock,
-            false => WorkClass::ColdBlock,
-        };
-        let permit = caller.connection.jobs.acquire_permit(class).await?;
-        let bytes: Bytes = encode(state.chain.load_block(caller, slot).await?).await?;
+        let encoding = state
+            .chain
+            .process_block(caller, slot, WorkClass::Query, encode);
+        let (bytes, permit) = encoding.await?;
         let reservation = caller.connection.memory.start_reservation();
-        let charge = reservation.add_bytes(bytes.len(), Priority::Cache);
-        (bytes, Some(charge.and(Ok(reservation)).or(Err(permit))))
+        match reservation.add_bytes(bytes.len(), Priority::Cache) {
+            Ok(()) => (bytes, Some(Ok(reservation))),
+            Err(_) => (bytes, permit.map(Err)),
+        }
     };
     Ok(EncodedBlock {
         slot,
@@ -186,7 +187,7 @@ impl BlockWriter {
         let chain = &self.state.chain;
         for slot in (range.from.0..=range.to.map_or(u64::MAX, |to| to.0)).map(Slot) {
             chain.wait_for_slot(slot).await;
-            let summary = chain.load_summary(&self.caller, slot).await?;
+            let summary = chain.load_block_summary(&self.caller, slot).await?;
             self.body.write_all(&encode_json_line(&summary)).await;
         }
         Ok(())

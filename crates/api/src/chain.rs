@@ -1,19 +1,19 @@
 //! Read access to the published chain: its tip, cached blocks and recent summaries.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use delmora_types::api::BlockSummary;
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{FinalizedBlock, Slot};
+use delmora_types::{FinalizedBlock, Slot, SlotSummary};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::watch;
 
-use crate::Backend;
+use crate::backend::{Backend, BackendError};
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
-use crate::isolation::scheduler::WorkClass;
+use crate::isolation::scheduler::{Permit, WorkClass};
 
 /// About 2.5 s of the reference load, which covers the retries of a client failover.
 const RECENT_BLOCK_BYTES: usize = 8 << 20;
@@ -26,8 +26,8 @@ const RECENT_SUMMARY_COUNT: usize = 256;
 /// A block with its encodings, which are built on first use and shared by all readers.
 pub(crate) struct RecentBlock {
     pub block: Arc<FinalizedBlock>,
-    pub json_line: OnceCell<Bytes>,
-    pub binary_frame: OnceCell<Bytes>,
+    /// By [`crate::format::Format`].
+    pub encodings: [OnceLock<Bytes>; 2],
 }
 
 /// A FIFO cache bounded in bytes. It always keeps its newest entry.
@@ -69,7 +69,7 @@ pub(crate) struct Chain {
     finalized_slot: watch::Sender<Slot>,
     recent_blocks: Mutex<BlockCache<RecentBlock>>,
     archived_blocks: Mutex<BlockCache<FinalizedBlock>>,
-    recent_summaries: Mutex<VecDeque<BlockSummary>>,
+    recent_summaries: Mutex<VecDeque<(BlockSummary, Arc<SlotSummary>)>>,
 }
 
 impl Chain {
@@ -85,16 +85,17 @@ impl Chain {
 
     pub fn append_block(&self, block: Arc<FinalizedBlock>) {
         let slot = block.link.slot;
-        assert_eq!(
-            slot,
-            self.get_finalized_slot().next(),
+        assert!(
+            slot > self.get_finalized_slot(),
             "blocks must be published in slot order"
         );
-        let now_ms = Some(get_unix_time_ms());
+        let summary = (
+            BlockSummary::new(&block, Some(get_unix_time_ms())),
+            Arc::new(SlotSummary::from(&*block)),
+        );
         let recent = Arc::new(RecentBlock {
             block: block.clone(),
-            json_line: OnceCell::new(),
-            binary_frame: OnceCell::new(),
+            encodings: Default::default(),
         });
         self.recent_blocks.lock().insert_entry(&block, recent);
         // The summary and the slot change under one lock, so the status never precedes the block.
@@ -102,12 +103,12 @@ impl Chain {
         if summaries.len() == RECENT_SUMMARY_COUNT {
             summaries.pop_front();
         }
-        summaries.push_back(BlockSummary::new(&block, now_ms));
+        summaries.push_back(summary);
         self.finalized_slot.send_replace(slot);
     }
 
     pub fn get_latest_summary(&self) -> Option<BlockSummary> {
-        self.recent_summaries.lock().back().copied()
+        self.recent_summaries.lock().back().map(|summary| summary.0)
     }
 
     pub fn get_finalized_slot(&self) -> Slot {
@@ -115,6 +116,9 @@ impl Chain {
     }
 
     pub async fn wait_for_slot(&self, slot: Slot) {
+        if self.get_finalized_slot() >= slot {
+            return;
+        }
         let mut receiver = self.finalized_slot.subscribe();
         // `wait_for` fails only without a sender, and `self` owns the sender.
         let _ = receiver.wait_for(|finalized| *finalized >= slot).await;
@@ -124,59 +128,105 @@ impl Chain {
         self.recent_blocks.lock().get_entry(slot)
     }
 
-    /// Returns whether a read of a published `slot` avoids the cold store.
-    pub async fn is_slot_local(&self, caller: &Caller, slot: Slot) -> Result<bool, ApiError> {
-        let backend = self.backend.clone();
-        caller
-            .run_job(WorkClass::Archive, move || backend.is_slot_local(slot))
-            .await
+    fn get_recent_summaries(&self, slot: Slot) -> Option<(BlockSummary, Arc<SlotSummary>)> {
+        let summaries = self.recent_summaries.lock();
+        summaries
+            .iter()
+            .rfind(|summary| summary.0.slot == slot)
+            .cloned()
     }
 
-    /// Returns the block of a published `slot`, from memory or from the backend.
-    pub async fn load_block(
+    /// Runs `read` on the threads of the store that holds `slot`.
+    async fn read_slot<T: Send + 'static>(
         &self,
         caller: &Caller,
         slot: Slot,
-    ) -> Result<Arc<FinalizedBlock>, ApiError> {
-        if let Some(recent) = self.get_recent_block(slot) {
-            return Ok(recent.block.clone());
-        }
-        if let Some(block) = self.archived_blocks.lock().get_entry(slot) {
-            return Ok(block);
-        }
+        read: fn(&dyn Backend, Slot) -> Result<T, BackendError>,
+    ) -> Result<T, ApiError> {
+        // The slot can move to the cold store while the job waits.
         let backend = self.backend.clone();
-        let read_local = move || {
-            backend
-                .is_slot_local(slot)
-                .then(|| backend.read_block(slot))
-        };
+        let read_local = move || backend.is_slot_local(slot).then(|| read(&*backend, slot));
         let result = match caller.run_job(WorkClass::Archive, read_local).await? {
             Some(result) => result,
             None => {
                 let backend = self.backend.clone();
-                let read_cold = move || backend.read_block(slot);
-                caller.run_job(WorkClass::ColdStore, read_cold).await?
+                caller
+                    .run_job(WorkClass::ColdStore, move || read(&*backend, slot))
+                    .await?
             }
         };
-        let block = result
-            .map_err(|cause| ApiError::storage_failure(&format!("read slot {slot}"), cause))?;
+        result.map_err(|cause| {
+            let operation = format!("read slot {slot}, which is unreachable or not restored yet");
+            ApiError::storage_failure(&operation, cause)
+        })
+    }
+
+    /// Runs `job` on the block of a published `slot`. A block that is not recent is read under the
+    /// returned permit, which bounds the number of such blocks in memory.
+    pub async fn process_block<T: Send + 'static>(
+        &self,
+        caller: &Caller,
+        slot: Slot,
+        class: WorkClass,
+        job: impl FnOnce(Arc<FinalizedBlock>) -> T + Send + 'static,
+    ) -> Result<(T, Option<Permit>), ApiError> {
+        let (block, permit) = match self.get_recent_block(slot) {
+            Some(recent) => (recent.block.clone(), None),
+            None => {
+                let permit_class = match self.backend.is_slot_local(slot) {
+                    true => WorkClass::LocalBlock,
+                    false => WorkClass::ColdBlock,
+                };
+                let permit = caller.connection.jobs.acquire_permit(permit_class).await?;
+                (self.load_archived_block(caller, slot).await?, Some(permit))
+            }
+        };
+        caller.run_job(class, move || (job(block), permit)).await
+    }
+
+    async fn load_archived_block(
+        &self,
+        caller: &Caller,
+        slot: Slot,
+    ) -> Result<Arc<FinalizedBlock>, ApiError> {
+        if let Some(block) = self.archived_blocks.lock().get_entry(slot) {
+            return Ok(block);
+        }
+        let block = self
+            .read_slot(caller, slot, |backend, slot| backend.read_block(slot))
+            .await?;
         self.archived_blocks
             .lock()
             .insert_entry(&block, block.clone());
         Ok(block)
     }
 
-    /// Returns the summary of a published `slot`.
-    pub async fn load_summary(
+    /// Returns a published `slot` without its batches.
+    pub async fn load_slot_summary(
+        &self,
+        caller: &Caller,
+        slot: Slot,
+    ) -> Result<Arc<SlotSummary>, ApiError> {
+        if let Some((_, summary)) = self.get_recent_summaries(slot) {
+            return Ok(summary);
+        }
+        let reading = self.read_slot(caller, slot, |backend, slot| backend.read_summary(slot));
+        reading.await.map(Arc::new)
+    }
+
+    /// Returns the sizes and counts of a published `slot`.
+    pub async fn load_block_summary(
         &self,
         caller: &Caller,
         slot: Slot,
     ) -> Result<BlockSummary, ApiError> {
-        let is_requested = |summary: &&BlockSummary| summary.slot == slot;
-        if let Some(summary) = self.recent_summaries.lock().iter().rfind(is_requested) {
-            return Ok(*summary);
+        if let Some((summary, _)) = self.get_recent_summaries(slot) {
+            return Ok(summary);
         }
-        let block = self.load_block(caller, slot).await?;
-        Ok(BlockSummary::new(&block, None))
+        let job = |block: Arc<FinalizedBlock>| BlockSummary::new(&block, None);
+        Ok(self
+            .process_block(caller, slot, WorkClass::Query, job)
+            .await?
+            .0)
     }
 }

@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use delmora_types::api::{PROBLEM_CONTENT_TYPE, Problem};
 
 /// A refusal of a whole request.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("{detail}")]
 pub(crate) struct ApiError {
     status: StatusCode,

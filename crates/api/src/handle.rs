@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use delmora_types::{ExecutionCertificate, FinalizedBlock, Genesis, Slot, Transfer, Verifier};
+use delmora_types::{ExecutionCertificate, FinalizedBlock, Genesis, Transfer, Verifier};
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 
 use crate::chain::Chain;
 use crate::metrics::Metrics;
-use crate::pending::PendingTable;
-use crate::quota::Quota;
 use crate::state::State;
-use crate::{Backend, BackendError, Limits, admission};
+use crate::transfers::admission::Admitter;
+use crate::transfers::pending::PendingTable;
+use crate::{Backend, BackendError, Limits};
 
 /// The runtime's handle to the API. Cheap to clone, and usable from any thread.
 #[derive(Clone)]
@@ -21,30 +21,24 @@ pub struct Api {
 }
 
 impl Api {
-    /// Creates the API of a validator whose index and archive hold the slots through
-    /// `finalized_slot`. Transfer and block endpoints answer 503 until [`Api::set_ready`].
+    /// Creates the API of a validator that has published the slots through its backend's chain
+    /// state. Transfer and block endpoints answer 503 until [`Api::set_ready`].
     pub fn new(
         genesis: Genesis,
         verifier: Arc<dyn Verifier>,
         backend: Arc<dyn Backend>,
         limits: Limits,
-        finalized_slot: Slot,
     ) -> Self {
         let metrics = Metrics::new();
-        let quota = Quota::new(&limits, genesis.get_members().len());
+        let tip = backend.get_chain_state();
+        let pending = PendingTable::new(&limits, &tip, metrics.pending_bytes.clone());
         let state = State {
-            chain: Chain::new(backend.clone(), finalized_slot),
-            slot_proofs: Default::default(),
-            pending: PendingTable::new(
-                quota,
-                genesis.get_parameters().clone(),
-                finalized_slot,
-                metrics.pending_bytes.clone(),
-            ),
+            chain: Chain::new(backend.clone(), tip.get_link().slot),
+            proof_cache: Default::default(),
+            admitter: Admitter::new(pending, verifier, backend.clone()),
             shutdown: CancellationToken::new(),
             is_ready: AtomicBool::new(false),
             genesis,
-            verifier,
             backend,
             limits,
             metrics,
@@ -61,7 +55,7 @@ impl Api {
 
     /// Records the transfers recovered from the WAL as pending, without submitting them.
     pub fn restore_pending(&self, transfers: &[Transfer]) -> Result<(), BackendError> {
-        admission::restore_transfers(&self.state, transfers)
+        self.state.admitter.restore_transfers(transfers)
     }
 
     /// Opens the transfer and block endpoints. Call it when the rejoin (R6.1) is done.
@@ -71,15 +65,20 @@ impl Api {
 
     /// Completes the receipts of a decided block, which need not be published yet.
     pub fn publish_execution_certificate(&self, certificate: ExecutionCertificate) {
-        self.state.slot_proofs.insert_certificate(certificate);
+        self.state.proof_cache.insert_certificate(certificate);
     }
 
     /// Makes `block` readable and answers the requests that wait for its transfers.
     ///
-    /// Call it once per slot, in slot order, after the index and the archive hold the block.
+    /// Call it in slot order, after the index and the archive hold the block. Only a state sync may
+    /// skip slots.
     pub fn publish_block(&self, block: Arc<FinalizedBlock>) {
         // In this order, a transfer that has left the pending table has a readable block.
         self.state.chain.append_block(block.clone());
-        self.state.pending.resolve_block(&block);
+        let (backend, pending) = (&self.state.backend, &self.state.admitter.pending);
+        let early_transfers = pending.resolve_block(&block, &backend.get_chain_state());
+        if !early_transfers.is_empty() {
+            backend.submit(early_transfers, tokio::sync::oneshot::channel().0);
+        }
     }
 }

@@ -4,7 +4,6 @@
 //! serves it with a [`Server`]. `docs/api.md` describes the endpoints.
 
 mod access;
-mod admission;
 mod backend;
 mod block_stream;
 mod body_writer;
@@ -17,14 +16,13 @@ mod isolation;
 mod limits;
 mod listener;
 mod metrics;
-mod pending;
+mod proof_cache;
 mod proofs;
-mod quota;
-mod receipts;
 mod routes;
 mod slot_proofs;
 mod state;
 mod tls;
+mod transfers;
 
 pub use backend::{Backend, BackendError};
 pub use config::{BindError, Config, TlsConfig};

@@ -25,14 +25,16 @@ const CLOSURE_REASONS: [&str; 7] = [
     "handshake_failed",
 ];
 const CLOSURE_LOG_INTERVAL: Duration = Duration::from_secs(10);
-/// Label values of the statuses that a submission can have, by discriminant.
-const STATUS_LABELS: [&str; 6] = [
+/// Label values of the statuses, by discriminant.
+const STATUS_LABELS: [&str; 8] = [
     "finalized",
     "conflict",
     "expired",
     "rejected",
     "pending",
     "overloaded",
+    "unknown",
+    "indeterminate",
 ];
 const LATENCY_BUCKETS_SECONDS: [f64; 14] = [
     0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.75, 0.9, 1.2, 1.5, 2.5, 5.0, 10.0, 30.0,
@@ -52,7 +54,7 @@ pub(crate) struct Metrics {
     closed_connections: Family<Label, Counter>,
     closure_log_times: Mutex<HashMap<&'static str, Instant>>,
     result_family: Family<Label, Counter>,
-    result_counters: [Counter; 6],
+    result_counters: [Counter; 8],
 }
 
 impl Metrics {

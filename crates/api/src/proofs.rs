@@ -10,7 +10,7 @@ use crate::state::State;
 
 /// How often a request that needs a newer checkpoint asks the backend.
 pub(crate) const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(25);
-/// Blocks per anchor proof in a stream. Each proof costs a block read, and the client must buffer
+/// Blocks per anchor proof in a stream. Each proof costs a read, and the client must buffer
 /// the blocks between two proofs.
 const ANCHOR_INTERVAL: u64 = 8;
 
@@ -23,10 +23,13 @@ async fn load_anchor_proof(
     let Some(anchoring_slot) = find_anchoring_slot(state, slot) else {
         return Ok(None);
     };
-    let finalized = state.chain.load_block(caller, anchoring_slot).await?;
+    let summary = state
+        .chain
+        .load_slot_summary(caller, anchoring_slot)
+        .await?;
     Ok(Some(ChainProof::Anchor {
-        header: *finalized.block.get_header(),
-        certificate: finalized.certificate.clone(),
+        header: summary.header,
+        certificate: summary.certificate.clone(),
     }))
 }
 

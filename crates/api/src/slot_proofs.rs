@@ -1,80 +1,70 @@
 //! The proof that all receipts of one slot share (R7).
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use delmora_types::{
-    Assertion, ChainProof, ChainStep, ExecutionCertificate, ExecutionProof, FinalizedBlock, Slot,
-    SlotCommitment, SlotProof,
+    Assertion, ChainProof, ExecutionProof, FinalizedBlock, Slot, SlotCommitment, SlotProof,
 };
-use parking_lot::Mutex;
-use tokio::sync::{OnceCell, SetOnce};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
+use crate::isolation::scheduler::WorkClass;
+use crate::proof_cache::{ProofEntry, SharedProof};
 use crate::proofs::{CHECKPOINT_POLL_INTERVAL, load_proof};
 use crate::state::State;
 
-/// Covers a window on each side of the tip. Older slots have an anchor.
-const CACHED_SLOT_COUNT: usize = 128;
+/// How long a request waits for execution votes or a checkpoint, which follow a block within a
+/// round trip unless the chain halts.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
-struct Entry {
-    certificate: SetOnce<ExecutionCertificate>,
-    proof: OnceCell<Arc<SlotProof>>,
-}
-
-/// The execution certificates and proofs of the highest slots.
-#[derive(Default)]
-pub(crate) struct SlotProofCache(Mutex<BTreeMap<Slot, Arc<Entry>>>);
-
-impl SlotProofCache {
-    fn get_entry(&self, slot: Slot) -> Arc<Entry> {
-        let mut entries = self.0.lock();
-        let entry = entries.entry(slot).or_default().clone();
-        if entries.len() > CACHED_SLOT_COUNT {
-            entries.pop_first();
-        }
-        entry
-    }
-
-    pub fn insert_certificate(&self, certificate: ExecutionCertificate) {
-        // An error means that the slot already has one.
-        let _ = self
-            .get_entry(certificate.slot)
-            .certificate
-            .set(certificate);
-    }
-}
-
-/// Returns the proof of a published `slot`. Near the tip it waits for one, without a timeout.
+/// Returns the proof of a published `slot`.
+///
+/// Requests race to build it, because one that waited for another would wait in the queues of the
+/// other's client.
 pub(crate) async fn load_slot_proof(
     state: &State,
     caller: &Caller,
     slot: Slot,
-) -> Result<Arc<SlotProof>, ApiError> {
-    let entry = state.slot_proofs.get_entry(slot);
-    let build_proof = async || {
-        let finalized = state.chain.load_block(caller, slot).await?;
-        let execution = match finalized.get_commitment() {
+) -> Result<SharedProof, ApiError> {
+    let entry = state.proof_cache.get_entry(slot);
+    if let Some(proof) = entry.proof.get() {
+        return Ok(proof.clone());
+    }
+    let build_proof = async {
+        let summary = state.chain.load_slot_summary(caller, slot).await?;
+        let execution = match summary.get_commitment() {
             Some(commitment) => {
                 wait_for_execution_proof(state, caller, &entry, slot, commitment).await?
             }
-            None => attest_outcomes(state, &finalized).await?,
+            None => attest_outcomes(state, caller, slot).await?,
         };
-        Ok(Arc::new(SlotProof::new(&finalized, execution)))
+        let value = Arc::new(SlotProof {
+            header: summary.header,
+            certificate: summary.certificate.clone(),
+            execution,
+        });
+        let byte_size = borsh::object_length(&value).expect("sequence lengths fit their prefixes");
+        let proof = SharedProof { value, byte_size };
+        let _ = entry.proof.set(proof.clone());
+        Ok(proof)
     };
-    entry.proof.get_or_try_init(build_proof).await.cloned()
+    tokio::select! {
+        biased;
+        proof = entry.proof.wait() => Ok(proof.clone()),
+        result = Box::pin(build_proof) => result,
+    }
 }
 
 async fn wait_for_execution_proof(
     state: &State,
     caller: &Caller,
-    entry: &Entry,
+    entry: &ProofEntry,
     slot: Slot,
     commitment: SlotCommitment,
 ) -> Result<ExecutionProof, ApiError> {
+    let deadline = Instant::now() + PROOF_TIMEOUT;
     let proof = loop {
         if let Some(certificate) = entry.certificate.get() {
             let signatures = certificate.signatures.clone();
@@ -86,13 +76,22 @@ async fn wait_for_execution_proof(
         if let Some(proof) = load_proof(state, caller, slot).await? {
             break Box::new(proof);
         }
+        if Instant::now() >= deadline {
+            let detail = format!("the execution of slot {slot} has no proof yet");
+            return Err(ApiError::service_unavailable(detail));
+        }
         let _ = timeout(CHECKPOINT_POLL_INTERVAL, entry.certificate.wait()).await;
     };
     let mut steps = Vec::new();
     if let ChainProof::Checkpoint(checkpoint) = &*proof {
-        for later_slot in slot.0 + 1..=checkpoint.slot.0 {
-            let later = state.chain.load_block(caller, Slot(later_slot)).await?;
-            steps.push(ChainStep::from(&*later));
+        for later_slot in (slot.0 + 1..=checkpoint.slot.0).map(Slot) {
+            steps.push(
+                state
+                    .chain
+                    .load_slot_summary(caller, later_slot)
+                    .await?
+                    .step,
+            );
         }
     }
     Ok(ExecutionProof::Chain {
@@ -104,9 +103,17 @@ async fn wait_for_execution_proof(
 
 async fn attest_outcomes(
     state: &State,
-    finalized: &FinalizedBlock,
+    caller: &Caller,
+    slot: Slot,
 ) -> Result<ExecutionProof, ApiError> {
-    let (slot, outcomes_root) = (finalized.link.slot, finalized.compute_outcomes_root());
+    let _permit = (caller.connection.jobs)
+        .acquire_permit(WorkClass::Attestation)
+        .await?;
+    let job = |finalized: Arc<FinalizedBlock>| finalized.compute_outcomes_root();
+    let (outcomes_root, _) = state
+        .chain
+        .process_block(caller, slot, WorkClass::Query, job)
+        .await?;
     let request = state.backend.request_attestations(Assertion::Outcomes {
         slot,
         outcomes_root,

@@ -3,25 +3,24 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use delmora_types::Genesis;
 use delmora_types::api::{Status, ValidatorState};
-use delmora_types::{Genesis, Verifier};
 use tokio_util::sync::CancellationToken;
 
 use crate::chain::Chain;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
-use crate::pending::PendingTable;
-use crate::slot_proofs::SlotProofCache;
+use crate::proof_cache::ProofCache;
+use crate::transfers::admission::Admitter;
 use crate::{Backend, Limits};
 
 pub(crate) struct State {
     pub genesis: Genesis,
-    pub verifier: Arc<dyn Verifier>,
     pub backend: Arc<dyn Backend>,
     pub limits: Limits,
     pub chain: Chain,
-    pub slot_proofs: SlotProofCache,
-    pub pending: PendingTable,
+    pub proof_cache: ProofCache,
+    pub admitter: Arc<Admitter>,
     pub metrics: Metrics,
     pub shutdown: CancellationToken,
     pub is_ready: AtomicBool,

@@ -45,7 +45,7 @@ impl From<LookupKey> for AbsenceClaim {
     fn from(LookupKey { key, expires_at_ms }: LookupKey) -> Self {
         Self {
             key,
-            expires_at_ms: expires_at_ms.unwrap_or(0),
+            expires_at_ms: expires_at_ms.unwrap_or(Self::UNKNOWN_EXPIRY),
         }
     }
 }
@@ -140,11 +140,9 @@ pub(crate) async fn request_results(
     keys: &[LookupKey],
     has_receipts: bool,
 ) -> Result<Vec<TransferResult>, RequestError> {
-    let body = LookupRequest {
-        keys: keys.iter().map(|key| key.key).collect(),
-    }
-    .encode();
-    let path = format!("/v1/lookups?receipts={has_receipts}");
+    let claims = Vec::from_iter(keys.iter().map(|key| AbsenceClaim::from(*key)));
+    let body = LookupRequest::encode_claims(&claims);
+    let path = format!("/v1/lookups?deadlines=true&receipts={has_receipts}");
     let response = pool.connections[endpoint]
         .post_binary(&path, body.into())
         .await?;

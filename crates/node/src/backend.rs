@@ -5,7 +5,8 @@ use std::sync::Arc;
 use delmora_api::{Backend, BackendError};
 use delmora_types::api::{PeerStatus, Status, ValidatorState};
 use delmora_types::{
-    Assertion, Checkpoint, FinalizedBlock, IndexEntry, SignatureSet, Slot, Transfer, TransferKey,
+    Assertion, ChainState, Checkpoint, FinalizedBlock, HistoryAnswer, HistoryQuery, IndexEntry,
+    SignatureSet, Slot, SlotSummary, Transfer, TransferKey,
 };
 use parking_lot::RwLock;
 use prometheus_client::encoding::text;
@@ -84,12 +85,26 @@ impl Backend for RuntimeBackend {
         &self,
         keys: &[TransferKey],
     ) -> Result<Vec<Option<IndexEntry>>, BackendError> {
-        // The index already has the blocks that the ledger thread withholds until their fsync (R1).
-        let published_slot = self.state.get_finalized_slot();
-        let entries = self.state.reader.look_up_transfers(keys)?.into_iter();
-        Ok(entries
-            .map(|entry| entry.filter(|entry| entry.slot <= published_slot))
-            .collect())
+        Ok(self.state.reader.look_up_transfers(keys)?)
+    }
+
+    fn find_cached_entries(&self, keys: &[TransferKey]) -> Option<Vec<Option<IndexEntry>>> {
+        self.state.reader.find_cached_entries(keys)
+    }
+
+    fn look_up_history(
+        &self,
+        queries: &[HistoryQuery],
+    ) -> Result<Vec<HistoryAnswer>, BackendError> {
+        Ok(self.state.reader.look_up_history(queries)?)
+    }
+
+    fn get_chain_state(&self) -> Arc<ChainState> {
+        self.state.reader.get_state()
+    }
+
+    fn read_summary(&self, slot: Slot) -> Result<SlotSummary, BackendError> {
+        Ok(self.state.reader.read_summary(slot)?)
     }
 
     fn is_slot_local(&self, slot: Slot) -> bool {

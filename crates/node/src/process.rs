@@ -10,8 +10,6 @@ use tokio::sync::oneshot;
 use crate::log_queue::{FLUSH_TIMEOUT, flush_log};
 use crate::{Config, Error, Validator};
 
-/// Threads for the API's block reads and large signature checks.
-const MAX_BLOCKING_THREAD_COUNT: usize = 8;
 /// This long after SIGTERM or SIGINT the process exits with status 1, which is as safe as a crash.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -57,7 +55,6 @@ fn build_runtime() -> Result<Runtime, Error> {
     runtime::Builder::new_current_thread()
         .enable_all()
         .thread_name("api-blocking")
-        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .build()
         .map_err(Error::for_resource("the async runtime"))
 }

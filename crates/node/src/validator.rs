@@ -94,7 +94,6 @@ impl Validator {
             Arc::clone(&verifier),
             backend.clone(),
             Limits::default(),
-            tip.slot,
         );
         api.register_metrics(&mut backend.registry.write());
         if let Err(error) = api.restore_pending(&pending_transfers) {

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::merkle::{self, MerkleTree, TreeKind};
 use crate::{
-    Configuration, Hash, Result, Sibling, SignatureSet, Slot, TransferKey, TransferRef, Verifier,
-    build_signed_message, codec,
+    Configuration, Hash, Parameters, Result, Sibling, SignatureSet, Slot, TransferKey, TransferRef,
+    Verifier, build_signed_message, codec,
 };
 
 /// States that every body with this key and expiry is past its deadline on the chain, and that the
@@ -26,6 +26,16 @@ pub struct AbsenceClaim {
 impl AbsenceClaim {
     /// Limit on the claims of one [`Assertion::Absences`].
     pub const MAX_COUNT: usize = 1000;
+    /// Stands for an `expires_at_ms` that the sender of a lookup does not know.
+    pub const UNKNOWN_EXPIRY: u64 = u64::MAX;
+
+    /// Returns the deadline of such a body. Protocol version 1 derives none from the id.
+    pub fn get_deadline_ms(&self, parameters: &Parameters) -> Option<u64> {
+        match parameters.deduplication_window_ms {
+            Some(window_ms) => self.key.get_deadline_ms(self.expires_at_ms, window_ms),
+            None => Some(self.expires_at_ms).filter(|expires_at_ms| *expires_at_ms > 0),
+        }
+    }
 
     fn hash_leaf(&self) -> Hash {
         TreeKind::Absences.hash_leaf(&codec::encode_value(self))

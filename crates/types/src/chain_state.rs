@@ -10,9 +10,10 @@ use crate::finalized_block::build_step;
 use crate::governance::{Governance, GovernanceSnapshot};
 use crate::outcomes::OutcomeTree;
 use crate::{
-    Block, ChainLink, CommitCertificate, Configuration, ExecutionRecord, ExecutionSummary,
-    FinalizedBlock, Genesis, Hash, Header, IndexUpdate, LeaderSchedule, MemberId, Outcome, Result,
-    Slot, SlotCommitment, StatementHead, StatementTree, TransferIndex, codec,
+    AbsenceClaim, Block, ChainLink, CommitCertificate, Configuration, ExecutionRecord,
+    ExecutionSummary, FinalizedBlock, Genesis, Hash, Header, HistoryQuery, IndexUpdate,
+    LeaderSchedule, MemberId, Outcome, Result, Slot, SlotCommitment, StatementHead, StatementTree,
+    TransferIndex, codec,
 };
 
 /// The stored and transferred form of a [`ChainState`].
@@ -190,6 +191,15 @@ impl ChainState {
     /// The start of the next slot (S5). No later block is stamped below it.
     pub fn get_next_start_ms(&self) -> u64 {
         self.get_start_ms(1)
+    }
+
+    /// Returns the query that decides `claim`, if no later block can apply its transfer.
+    pub fn find_history_query(&self, claim: &AbsenceClaim) -> Option<HistoryQuery> {
+        let (key, deadline_ms) = (
+            claim.key,
+            claim.get_deadline_ms(self.get_configuration().get_parameters()),
+        );
+        (deadline_ms? < self.get_next_start_ms()).then_some(HistoryQuery { key, deadline_ms })
     }
 
     /// Returns the start of the slot `distance` after the last. `distance` is 1 to `window`.

@@ -143,6 +143,27 @@ impl<S: BuildHasher> TransferIndex for HashMap<TransferKey, IndexEntry, S> {
     }
 }
 
+/// A question to the history of applied transfers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HistoryQuery {
+    /// The transfer's key.
+    pub key: TransferKey,
+    /// The transfer's deadline. Without it, the search covers the last two windows.
+    pub deadline_ms: Option<u64>,
+}
+
+/// The answer to a [`HistoryQuery`], as of the last appended slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HistoryAnswer {
+    /// The id was applied. Of several entries, this is the first that is retained through the
+    /// deadline, or else the last. No other was applied in the window before the deadline.
+    Applied(IndexEntry),
+    /// The id was not applied in the window before the deadline, or without a deadline, at all.
+    Absent,
+    /// This validator lacks a part of that history, or the search needs a deadline.
+    Indeterminate,
+}
+
 /// The result of R7 for one block.
 pub(crate) struct Deduplicated {
     pub outcomes: Vec<Outcome>,

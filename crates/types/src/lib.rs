@@ -36,6 +36,7 @@ mod receipt;
 mod schema;
 mod signature_set;
 mod slot_proof;
+mod slot_summary;
 mod statement;
 mod transfer;
 mod verifier;
@@ -53,7 +54,9 @@ pub use coin::{Coin, CoinPublicKey, CoinSecretShare, CoinShare};
 pub use configuration::{
     Configuration, ConfigurationContents, MemberInfo, ValidatorInfo, validate_participants,
 };
-pub use deduplication::{Fingerprints, IndexEntry, IndexUpdate, TransferIndex};
+pub use deduplication::{
+    Fingerprints, HistoryAnswer, HistoryQuery, IndexEntry, IndexUpdate, TransferIndex,
+};
 pub use ed25519::SecretKey;
 pub use error::{Error, Result};
 pub use finalized_block::{ExecutionRecord, FinalizedBlock};
@@ -71,6 +74,7 @@ pub use primitives::{
 pub use receipt::{InclusionProof, Receipt, ReceiptBuilder, ReceiptPaths};
 pub use signature_set::SignatureSet;
 pub use slot_proof::{ExecutionProof, SlotProof};
+pub use slot_summary::SlotSummary;
 pub use statement::{StatementHead, StatementStep, StatementTree};
 pub use transfer::{Transfer, TransferBody, TransferKey, TransferRef};
 pub use verifier::{Claim, GenesisVerifier, Verifier, find_invalid};

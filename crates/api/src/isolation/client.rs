@@ -3,19 +3,25 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
+use delmora_types::{AbsenceCertificate, AbsenceClaim};
 use parking_lot::Mutex;
 
-use super::memory::{ClientMemory, MemoryBudget};
+use super::batcher::Batcher;
+use super::memory::{ClientMemory, MemoryBudget, Reservation};
 use super::scheduler::{JobQueue, Semaphores};
 use super::task_group::{Spawner, TaskGroup};
 use crate::access::ClientId;
 use crate::limits::Limits;
+
+type AbsenceBatcher = Batcher<(Vec<AbsenceClaim>, Arc<Reservation>), Vec<AbsenceCertificate>>;
 
 pub(crate) struct Client {
     pub id: ClientId,
     pub memory: Arc<ClientMemory>,
     /// Runs the client's connections.
     pub spawner: Spawner,
+    /// Not shared between clients: a certificate has hashes of the other claims in its batch.
+    pub absence_requests: Arc<AbsenceBatcher>,
     semaphores: Semaphores,
 }
 
@@ -48,6 +54,7 @@ impl ClientRegistry {
             id: id.clone(),
             memory: self.memory.add_client(),
             spawner,
+            absence_requests: Batcher::new(AbsenceClaim::MAX_COUNT),
             semaphores: Semaphores::for_client(),
         });
         clients.insert(id, Arc::downgrade(&client));

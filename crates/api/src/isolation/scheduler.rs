@@ -10,10 +10,20 @@ use crate::error::ApiError;
 /// Kinds of work. Each has its own permits, so none waits for another.
 #[derive(Clone, Copy, EnumCount, VariantArray)]
 pub(crate) enum WorkClass {
-    /// Parsing, signature verification and receipts of submissions.
+    /// Parsing, admission and receipts of one submission.
     Submit,
-    /// Index lookups, receipts and block encodings of read requests.
+    /// The admission of small submissions together. A permit stands for one transfer.
+    SharedSubmit,
+    /// Receipts and block encodings of read requests.
     Query,
+    /// The encodings of recent blocks, which all followers of the chain wait for.
+    Tip,
+    /// Index lookups of read requests.
+    Index,
+    /// Searches of the history, parts of which are in the cold store.
+    History,
+    /// An open request for the peers' attestations. It takes no thread.
+    Attestation,
     /// Block reads from the local disk.
     Archive,
     /// Reads from the cold store, which may not answer for a long time.
@@ -25,18 +35,20 @@ pub(crate) enum WorkClass {
 }
 
 impl WorkClass {
-    /// The totals are sized for a validator with two cores.
-    fn get_total_permit_count(self) -> usize {
+    /// Returns the permits of a connection, a client and the server, for a validator with two cores.
+    fn get_permit_counts(self) -> [usize; 3] {
         match self {
-            Self::Query => 1,
-            Self::Submit | Self::Archive | Self::ColdStore => 2,
-            Self::LocalBlock | Self::ColdBlock => 4,
+            Self::Query | Self::Tip => [1, 2, 1],
+            Self::Submit | Self::Index | Self::History | Self::Archive | Self::ColdStore => {
+                [1, 2, 2]
+            }
+            Self::LocalBlock | Self::ColdBlock => [1, 2, 4],
+            Self::Attestation => [4, 4, 16],
+            // The batcher runs one job at a time.
+            Self::SharedSubmit => [512, 1024, 0],
         }
     }
 }
-
-/// The permits of one class that a client may hold or wait for.
-const CLIENT_PERMIT_COUNT: usize = 2;
 
 /// One FIFO semaphore per [`WorkClass`].
 #[derive(Clone)]
@@ -50,24 +62,29 @@ impl Semaphores {
     }
 
     pub fn for_server() -> Self {
-        Self::new(WorkClass::get_total_permit_count)
+        Self::new(|class| class.get_permit_counts()[2])
     }
 
     pub fn for_client() -> Self {
-        Self::new(|_| CLIENT_PERMIT_COUNT)
+        Self::new(|class| class.get_permit_counts()[1])
     }
 
     fn acquire_permit(
         &self,
         class: WorkClass,
+        weight: usize,
     ) -> impl Future<Output = OwnedSemaphorePermit> + use<> {
         let semaphore = self.0[class as usize].clone();
-        async { (semaphore.acquire_owned().await).expect("no semaphore is closed") }
+        async move {
+            (semaphore.acquire_many_owned(weight as u32).await).expect("no semaphore is closed")
+        }
     }
 }
 
+/// A position in a connection's queue, with the permits of the connection and its client.
+pub(crate) type ClientPermit = [OwnedSemaphorePermit; 3];
 /// The permits of a connection, its client and the server.
-pub(crate) type Permit = ([OwnedSemaphorePermit; 3], OwnedSemaphorePermit);
+pub(crate) type Permit = (ClientPermit, OwnedSemaphorePermit);
 
 /// One connection's access to the permits.
 pub(crate) struct JobQueue {
@@ -82,16 +99,20 @@ impl JobQueue {
     pub fn new(server: Semaphores, client: Semaphores, max_length: usize) -> Self {
         Self {
             max_length,
-            capacity: Semaphores::new(|_| max_length),
-            connection: Semaphores::new(|_| 1),
+            capacity: Semaphores::new(|class| match class {
+                // Every open request can be a small submission, so only memory limits them.
+                WorkClass::SharedSubmit => Semaphore::MAX_PERMITS,
+                _ => max_length,
+            }),
+            connection: Semaphores::new(|class| class.get_permit_counts()[0]),
             client,
             server,
         }
     }
 
     pub async fn acquire_permit(&self, class: WorkClass) -> Result<Permit, ApiError> {
-        let client_permits = self.acquire_client_permits(class).await?;
-        Ok((client_permits, self.server.acquire_permit(class).await))
+        let client_permits = self.acquire_client_permit(class, 1).await?;
+        Ok((client_permits, self.server.acquire_permit(class, 1).await))
     }
 
     /// Runs `job` on a blocking thread.
@@ -100,8 +121,8 @@ impl JobQueue {
         class: WorkClass,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, ApiError> {
-        let client_permits = self.acquire_client_permits(class).await?;
-        let thread_permit = self.server.acquire_permit(class);
+        let client_permits = self.acquire_client_permit(class, 1).await?;
+        let thread_permit = self.server.acquire_permit(class, 1);
         let (sender, receiver) = oneshot::channel();
         // A task of its own, so that a free thread does not wait for a busy client's run queue.
         tokio::spawn(async move {
@@ -118,16 +139,21 @@ impl JobQueue {
         result.map_err(|_| ApiError::service_unavailable("a blocking job panicked"))
     }
 
-    async fn acquire_client_permits(
+    pub async fn acquire_client_permit(
         &self,
         class: WorkClass,
-    ) -> Result<[OwnedSemaphorePermit; 3], ApiError> {
+        weight: usize,
+    ) -> Result<ClientPermit, ApiError> {
         let capacity = self.capacity.0[class as usize].clone();
         let queued = capacity.try_acquire_owned().map_err(|_| {
             ApiError::too_many_requests("max_queued_jobs_per_connection", self.max_length)
         })?;
-        let connection = self.connection.acquire_permit(class).await;
-        Ok([queued, connection, self.client.acquire_permit(class).await])
+        let connection = self.connection.acquire_permit(class, weight).await;
+        Ok([
+            queued,
+            connection,
+            self.client.acquire_permit(class, weight).await,
+        ])
     }
 }
 
@@ -140,7 +166,7 @@ mod tests {
     #[tokio::test]
     async fn a_job_does_not_wait_for_the_connections_of_another_client() {
         let server = Semaphores::for_server();
-        let busy_thread = server.acquire_permit(WorkClass::Query).await;
+        let busy_thread = server.acquire_permit(WorkClass::Query, 1).await;
         let completed_count = Arc::new(AtomicUsize::new(0));
         let spawn_job = |client: &Semaphores| {
             let queue = JobQueue::new(server.clone(), client.clone(), 1);
@@ -153,6 +179,6 @@ mod tests {
         let job = spawn_job(&Semaphores::for_client());
         tokio::task::yield_now().await;
         drop(busy_thread);
-        assert_eq!(job.await.unwrap().unwrap(), CLIENT_PERMIT_COUNT);
+        assert_eq!(job.await.unwrap().unwrap(), 2);
     }
 }

@@ -217,23 +217,43 @@ pub(super) async fn find_slot(
     let end = chain.get_finalized_slot().0 + 1;
     // Timestamps are not monotonic, but `window_start_ms` is, and no timestamp exceeds it (S5).
     // The search finds the first slot that can match; by S2 the slot `window` later does.
-    let (mut low, mut high) = (1, end);
-    while low < high {
-        let middle = low.midpoint(high);
-        let finalized = chain.load_block(caller, Slot(middle)).await?;
-        if finalized.link.window_start_ms < timestamp_ms {
-            low = middle + 1;
-        } else {
-            high = middle;
-        }
+    let can_match = |slot| async move {
+        Ok(chain
+            .load_slot_summary(caller, slot)
+            .await?
+            .link
+            .window_start_ms
+            >= timestamp_ms)
+    };
+    // The cold store is read only if the answer can be there.
+    let is_local = |slot| std::future::ready(Ok(context.state.backend.is_slot_local(slot)));
+    let first_local = find_first_slot(1..end, is_local).await?;
+    let mut low = find_first_slot(first_local..end, can_match).await?;
+    if low == first_local {
+        low = find_first_slot(1..first_local, can_match).await?;
     }
     for slot in (low..end).map(Slot) {
-        let summary = chain.load_summary(caller, slot).await?;
-        if summary.timestamp_ms >= timestamp_ms {
-            let timestamp_ms = summary.timestamp_ms;
+        let header = chain.load_slot_summary(caller, slot).await?.header;
+        if header.timestamp_ms >= timestamp_ms {
+            let timestamp_ms = header.timestamp_ms;
             return Ok(Json(SlotAtTime { slot, timestamp_ms }));
         }
     }
     let detail = format!("no finalized block is stamped at or after {timestamp_ms}");
     Err(ApiError::not_found("timestamp_ms", detail))
+}
+
+/// Returns the first of `slots` for which the monotonic `predicate` holds, or their end.
+async fn find_first_slot<F: Future<Output = Result<bool, ApiError>>>(
+    mut slots: std::ops::Range<u64>,
+    predicate: impl Fn(Slot) -> F,
+) -> Result<u64, ApiError> {
+    while !slots.is_empty() {
+        let middle = slots.start.midpoint(slots.end);
+        match predicate(Slot(middle)).await? {
+            true => slots.end = middle,
+            false => slots.start = middle + 1,
+        }
+    }
+    Ok(slots.start)
 }

@@ -4,32 +4,36 @@ use axum::Json;
 use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use delmora_types::api::{
-    LookupRequest, MAX_KEYS_PER_LOOKUP, SubmitResponse, TransferResult, TransferStatus,
-};
-use delmora_types::{MemberId, TransferKey};
+use delmora_types::api::{LookupRequest, MAX_KEYS_PER_LOOKUP, SubmitResponse, TransferResult};
+use delmora_types::{AbsenceClaim, MemberId, TransferKey};
 use serde::Deserialize;
-use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 use uuid::Uuid;
 
 use super::extract::{Context, Path, Query, parse_field};
 use super::openapi::BinaryBody;
 use super::request_body::read_body;
-use super::response_body::{RESULT_BYTES, encode_results};
-use crate::admission::PERSISTENCE_TIMEOUT;
+use super::response_body::encode_results;
 use crate::error::ApiError;
 use crate::format::Format;
-use crate::isolation::memory::Priority;
 use crate::isolation::scheduler::WorkClass;
-use crate::pending::Resolution;
-use crate::receipts::attach_receipts;
+use crate::transfers::lookup::look_up_claims;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct LookupParameters {
     /// `false` omits the receipts and transfers, and so reads no block. The default is `true`.
     receipts: Option<bool>,
+    /// `true` means that each key is followed by its transfer's `expires_at_ms` u64, or by 2^64 - 1
+    /// if that is not known.
+    deadlines: Option<bool>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ExpiryParameters {
+    /// That field of the transfer. With it, a transfer of any age is found or proved `expired`.
+    expires_at_ms: Option<u64>,
 }
 
 /// Look up a transfer
@@ -38,18 +42,23 @@ pub(super) struct LookupParameters {
 #[utoipa::path(
     get,
     path = "/v1/transfers/{member}/{id}",
-    params(("member" = u32, Path), ("id" = Uuid, Path)),
+    params(("member" = u32, Path), ("id" = Uuid, Path), ExpiryParameters),
     responses((status = OK, description = "The result", content((TransferResult = "application/json"), (BinaryBody = "application/vnd.delmora.v1")))),
 )]
 pub(super) async fn get_transfer(
     context: Context,
     Path((member, id)): Path<(String, String)>,
+    Query(parameters): Query<ExpiryParameters>,
 ) -> Result<Response, ApiError> {
     let key = TransferKey {
         debtor_member: MemberId(parse_field("member", &member)?),
         id: parse_field::<Uuid>("id", &id)?.into_bytes(),
     };
-    let results = look_up_keys(&context, vec![key], true).await?;
+    let expires_at_ms = parameters
+        .expires_at_ms
+        .unwrap_or(AbsenceClaim::UNKNOWN_EXPIRY);
+    let claims = [AbsenceClaim { key, expires_at_ms }];
+    let results = look_up_claims(&context.state, &context.caller, &claims, true).await?;
     if context.response_format == Format::Json {
         return Ok(Json(&results[0]).into_response());
     }
@@ -71,62 +80,18 @@ pub(super) async fn look_up_transfers(
     Query(parameters): Query<LookupParameters>,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let max_bytes = MAX_KEYS_PER_LOOKUP * LookupRequest::KEY_BYTES;
+    let has_deadlines = parameters.deadlines.unwrap_or(false);
+    let max_bytes = MAX_KEYS_PER_LOOKUP * LookupRequest::get_element_bytes(has_deadlines);
     let body = read_body(&context, body, max_bytes).await?;
-    let request = LookupRequest::decode(&body).map_err(|error| {
+    let claims = LookupRequest::decode_claims(&body, has_deadlines).map_err(|error| {
         ApiError::new(StatusCode::BAD_REQUEST, error.to_string()).with_field("keys")
     })?;
-    let results = look_up_keys(&context, request.keys, parameters.receipts.unwrap_or(true)).await?;
+    let results = look_up_claims(
+        &context.state,
+        &context.caller,
+        &claims,
+        parameters.receipts.unwrap_or(true),
+    )
+    .await?;
     encode_results(&context, WorkClass::Query, results).await
-}
-
-async fn look_up_keys(
-    context: &Context,
-    keys: Vec<TransferKey>,
-    has_receipts: bool,
-) -> Result<Vec<TransferResult>, ApiError> {
-    let (state, caller) = (&context.state, &context.caller);
-    for key in &keys {
-        caller
-            .connection
-            .roles
-            .check_read_access(key.debtor_member)?;
-    }
-    (caller.reservation).add_bytes(keys.len() * RESULT_BYTES, Priority::Admission)?;
-    // The table is read first: a transfer that has left it is already in the index.
-    let persistences = state.pending.find_keys(&keys);
-    let backend = state.backend.clone();
-    let job = move || backend.look_up_transfers(&keys).map(|found| (keys, found));
-    let (keys, index_entries) = caller
-        .run_job(WorkClass::Query, job)
-        .await?
-        .map_err(|cause| ApiError::storage_failure("read the transfer index", cause))?;
-
-    let finalized_slot = state.chain.get_finalized_slot();
-    let deadline = Instant::now() + PERSISTENCE_TIMEOUT;
-    let mut results = Vec::with_capacity(keys.len());
-    for ((key, index_entry), persistence) in keys.into_iter().zip(index_entries).zip(persistences) {
-        let slot = index_entry.map(|entry| entry.slot);
-        let slot = slot.filter(|slot| *slot <= finalized_slot);
-        let status = if slot.is_some() {
-            TransferStatus::Finalized
-        } else if let Some(persistence) = persistence
-            && let Ok(Ok(())) = timeout_at(deadline, persistence).await
-        {
-            TransferStatus::Pending
-        } else {
-            TransferStatus::Unknown
-        };
-        results.push(Resolution::from(TransferResult {
-            slot,
-            ..TransferResult::new(key, status)
-        }));
-    }
-    if has_receipts {
-        attach_receipts(state, caller, &mut results, WorkClass::Query).await?;
-    }
-    Ok(results
-        .into_iter()
-        .map(|resolution| resolution.result)
-        .collect())
 }

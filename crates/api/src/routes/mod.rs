@@ -43,6 +43,7 @@ fn collect_endpoints() -> (Router<Arc<State>>, OpenApi) {
         (AnyRole, routes!(blocks::find_slot)),
         (AnyRole, routes!(health::get_status)),
         (AnyRole, routes!(health::get_genesis)),
+        (AnyRole, routes!(health::get_configuration)),
         (Operator, routes!(health::get_metrics)),
         (AnyCertificate, routes!(health::get_liveness)),
         (AnyCertificate, routes!(health::get_readiness)),

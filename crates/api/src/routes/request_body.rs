@@ -14,10 +14,10 @@ use serde_json::value::RawValue;
 use tokio::time::timeout;
 
 use super::extract::{Context, convert_decode_error};
-use crate::admission::Candidate;
 use crate::error::ApiError;
 use crate::format::Format;
 use crate::isolation::memory::Priority;
+use crate::transfers::admission::Candidate;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a refused body is discarded. An HTTP/1.1 client that is still sending would otherwise

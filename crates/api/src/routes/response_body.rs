@@ -16,8 +16,6 @@ use crate::isolation::memory::Priority;
 use crate::isolation::scheduler::WorkClass;
 use crate::limits::HTTP_BUFFER_BYTES;
 
-/// The memory of one result with its receipt's paths, and of its binary encoding.
-pub(super) const RESULT_BYTES: usize = size_of::<TransferResult>() + 2048;
 /// A JSON receipt is 12 kB at 100 validators, so a long response is encoded as the client reads it.
 const JSON_CHUNK_BYTES: usize = 16 << 10;
 /// Binary responses up to this length are encoded on the I/O thread.

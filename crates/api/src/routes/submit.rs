@@ -3,8 +3,7 @@
 use axum::extract::Request;
 use axum::http::{HeaderName, HeaderValue, header};
 use axum::response::Response;
-use delmora_types::api::{SealSchedule, SubmitRequest, SubmitResponse, TransferStatus};
-use delmora_types::clock::get_unix_time_ms;
+use delmora_types::api::{SealSchedule, SubmitRequest, SubmitResponse};
 use serde::Deserialize;
 use tokio::time::Instant;
 use utoipa::IntoParams;
@@ -12,14 +11,11 @@ use utoipa::IntoParams;
 use super::extract::{Context, Query};
 use super::openapi::BinaryBody;
 use super::request_body::{decode_submission, read_body};
-use super::response_body::{RESULT_BYTES, encode_results};
-use crate::admission::{Admission, Candidate, admit_transfers, wait_for_results};
+use super::response_body::encode_results;
 use crate::error::ApiError;
 use crate::format::Format;
-use crate::isolation::memory::Priority;
 use crate::isolation::scheduler::WorkClass;
-use crate::pending::Resolution;
-use crate::receipts::attach_receipts;
+use crate::transfers::submission::Submission;
 
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 /// Bodies up to this size are decoded on the I/O thread.
@@ -67,24 +63,14 @@ pub(super) async fn submit_transfers(
     for transfer in candidates.iter().flatten() {
         (caller.connection.roles).check_submit_access(transfer.as_ref().get_debtor_member())?;
     }
-    let state_bytes = candidates.len() * (size_of::<Candidate>() + size_of::<Admission>());
-    (caller.reservation).add_bytes(state_bytes, Priority::Admission)?;
-
-    let admissions = admit_transfers(state, caller, candidates).await?;
-    let admitted_at_ms = get_unix_time_ms();
-    wait_for_results(state, &admissions, arrival, wait_timeout).await?;
-    (caller.reservation).add_bytes(admissions.len() * RESULT_BYTES, Priority::Completion)?;
-    let mut resolutions: Vec<_> = admissions
-        .into_iter()
-        .map(Admission::into_resolution)
-        .collect();
-    if parameters.receipts != Some(false) {
-        require_receipts(&context, &mut resolutions).await;
-    }
-    let results: Vec<_> = resolutions
-        .into_iter()
-        .map(|resolution| resolution.result)
-        .collect();
+    let submission = Submission {
+        state,
+        caller,
+        arrival,
+        wait_timeout,
+        has_receipts: parameters.receipts.unwrap_or(true),
+    };
+    let (admitted_at_ms, results) = submission.submit_transfers(&candidates).await?;
     state.metrics.count_results(&results);
     let mut response = encode_results(&context, WorkClass::Submit, results).await?;
     let schedule = SealSchedule {
@@ -96,20 +82,4 @@ pub(super) async fn submit_transfers(
         HeaderValue::try_from(schedule.to_string()).expect("a schedule is printable ASCII"),
     );
     Ok(response)
-}
-
-/// Adds the missing receipts. A result whose block cannot be read in time becomes `overloaded`,
-/// so that the client retries instead of trusting an unproved `finalized`.
-async fn require_receipts(context: &Context, resolutions: &mut [Resolution]) {
-    let (state, caller) = (&context.state, &context.caller);
-    let Err(error) = attach_receipts(state, caller, resolutions, WorkClass::Submit).await else {
-        return;
-    };
-    let reason = error.to_string();
-    for Resolution { result, .. } in resolutions {
-        if result.receipt.is_none() && result.slot.take().is_some() {
-            result.status = TransferStatus::Overloaded;
-            result.reason = Some(reason.clone());
-        }
-    }
 }

@@ -35,6 +35,7 @@ const ROUTES: &[(&str, &str)] = &[
     ("GET /v1/slots?timestamp_ms=0", ANY_ROLE),
     ("GET /v1/status", ANY_ROLE),
     ("GET /v1/genesis", ANY_ROLE),
+    ("GET /v1/configuration", ANY_ROLE),
     ("GET /metrics", "o*"),
     ("GET /livez", "mcMao*-"),
     ("GET /readyz", "mcMao*-"),

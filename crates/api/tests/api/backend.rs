@@ -6,19 +6,29 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use delmora_api::{Backend, BackendError};
 use delmora_types::api::{PeerStatus, Status, ValidatorState};
+use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::{
-    Assertion, Checkpoint, Claim, Coin, CoinShare, FinalizedBlock, GenesisVerifier, Hash,
-    IndexEntry, MemoryLedger, SignatureSet, Slot, Transfer, TransferKey, TransferRef,
-    ValidatorIndex, Verifier,
+    Assertion, ChainState, Checkpoint, Claim, Coin, CoinShare, FinalizedBlock, GenesisVerifier,
+    Hash, HistoryAnswer, HistoryQuery, IndexEntry, MemoryLedger, Parameters, SignatureSet, Slot,
+    Transfer, TransferKey, TransferRef, ValidatorIndex, Verifier,
 };
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::sync::{RwLock, oneshot};
 
+pub const GENESIS_TIME_MS: u64 = 1_000_000;
+pub const SLOT_INTERVAL_MS: u64 = 250;
+pub const WINDOW: u64 = 4;
+pub const REGIONS: [&str; 4] = ["us-east", "us-east", "eu-west", "<i>ap</i>"];
+pub const DEDUPLICATION_WINDOW_MS: u64 = 4_000_000;
+
 #[derive(Default)]
 pub struct Ledger {
     pub blocks: Vec<Arc<FinalizedBlock>>,
-    pub executor: Option<MemoryLedger>,
+    pub is_history_missing: bool,
+    pub history_query_count: usize,
+    pub are_peers_silent: bool,
+    pub assertions: Vec<Assertion>,
     pub checkpoint: Option<Checkpoint>,
     pub submitted: Vec<Transfer>,
     /// `Some` defers the persistence signals and collects them.
@@ -34,14 +44,44 @@ pub struct Ledger {
     pub registry: Registry,
 }
 
-#[derive(Default)]
 pub struct MemoryBackend {
+    pub network: Arc<DealtNetwork>,
+    pub executor: Mutex<MemoryLedger>,
+    /// Attestations wait while a test holds the write lock.
+    pub attestation_lock: Arc<RwLock<()>>,
     pub ledger: Mutex<Ledger>,
     /// Block reads wait while a test holds the write lock.
     pub archive_lock: RwLock<()>,
-    /// Reads of `cold_slots` wait while a test holds the write lock.
+    /// Reads of `cold_slots` and of the history wait while a test holds the write lock.
     pub cold_store_lock: RwLock<()>,
     pub block_read_count: AtomicUsize,
+}
+
+impl MemoryBackend {
+    pub fn new(deduplication_window_ms: Option<u64>) -> Self {
+        let parameters = Parameters {
+            window: WINDOW,
+            deduplication_window_ms,
+            ..Parameters::new(GENESIS_TIME_MS)
+        };
+        let locations = REGIONS.map(|region| (region, "127.0.0.1:0"));
+        let network = deal_network(1, parameters, &locations, 4).unwrap();
+        Self {
+            executor: Mutex::new(MemoryLedger::new(&network.genesis)),
+            network: Arc::new(network),
+            attestation_lock: Arc::default(),
+            ledger: Mutex::default(),
+            archive_lock: RwLock::default(),
+            cold_store_lock: RwLock::default(),
+            block_read_count: AtomicUsize::new(0),
+        }
+    }
+}
+
+impl Default for MemoryBackend {
+    fn default() -> Self {
+        Self::new(Some(DEDUPLICATION_WINDOW_MS))
+    }
 }
 
 impl Backend for MemoryBackend {
@@ -85,14 +125,52 @@ impl Backend for MemoryBackend {
         if ledger.is_index_corrupt {
             return Err("injected index failure".into());
         }
-        let entries = keys
-            .iter()
-            .map(|key| ledger.executor.as_ref()?.index.get(key).copied());
-        let entries = entries.collect();
+        let start_ms = self.get_chain_state().get_next_start_ms();
+        let find_live_entry = |key| {
+            let entry = self.executor.lock().index.get(key).copied();
+            entry.filter(|entry| entry.retain_until_ms >= start_ms)
+        };
+        let entries = keys.iter().map(find_live_entry).collect();
         let hook = ledger.lookup_hook.take();
         drop(ledger);
         hook.into_iter().for_each(|hook| hook());
         Ok(entries)
+    }
+
+    fn look_up_history(
+        &self,
+        queries: &[HistoryQuery],
+    ) -> Result<Vec<HistoryAnswer>, BackendError> {
+        drop(self.cold_store_lock.blocking_read());
+        let (mut ledger, parameters) = (self.ledger.lock(), self.network.genesis.get_parameters());
+        ledger.history_query_count += queries.len();
+        let start_ms = self.get_chain_state().get_next_start_ms();
+        let answer_query = |query: &HistoryQuery| {
+            let updates = ledger
+                .blocks
+                .iter()
+                .flat_map(|block| block.list_index_updates(parameters));
+            let mut entries = updates
+                .filter(|update| update.key == query.key)
+                .map(|update| update.entry);
+            let time_ms = query.deadline_ms.unwrap_or(start_ms);
+            let covering = entries
+                .clone()
+                .find(|entry| entry.retain_until_ms >= time_ms);
+            let is_near =
+                |entry: &IndexEntry| entry.retain_until_ms + DEDUPLICATION_WINDOW_MS >= time_ms;
+            match covering.or_else(|| entries.rfind(is_near)) {
+                _ if ledger.is_history_missing => HistoryAnswer::Indeterminate,
+                Some(entry) => HistoryAnswer::Applied(entry),
+                None if query.deadline_ms.is_some() => HistoryAnswer::Absent,
+                None => HistoryAnswer::Indeterminate,
+            }
+        };
+        Ok(queries.iter().map(answer_query).collect())
+    }
+
+    fn get_chain_state(&self) -> Arc<ChainState> {
+        Arc::new(self.executor.lock().state.clone())
     }
 
     fn is_slot_local(&self, slot: Slot) -> bool {
@@ -116,8 +194,20 @@ impl Backend for MemoryBackend {
         self.ledger.lock().seal_times_ms.clone()
     }
 
-    fn request_attestations(&self, _: Assertion) -> oneshot::Receiver<SignatureSet> {
-        oneshot::channel().1
+    fn request_attestations(&self, assertion: Assertion) -> oneshot::Receiver<SignatureSet> {
+        let ((sender, receiver), mut ledger) = (oneshot::channel(), self.ledger.lock());
+        let (signatures, lock) = (
+            self.network.attest_assertion(&assertion),
+            self.attestation_lock.clone(),
+        );
+        ledger.assertions.push(assertion);
+        if !ledger.are_peers_silent {
+            tokio::spawn(async move {
+                drop(lock.read().await);
+                let _ = sender.send(signatures);
+            });
+        }
+        receiver
     }
 
     fn get_latest_checkpoint(&self) -> Option<Checkpoint> {

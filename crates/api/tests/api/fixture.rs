@@ -9,11 +9,11 @@ use delmora_types::api::{
     BINARY_CONTENT_TYPE, PROBLEM_CONTENT_TYPE, Problem, SubmitRequest, SubmitResponse,
     TransferResult, TransferStatus,
 };
-use delmora_types::dealer::{DealtNetwork, deal_network};
+use delmora_types::dealer::DealtNetwork;
 use delmora_types::{
     Batch, Block, CertifiedBlock, ChainLink, Checkpoint, CommitCertificate, FinalizedBlock,
-    GenesisVerifier, Manifest, MemberId, MemoryLedger, Parameters, SignatureSet, Signer, Slot,
-    Transfer, TransferBody, ValidatorIndex, View, build_checkpoint_message, build_commit_message,
+    GenesisVerifier, Manifest, MemberId, SignatureSet, Signer, Slot, Transfer, TransferBody,
+    ValidatorIndex, View, build_checkpoint_message, build_commit_message,
 };
 use parking_lot::Mutex;
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
@@ -22,16 +22,13 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
 use crate::backend::{CountingVerifier, MemoryBackend};
+pub use crate::backend::{DEDUPLICATION_WINDOW_MS, GENESIS_TIME_MS, SLOT_INTERVAL_MS, WINDOW};
 
-pub const GENESIS_TIME_MS: u64 = 1_000_000;
-pub const SLOT_INTERVAL_MS: u64 = 250;
-pub const WINDOW: u64 = 4;
-pub const REGIONS: [&str; 4] = ["us-east", "us-east", "eu-west", "<i>ap</i>"];
 /// Longer than any test takes, so the request is answered by an event and not by its timeout.
 pub const LONG_TIMEOUT_MS: u64 = 60_000;
 
 pub struct Fixture {
-    pub network: DealtNetwork,
+    pub network: Arc<DealtNetwork>,
     pub backend: Arc<MemoryBackend>,
     pub verifier: Arc<CountingVerifier>,
     pub api: Api,
@@ -65,19 +62,13 @@ impl Fixture {
         limits: Limits,
         tls: Option<TlsConfig>,
     ) -> Arc<Self> {
-        let parameters = Parameters {
-            window: WINDOW,
-            ..Parameters::new(GENESIS_TIME_MS)
-        };
-        let locations = REGIONS.map(|region| (region, "127.0.0.1:0"));
-        let network = deal_network(1, parameters, &locations, 4).unwrap();
+        let network = backend.network.clone();
         let verifier = Arc::new(CountingVerifier {
             inner: GenesisVerifier::new(&network.genesis),
             transfer_count: AtomicUsize::new(0),
         });
-        let slot = Slot(backend.ledger.lock().blocks.len() as u64);
         let genesis = network.genesis.clone();
-        let api = Api::new(genesis, verifier.clone(), backend.clone(), limits, slot);
+        let api = Api::new(genesis, verifier.clone(), backend.clone(), limits);
         for block in &backend.ledger.lock().blocks {
             api.publish_execution_certificate(network.certify_execution(block));
         }
@@ -170,10 +161,7 @@ impl Fixture {
             signatures: self.sign_by_quorum(&message),
         };
         let certified = CertifiedBlock { block, certificate };
-        let executor = ledger
-            .executor
-            .get_or_insert_with(|| MemoryLedger::new(genesis));
-        let finalized = executor.append_block(certified);
+        let finalized = self.backend.executor.lock().append_block(certified);
         self.api
             .publish_execution_certificate(self.network.certify_execution(&finalized));
         let finalized = Arc::new(finalized);

@@ -74,12 +74,17 @@ async fn a_poll_storm_on_a_hung_archive_is_refused_and_blocks_no_submission() {
 #[tokio::test]
 async fn a_hung_cold_store_blocks_no_read_of_a_local_block() {
     let old = Fixture::start().await;
-    for id in 0..2 {
+    for id in 0..20 {
         old.finalize_block(&old.sign_transfers(0, [id]));
     }
     let fixture = Fixture::start_unready(old.backend.clone(), Limits::default(), None).await;
     fixture.api.set_ready();
-    fixture.backend.ledger.lock().cold_slots.insert(Slot(1));
+    fixture
+        .backend
+        .ledger
+        .lock()
+        .cold_slots
+        .extend((1..=14).map(Slot));
     let hung_cold_store = fixture.backend.cold_store_lock.write().await;
     let url = format!("{}/v1/blocks/1", fixture.url);
     let cold_reads = [(); 4].map(|()| tokio::spawn(build_http2_client().get(&url).send()));
@@ -87,7 +92,16 @@ async fn a_hung_cold_store_blocks_no_read_of_a_local_block() {
         tokio::task::yield_now().await;
     }
 
-    assert_eq!(fixture.get_path("/v1/blocks/2").await.status(), 200);
+    for path in [
+        "/v1/blocks/15",
+        "/v1/block-summaries?from=15&to=20",
+        "/v1/checkpoints/15",
+        &build_lookup_path(&fixture.sign_transfers(0, [15])[0]),
+        &format!("/v1/slots?timestamp_ms={}", get_start_ms(20)),
+    ] {
+        let response = fixture.get_path(path).await.error_for_status();
+        response.unwrap().bytes().await.unwrap();
+    }
     drop(hung_cold_store);
     for response in join_all(cold_reads).await {
         assert_eq!(response.unwrap().unwrap().status(), 200);

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use delmora_api::Limits;
-use delmora_types::Genesis;
 use delmora_types::api::TransferStatus::Pending;
 use delmora_types::api::{Status, ValidatorState};
+use delmora_types::{ConfigurationContents, Genesis};
 
 use crate::fixture::*;
 
@@ -29,6 +29,13 @@ async fn only_health_endpoints_answer_while_catching_up() {
     assert_eq!(fixture.get_path("/livez").await.status(), 200);
 
     fixture.api.set_ready();
+    let configuration: ConfigurationContents = fixture
+        .get_path("/v1/configuration")
+        .await
+        .json()
+        .await
+        .unwrap();
+    assert_eq!(&configuration, genesis.get_contents());
     assert_eq!(fixture.get_path("/readyz").await.status(), 200);
     fixture.backend.ledger.lock().unready_reason = Some("no quorum".to_owned());
     let problem = expect_problem(fixture.get_path("/readyz").await, 503, None).await;

@@ -7,6 +7,7 @@ mod backend;
 mod blocks;
 mod certificates;
 mod client_limits;
+mod deduplication;
 mod documents;
 mod fixture;
 mod isolation;

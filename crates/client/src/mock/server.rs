@@ -316,19 +316,14 @@ impl Validator {
     }
 
     fn look_up_keys(&self, body: &[u8], behavior: Behavior) -> Vec<TransferResult> {
-        let look_up_key = |key| {
-            let result = self.find_result(
-                AbsenceClaim {
-                    key,
-                    expires_at_ms: 0,
-                },
-                behavior,
-            );
-            result.unwrap_or(TransferResult::new(key, TransferStatus::Unknown))
+        let look_up_claim = |claim: AbsenceClaim| {
+            let result = self.find_result(claim, behavior);
+            result.unwrap_or(TransferResult::new(claim.key, TransferStatus::Unknown))
         };
-        let request = LookupRequest::decode(body).expect("the client sends whole keys");
-        *self.looked_up_key_count.lock() += request.keys.len();
-        request.keys.into_iter().map(look_up_key).collect()
+        let claims =
+            LookupRequest::decode_claims(body, true).expect("the client sends whole claims");
+        *self.looked_up_key_count.lock() += claims.len();
+        claims.into_iter().map(look_up_claim).collect()
     }
 
     fn get_block(&self, slot: Slot, behavior: Behavior) -> Option<FinalizedBlock> {

@@ -5,55 +5,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use delmora_types::{
-    Batch, ChainLink, ChainStep, CommitCertificate, ExecutionRecord, ExecutionSummary,
-    FinalizedBlock, Hash, Header, SlotCommitment,
-};
+pub use delmora_types::SlotSummary;
+use delmora_types::{Batch, ExecutionRecord, FinalizedBlock};
 
 use super::extent::Extent;
 use super::table::TableEntry;
 
 /// Extents that are at most this far apart share one read.
 const MAX_READ_GAP_BYTES: u64 = 512 << 10;
-
-/// What the ledger knows about a slot without its batches.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SlotSummary {
-    pub link: ChainLink,
-    pub parent_chain_hash: Hash,
-    pub header: Header,
-    pub certificate: CommitCertificate,
-    pub step: ChainStep,
-    /// `None` in a slot of protocol version 1.
-    pub execution: Option<ExecutionSummary>,
-}
-
-impl SlotSummary {
-    /// Returns the preimage of the chain hash of a version 2 slot.
-    pub fn get_commitment(&self) -> Option<SlotCommitment> {
-        Some(SlotCommitment {
-            parent_chain_hash: self.parent_chain_hash,
-            window_start_ms: self.link.window_start_ms,
-            summary: self.execution?,
-        })
-    }
-}
-
-impl From<&FinalizedBlock> for SlotSummary {
-    fn from(finalized: &FinalizedBlock) -> Self {
-        Self {
-            link: finalized.link,
-            parent_chain_hash: finalized.parent_chain_hash,
-            header: *finalized.block.get_header(),
-            certificate: finalized.certificate.clone(),
-            step: finalized.into(),
-            execution: finalized
-                .execution
-                .as_ref()
-                .map(|execution| execution.summary),
-        }
-    }
-}
 
 /// The encoding of one batch, or where to find it.
 #[derive(BorshSerialize, BorshDeserialize)]

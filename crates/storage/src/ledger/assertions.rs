@@ -3,7 +3,7 @@
 use delmora_types::{AbsenceClaim, Assertion, IndexEntry};
 
 use super::LedgerReader;
-use crate::{HistoryAnswer, HistoryQuery, Result};
+use crate::{HistoryAnswer, Result};
 
 impl LedgerReader {
     /// Returns whether the finalized chain shows that `assertion` holds.
@@ -24,17 +24,8 @@ impl LedgerReader {
         let window_ms = state
             .get_configuration()
             .get_parameters()
-            .deduplication_window_ms;
-        let build_query = |claim: &AbsenceClaim| {
-            let deadline_ms = match window_ms {
-                Some(window_ms) => claim.key.get_deadline_ms(claim.expires_at_ms, window_ms),
-                None => Some(claim.expires_at_ms).filter(|expires_at_ms| *expires_at_ms > 0),
-            };
-            (deadline_ms? < state.get_next_start_ms()).then_some(HistoryQuery {
-                key: claim.key,
-                deadline_ms,
-            })
-        };
+            .get_deduplication_window_ms();
+        let build_query = |claim| state.find_history_query(claim);
         let Some(queries) = claims.iter().map(build_query).collect::<Option<Vec<_>>>() else {
             return Ok(false);
         };
@@ -42,7 +33,9 @@ impl LedgerReader {
             let is_absent = match answer {
                 HistoryAnswer::Absent => true,
                 HistoryAnswer::Applied(entry) if entry.retain_until_ms != IndexEntry::PERMANENT => {
-                    Some(self.read_summary(entry.slot)?.header.timestamp_ms) > query.deadline_ms
+                    let timestamp_ms = self.read_summary(entry.slot)?.header.timestamp_ms;
+                    let valid_deadlines_ms = Some(timestamp_ms)..=Some(timestamp_ms + window_ms);
+                    !valid_deadlines_ms.contains(&query.deadline_ms)
                 }
                 _ => false,
             };

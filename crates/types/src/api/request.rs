@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::error::ensure;
-use crate::{Error, MemberId, Result, Transfer, TransferKey, codec};
+use crate::{AbsenceClaim, Error, MemberId, Result, Transfer, TransferKey, codec};
 
 /// The body of `POST /v1/transfers`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -70,17 +70,37 @@ impl LookupRequest {
 
     /// Decodes concatenated keys.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let byte_count = bytes.len();
+        let claims = Self::decode_claims(bytes, false)?;
+        Ok(Self {
+            keys: claims.iter().map(|claim| claim.key).collect(),
+        })
+    }
+
+    /// The size of a key, with `expires_at_ms` if the request has `deadlines=true`.
+    pub fn get_element_bytes(has_deadlines: bool) -> usize {
+        Self::KEY_BYTES + usize::from(has_deadlines) * size_of::<u64>()
+    }
+
+    /// Returns the body of a request with `deadlines=true`.
+    pub fn encode_claims(claims: &[AbsenceClaim]) -> Vec<u8> {
+        claims.iter().flat_map(codec::encode_value).collect()
+    }
+
+    /// Decodes either form. Bare keys get [`AbsenceClaim::UNKNOWN_EXPIRY`].
+    pub fn decode_claims(bytes: &[u8], has_deadlines: bool) -> Result<Vec<AbsenceClaim>> {
+        let (byte_count, element_bytes) = (bytes.len(), Self::get_element_bytes(has_deadlines));
         ensure!(
-            byte_count.is_multiple_of(Self::KEY_BYTES),
+            byte_count.is_multiple_of(element_bytes),
             "keys",
-            "{byte_count} bytes are not a multiple of {}",
-            Self::KEY_BYTES
+            "{byte_count} bytes are not a multiple of {element_bytes}"
         );
-        let keys = bytes
-            .chunks(Self::KEY_BYTES)
-            .map(|key_bytes| codec::decode_value("keys", key_bytes))
-            .collect::<Result<_>>()?;
-        Ok(Self { keys })
+        let decode_claim = |element| match has_deadlines {
+            true => codec::decode_value("keys", element),
+            false => Ok(AbsenceClaim {
+                key: codec::decode_value("keys", element)?,
+                expires_at_ms: AbsenceClaim::UNKNOWN_EXPIRY,
+            }),
+        };
+        bytes.chunks(element_bytes).map(decode_claim).collect()
     }
 }

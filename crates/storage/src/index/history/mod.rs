@@ -8,7 +8,7 @@ mod search;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(super) use cold::UploadState;
-pub use search::{HistoryAnswer, HistoryQuery};
+pub use delmora_types::{HistoryAnswer, HistoryQuery};
 
 use super::DiskIndex;
 use super::entry::HashKey;

@@ -1,6 +1,6 @@
 //! Answers whether an id was applied, also after its entry has left the window.
 
-use delmora_types::{IndexEntry, TransferKey};
+use delmora_types::{HistoryAnswer, HistoryQuery, IndexEntry};
 
 use super::{HistoryItem, read_catalog};
 use crate::Result;
@@ -9,27 +9,6 @@ use crate::index::entry::{Entry, KeyHash};
 use crate::index::interval::Interval;
 use crate::index::manifest::Manifest;
 use crate::index::table::run_probes;
-
-/// A question to the history of applied transfers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct HistoryQuery {
-    /// The transfer's key.
-    pub key: TransferKey,
-    /// The transfer's deadline. Without it, the search covers the last two windows.
-    pub deadline_ms: Option<u64>,
-}
-
-/// The answer to a [`HistoryQuery`], as of the last appended slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum HistoryAnswer {
-    /// The id was applied. Of several entries, this is the first that is retained through the
-    /// deadline, or else the last. No other was applied in the window before the deadline.
-    Applied(IndexEntry),
-    /// The id was not applied in the window before the deadline, or without a deadline, at all.
-    Absent,
-    /// This validator lacks a part of that history, or the search needs a deadline.
-    Indeterminate,
-}
 
 struct Search {
     query: HistoryQuery,

@@ -12,7 +12,8 @@ use crate::Limits;
 /// admitted. Beyond its share a member may hold no more than what remains free of the other three
 /// quarters, so `k` saturating members converge on `1 / (k + 1)` each and leave as much unused.
 pub(crate) struct Quota {
-    guaranteed_member_bytes: usize,
+    reserved_bytes: usize,
+    member_count: usize,
     max_member_bytes: usize,
     max_shared_bytes: usize,
     member_bytes: HashMap<MemberId, usize>,
@@ -23,7 +24,8 @@ impl Quota {
     pub fn new(limits: &Limits, member_count: usize) -> Self {
         let reserved_bytes = limits.max_pending_bytes / 4;
         Self {
-            guaranteed_member_bytes: reserved_bytes / member_count.max(1),
+            reserved_bytes,
+            member_count,
             max_member_bytes: limits.max_member_pending_bytes,
             max_shared_bytes: limits.max_pending_bytes - reserved_bytes,
             member_bytes: HashMap::new(),
@@ -31,11 +33,15 @@ impl Quota {
         }
     }
 
+    pub fn set_member_count(&mut self, member_count: usize) {
+        self.member_count = member_count;
+    }
+
     /// Returns whether `member` may add a transfer of `byte_size` bytes.
     pub fn has_capacity(&self, member: MemberId, byte_size: usize) -> bool {
         let member_bytes = self.member_bytes.get(&member).unwrap_or(&0) + byte_size;
         let free_bytes = self.max_shared_bytes.saturating_sub(self.total_bytes);
-        let limit_bytes = free_bytes.max(self.guaranteed_member_bytes);
+        let limit_bytes = free_bytes.max(self.reserved_bytes / self.member_count.max(1));
         member_bytes <= limit_bytes.min(self.max_member_bytes)
     }
 

@@ -1,0 +1,91 @@
+//! Absence certificates, which the peers sign for many claims of one client at once (R9).
+
+use std::time::Duration;
+
+use delmora_types::{AbsenceCertificate, AbsenceClaim, Assertion};
+
+use super::answer::Answer;
+use crate::error::ApiError;
+use crate::isolation::connection::Caller;
+use crate::isolation::memory::Priority;
+use crate::isolation::scheduler::WorkClass;
+use crate::state::State;
+
+/// The memory of one signature with its signer.
+const SIGNATURE_BYTES: usize = 66;
+
+/// Gives the answer at each index the certificate of its claim, or else makes it retryable.
+pub(super) async fn attach_absences(
+    state: &State,
+    caller: &Caller,
+    answers: &mut [Answer],
+    claims: &[(usize, AbsenceClaim)],
+) -> Result<(), ApiError> {
+    let mut outcome = Ok(());
+    for part in claims.chunks(AbsenceClaim::MAX_COUNT) {
+        let (indices, claims): (Vec<_>, Vec<_>) = part.iter().copied().unzip();
+        if outcome.is_ok() {
+            outcome = certify_absences(state, caller, claims)
+                .await
+                .map(|certificates| {
+                    for (index, certificate) in indices.iter().zip(certificates) {
+                        answers[*index].result.absence = Some(certificate);
+                    }
+                });
+        }
+        if let Err(error) = &outcome {
+            indices
+                .iter()
+                .for_each(|index| answers[*index].set_retryable(error));
+        }
+    }
+    outcome
+}
+
+async fn certify_absences(
+    state: &State,
+    caller: &Caller,
+    claims: Vec<AbsenceClaim>,
+) -> Result<Vec<AbsenceCertificate>, ApiError> {
+    let tip = state.backend.get_chain_state();
+    let configuration = tip.get_configuration();
+    let byte_count = claims.len() * (configuration.get_max_faults() + 1) * SIGNATURE_BYTES;
+    caller
+        .reservation
+        .add_bytes(byte_count, Priority::Completion)?;
+
+    // A peer signs only after it has finalized the slot that passed the deadline.
+    let parameters = configuration.get_parameters();
+    let margin_ms = 2 * parameters.slot_interval_ms;
+    let deadlines_ms = claims
+        .iter()
+        .filter_map(|claim| claim.get_deadline_ms(parameters));
+    if deadlines_ms.max() >= tip.get_next_start_ms().checked_sub(margin_ms) {
+        let next_slot = state.chain.wait_for_slot(tip.get_link().slot.next());
+        let _ = tokio::time::timeout(Duration::from_millis(margin_ms), next_slot).await;
+    }
+
+    let (backend, connection) = (state.backend.clone(), caller.connection.clone());
+    let process = move |requests: Vec<(Vec<AbsenceClaim>, _)>| {
+        let (backend, connection) = (backend.clone(), connection.clone());
+        async move {
+            let _permit = connection
+                .jobs
+                .acquire_permit(WorkClass::Attestation)
+                .await?;
+            let claims = Vec::from_iter(requests.iter().flat_map(|request| request.0.clone()));
+            let signatures = backend.request_attestations(Assertion::Absences(claims.clone()));
+            let signatures = signatures.await.map_err(|_| {
+                ApiError::service_unavailable("fewer than f + 1 validators attested the absence")
+            })?;
+            let mut certificates = AbsenceCertificate::build_all(&claims, &signatures).into_iter();
+            let take_part =
+                |(claims, _): &(Vec<_>, _)| certificates.by_ref().take(claims.len()).collect();
+            Ok(requests.iter().map(take_part).collect())
+        }
+    };
+    let batcher = &caller.connection.client.absence_requests;
+    batcher
+        .process_item(claims.len(), (claims, caller.reservation.clone()), process)
+        .await
+}

@@ -1,0 +1,397 @@
+//! Admission of submitted transfers: deadline, quota, signature, index lookup, then the backend.
+//!
+//! It runs on blocking threads, where no step awaits. So a cancelled request cannot leave an entry
+//! in the table that the backend never got.
+
+use std::sync::Arc;
+
+use delmora_types::api::{MalformedTransfer, TransferResult, TransferStatus};
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{
+    ChainState, Header, Transfer, TransferKey, TransferRef, Verifier, find_invalid,
+};
+use futures_util::{FutureExt, TryFutureExt};
+use tokio::sync::oneshot;
+
+use super::answer::Answer;
+use super::pending::{Decision, PendingTable, PendingTransfer, TransferIdentity};
+use crate::backend::{Backend, BackendError};
+use crate::error::ApiError;
+use crate::isolation::batcher::Batcher;
+use crate::isolation::connection::Caller;
+use crate::isolation::scheduler::{ClientPermit, WorkClass};
+
+/// Requests up to this size are admitted together with those of other connections, which shares a
+/// batch verification, a round of index reads and a WAL record (`journal/api-admission.md`).
+const MAX_SHARED_TRANSFERS: usize = 128;
+/// The unit in which requests take turns on the blocking threads.
+const TRANSFERS_PER_JOB: usize = 512;
+/// What a request weighs in a shared job besides its transfers: the cost of finding that it is the
+/// one with a bad signature.
+const REQUEST_WEIGHT: usize = 8;
+
+/// One element of a submission.
+pub(crate) type Candidate = Result<Transfer, MalformedTransfer>;
+
+/// The state of one element after admission.
+pub(super) enum Admission {
+    Pending(Arc<PendingTransfer>),
+    OverQuota(TransferKey),
+    /// It was never valid.
+    Malformed(Box<MalformedTransfer>),
+    /// It is not valid now, with the reason, but its key may have taken effect.
+    Refused(TransferKey, Box<str>),
+}
+
+impl Admission {
+    fn new(key: TransferKey, decision: Decision) -> Self {
+        match decision {
+            Decision::Inserted(entry) | Decision::Attached(entry) => Self::Pending(entry),
+            Decision::OverQuota => Self::OverQuota(key),
+        }
+    }
+
+    /// Refuses a transfer that the current configuration does not accept.
+    fn refuse_by_configuration(tip: &ChainState, key: TransferKey, reason: String) -> Self {
+        if tip.get_configuration().get_number() > 0 {
+            return Self::Refused(key, reason.into());
+        }
+        Self::Malformed(Box::new(MalformedTransfer {
+            debtor_member: Some(key.debtor_member),
+            id: Some(uuid::Uuid::from_bytes(key.id)),
+            reason,
+        }))
+    }
+
+    pub fn get_unresolved(&self) -> Option<&PendingTransfer> {
+        match self {
+            Self::Pending(entry) if !entry.answer.initialized() => Some(entry),
+            _ => None,
+        }
+    }
+
+    /// Returns the current answer.
+    pub fn into_answer(self) -> Answer {
+        match self {
+            Self::Pending(entry) => {
+                let key = entry.identity.key;
+                let answer = match Arc::try_unwrap(entry) {
+                    Ok(entry) => entry.answer.into_inner(),
+                    Err(shared) => shared.answer.get().cloned(),
+                };
+                answer.map_or_else(
+                    || Answer::new(key, TransferStatus::Pending),
+                    |answer| *answer,
+                )
+            }
+            Self::OverQuota(key) => Answer::new(key, TransferStatus::Overloaded)
+                .with_reason("the member's quota of pending transfers is full"),
+            Self::Refused(key, reason) => Answer::new(key, TransferStatus::Rejected)
+                .with_reason(reason)
+                .into_provisional(),
+            Self::Malformed(malformed) => Answer::from(TransferResult {
+                debtor_member: malformed.debtor_member,
+                id: malformed.id,
+                status: TransferStatus::Rejected,
+                slot: None,
+                reason: Some(malformed.reason),
+                receipt: None,
+                transfer: None,
+                repeat_receipt: None,
+                absence: None,
+            }),
+        }
+    }
+}
+
+/// Whether an index entry that covers a transfer's deadline answers it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RepeatPolicy {
+    AnswerFromIndex,
+    /// A block must skip the transfer, which yields its `repeat_receipt`.
+    RequireBlock,
+}
+
+/// A small request's share of a job. It yields `None` if one of its signatures is invalid.
+type SharedJobs = Batcher<(Vec<Candidate>, ClientPermit), Option<Vec<Admission>>>;
+
+pub(crate) struct Admitter {
+    pub pending: PendingTable,
+    verifier: Arc<dyn Verifier>,
+    backend: Arc<dyn Backend>,
+    shared_jobs: Arc<SharedJobs>,
+}
+
+impl Admitter {
+    pub fn new(
+        pending: PendingTable,
+        verifier: Arc<dyn Verifier>,
+        backend: Arc<dyn Backend>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            pending,
+            verifier,
+            backend,
+            shared_jobs: Batcher::new(TRANSFERS_PER_JOB),
+        })
+    }
+
+    /// Returns one admission for each of `candidates`, in order.
+    pub(super) async fn admit_transfers(
+        self: &Arc<Self>,
+        caller: &Caller,
+        candidates: &[Candidate],
+        policy: RepeatPolicy,
+    ) -> Result<Vec<Admission>, ApiError> {
+        if candidates.len() <= MAX_SHARED_TRANSFERS && policy == RepeatPolicy::AnswerFromIndex {
+            let (weight, admitter) = (REQUEST_WEIGHT + candidates.len(), self.clone());
+            let jobs = &caller.connection.jobs;
+            let permit = jobs
+                .acquire_client_permit(WorkClass::SharedSubmit, weight)
+                .await?;
+            let process = move |requests: Vec<(Vec<Candidate>, _)>| {
+                let admitter = admitter.clone();
+                let job =
+                    move || admitter.admit_together(requests.iter().map(|request| &request.0[..]));
+                tokio::task::spawn_blocking(job).map_err(|_| ApiError::shutting_down())
+            };
+            let input = (candidates.to_vec(), permit);
+            if let Some(admissions) = self
+                .shared_jobs
+                .process_item(weight, input, process)
+                .await?
+            {
+                return Ok(admissions);
+            }
+        }
+        let mut admissions = Vec::with_capacity(candidates.len());
+        for candidates in candidates.chunks(TRANSFERS_PER_JOB) {
+            let (admitter, candidates) = (self.clone(), candidates.to_vec());
+            let job = move || admitter.admit_alone(&candidates, policy);
+            admissions.extend(caller.run_job(WorkClass::Submit, job).await?);
+        }
+        Ok(admissions)
+    }
+
+    /// Records transfers that the backend recovered from its disk.
+    pub fn restore_transfers(&self, transfers: &[Transfer]) -> Result<(), BackendError> {
+        let (persisted, receiver) = oneshot::channel();
+        let _ = persisted.send(());
+        let tip = self.backend.get_chain_state();
+        let parameters = tip.get_configuration().get_parameters();
+        let identities =
+            (transfers.iter()).map(|transfer| TransferIdentity::new(transfer.as_ref(), parameters));
+        let decisions = (self.pending).insert_transfers(identities, &receiver.shared(), false);
+        self.check_index(&decisions, RepeatPolicy::AnswerFromIndex)
+            .map(drop)
+    }
+
+    /// The search for a bad signature costs up to ten times more than a verification. So a request
+    /// that has one is left out, and pays for the search in a job of its own.
+    fn admit_together<'a>(
+        &self,
+        requests: impl Iterator<Item = &'a [Candidate]>,
+    ) -> Vec<Option<Vec<Admission>>> {
+        let tip = self.backend.get_chain_state();
+        let mut chunks =
+            Vec::from_iter(requests.map(|request| self.screen_candidates(&tip, request)));
+        let verify_chunks = |chunks: &[Chunk<'_>]| {
+            self.verify_signatures(chunks.iter().flat_map(|chunk| &chunk.unverified))
+        };
+        for index in find_invalid(&chunks, verify_chunks) {
+            chunks[index].unverified.clear();
+        }
+        self.commit_chunks(&mut chunks, RepeatPolicy::AnswerFromIndex);
+        let finish_chunk = |chunk: Chunk<'_>| chunk.admissions.into_iter().collect();
+        chunks.into_iter().map(finish_chunk).collect()
+    }
+
+    fn admit_alone(&self, candidates: &[Candidate], policy: RepeatPolicy) -> Vec<Admission> {
+        let tip = self.backend.get_chain_state();
+        let mut chunk = self.screen_candidates(&tip, candidates);
+        let Chunk {
+            admissions,
+            unverified,
+        } = &mut chunk;
+        for invalid in find_invalid(unverified, |items| self.verify_signatures(items.iter())) {
+            let Unverified {
+                index, identity, ..
+            } = unverified[invalid];
+            let reason = "invalid signature: it is not debtor_member's for this network_id";
+            admissions[index] = Some(Admission::refuse_by_configuration(
+                &tip,
+                identity.key,
+                reason.into(),
+            ));
+        }
+        unverified.retain(|item| admissions[item.index].is_none());
+        self.commit_chunks(std::slice::from_mut(&mut chunk), policy);
+        chunk.admissions.into_iter().flatten().collect()
+    }
+
+    /// Decides what needs no signature check. It charges no quota.
+    fn screen_candidates<'a>(&self, tip: &ChainState, candidates: &'a [Candidate]) -> Chunk<'a> {
+        let parameters = tip.get_configuration().get_parameters();
+        // The chain's time stands still in a halt.
+        let now_ms = get_unix_time_ms().max(tip.get_next_start_ms());
+        let mut admissions = Vec::with_capacity(candidates.len());
+        let mut unverified = Vec::with_capacity(candidates.len());
+        for (index, candidate) in candidates.iter().enumerate() {
+            let add_unverified = |transfer| {
+                let identity = TransferIdentity::new(transfer, parameters);
+                unverified.push(Unverified {
+                    index,
+                    transfer,
+                    identity,
+                });
+            };
+            admissions.push(
+                check_candidate(tip, now_ms, candidate)
+                    .map(add_unverified)
+                    .err(),
+            );
+        }
+        let identities = unverified.iter().map(|item| &item.identity);
+        let mut decisions = self.pending.screen_transfers(identities).into_iter();
+        unverified.retain(|item| {
+            let decision = decisions.next().flatten();
+            admissions[item.index] =
+                decision.map(|decision| Admission::new(item.identity.key, decision));
+            admissions[item.index].is_none()
+        });
+        Chunk {
+            admissions,
+            unverified,
+        }
+    }
+
+    fn verify_signatures<'a>(&self, items: impl Iterator<Item = &'a Unverified<'a>>) -> bool {
+        let transfers: Vec<_> = items.map(|item| item.transfer).collect();
+        transfers.is_empty() || self.verifier.verify_batch(&[], &transfers)
+    }
+
+    /// Inserts the remaining transfers, whose signatures are valid, and submits the new ones.
+    fn commit_chunks(&self, chunks: &mut [Chunk<'_>], policy: RepeatPolicy) {
+        let (persisted, receiver) = oneshot::channel();
+        let items = Vec::from_iter(chunks.iter().flat_map(|chunk| &chunk.unverified));
+        let identities = items.iter().map(|item| item.identity);
+        let decisions = (self.pending).insert_transfers(identities, &receiver.shared(), true);
+        match self.check_index(&decisions, policy) {
+            Ok(indices) if indices.is_empty() => {}
+            Ok(indices) => {
+                // Copied, so that a few admitted transfers do not pin a large request body.
+                let copy = |index: usize| items[index].transfer.to_transfer();
+                self.backend
+                    .submit(indices.into_iter().map(copy).collect(), persisted);
+            }
+            Err(cause) => tracing::warn!(%cause, "failed to read the transfer index"),
+        }
+        let mut decisions = decisions.into_iter();
+        for chunk in chunks {
+            for (item, decision) in chunk.unverified.iter().zip(&mut decisions) {
+                chunk.admissions[item.index] = Some(Admission::new(item.identity.key, decision));
+            }
+        }
+    }
+
+    /// Looks up the inserted entries and returns the indices of the decisions that need a block.
+    fn check_index(
+        &self,
+        decisions: &[Decision],
+        policy: RepeatPolicy,
+    ) -> Result<Vec<usize>, BackendError> {
+        let (indices, entries): (Vec<_>, Vec<_>) = decisions
+            .iter()
+            .enumerate()
+            .filter_map(|(index, decision)| match decision {
+                Decision::Inserted(entry) => Some((index, entry)),
+                _ => None,
+            })
+            .unzip();
+        if entries.is_empty() || policy == RepeatPolicy::RequireBlock {
+            return Ok(indices);
+        }
+        let keys: Vec<_> = entries.iter().map(|entry| entry.identity.key).collect();
+        let lookups = self.backend.look_up_transfers(&keys).inspect_err(|_| {
+            let reason = "failed to read the transfer index";
+            self.pending.refuse_entries(&entries, reason);
+        })?;
+        let next_start_ms = self.backend.get_chain_state().get_next_start_ms();
+        let pending_flags = self.pending.apply_lookups(&entries, lookups, next_start_ms);
+        let pairs = indices.into_iter().zip(pending_flags);
+        Ok(pairs
+            .filter_map(|(index, is_pending)| is_pending.then_some(index))
+            .collect())
+    }
+}
+
+struct Unverified<'a> {
+    /// The index in [`Chunk::admissions`].
+    index: usize,
+    transfer: TransferRef<'a>,
+    identity: TransferIdentity,
+}
+
+/// Part of a request on its way through admission.
+struct Chunk<'a> {
+    admissions: Vec<Option<Admission>>,
+    unverified: Vec<Unverified<'a>>,
+}
+
+fn check_candidate<'a>(
+    tip: &ChainState,
+    now_ms: u64,
+    candidate: &'a Candidate,
+) -> Result<TransferRef<'a>, Admission> {
+    let transfer = match candidate {
+        Ok(transfer) => transfer.as_ref(),
+        Err(malformed) => return Err(Admission::Malformed(Box::new(malformed.clone()))),
+    };
+    let key = transfer.get_key();
+    check_configuration(tip, transfer)
+        .map_err(|reason| Admission::refuse_by_configuration(tip, key, reason))?;
+    let Some(window_ms) = tip
+        .get_configuration()
+        .get_parameters()
+        .deduplication_window_ms
+    else {
+        return Ok(transfer);
+    };
+    let reason = match transfer.get_deadline_ms(window_ms) {
+        Some(deadline_ms) if deadline_ms <= now_ms + window_ms => return Ok(transfer),
+        Some(deadline_ms) => format!(
+            "invalid expires_at_ms: the deadline {deadline_ms} is more than \
+             deduplication_window_ms = {window_ms} ahead; sign an earlier one with the same id, \
+             or submit this transfer from {} on",
+            deadline_ms - window_ms
+        ),
+        None => format!(
+            "invalid expires_at_ms: the transfer has no deadline; set expires_at_ms to at most \
+             {window_ms} ms from now, or use a UUIDv7 id"
+        ),
+    };
+    Err(Admission::Refused(key, reason.into()))
+}
+
+fn check_configuration(tip: &ChainState, transfer: TransferRef<'_>) -> Result<(), String> {
+    let configuration = tip.get_configuration();
+    let find_member = |field, member| {
+        (configuration.find_member(member))
+            .ok_or_else(|| format!("invalid {field}: member {member} is not in the configuration"))
+    };
+    let debtor = find_member("debtor_member", transfer.get_debtor_member())?;
+    find_member("creditor_member", transfer.get_creditor_member())?;
+    if debtor.is_suspended {
+        return Err(format!(
+            "invalid debtor_member: member {} is suspended",
+            debtor.id
+        ));
+    }
+    let max_bytes = configuration.get_parameters().max_block_bytes - Header::BYTE_SIZE;
+    if transfer.as_bytes().len() > max_bytes {
+        return Err(format!(
+            "invalid transfer: a block holds at most {max_bytes} bytes"
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,11 @@
+//! From submitted transfers and looked-up keys to proved results (R7).
+
+mod absences;
+pub(crate) mod admission;
+mod answer;
+pub(crate) mod lookup;
+pub(crate) mod pending;
+mod quota;
+mod receipts;
+mod search;
+pub(crate) mod submission;

@@ -1,0 +1,430 @@
+//! The table of admitted transfers that are not final yet, and their resolution (R7).
+//!
+//! Admission inserts a transfer first and looks it up in the index afterwards. A block published
+//! before the insertion is therefore found by the lookup, and a later one finds the entry.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use delmora_types::api::TransferStatus::{Expired, Overloaded};
+use delmora_types::{
+    AbsenceClaim, ChainState, Configuration, FinalizedBlock, Fingerprints, IndexEntry, Outcome,
+    Parameters, ReceiptBuilder, Signature, Slot, Transfer, TransferKey, TransferRef,
+};
+use futures_util::future::Shared;
+use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::sync::{SetOnce, oneshot};
+
+use super::answer::Answer;
+use super::quota::Quota;
+use crate::limits::Limits;
+
+/// Bounds the linear search among pending transfers that have one key and different bodies.
+const MAX_BODIES_PER_KEY: usize = 4;
+/// How long a request waits past its timeout for the disk write that `pending` promises.
+pub(super) const PERSISTENCE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Completes when the backend has written a submission to disk.
+pub(super) type Persistence = Shared<oneshot::Receiver<()>>;
+
+/// The fields of a transfer that the table keeps.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct TransferIdentity {
+    pub key: TransferKey,
+    fingerprints: Fingerprints,
+    signature: Signature,
+    /// `u64::MAX` if it has none, which only protocol version 1 accepts.
+    deadline_ms: u64,
+    byte_size: usize,
+}
+
+impl TransferIdentity {
+    pub fn new(transfer: TransferRef<'_>, parameters: &Parameters) -> Self {
+        let deadline_ms = AbsenceClaim::from(transfer).get_deadline_ms(parameters);
+        Self {
+            key: transfer.get_key(),
+            fingerprints: Fingerprints::compute(transfer),
+            signature: transfer.get_signature(),
+            deadline_ms: deadline_ms.unwrap_or(u64::MAX),
+            byte_size: transfer.as_bytes().len(),
+        }
+    }
+
+    fn get_deadline_key(&self) -> DeadlineKey {
+        (self.deadline_ms, self.key, self.fingerprints.exact)
+    }
+}
+
+/// A deadline with the key and the exact fingerprint of its transfer.
+type DeadlineKey = (u64, TransferKey, [u8; 16]);
+
+/// One admitted transfer, shared by every request that waits for it.
+pub(super) struct PendingTransfer {
+    pub identity: TransferIdentity,
+    pub persistence: Persistence,
+    /// Set once, by whoever removes the entry from the table.
+    pub answer: SetOnce<Box<Answer>>,
+}
+
+impl PendingTransfer {
+    fn set_answer(&self, answer: Answer) {
+        let outcome = self.answer.set(Box::new(answer));
+        debug_assert!(outcome.is_ok(), "an entry is resolved once");
+    }
+
+    fn set_retryable(&self, reason: &str) {
+        self.set_answer(Answer::new(self.identity.key, Overloaded).with_reason(reason));
+    }
+
+    /// Only the history can tell whether a transfer that is past its deadline took effect.
+    fn set_past_deadline(&self) {
+        self.set_answer(Answer::new(self.identity.key, Expired).into_provisional());
+    }
+}
+
+/// What the table does with a transfer.
+pub(super) enum Decision {
+    /// The transfer is new and within its quota.
+    Inserted(Arc<PendingTransfer>),
+    /// The same body is already pending.
+    Attached(Arc<PendingTransfer>),
+    OverQuota,
+}
+
+pub(crate) struct PendingTable {
+    pending_bytes: Gauge,
+    inner: Mutex<Inner>,
+}
+
+struct Inner {
+    entries: HashMap<TransferKey, Vec<Arc<PendingTransfer>>>,
+    deadlines: BTreeSet<DeadlineKey>,
+    quota: Quota,
+    finalized_slot: Slot,
+    configuration: Configuration,
+}
+
+/// An entry that the transfer at `index` of a block resolves.
+struct Match<'a> {
+    entry: Arc<PendingTransfer>,
+    index: usize,
+    transfer: TransferRef<'a>,
+    is_same_body: bool,
+    /// `None` if the block skipped the transfer as a repeat.
+    applied: Option<IndexEntry>,
+}
+
+impl PendingTable {
+    pub fn new(limits: &Limits, tip: &ChainState, pending_bytes: Gauge) -> Self {
+        let configuration = tip.get_configuration().clone();
+        let inner = Mutex::new(Inner {
+            entries: HashMap::new(),
+            deadlines: BTreeSet::new(),
+            quota: Quota::new(limits, configuration.get_members().len()),
+            finalized_slot: tip.get_link().slot,
+            configuration,
+        });
+        Self {
+            pending_bytes,
+            inner,
+        }
+    }
+
+    /// Decides unverified transfers where that needs no signature check and changes nothing: exact
+    /// copies of pending transfers, and transfers over their quota. `None` means verify it.
+    pub(super) fn screen_transfers<'a>(
+        &self,
+        identities: impl Iterator<Item = &'a TransferIdentity>,
+    ) -> Vec<Option<Decision>> {
+        let inner = self.inner.lock();
+        let screen = |identity: &TransferIdentity| match inner.find_entry(identity) {
+            Some(entry) => (entry.identity == *identity).then(|| Decision::Attached(entry.clone())),
+            None => (!inner.has_capacity(identity)).then_some(Decision::OverQuota),
+        };
+        identities.map(screen).collect()
+    }
+
+    /// Inserts verified transfers. The caller must pass every inserted entry to the backend, unless
+    /// [`Self::apply_lookups`] or [`Self::refuse_entries`] resolves it.
+    pub(super) fn insert_transfers(
+        &self,
+        identities: impl Iterator<Item = TransferIdentity>,
+        persistence: &Persistence,
+        enforce_quota: bool,
+    ) -> Vec<Decision> {
+        self.update_table(|inner| {
+            let insert = |identity: TransferIdentity| {
+                if let Some(entry) = inner.find_entry(&identity) {
+                    return Decision::Attached(entry.clone());
+                }
+                if enforce_quota && !inner.has_capacity(&identity) {
+                    return Decision::OverQuota;
+                }
+                Decision::Inserted(inner.insert_entry(identity, persistence.clone()))
+            };
+            identities.map(insert).collect()
+        })
+    }
+
+    /// Resolves the inserted entries that need no block, and returns for each whether it remains.
+    ///
+    /// `next_start_ms` must be read after `lookups`, because the index drops entries by that time.
+    pub(super) fn apply_lookups(
+        &self,
+        entries: &[&Arc<PendingTransfer>],
+        lookups: Vec<Option<IndexEntry>>,
+        next_start_ms: u64,
+    ) -> Vec<bool> {
+        self.update_table(|inner| {
+            let apply = |(entry, lookup): (&&Arc<PendingTransfer>, Option<IndexEntry>)| {
+                let TransferIdentity {
+                    key,
+                    fingerprints,
+                    deadline_ms,
+                    ..
+                } = entry.identity;
+                let is_past_deadline = deadline_ms < next_start_ms;
+                // Past the deadline, another body's entry can have replaced this one's.
+                let applied = lookup.filter(|applied| {
+                    applied.retain_until_ms >= deadline_ms
+                        && (!is_past_deadline
+                            || applied.classify_repeat(&fingerprints) == Outcome::Duplicate)
+                });
+                if applied.is_none() && !is_past_deadline {
+                    return inner.contains_entry(entry);
+                }
+                for entry in inner.remove_entries(key, |other| Arc::ptr_eq(other, entry)) {
+                    match applied {
+                        Some(applied) => {
+                            entry.set_answer(Answer::from_entry(key, &fingerprints, applied))
+                        }
+                        None => entry.set_past_deadline(),
+                    }
+                }
+                false
+            };
+            entries.iter().zip(lookups).map(apply).collect()
+        })
+    }
+
+    /// Resolves inserted entries as `overloaded`.
+    pub(super) fn refuse_entries(&self, entries: &[&Arc<PendingTransfer>], reason: &str) {
+        self.update_table(|inner| {
+            for entry in entries {
+                let is_same = |other: &_| Arc::ptr_eq(other, entry);
+                for entry in inner.remove_entries(entry.identity.key, is_same) {
+                    entry.set_retryable(reason);
+                }
+            }
+        });
+    }
+
+    /// Returns, for each key that is pending, the persistence of its oldest transfer.
+    pub(super) fn find_keys(&self, keys: &[TransferKey]) -> Vec<Option<Persistence>> {
+        let inner = self.inner.lock();
+        let find = |key| Some(inner.entries.get(key)?.first()?.persistence.clone());
+        keys.iter().map(find).collect()
+    }
+
+    /// Resolves the entries that `finalized` decides, and those that `tip` excludes. Returns the
+    /// pending transfers that the block skipped as early, which the backend must get again.
+    pub fn resolve_block(&self, finalized: &FinalizedBlock, tip: &ChainState) -> Vec<Transfer> {
+        let mut early_transfers = Vec::new();
+        let matches = self.update_table(|inner| {
+            let matches = inner.remove_matches(finalized, &mut early_transfers);
+            inner.resolve_past_deadline(tip.get_next_start_ms());
+            let previous_slot = std::mem::replace(&mut inner.finalized_slot, finalized.link.slot);
+            if previous_slot.next() != finalized.link.slot {
+                inner.refuse_keys("this validator skipped slots that may hold it", |_| true);
+            }
+            inner.change_configuration(tip.get_configuration());
+            matches
+        });
+        if !matches.is_empty() {
+            // Paths are built here, outside the lock, so that waiting requests pin no block.
+            let builder = ReceiptBuilder::new(finalized);
+            for found in matches {
+                found
+                    .entry
+                    .set_answer(found.build_answer(finalized.link.slot, &builder));
+            }
+        }
+        early_transfers
+    }
+
+    fn update_table<T>(&self, operation: impl FnOnce(&mut Inner) -> T) -> T {
+        let mut inner = self.inner.lock();
+        let output = operation(&mut inner);
+        self.pending_bytes.set(inner.quota.get_total_bytes() as i64);
+        output
+    }
+}
+
+impl Match<'_> {
+    fn build_answer(&self, slot: Slot, builder: &ReceiptBuilder<'_>) -> Answer {
+        let TransferIdentity {
+            key, fingerprints, ..
+        } = self.entry.identity;
+        let paths = builder.build_paths(self.index);
+        let Some(applied) = self.applied else {
+            let reason = "the transfer that it repeats was not found";
+            return Answer {
+                repeat: paths.map(|paths| Box::new((slot, paths))),
+                ..Answer::new(key, Overloaded)
+                    .with_reason(reason)
+                    .into_provisional()
+            };
+        };
+        let mut answer = Answer::from_entry(key, &fingerprints, applied);
+        answer.result.transfer = (!self.is_same_body).then(|| self.transfer.to_transfer());
+        Answer { paths, ..answer }
+    }
+}
+
+impl Inner {
+    fn has_capacity(&self, identity: &TransferIdentity) -> bool {
+        let member = identity.key.debtor_member;
+        self.quota.has_capacity(member, identity.byte_size)
+            && self.entries.get(&identity.key).map_or(0, Vec::len) < MAX_BODIES_PER_KEY
+    }
+
+    fn find_entry(&self, identity: &TransferIdentity) -> Option<&Arc<PendingTransfer>> {
+        let mut entries = self.entries.get(&identity.key)?.iter();
+        entries.find(|entry| entry.identity.fingerprints == identity.fingerprints)
+    }
+
+    /// Compares by address, because a retry can insert the same transfer again after resolution.
+    fn contains_entry(&self, entry: &Arc<PendingTransfer>) -> bool {
+        (self.find_entry(&entry.identity)).is_some_and(|found| Arc::ptr_eq(found, entry))
+    }
+
+    fn insert_entry(
+        &mut self,
+        identity: TransferIdentity,
+        persistence: Persistence,
+    ) -> Arc<PendingTransfer> {
+        let entry = Arc::new(PendingTransfer {
+            identity,
+            persistence,
+            answer: SetOnce::new(),
+        });
+        let key = identity.key;
+        self.quota
+            .charge_bytes(key.debtor_member, identity.byte_size);
+        self.deadlines.insert(identity.get_deadline_key());
+        self.entries.entry(key).or_default().push(entry.clone());
+        entry
+    }
+
+    fn remove_entries(
+        &mut self,
+        key: TransferKey,
+        is_selected: impl Fn(&Arc<PendingTransfer>) -> bool,
+    ) -> Vec<Arc<PendingTransfer>> {
+        let Some(entries) = self.entries.get_mut(&key) else {
+            return Vec::new();
+        };
+        let removed = Vec::from_iter(entries.extract_if(.., |entry| is_selected(entry)));
+        if entries.is_empty() {
+            self.entries.remove(&key);
+        }
+        for entry in &removed {
+            self.quota
+                .release_bytes(key.debtor_member, entry.identity.byte_size);
+            self.deadlines.remove(&entry.identity.get_deadline_key());
+        }
+        removed
+    }
+
+    /// Another body with an applied key stays pending if it outlives the key's index entry. Its own
+    /// appearance in a block then extends that entry.
+    fn remove_matches<'a>(
+        &mut self,
+        finalized: &'a FinalizedBlock,
+        early_transfers: &mut Vec<Transfer>,
+    ) -> Vec<Match<'a>> {
+        let window_ms = self
+            .configuration
+            .get_parameters()
+            .get_deduplication_window_ms();
+        let timestamp_ms = finalized.block.get_header().timestamp_ms;
+        let mut matches = Vec::new();
+        for (index, (transfer, outcome)) in finalized.iter_outcomes().enumerate() {
+            let key = transfer.get_key();
+            let Some(entries) = self.entries.get(&key) else {
+                continue;
+            };
+            let fingerprints = Fingerprints::compute(transfer);
+            let is_same_body =
+                |entry: &Arc<PendingTransfer>| entry.identity.fingerprints == fingerprints;
+            if outcome == Outcome::Early && entries.iter().any(is_same_body) {
+                early_transfers.push(transfer.to_transfer());
+            }
+            let applied = (outcome == Outcome::Applied).then(|| IndexEntry {
+                slot: finalized.link.slot,
+                fingerprint: fingerprints.undated,
+                retain_until_ms: match finalized.execution {
+                    Some(_) => IndexEntry::compute_retention_ms(&key, timestamp_ms, window_ms),
+                    None => IndexEntry::PERMANENT,
+                },
+            });
+            // An `Expired` outcome decides nothing: a later slot can have an earlier timestamp.
+            let is_decided = |entry: &Arc<PendingTransfer>| match applied {
+                Some(applied) => {
+                    is_same_body(entry) || entry.identity.deadline_ms <= applied.retain_until_ms
+                }
+                None => is_same_body(entry) && outcome.is_repeat(),
+            };
+            matches.extend(
+                self.remove_entries(key, is_decided)
+                    .into_iter()
+                    .map(|entry| Match {
+                        is_same_body: is_same_body(&entry),
+                        entry,
+                        index,
+                        transfer,
+                        applied,
+                    }),
+            );
+        }
+        early_transfers.sort_unstable_by(|left, right| left.as_bytes().cmp(right.as_bytes()));
+        early_transfers.dedup();
+        matches
+    }
+
+    fn resolve_past_deadline(&mut self, next_start_ms: u64) {
+        while let Some(&first) = self.deadlines.first()
+            && let (deadline_ms, key, _) = first
+            && deadline_ms < next_start_ms
+        {
+            for entry in
+                self.remove_entries(key, |entry| entry.identity.get_deadline_key() == first)
+            {
+                entry.set_past_deadline();
+            }
+        }
+    }
+
+    /// Refuses the entries that were admitted under a key or a deadline rule that no longer holds.
+    fn change_configuration(&mut self, new: &Configuration) {
+        if new.get_number() == self.configuration.get_number() {
+            return;
+        }
+        let old = std::mem::replace(&mut self.configuration, new.clone());
+        self.quota.set_member_count(new.get_members().len());
+        self.refuse_keys("the configuration has changed", |key| {
+            old.get_protocol_version() != new.get_protocol_version()
+                || old.find_member(key.debtor_member) != new.find_member(key.debtor_member)
+        });
+    }
+
+    fn refuse_keys(&mut self, reason: &str, is_selected: impl Fn(&TransferKey) -> bool) {
+        for key in Vec::from_iter(self.entries.keys().copied().filter(is_selected)) {
+            for entry in self.remove_entries(key, |_| true) {
+                entry.set_retryable(reason);
+            }
+        }
+    }
+}

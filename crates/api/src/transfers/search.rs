@@ -1,0 +1,81 @@
+//! Reads of the index and of the history of applied transfers, off the I/O thread.
+
+use std::time::Duration;
+
+use delmora_types::{HistoryAnswer, HistoryQuery, IndexEntry, TransferKey};
+use tokio::time::timeout;
+
+use crate::error::ApiError;
+use crate::isolation::connection::Caller;
+use crate::isolation::scheduler::WorkClass;
+use crate::state::State;
+
+/// Up to this many keys are first looked up in memory on the I/O thread.
+const MAX_INLINE_KEYS: usize = 128;
+/// The history can be in a cold store that does not answer. Clients wait 2 s for a small read.
+const HISTORY_TIMEOUT: Duration = Duration::from_millis(1500);
+const HISTORY_TIMEOUT_PER_KEY: Duration = Duration::from_millis(5);
+/// The unit in which requests take turns on the history's threads.
+const QUERIES_PER_JOB: usize = 1000;
+
+/// The entry of an applied key, `None` if it was not applied, or why the history cannot tell.
+pub(super) type Finding = Result<Option<IndexEntry>, &'static str>;
+
+pub(super) async fn search_index(
+    state: &State,
+    caller: &Caller,
+    keys: Vec<TransferKey>,
+) -> Result<Vec<Option<IndexEntry>>, ApiError> {
+    if keys.is_empty() {
+        return Ok(Vec::new());
+    }
+    if keys.len() <= MAX_INLINE_KEYS
+        && let Some(entries) = state.backend.find_cached_entries(&keys)
+    {
+        return Ok(entries);
+    }
+    let backend = state.backend.clone();
+    let result = caller.run_job(WorkClass::Index, move || backend.look_up_transfers(&keys));
+    (result.await?).map_err(|cause| ApiError::storage_failure("read the transfer index", cause))
+}
+
+/// Answers `queries`, whose deadlines the caller has seen to be past.
+pub(super) async fn search_history(
+    state: &State,
+    caller: &Caller,
+    queries: &[HistoryQuery],
+) -> Result<Vec<Finding>, ApiError> {
+    let mut findings = Vec::with_capacity(queries.len());
+    for part in queries.chunks(QUERIES_PER_JOB) {
+        let (backend, job_queries) = (state.backend.clone(), part.to_vec());
+        let job = caller.run_job(WorkClass::History, move || {
+            backend.look_up_history(&job_queries)
+        });
+        let max_duration = HISTORY_TIMEOUT + HISTORY_TIMEOUT_PER_KEY * part.len() as u32;
+        let answers = match timeout(max_duration, job)
+            .await
+            .unwrap_or_else(|error| Ok(Err(error.into())))?
+        {
+            Ok(answers) => answers,
+            Err(cause) => {
+                tracing::warn!(%cause, "failed to read the history of transfers");
+                break;
+            }
+        };
+        findings.extend(part.iter().zip(answers).map(|(query, answer)| match answer {
+            HistoryAnswer::Applied(entry) => Ok(Some(entry)),
+            HistoryAnswer::Absent => Ok(None),
+            HistoryAnswer::Indeterminate if query.deadline_ms.is_some() => {
+                Err("this validator lacks the history of that time; ask another one")
+            }
+            HistoryAnswer::Indeterminate => {
+                Err("the id is not in this validator's recent history; look it up with expires_at_ms")
+            }
+        }));
+    }
+    findings.resize(
+        queries.len(),
+        Err("failed to read the history; retry, or ask another validator"),
+    );
+    Ok(findings)
+}

@@ -1,0 +1,236 @@
+//! The results of a submission. No replay of signed bytes can contradict one (R7).
+
+use std::time::Duration;
+
+use delmora_types::api::TransferStatus::{Expired, Finalized, Indeterminate};
+use delmora_types::api::{EvidenceVerifier, TransferResult};
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{
+    AbsenceCertificate, AbsenceClaim, ChainState, Fingerprints, HistoryQuery, Parameters,
+    SlotProof, TransferRef,
+};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::absences::attach_absences;
+use super::admission::{Admission, Candidate, RepeatPolicy};
+use super::answer::{ANSWER_BYTES, Answer};
+use super::pending::PERSISTENCE_TIMEOUT;
+use super::receipts::attach_receipts;
+use super::search::{Finding, search_history, search_index};
+use crate::error::ApiError;
+use crate::isolation::connection::Caller;
+use crate::isolation::memory::Priority;
+use crate::isolation::scheduler::WorkClass;
+use crate::metrics::HistogramTimer;
+use crate::state::State;
+
+/// The memory of one element while its request waits, a reason for its refusal included.
+const ELEMENT_BYTES: usize = size_of::<Candidate>() + size_of::<Admission>() + 256;
+
+/// One request to `POST /v1/transfers`.
+pub(crate) struct Submission<'a> {
+    pub state: &'a State,
+    pub caller: &'a Caller,
+    pub arrival: Instant,
+    pub wait_timeout: Duration,
+    pub has_receipts: bool,
+}
+
+impl Submission<'_> {
+    /// Returns the Unix time of the admission, and one result for each of `candidates`.
+    pub async fn submit_transfers(
+        &self,
+        candidates: &[Candidate],
+    ) -> Result<(u64, Vec<TransferResult>), ApiError> {
+        (self.caller.reservation)
+            .add_bytes(candidates.len() * ELEMENT_BYTES, Priority::Admission)?;
+        let admissions = self
+            .admit_transfers(candidates, RepeatPolicy::AnswerFromIndex)
+            .await?;
+        let admitted_at_ms = get_unix_time_ms();
+        let (mut answers, unproved) = self.complete_admissions(candidates, admissions).await?;
+        if !unproved.is_empty() {
+            let repeats = Vec::from_iter(unproved.iter().map(|index| candidates[*index].clone()));
+            let admitting = self.admit_transfers(&repeats, RepeatPolicy::RequireBlock);
+            let (repeat_answers, _) = self.complete_admissions(&repeats, admitting.await?).await?;
+            for (index, answer) in unproved.into_iter().zip(repeat_answers) {
+                answers[index] = answer;
+            }
+        }
+        let results = answers.into_iter().map(|answer| answer.result);
+        Ok((admitted_at_ms, results.collect()))
+    }
+
+    async fn admit_transfers(
+        &self,
+        candidates: &[Candidate],
+        policy: RepeatPolicy,
+    ) -> Result<Vec<Admission>, ApiError> {
+        let admitting = self
+            .state
+            .admitter
+            .admit_transfers(self.caller, candidates, policy);
+        let result = timeout(self.wait_timeout + PERSISTENCE_TIMEOUT, admitting).await;
+        result.map_err(|_| ApiError::service_unavailable("the admission timed out; resubmit"))?
+    }
+
+    /// Returns the answers, and the indices of those that are retryable for lack of a `repeat_receipt`.
+    async fn complete_admissions(
+        &self,
+        candidates: &[Candidate],
+        admissions: Vec<Admission>,
+    ) -> Result<(Vec<Answer>, Vec<usize>), ApiError> {
+        self.wait_for_answers(&admissions).await?;
+        (self.caller.reservation)
+            .add_bytes(admissions.len() * ANSWER_BYTES, Priority::Completion)?;
+        let mut answers = Vec::from_iter(admissions.into_iter().map(Admission::into_answer));
+        // Boxed, so that a waiting request does not hold the memory of these steps.
+        if answers.iter().any(|answer| answer.is_provisional) {
+            Box::pin(self.confirm_answers(candidates, &mut answers)).await;
+        }
+        let unproved = Box::pin(self.prove_answers(candidates, &mut answers)).await;
+        Ok((answers, unproved))
+    }
+
+    /// Waits until every admission is resolved, the timeout passes or the server shuts down, and
+    /// then until the unresolved ones are on disk.
+    async fn wait_for_answers(&self, admissions: &[Admission]) -> Result<(), ApiError> {
+        let iter_unresolved = || admissions.iter().filter_map(Admission::get_unresolved);
+        // A block resolves entries in order, so waiting for the last one first takes one wake-up.
+        let Some(last) = iter_unresolved().next_back() else {
+            return Ok(());
+        };
+        // A request with `timeout_ms=0` does not wait for finality, so it is no sample.
+        if !self.wait_timeout.is_zero() {
+            let _timer = HistogramTimer(
+                &self.state.metrics.finality_seconds,
+                self.arrival.into_std(),
+            );
+            let all_resolved = async {
+                last.answer.wait().await;
+                for entry in iter_unresolved() {
+                    entry.answer.wait().await;
+                }
+            };
+            let waiting = timeout_at(self.arrival + self.wait_timeout, all_resolved);
+            if let Some(Ok(())) = self.state.shutdown.run_until_cancelled(waiting).await {
+                return Ok(());
+            }
+        }
+        let all_persisted = async {
+            for entry in iter_unresolved() {
+                tokio::select! {
+                    Ok(()) = entry.persistence.clone() => {}
+                    _ = entry.answer.wait() => {}
+                }
+            }
+        };
+        timeout(PERSISTENCE_TIMEOUT, all_persisted)
+            .await
+            .map_err(|cause| ApiError::storage_failure("write the transfers to disk", cause))
+    }
+
+    /// Replaces each provisional answer whose key took effect.
+    async fn confirm_answers(&self, candidates: &[Candidate], answers: &mut [Answer]) {
+        let (state, caller) = (self.state, self.caller);
+        let transfers =
+            iter_transfers(candidates).filter(|(index, _)| answers[*index].is_provisional);
+        let transfers = Vec::from_iter(transfers);
+        let search = async {
+            let keys = transfers.iter().map(|(_, transfer)| transfer.get_key());
+            let entries = search_index(state, caller, keys.collect()).await?;
+            let tip = state.backend.get_chain_state();
+            let build_query =
+                |(_, transfer): &(_, TransferRef<'_>)| find_history_query(&tip, *transfer);
+            let queries = Vec::from_iter(transfers.iter().filter_map(build_query));
+            let mut history = search_history(state, caller, &queries).await?.into_iter();
+            let parameters = tip.get_configuration().get_parameters();
+            let mut findings: Vec<Finding> = Vec::new();
+            for (item, entry) in transfers.iter().zip(entries) {
+                let deadline_ms = AbsenceClaim::from(item.1).get_deadline_ms(parameters);
+                let entry = entry.filter(|entry| deadline_ms <= Some(entry.retain_until_ms));
+                findings.push(
+                    build_query(item)
+                        .and_then(|_| history.next())
+                        .unwrap_or(Ok(entry)),
+                );
+            }
+            Ok::<_, ApiError>(findings)
+        };
+        let findings = search.await;
+        for (position, (index, transfer)) in transfers.into_iter().enumerate() {
+            let (answer, key) = (&mut answers[index], transfer.get_key());
+            match findings.as_ref().map(|findings| findings[position]) {
+                Ok(Ok(None)) => {}
+                Ok(Ok(Some(entry))) => {
+                    *answer = Answer {
+                        repeat: answer.repeat.take(),
+                        ..Answer::from_entry(key, &Fingerprints::compute(transfer), entry)
+                    };
+                }
+                Ok(Err(reason)) => *answer = Answer::new(key, Indeterminate).with_reason(reason),
+                Err(error) => answer.set_retryable(error),
+            }
+        }
+    }
+
+    /// Attaches the proofs that a client needs for a definite answer. Returns the indices of the
+    /// transfers that must go through a block for one: their entries cover them only by an extension.
+    async fn prove_answers(&self, candidates: &[Candidate], answers: &mut [Answer]) -> Vec<usize> {
+        let (state, caller) = (self.state, self.caller);
+        // An error has made the affected answers retryable, here and below.
+        let class = self.has_receipts.then_some(WorkClass::Submit);
+        let _ = attach_receipts(state, caller, answers, class).await;
+        let tip = state.backend.get_chain_state();
+        let verifier = OwnEvidence(tip.get_configuration().get_parameters());
+        let (mut claims, mut unproved) = (Vec::new(), Vec::new());
+        for (index, transfer) in iter_transfers(candidates).filter(|_| self.has_receipts) {
+            let result = &mut answers[index].result;
+            (result.transfer).take_if(|applied| applied.as_ref().get_body() == transfer.get_body());
+            // An entry of protocol version 1 does not recognize a body with another expiry.
+            if (result.transfer.iter()).any(|applied| applied.as_ref().is_same_payment(transfer)) {
+                result.status = Finalized;
+            }
+            let is_indefinite = result.status == Expired
+                || result.transfer.is_some() && result.verify(transfer, &verifier) == Ok(None);
+            if is_indefinite && find_history_query(&tip, transfer).is_some() {
+                claims.push((index, transfer.into()));
+            } else if is_indefinite {
+                answers[index].set_retryable("no block has skipped this body as a repeat");
+                unproved.push(index);
+            }
+        }
+        let _ = attach_absences(state, caller, answers, &claims).await;
+        unproved
+    }
+}
+
+fn iter_transfers(candidates: &[Candidate]) -> impl Iterator<Item = (usize, TransferRef<'_>)> {
+    (candidates.iter().enumerate())
+        .filter_map(|(index, candidate)| Some((index, candidate.as_ref().ok()?.as_ref())))
+}
+
+fn find_history_query(tip: &ChainState, transfer: TransferRef<'_>) -> Option<HistoryQuery> {
+    tip.find_history_query(&transfer.into())
+}
+
+/// Accepts the signatures that this validator has already verified.
+struct OwnEvidence<'a>(&'a Parameters);
+
+impl EvidenceVerifier for OwnEvidence<'_> {
+    fn get_parameters(&self) -> &Parameters {
+        self.0
+    }
+
+    fn verify_slot_proof(&self, _: &SlotProof) -> delmora_types::Result<()> {
+        Ok(())
+    }
+
+    fn verify_absence(
+        &self,
+        _: &AbsenceClaim,
+        _: &AbsenceCertificate,
+    ) -> delmora_types::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,342 @@
+//! Answers at the edges of the deduplication window (R7).
+
+use std::sync::Arc;
+
+use delmora_api::Limits;
+use delmora_types::api::TransferStatus::*;
+use delmora_types::api::{LookupRequest, TransferResult, Verdict};
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{AbsenceClaim, Assertion, Outcome, Slot, Transfer, TransferBody, View};
+use futures_util::future::join_all;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::backend::MemoryBackend;
+use crate::fixture::*;
+
+const WINDOW_MS: u64 = DEDUPLICATION_WINDOW_MS;
+
+/// Signs a transfer that expires `lifetime_ms` after the genesis.
+fn sign_payment(fixture: &Fixture, id: u128, amount_minor: u64, lifetime_ms: u64) -> Transfer {
+    fixture.sign_body(&TransferBody {
+        amount_minor,
+        expires_at_ms: GENESIS_TIME_MS + lifetime_ms,
+        ..build_body(0, id)
+    })
+}
+
+fn sign_undated(fixture: &Fixture, id: u128) -> Transfer {
+    fixture.sign_body(&TransferBody {
+        expires_at_ms: 0,
+        ..build_body(0, id)
+    })
+}
+
+fn build_uuid_v7(time_ms: u64, counter: u8) -> u128 {
+    let builder = uuid::Builder::from_unix_timestamp_millis(time_ms, &[counter; 10]);
+    builder.into_uuid().as_u128()
+}
+
+/// Finalizes a block that is stamped `delay_ms` after its slot's start.
+fn finalize_next(fixture: &Fixture, transfers: &[&Transfer], delay_ms: u64) -> Vec<Outcome> {
+    let tip = fixture.backend.executor.lock().state.clone();
+    let offset_ms = tip.get_next_start_ms() - get_start_ms(tip.get_link().slot.0 + 1);
+    let transfers = Vec::from_iter(transfers.iter().copied().cloned());
+    fixture
+        .finalize_late(&transfers, offset_ms + delay_ms)
+        .outcomes
+        .clone()
+}
+
+fn advance_time(fixture: &Fixture, duration_ms: u64) {
+    finalize_next(fixture, &[], duration_ms);
+    for _ in 1..WINDOW {
+        finalize_next(fixture, &[], 0);
+    }
+}
+
+/// Submits without waiting, and requires that the result's proofs show exactly its status.
+async fn submit_verified(fixture: &Arc<Fixture>, transfer: &Transfer) -> TransferResult {
+    let result = fixture
+        .submit_now(std::slice::from_ref(transfer))
+        .await
+        .remove(0);
+    assert_proved(fixture, &result, transfer);
+    result
+}
+
+fn assert_proved(fixture: &Fixture, result: &TransferResult, transfer: &Transfer) {
+    let expected = match result.status {
+        Finalized => Some(Verdict::Finalized),
+        Conflict => Some(Verdict::Conflict),
+        Expired => Some(Verdict::Expired),
+        _ => None,
+    };
+    let verifier = (&*fixture.network.genesis, &fixture.verifier.inner as _);
+    assert_eq!(
+        result.verify(transfer.as_ref(), &verifier),
+        Ok(expected),
+        "{result:?}"
+    );
+}
+
+async fn look_up_with_expiry(fixture: &Fixture, transfer: &Transfer) -> TransferResult {
+    let (path, expires_at_ms) = (
+        build_lookup_path(transfer),
+        transfer.as_ref().get_expires_at_ms(),
+    );
+    let response = fixture
+        .get_path(&format!("{path}?expires_at_ms={expires_at_ms}"))
+        .await;
+    response.error_for_status().unwrap().json().await.unwrap()
+}
+
+#[tokio::test]
+async fn a_missing_or_distant_deadline_is_rejected_unless_the_id_took_effect() {
+    let fixture = Fixture::start().await;
+    let undated = sign_undated(&fixture, 1);
+    let distant = sign_payment(&fixture, 1, 100, get_unix_time_ms() + 2 * WINDOW_MS);
+    for (transfer, advice) in [
+        (&undated, "set expires_at_ms"),
+        (&distant, "sign an earlier one"),
+    ] {
+        let result = submit_verified(&fixture, transfer).await;
+        assert_eq!(result.status, Rejected);
+        assert!(result.reason.unwrap().contains(advice));
+    }
+    finalize_next(&fixture, &[&sign_payment(&fixture, 1, 100, 0)], 0);
+    assert_eq!(submit_verified(&fixture, &undated).await.status, Finalized);
+    assert_eq!(submit_verified(&fixture, &distant).await.status, Rejected);
+    assert_eq!(fixture.get_submitted(), []);
+}
+
+#[tokio::test]
+async fn a_transfer_that_a_block_skips_as_early_is_submitted_again() {
+    let fixture = Fixture::start().await;
+    let transfer = sign_payment(&fixture, 1, 100, WINDOW_MS + 1);
+    assert_eq!(submit_verified(&fixture, &transfer).await.status, Pending);
+    assert_eq!(
+        finalize_next(&fixture, &[&transfer; 2], 0),
+        [Outcome::Early; 2]
+    );
+    assert_eq!(fixture.get_submitted(), vec![transfer.clone(); 2]);
+    finalize_next(&fixture, &[&transfer], 0);
+    assert_eq!(submit_verified(&fixture, &transfer).await.status, Finalized);
+}
+
+#[tokio::test]
+async fn a_body_that_outlives_its_entry_is_answered_only_after_a_block_has_skipped_it() {
+    for (amount_minor, expected) in [(100, Finalized), (200, Conflict)] {
+        let fixture = Fixture::start().await;
+        let later = sign_payment(&fixture, 1, amount_minor, WINDOW_MS * 3 / 2);
+        assert_eq!(submit_verified(&fixture, &later).await.status, Pending);
+        finalize_next(&fixture, &[&sign_payment(&fixture, 1, 100, 0)], 0);
+        advance_time(&fixture, WINDOW_MS / 2);
+        assert_eq!(submit_verified(&fixture, &later).await.status, Pending);
+        finalize_next(&fixture, &[&later], 0);
+
+        // The extended entry covers the body, but only another block can prove that.
+        let waiting = fixture.start_submit(std::slice::from_ref(&later), LONG_TIMEOUT_MS);
+        fixture.wait_for_submitted(2).await;
+        finalize_next(&fixture, &[&later], 0);
+        let result = waiting.await.unwrap().remove(0);
+        assert_eq!((result.status, result.slot), (expected, Some(Slot(1))));
+        assert_proved(&fixture, &result, &later);
+
+        advance_time(&fixture, 5 * WINDOW_MS);
+        assert_eq!(submit_verified(&fixture, &later).await.status, expected);
+    }
+}
+
+#[tokio::test]
+async fn an_old_applied_transfer_is_finalized_or_indeterminate() {
+    let fixture = Fixture::start().await;
+    let random = sign_payment(&fixture, 1, 100, 0);
+    let ordered = sign_undated(&fixture, build_uuid_v7(GENESIS_TIME_MS, 1));
+    finalize_next(&fixture, &[&random, &ordered], 0);
+    advance_time(&fixture, WINDOW_MS * 3 / 2);
+    assert_eq!(fixture.look_up_transfer(&random).await.status, Finalized);
+    advance_time(&fixture, 5 * WINDOW_MS);
+    let fixture = fixture.restart().await;
+    for transfer in [&random, &ordered] {
+        fixture.assert_finalized(&submit_verified(&fixture, transfer).await, transfer, 1);
+        fixture.assert_finalized(&look_up_with_expiry(&fixture, transfer).await, transfer, 1);
+    }
+    assert_eq!(fixture.look_up_transfer(&ordered).await.status, Finalized);
+    let result = fixture.look_up_transfer(&random).await;
+    assert_eq!(result.status, Indeterminate);
+    assert!(result.reason.unwrap().contains("expires_at_ms"));
+
+    fixture.backend.ledger.lock().is_history_missing = true;
+    for transfer in [&random, &ordered] {
+        assert_eq!(
+            submit_verified(&fixture, transfer).await.status,
+            Indeterminate
+        );
+        assert_eq!(
+            look_up_with_expiry(&fixture, transfer).await.status,
+            Indeterminate
+        );
+        assert_eq!(
+            fixture.look_up_transfer(transfer).await.status,
+            Indeterminate
+        );
+    }
+    let recent = sign_undated(&fixture, build_uuid_v7(GENESIS_TIME_MS + 6 * WINDOW_MS, 2));
+    assert_eq!(fixture.look_up_transfer(&recent).await.status, Unknown);
+    let valid = sign_payment(&fixture, 2, 100, 7 * WINDOW_MS);
+    assert_eq!(look_up_with_expiry(&fixture, &valid).await.status, Unknown);
+    assert_eq!(fixture.get_submitted(), []);
+}
+
+#[tokio::test]
+async fn a_hung_history_is_indeterminate_and_delays_no_recent_answer() {
+    let fixture = Fixture::start().await;
+    advance_time(&fixture, 2 * WINDOW_MS);
+    let (old, recent) = (
+        sign_payment(&fixture, 1, 100, 0),
+        sign_payment(&fixture, 2, 100, 3 * WINDOW_MS),
+    );
+    finalize_next(&fixture, &[&recent], 0);
+    let _hung_cold_store = fixture.backend.cold_store_lock.write().await;
+    let results = join_all([(); 4].map(|()| submit_verified(&fixture, &old))).await;
+    assert_eq!(get_statuses(&results), [Indeterminate; 4]);
+    assert_eq!(submit_verified(&fixture, &recent).await.status, Finalized);
+    assert_eq!(fixture.look_up_transfer(&recent).await.status, Finalized);
+}
+
+#[tokio::test]
+async fn a_pending_transfer_that_a_skipped_slot_applied_is_not_expired() {
+    let fixture = Fixture::start().await;
+    let transfers = [sign_payment(&fixture, 1, 100, 0)];
+    let waiting = fixture.start_submit(&transfers, LONG_TIMEOUT_MS);
+    fixture.wait_for_submitted(1).await;
+    let other = fixture.start_submit(&fixture.sign_transfers(0, [2]), LONG_TIMEOUT_MS);
+    fixture.wait_for_submitted(2).await;
+    fixture.execute_block(&transfers, View(0), 0);
+    fixture.backend.ledger.lock().corrupt_slots.insert(Slot(1));
+    fixture.finalize_block(&[]);
+    assert_eq!(waiting.await.unwrap()[0].status, Overloaded);
+    assert_eq!(other.await.unwrap()[0].status, Overloaded);
+    assert_eq!(fixture.get_metric("pending_bytes"), Some(0));
+    fixture.backend.ledger.lock().corrupt_slots.clear();
+    assert_eq!(
+        submit_verified(&fixture, &transfers[0]).await.status,
+        Finalized
+    );
+}
+
+#[tokio::test]
+async fn expired_needs_attestations_only_if_receipts_are_requested() {
+    let fixture = Fixture::start().await;
+    advance_time(&fixture, WINDOW_MS);
+    let transfer = sign_payment(&fixture, 1, 100, 0);
+    let result = look_up_with_expiry(&fixture, &transfer).await;
+    assert_eq!(result.status, Expired);
+    assert_proved(&fixture, &result, &transfer);
+
+    fixture.backend.ledger.lock().are_peers_silent = true;
+    assert_eq!(
+        submit_verified(&fixture, &transfer).await.status,
+        Overloaded
+    );
+    let body = LookupRequest::encode_claims(&[AbsenceClaim::from(transfer.as_ref())]);
+    let response = fixture.post_binary("/v1/lookups?deadlines=true&receipts=false", body);
+    assert_eq!(decode_results(response.await).await[0].status, Expired);
+}
+
+#[tokio::test]
+async fn transfers_that_expire_together_share_attestations() {
+    let fixture = Fixture::start().await;
+    let transfers = Vec::from_iter((0..200).map(|id| sign_payment(&fixture, id, 100, 0)));
+    let submit = |transfer| fixture.start_submit(transfer, LONG_TIMEOUT_MS);
+    let requests = Vec::from_iter(transfers.chunks(1).map(submit));
+    fixture.wait_for_submitted(transfers.len()).await;
+    let slow_peers = fixture.backend.attestation_lock.write().await;
+    advance_time(&fixture, WINDOW_MS);
+    wait_until(|| fixture.backend.ledger.lock().history_query_count == transfers.len()).await;
+    drop(slow_peers);
+    for (request, transfer) in requests.into_iter().zip(&transfers) {
+        let result = request.await.unwrap().remove(0);
+        assert_eq!(result.status, Expired);
+        assert_proved(&fixture, &result, transfer);
+    }
+    assert!(fixture.backend.ledger.lock().assertions.len() < 20);
+}
+
+#[tokio::test]
+async fn protocol_version_1_needs_no_deadline_and_its_receipts_are_attested() {
+    let fixture =
+        Fixture::start_unready(Arc::new(MemoryBackend::new(None)), Limits::default(), None).await;
+    fixture.api.set_ready();
+    let transfer = sign_undated(&fixture, 1);
+    assert_eq!(submit_verified(&fixture, &transfer).await.status, Pending);
+    finalize_next(&fixture, &[&transfer], 0);
+    advance_time(&fixture, 1000 * WINDOW_MS);
+    assert_eq!(submit_verified(&fixture, &transfer).await.status, Finalized);
+    assert_eq!(
+        submit_verified(&fixture, &sign_payment(&fixture, 1, 100, 0))
+            .await
+            .status,
+        Finalized
+    );
+    assert_eq!(
+        fixture
+            .look_up_transfer(&sign_undated(&fixture, 2))
+            .await
+            .status,
+        Unknown
+    );
+    let assertions = &fixture.backend.ledger.lock().assertions;
+    assert!(matches!(
+        assertions[..],
+        [Assertion::Outcomes { slot: Slot(1), .. }]
+    ));
+}
+
+/// Blocks replay arbitrary signed bodies of three ids while time passes, around the submissions.
+#[tokio::test]
+async fn no_replay_contradicts_an_answer() {
+    let mut statuses = std::collections::HashSet::new();
+    for seed in 0..20 {
+        let (fixture, mut random) = (Fixture::start().await, StdRng::seed_from_u64(seed));
+        let sign_random = |index: u128| {
+            let lifetime_ms = random.random_range(0..16) * WINDOW_MS / 4;
+            sign_payment(&fixture, index % 3, random.random_range(1..3), lifetime_ms)
+        };
+        let transfers = Vec::from_iter((0..12).map(sign_random));
+        let (mut answers, mut applications) = (Vec::new(), Vec::new());
+        for step in 0..100 {
+            let replayed = transfers.choose(&mut random).unwrap();
+            let delay_ms = random.random_range(0..WINDOW_MS / 4);
+            if finalize_next(&fixture, &[replayed], delay_ms) == [Outcome::Applied] {
+                applications.push((step, replayed));
+            }
+            let transfer = transfers.choose(&mut random).unwrap();
+            answers.push((
+                step,
+                transfer,
+                submit_verified(&fixture, transfer).await.status,
+            ));
+            if applications.iter().any(|(_, applied)| *applied == transfer) {
+                let result = look_up_with_expiry(&fixture, transfer).await;
+                assert_eq!(result.transfer.as_ref(), Some(transfer), "seed {seed}");
+                assert_ne!(fixture.look_up_transfer(transfer).await.status, Unknown);
+            }
+        }
+        for (step, transfer, status) in answers {
+            let is_consistent = match applications
+                .iter()
+                .find(|(_, applied)| *applied == transfer)
+            {
+                Some((applied_step, _)) if *applied_step <= step => status == Finalized,
+                Some(_) => status == Pending,
+                None => status != Overloaded,
+            };
+            assert!(is_consistent, "seed {seed}, step {step}: {status:?}");
+            statuses.insert(status);
+        }
+    }
+    assert_eq!(statuses, [Pending, Finalized, Conflict, Expired].into());
+}
