@@ -12,25 +12,30 @@ use crate::recovery::stage_in_halt;
 
 const TRANSFERS_FILE: &str = "transfers.json";
 
-/// Requires that the stopped `cluster` starts with intact state, has the first transfer of
-/// [`TRANSFERS_FILE`], and finalizes the second from its WAL.
-async fn check_sample(cluster: &mut Cluster) {
+/// Requires that the stopped `cluster` starts with intact state and has the first transfer of
+/// [`TRANSFERS_FILE`]. Returns the second, which is only in its WAL.
+async fn start_sample(cluster: &mut Cluster) -> Transfer {
     let content = fs::read(cluster.directory.path().join(TRANSFERS_FILE)).unwrap();
-    let transfers: [Transfer; 2] = serde_json::from_slice(&content).unwrap();
+    let [finalized, pending]: [Transfer; 2] = serde_json::from_slice(&content).unwrap();
     cluster.start_validators(0..VALIDATOR_COUNT).await;
     for index in 0..VALIDATOR_COUNT {
-        for transfer in &transfers {
-            cluster.wait_for_finality(index, transfer).await;
-        }
+        cluster.wait_for_finality(index, &finalized).await;
         let metrics = cluster.fetch_text(index, "/metrics").await;
         assert!(metrics.contains(r#"{event="state_lost"} 0"#));
     }
+    pending
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn version_1_sample_starts() {
+async fn check_sample(cluster: &mut Cluster) {
+    let pending = start_sample(cluster).await;
+    for index in 0..VALIDATOR_COUNT {
+        cluster.wait_for_finality(index, &pending).await;
+    }
+}
+
+fn load_sample(name: &str) -> Cluster {
     let mut cluster = Cluster::new();
-    tarball::extract_sample("network-v1", cluster.directory.path());
+    tarball::extract_sample(name, cluster.directory.path());
     // The addresses in the sample's genesis are not reserved for this test.
     let configs = cluster.configs.iter().enumerate();
     let addresses: Vec<_> = configs
@@ -39,7 +44,21 @@ async fn version_1_sample_starts() {
     for config in &mut cluster.configs {
         config.network.peer_addresses.extend(addresses.clone());
     }
-    check_sample(&mut cluster).await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn version_1_sample_starts() {
+    check_sample(&mut load_sample("network-v1")).await;
+}
+
+/// This sample's pending transfer has a deadline, after which it cannot be finalized.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn version_2_sample_starts() {
+    let mut cluster = load_sample("network-v2");
+    start_sample(&mut cluster).await;
+    let slot = cluster.fetch_status(0).await.finalized_slot;
+    cluster.wait_for_slot(0, slot.next()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -4,8 +4,8 @@ use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use delmora_storage::{Ledger, LedgerOptions};
-use delmora_types::{CertifiedBlock, Outcome, Slot};
+use delmora_storage::{BackgroundTask, Ledger, LedgerOptions};
+use delmora_types::{CertifiedBlock, Genesis, Outcome, Slot};
 use rand::distr::{Distribution, weighted::WeightedIndex};
 use rustix::time::ClockId;
 
@@ -112,7 +112,7 @@ pub fn run_benchmark(arguments: &Arguments) {
     let transfer_count = (arguments.slots * arguments.transfers_per_slot) as f64;
     for (name, cpu_time) in [
         ("append", append_cpu_times.iter().sum()),
-        ("index flush", read_thread_cpu("index-flush")),
+        ("index flush", read_thread_cpu("index-maintain")),
         ("archive sync", read_thread_cpu("archive-sync")),
     ] {
         println!(
@@ -122,7 +122,7 @@ pub fn run_benchmark(arguments: &Arguments) {
     }
     println!(
         "index flush: {:.1} bytes written per transfer",
-        read_thread_written_bytes("index-flush") / transfer_count
+        read_thread_written_bytes("index-maintain") / transfer_count
     );
     let [p50_ms, p99_ms] =
         [50, 99].map(|percent| get_percentile_ms(&mut append_cpu_times, percent));
@@ -166,6 +166,54 @@ pub fn run_benchmark(arguments: &Arguments) {
     }
     let [p50_ms, max_ms] = [50, 100].map(|percent| get_percentile_ms(&mut restart_times, percent));
     println!("restart: p50 {p50_ms:.0} ms, maximum {max_ms:.0} ms");
-    fs::remove_dir_all(directory.path().join("index")).unwrap();
-    println!("index rebuild: {:.1?}", measure_start().0);
+    measure_restoration(&measure_start().1, &genesis);
+}
+
+/// Reads the newest blocks of `source`, and stores them in the gap of another ledger.
+fn measure_restoration(source: &Ledger, genesis: &Genesis) {
+    let (directory, source) = (tempfile::tempdir().unwrap(), source.get_reader());
+    let data_directory = open_data_directory(directory.path(), genesis);
+    let options = LedgerOptions {
+        scrub_step_bytes: u64::MAX,
+        ..LedgerOptions::default()
+    };
+    let mut ledger = Ledger::open_without_threads(&data_directory, genesis, options, None).unwrap();
+    let tip = source.read_block(source.get_last_slot()).unwrap();
+    ledger
+        .install_state(source.get_state().as_ref().clone(), &tip)
+        .unwrap();
+    let slots = (1..tip.link.slot.0).rev().take(512).map(Slot);
+    let (mut durations, mut block_bytes) = ([Duration::ZERO; 4], 0);
+    for slot in slots.clone() {
+        add_duration(&mut durations[0], || source.read_summary(slot).unwrap());
+        let finalized = add_duration(&mut durations[1], || source.read_block(slot).unwrap());
+        block_bytes += finalized.block.get_byte_size();
+        add_duration(&mut durations[2], || {
+            ledger
+                .get_reader()
+                .restore_blocks(std::slice::from_ref(&finalized))
+                .unwrap()
+        });
+    }
+    add_duration(&mut durations[3], || {
+        ledger.run_step(BackgroundTask::LocalScrub).unwrap()
+    });
+    let slot_count = slots.count().max(1);
+    for (name, duration) in ["read summary", "read block", "restore", "scrub"]
+        .iter()
+        .zip(durations)
+    {
+        println!(
+            "{name}: {:.2?} per block of {} bytes",
+            duration / slot_count as u32,
+            block_bytes / slot_count
+        );
+    }
+}
+
+fn add_duration<T>(total: &mut Duration, run_operation: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = run_operation();
+    *total += start.elapsed();
+    result
 }

@@ -72,19 +72,22 @@ impl Archive {
         if has_gap() {
             return Ok(false);
         }
-        let Some(table) = self.rebuild_local_segment(number)? else {
+        let Some((version, table)) = self.prepare_upload(number)? else {
             return Ok(false);
         };
-        let name = layout.format_name(Version::Two, number);
+        let name = layout.format_name(version, number);
         let result = store.upload_file(&name, &reader.directory.open_file(&name, OpenMode::Read)?);
         reader.invalidate_cold_tables(number);
         result?;
-        for version in reader.iter_versions(number).skip(1) {
-            store.remove_object(&layout.format_name(version, number))?;
+        for other in reader
+            .iter_versions(number)
+            .filter(|other| *other != version)
+        {
+            store.remove_object(&layout.format_name(other, number))?;
         }
 
         let mut files = self.files.lock();
-        let segment = reader.open_local(Version::Two, number)?;
+        let segment = reader.open_local(version, number)?;
         if has_gap() || segment.is_none_or(|segment| segment.get_table().entries != table.entries) {
             return Ok(false);
         }
@@ -99,6 +102,24 @@ impl Archive {
         }
         tracing::info!(segment = name, "moved an archive segment to the cold store");
         result.map(|()| true)
+    }
+
+    /// Returns the version and the table of a local file that holds all of segment `number` intact.
+    /// If one exists nothing is written, so a full disk can be freed.
+    fn prepare_upload(&self, number: u64) -> Result<Option<(Version, SlotTable)>> {
+        for version in self.reader.iter_versions(number) {
+            let slots = self.reader.layout.iter_slots(number, self.get_last_slot());
+            if let Some(segment) = self.reader.open_local(version, number)?
+                && !segment.has_outdated_table()
+                && self.reader.is_in_chain(&segment)?
+                && list_unreadable_slots(Some(&segment), slots)?.is_empty()
+            {
+                return Ok(Some((version, segment.get_table().clone())));
+            }
+        }
+        Ok(self
+            .rebuild_local_segment(number)?
+            .map(|table| (Version::Two, table)))
     }
 
     pub(super) fn raise_last_cold_slot(&self, slot: Slot) {
@@ -117,10 +138,9 @@ impl Archive {
                 .segments
                 .write_blocks(&self.staging, number, &blocks, false)
         };
-        let slots = self.list_unreadable_local_slots(
-            number,
-            self.reader.layout.iter_slots(number, self.get_last_slot()),
-        )?;
+        let open_segment = || self.reader.open_local(Version::Two, number);
+        let slots = self.reader.layout.iter_slots(number, self.get_last_slot());
+        let slots = list_unreadable_slots(open_segment()?.as_ref(), slots)?;
         let (mut group, mut group_bytes) = (Vec::new(), 0);
         for slot in &slots {
             let block = self.find_slot(*slot, Segment::read_block)?;
@@ -135,27 +155,24 @@ impl Archive {
         }
         let table = write_group(group)?;
         // The copies are read back, because the file is about to replace their source.
-        Ok(self
-            .list_unreadable_local_slots(number, slots)?
+        Ok(list_unreadable_slots(open_segment()?.as_ref(), slots)?
             .is_empty()
             .then_some(table))
     }
+}
 
-    fn list_unreadable_local_slots(
-        &self,
-        number: u64,
-        slots: impl IntoIterator<Item = Slot>,
-    ) -> Result<Vec<Slot>> {
-        let (segment, mut unreadable) = (self.reader.open_local(Version::Two, number)?, Vec::new());
-        for slot in slots {
-            if segment
-                .as_ref()
-                .map_or(Ok(None), |segment| segment.read_record(slot))?
-                .is_none()
-            {
-                unreadable.push(slot);
-            }
+fn list_unreadable_slots(
+    segment: Option<&Segment>,
+    slots: impl IntoIterator<Item = Slot>,
+) -> Result<Vec<Slot>> {
+    let mut unreadable = Vec::new();
+    for slot in slots {
+        if segment
+            .map_or(Ok(None), |segment| segment.read_record(slot))?
+            .is_none()
+        {
+            unreadable.push(slot);
         }
-        Ok(unreadable)
     }
+    Ok(unreadable)
 }

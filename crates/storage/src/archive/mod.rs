@@ -30,7 +30,6 @@ pub use reader::ArchiveReader;
 pub(crate) use reader::Tier;
 use record::Record;
 pub use record::SlotSummary;
-use scrub::ScrubPacing;
 use segment::Segment;
 pub use staging::StagedBatch;
 use staging::Staging;
@@ -60,7 +59,8 @@ struct State {
     adopting_slot: Option<Slot>,
     /// Bytes restored since the last eviction that left no segment due.
     unevicted_restored_bytes: u64,
-    scrub_pacing: [[ScrubPacing; 2]; 2],
+    /// What each scrub pass has spent beyond the budgets of its steps, by tier and depth.
+    scrub_excess_costs: [[u64; 2]; 2],
     status: StorageStatus,
 }
 

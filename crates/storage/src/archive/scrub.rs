@@ -24,12 +24,6 @@ enum Depth {
     Blocks,
 }
 
-#[derive(Clone, Copy, Default)]
-pub(super) struct ScrubPacing {
-    /// The cost that earlier steps spent beyond their budget.
-    debt: u64,
-}
-
 /// What the tables of all copies of a segment show.
 pub(super) struct TableReport {
     /// Committed slots that no table lists.
@@ -52,7 +46,7 @@ impl Archive {
     fn advance_pass(&self, tier: Tier, depth: Depth, budget: u64) -> Result<()> {
         let (tier_index, depth_index) = (tier as usize, depth as usize);
         let mut state = self.state.lock();
-        let mut cost = std::mem::take(&mut state.scrub_pacing[tier_index][depth_index].debt);
+        let mut cost = std::mem::take(&mut state.scrub_excess_costs[tier_index][depth_index]);
         while cost < budget {
             let catalog = &state.catalog;
             let slot = match (catalog.scrub_slots[tier_index][depth_index], tier) {
@@ -78,7 +72,7 @@ impl Archive {
                 cost = budget.saturating_mul(IDLE_STEP_COUNT + 1);
             }
         }
-        state.scrub_pacing[tier_index][depth_index].debt = cost - budget;
+        state.scrub_excess_costs[tier_index][depth_index] = cost - budget;
         Ok(())
     }
 

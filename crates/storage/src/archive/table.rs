@@ -58,6 +58,12 @@ impl StoredTable {
             Version::Two => decode_seeded::<SlotTable>(bytes, layout.compute_seed(name)),
         };
         let (first, second) = bytes.split_at(get_table_bytes(layout, version).min(bytes.len()));
+        if first == second {
+            return decode_copy(first).map(|table| Self {
+                table,
+                outdated_copy: None,
+            });
+        }
         let (table, outdated_copy) = match (decode_copy(first), decode_copy(second)) {
             (first, second) if first == second => (first, None),
             (Some(first), Some(second)) if first.generation < second.generation => {

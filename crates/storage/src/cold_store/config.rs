@@ -80,3 +80,19 @@ impl ColdStoreConfig {
         Ok((client, prefix))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn directory_client_fsyncs_its_uploads() {
+        let config = ColdStoreConfig {
+            url: "file:///directory".parse().unwrap(),
+            local_budget_bytes: 0,
+            options: Default::default(),
+        };
+        let (client, _) = config.build_client().unwrap();
+        assert!(format!("{client:?}").contains("fsync: true"));
+    }
+}

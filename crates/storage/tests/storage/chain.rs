@@ -11,12 +11,17 @@ use delmora_types::{
 
 pub const GENESIS_TIME_MS: u64 = 1_000_000;
 
+/// Returns a genesis of protocol version 1, under which a transfer needs no deadline.
 pub fn build_genesis() -> Genesis {
+    deal_genesis(None)
+}
+
+pub fn deal_genesis(deduplication_window_ms: Option<u64>) -> Genesis {
     let validators: Vec<_> = (1..=4)
         .map(|port| ("region", format!("127.0.0.1:{port}")))
         .collect();
     let parameters = Parameters {
-        deduplication_window_ms: None,
+        deduplication_window_ms,
         ..Parameters::new(GENESIS_TIME_MS)
     };
     deal_network(1, parameters, &validators, 2).unwrap().genesis

@@ -126,6 +126,20 @@ fn upload_that_the_store_loses_keeps_the_local_segment() {
 }
 
 #[test]
+fn full_disk_is_freed_and_a_crash_then_loses_nothing() {
+    let (machine, _, mut ledger) = prepare_ledger(8);
+    CHAIN.append_through(&mut ledger, 80).unwrap();
+    ledger.sync_archive().unwrap();
+    machine.disk.set_full(true);
+    ledger.run_step(BackgroundTask::ArchiveEvict).unwrap_err();
+    assert_eq!(count_local_segments(&machine), 9);
+    machine.disk.set_full(false);
+    let ledger = machine.open_ledger().unwrap();
+    assert_eq!(scrub_ledger(&ledger), []);
+    CHAIN.check_reader(&ledger.get_reader());
+}
+
+#[test]
 fn outage_is_reported_is_no_damage_and_delays_no_local_repair() {
     let (machine, cold_disk, _) = prepare_ledger(40);
     cold_disk.fail_after_operations(Some(0));

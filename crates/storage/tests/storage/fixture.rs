@@ -33,11 +33,15 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new() -> Self {
+        Self::from_genesis(build_genesis())
+    }
+
+    pub fn from_genesis(genesis: Genesis) -> Self {
         Self {
             directory: tempfile::tempdir().unwrap(),
-            genesis: build_genesis(),
             blocks: Vec::new(),
-            model: MemoryLedger::new(&build_genesis()),
+            model: MemoryLedger::new(&genesis),
+            genesis,
             used_ids: Vec::new(),
             random: SmallRng::seed_from_u64(1),
         }

@@ -1,16 +1,20 @@
 //! The ledger opens the files that earlier releases wrote (`docs/storage.md`).
 
 use std::fs;
+use std::path::Path;
+use std::time::Duration;
 
-use delmora_storage::{ColdStoreConfig, LedgerOptions};
-use delmora_types::{Genesis, Slot};
+use delmora_storage::{ArchiveReader, ColdStoreConfig, Ledger, LedgerOptions};
+use delmora_types::{Genesis, Slot, TransferBody};
 
-use crate::chain::{build_ascending_id, build_body};
-use crate::cold_store::build_directory_config;
-use crate::fixture::{Fixture, wait_until};
+use crate::chain::{GENESIS_TIME_MS, build_ascending_id, build_body, deal_genesis};
+use crate::cold_store::{build_directory_config, get_object_path};
+use crate::fixture::{Fixture, assert_corrupt, wait_until};
+use crate::simulated::{list_block_gaps, run_tasks};
 use crate::staging::{get_batches, stage_batches};
 use crate::tarball::{export_sample, extract_sample};
 
+const WINDOW_MS: u64 = 3_600_000;
 const SLOT_COUNT: u64 = 520;
 const STAGED_SLOTS: [u64; 2] = [10, 300];
 
@@ -29,34 +33,126 @@ fn push_sample_block(fixture: &mut Fixture) {
         2 => u128::from(1_000 * slot + index) | 4 << 76,
         _ => 1,
     };
-    let bodies = (0..transfer_count).map(|index| build_body(0, build_id(index)));
+    let deadline_ms = GENESIS_TIME_MS + 250 * slot + WINDOW_MS;
+    let expires_at_ms = if fixture.genesis.get_protocol_version() == 1 {
+        0
+    } else {
+        deadline_ms
+    };
+    let bodies = (0..transfer_count).map(|index| TransferBody {
+        expires_at_ms,
+        ..build_body(0, build_id(index))
+    });
     fixture.push_block(bodies.collect());
 }
 
-fn check_sample(fixture: &mut Fixture, config: ColdStoreConfig) {
-    // A rebuild of the index would hide an unreadable format. It would remove this file.
-    let marker_path = fixture.get_data_path().join("index/marker");
-    fs::write(&marker_path, "").unwrap();
-    let options = LedgerOptions {
-        cold_store: Some(config),
+/// Unpacks the sample `name`, whose genesis has `deduplication_window_ms`, and builds its model.
+fn load_sample(name: &str, deduplication_window_ms: Option<u64>) -> (Fixture, ColdStoreConfig) {
+    let mut fixture = Fixture::from_genesis(deal_genesis(deduplication_window_ms));
+    let config = build_directory_config(&fixture, 0);
+    extract_sample(name, fixture.directory.path());
+    assert_eq!(
+        Genesis::load(fixture.directory.path().join("genesis.json")).unwrap(),
+        fixture.genesis
+    );
+    (0..SLOT_COUNT).for_each(|_| push_sample_block(&mut fixture));
+    (fixture, config)
+}
+
+/// Opens a ledger whose background threads never run.
+fn open_sample(fixture: &Fixture, config: &ColdStoreConfig) -> delmora_storage::Result<Ledger> {
+    fixture.try_open(LedgerOptions {
+        sync_interval: Duration::from_secs(86_400),
+        cold_store: Some(config.clone()),
         ..LedgerOptions::default()
-    };
-    let mut ledger = fixture.try_open(options).unwrap();
-    assert!(!ledger.get_reader().is_slot_local(Slot(1)));
+    })
+}
+
+fn check_sample(fixture: &mut Fixture, config: ColdStoreConfig) {
+    let archive = ArchiveReader::open(&fixture.get_data_path(), Some(&config)).unwrap();
+    assert_eq!(
+        archive.read_first_local_slot().unwrap()..=archive.read_last_slot().unwrap(),
+        Slot(257)..=Slot(SLOT_COUNT)
+    );
+    assert!(archive.read_block(Slot(10)).unwrap() == fixture.blocks[9]);
+
+    let mut ledger = open_sample(fixture, &config).unwrap();
+    // A replay from slot 1 would hide an unreadable index. It would leave no table.
+    assert!(ledger.get_reader().get_index_statistics().table_count > 0);
     fixture.check_reader(&ledger.get_reader());
     (0..800).for_each(|_| push_sample_block(fixture));
     fixture.extend_ledger(&mut ledger, 0, 0);
-    fixture.check_reader(&ledger.get_reader());
-    assert!(marker_path.exists());
+    run_tasks(&ledger, 2);
+    drop(ledger);
+    let ledger = open_sample(fixture, &config).unwrap();
+    let reader = ledger.get_reader();
+    assert!(!reader.is_slot_local(Slot(SLOT_COUNT)));
+    fixture.check_reader(&reader);
+}
+
+/// Changes every chain hash in both tables of a version 1 segment, and keeps all checksums valid.
+fn replace_chain_hashes(path: &Path) {
+    let mut content = fs::read(path).unwrap();
+    for table in content[..2 * 24_576].chunks_mut(24_576) {
+        let encoding = &mut table[12..][..4 + 256 * 92];
+        encoding[4..]
+            .chunks_mut(92)
+            .for_each(|entry| entry[52] ^= 0xff);
+        let checksum = xxhash_rust::xxh3::xxh3_64(encoding);
+        table[..8].copy_from_slice(&checksum.to_be_bytes());
+    }
+    fs::write(path, content).unwrap();
+}
+
+#[test]
+fn version_1_object_of_another_chain_is_never_served_and_is_replaced() {
+    let (fixture, config) = load_sample("ledger-v1", None);
+    let object_path = get_object_path(&fixture, "v1-000000000001.segment");
+    replace_chain_hashes(&object_path);
+    let ledger = open_sample(&fixture, &config).unwrap();
+    let reader = ledger.get_reader();
+    assert_corrupt(reader.read_finalized_bytes(Slot(10)), 10);
+    run_tasks(&ledger, 1);
+    assert_eq!(list_block_gaps(&reader), [1..=256]);
+    reader.restore_blocks(&fixture.blocks).unwrap();
+    run_tasks(&ledger, 1);
+    assert!(!object_path.exists() && !fixture.get_segment_path(1).exists());
+    fixture.check_reader(&reader);
+}
+
+#[test]
+fn lost_version_1_segment_stops_the_migration_but_later_hides_no_older_one() {
+    let (fixture, config) = load_sample("ledger-v1", None);
+    let path = fixture
+        .get_data_path()
+        .join("archive/v1-000000000257.segment");
+    let content = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    let error = open_sample(&fixture, &config).err().unwrap();
+    assert!(
+        error
+            .to_string()
+            .contains("v1-000000000257.segment is missing"),
+        "{error}"
+    );
+
+    fs::write(&path, content).unwrap();
+    let reader = open_sample(&fixture, &config).unwrap().get_reader();
+    fs::remove_file(&path).unwrap();
+    assert_corrupt(reader.read_block(Slot(300)), 300);
+    let archive = ArchiveReader::open(&fixture.get_data_path(), Some(&config)).unwrap();
+    assert!(archive.read_block(Slot(10)).unwrap() == fixture.blocks[9]);
+}
+
+#[test]
+fn version_2_sample_opens_and_grows() {
+    let (mut fixture, config) = load_sample("ledger-v2", Some(WINDOW_MS));
+    check_sample(&mut fixture, config);
 }
 
 #[test]
 fn version_1_sample_opens_and_grows() {
-    let mut fixture = Fixture::new();
-    let config = build_directory_config(&fixture, 0);
-    extract_sample("ledger-v1", fixture.directory.path());
-    fixture.genesis = Genesis::load(fixture.directory.path().join("genesis.json")).unwrap();
-    (0..SLOT_COUNT).for_each(|_| push_sample_block(&mut fixture));
+    let (mut fixture, config) = load_sample("ledger-v1", None);
     let database_path = fixture.get_data_path().join("index/v1.sqlite");
     let database = rusqlite::Connection::open(database_path).unwrap();
     let has_both_kinds_of_pages = "SELECT 1 FROM ranges, appended_ranges";
@@ -70,7 +166,7 @@ fn version_1_sample_opens_and_grows() {
 
 #[test]
 fn new_sample_opens_and_grows() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::from_genesis(deal_genesis(Some(WINDOW_MS)));
     let config = build_directory_config(&fixture, 0);
     let mut ledger = fixture.open_ledger(Some(config.clone()));
     for slot in 1..=SLOT_COUNT {

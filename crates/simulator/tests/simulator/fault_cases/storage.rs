@@ -3,6 +3,7 @@
 use delmora_core::Event;
 use delmora_simulator::{Crash, DiskFault, DiskLoss, Fault, Simulation, Store, Verdict};
 use delmora_types::{Slot, ValidatorIndex};
+use strum::VariantArray;
 
 use crate::support::{
     Steps, configure_validators, create_scenario, start_default_network, start_network,
@@ -129,5 +130,70 @@ fn finality_halts_while_more_than_f_disks_are_full_and_resumes_with_nothing_lost
     assert_eq!(simulation.count_slots(20_000)?, 0);
     simulation.end_fault(fault)?;
     simulation.wait_for_next_block(3_000)?;
+    simulation.require_full_recovery()
+}
+
+/// Returns a network whose archives have several segments, most of them in the cold stores.
+fn start_network_with_small_files() -> Verdict<Simulation> {
+    let mut scenario = create_scenario();
+    scenario.parameters.window = 4;
+    (scenario.slots_per_segment, scenario.index_options) =
+        (4, delmora_storage::IndexOptions::SMALL);
+    let mut simulation = start_network(scenario, 0)?;
+    simulation.run_until("a segment is in the cold store", 120_000, |simulation| {
+        simulation
+            .get_storage_status(ValidatorIndex(0))
+            .unwrap()
+            .last_cold_slot
+            > Slot(0)
+    })?;
+    Ok(simulation)
+}
+
+#[test]
+fn validator_recovers_from_each_disk_fault_in_each_store() -> Verdict {
+    for &store in Store::VARIANTS {
+        let mut simulation = start_network_with_small_files()?;
+        for &fault in DiskFault::VARIANTS {
+            match store {
+                Store::Wal | Store::Archive => {
+                    simulation.lose_disk(ValidatorIndex(0), DiskLoss::Damage(store, fault))?
+                }
+                Store::Index | Store::ColdStore => {
+                    simulation.inject_disk_fault(ValidatorIndex(0), store, fault)
+                }
+            }
+            simulation.run_for(3_000)?;
+            simulation.require_full_recovery()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn failed_writes_and_fsyncs_on_all_validators_lose_nothing_in_a_power_loss() -> Verdict {
+    let mut simulation = start_network_with_small_files()?;
+    let all = simulation.get_all();
+    for fault in [DiskFault::FailedWrite, DiskFault::FailedSync].repeat(5) {
+        for validator in all.iter() {
+            (Store::VARIANTS.iter())
+                .for_each(|store| simulation.inject_disk_fault(validator, *store, fault));
+        }
+        simulation.run_for(2_000)?;
+        simulation.run_with_fault(Fault::Crash(all, Crash::PowerLoss), 100)?;
+        simulation.require_full_recovery()?;
+    }
+    assert_eq!(simulation.get_event_count(Event::StateLost), 0);
+    Ok(())
+}
+
+#[test]
+fn outage_of_all_cold_stores_delays_no_slot() -> Verdict {
+    let mut simulation = start_network_with_small_files()?;
+    let expected_count = simulation.count_slots(30_000)?;
+    simulation.start_fault(Fault::ColdStoreOutage(simulation.get_all()))?;
+    assert!(simulation.count_slots(30_000)? + 1 >= expected_count);
+    let status = simulation.get_storage_status(ValidatorIndex(0)).unwrap();
+    assert!(status.cold_store.unwrap().error.is_some());
     simulation.require_full_recovery()
 }
