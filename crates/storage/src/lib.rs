@@ -25,7 +25,8 @@ pub use file_system::{
 #[cfg(feature = "memory-file-system")]
 pub use file_system::{DiskFault, MemoryFileSystem};
 pub use index::{
-    DiskIndex, HistoryAnswer, HistoryQuery, IndexOptions, IndexStatistics, IndexTip, KeyListSource,
+    DiskIndex, HistoryAnswer, HistoryQuery, IndexConfig, IndexOptions, IndexStatistics, IndexTip,
+    KeyListSource,
 };
 pub use ledger::{BackgroundTask, BatchStager, Ledger, LedgerOptions, LedgerReader, open_index};
 pub use wal::{Wal, WalError, WalOptions, WalRecovery};

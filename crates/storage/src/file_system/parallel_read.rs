@@ -31,20 +31,21 @@ pub(super) fn read_ranges(requests: &[Request<'_>]) -> Vec<io::Result<Bytes>> {
 
 #[cfg(target_os = "linux")]
 mod ring {
+    use std::cell::Cell;
     use std::os::fd::AsRawFd;
     use std::sync::Once;
 
     use bytes::{Bytes, BytesMut};
     use io_uring::{IoUring, opcode, types};
-    use parking_lot::Mutex;
 
     use super::Request;
     use crate::file_system::disk::{BLOCK_BYTES, find_aligned_start};
 
     const QUEUE_DEPTH: usize = 256;
-    const MAX_IDLE_RING_COUNT: usize = 4;
 
-    static IDLE_RINGS: Mutex<Vec<Ring>> = Mutex::new(Vec::new());
+    thread_local! {
+        static RING: Cell<Option<Ring>> = const { Cell::new(None) };
+    }
 
     struct Ring {
         queue: IoUring,
@@ -54,23 +55,24 @@ mod ring {
 
     /// Returns `None` if io_uring is unusable, and `None` for each read that was not complete.
     pub fn read_ranges(requests: &[Request<'_>]) -> Option<Vec<Option<Bytes>>> {
-        let idle_ring = IDLE_RINGS.lock().pop();
-        let mut ring = idle_ring.or_else(Ring::create)?;
+        let mut ring = RING.take().or_else(Ring::create)?;
         let mut results = Vec::with_capacity(requests.len());
         for requests in requests.chunks(QUEUE_DEPTH) {
             results.extend(ring.read_ranges(requests)?);
         }
-        let mut idle_rings = IDLE_RINGS.lock();
-        if idle_rings.len() < MAX_IDLE_RING_COUNT {
-            idle_rings.push(ring);
-        }
+        RING.set(Some(ring));
         Some(results)
     }
 
     impl Ring {
         fn create() -> Option<Self> {
             static WARNING: Once = Once::new();
-            let queue = IoUring::new(QUEUE_DEPTH as u32).inspect_err(|error| {
+            // From Linux 6.1 on, the thread is woken once instead of at every completion.
+            let queue = IoUring::builder()
+                .setup_single_issuer()
+                .setup_defer_taskrun()
+                .build(QUEUE_DEPTH as u32);
+            let queue = queue.or_else(|_| IoUring::new(QUEUE_DEPTH as u32)).inspect_err(|error| {
                 WARNING.call_once(|| tracing::warn!(%error, "io_uring is unavailable; reads of the transfer index use threads and more CPU time"));
             });
             Some(Self {

@@ -10,7 +10,7 @@ pub(super) const FILTER_BYTES_PER_PAGE: u64 = (BLOCKS_PER_PAGE * size_of::<Block
 /// A key sets one bit in each word.
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
-struct Block([u64; 8]);
+pub(super) struct Block([u64; 8]);
 
 pub(super) struct Filter {
     blocks: Vec<Block>,
@@ -19,6 +19,20 @@ pub(super) struct Filter {
 
 fn get_bit_index(hash: KeyHash, word_index: usize) -> u64 {
     hash.get_low_bits() >> (6 * word_index) & 63
+}
+
+impl Block {
+    /// Brings `blocks` into the processor's cache. The loop is so short that the misses overlap.
+    pub fn load_blocks<'a>(blocks: impl Iterator<Item = &'a Self>) {
+        std::hint::black_box(blocks.fold(0, |word, block| word ^ block.0[0]));
+    }
+
+    pub fn may_contain(&self, hash: KeyHash) -> bool {
+        let words = self.0.iter().enumerate();
+        words.fold(1, |bit, (index, word)| {
+            bit & word >> get_bit_index(hash, index)
+        }) == 1
+    }
 }
 
 impl Filter {
@@ -37,13 +51,9 @@ impl Filter {
         }
     }
 
-    /// It has no branch, so that the cache misses of consecutive calls overlap.
-    pub fn may_contain(&self, hash: KeyHash) -> bool {
-        let block = &self.blocks[self.buckets.get_index(hash.get_position())];
-        let words = block.0.iter().enumerate();
-        words.fold(1, |bit, (index, word)| {
-            bit & word >> get_bit_index(hash, index)
-        }) == 1
+    /// Returns the block of `hash`, without reading it.
+    pub fn get_block(&self, hash: KeyHash) -> &Block {
+        &self.blocks[self.buckets.get_index(hash.get_position())]
     }
 
     pub fn encode_pages(&self) -> impl Iterator<Item = [u8; PAYLOAD_BYTES]> {

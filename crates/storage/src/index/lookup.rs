@@ -7,6 +7,7 @@ use delmora_types::{IndexEntry, Slot, TransferIndex, TransferKey};
 
 use super::DiskIndex;
 use super::entry::{Entry, KeyHash};
+use super::filter::Block;
 use super::manifest::Manifest;
 use super::table::{Probe, run_probes};
 use crate::{Result, StorageError};
@@ -14,7 +15,10 @@ use crate::{Result, StorageError};
 /// A full generation takes 8.7 MB.
 const GENERATION_ENTRY_COUNT: usize = 229_000;
 
-/// Results that needed a read. A key leaves when it enters the memtable, so no result is stale.
+/// The filter blocks of this many keys are loaded together.
+const FILTER_GROUP_KEY_COUNT: usize = 32;
+
+/// Results from tables and their filters. A key leaves when it enters the memtable, so no result is stale.
 #[derive(Default)]
 pub(super) struct LookupCache {
     /// The newer generation is first.
@@ -68,16 +72,33 @@ fn decode_entries(entries: &[Option<Entry>]) -> Vec<Option<IndexEntry>> {
 
 impl Manifest {
     /// Returns the reads of live tables for `hashes`, each of which has an index into `keys`.
-    pub fn plan_probes(&self, keys: &[TransferKey], hashes: &[(usize, KeyHash)]) -> Vec<Probe<'_>> {
-        let mut probes = Vec::new();
-        for &(key_index, hash) in hashes {
-            let time_ms = self.future_ids.get_ordered_time_ms(&keys[key_index]);
-            let shard = &self.tree.shards[self.tree.find_shard_index(hash.get_position())];
-            for table in self.tree.root.iter().chain(&shard.tables) {
-                if time_ms <= table.descriptor.bounds.latest_id_time_ms
-                    && let Some(probe) = table.plan_probe(key_index, hash)
-                {
-                    probes.push(probe);
+    /// Removes from `hashes` the ids that are later than every table's.
+    pub fn plan_probes(
+        &self,
+        keys: &[TransferKey],
+        hashes: &mut Vec<(usize, KeyHash)>,
+    ) -> Vec<Probe<'_>> {
+        let (mut probes, mut candidates) = (Vec::new(), Vec::new());
+        for group in std::mem::take(hashes).chunks(FILTER_GROUP_KEY_COUNT) {
+            for &(key_index, hash) in group {
+                let time_ms = self.future_ids.get_ordered_time_ms(&keys[key_index]);
+                let shard = &self.tree.shards[self.tree.find_shard_index(hash.get_position())];
+                let previous_count = candidates.len();
+                for table in self.tree.root.iter().chain(&shard.tables) {
+                    let bounds = &table.descriptor.bounds;
+                    if time_ms <= bounds.latest_id_time_ms
+                        && bounds.positions.contains(hash.get_position())
+                    {
+                        let block = table.filter.as_ref().map(|filter| filter.get_block(hash));
+                        candidates.push((block, table, key_index, hash));
+                    }
+                }
+                hashes.extend((candidates.len() > previous_count).then_some((key_index, hash)));
+            }
+            Block::load_blocks(candidates.iter().filter_map(|(block, ..)| *block));
+            for (block, table, key_index, hash) in candidates.drain(..) {
+                if block.is_none_or(|block| block.may_contain(hash)) {
+                    probes.push(table.create_probe(key_index, hash));
                 }
             }
         }
@@ -94,8 +115,8 @@ impl DiskIndex {
 
     /// Like [`Self::look_up_keys`], but returns `None` instead of doing I/O or failing.
     pub fn find_cached_entries(&self, keys: &[TransferKey]) -> Option<Vec<Option<IndexEntry>>> {
-        let lookup = self.search_memory(keys).ok()?;
-        let probes = lookup.manifest.plan_probes(keys, &lookup.unresolved);
+        let mut lookup = self.search_memory(keys).ok()?;
+        let probes = lookup.manifest.plan_probes(keys, &mut lookup.unresolved);
         probes.is_empty().then(|| decode_entries(&lookup.entries))
     }
 
@@ -121,11 +142,11 @@ impl DiskIndex {
     fn read_entries(&self, keys: &[TransferKey]) -> Result<(Vec<Option<IndexEntry>>, u64)> {
         let PartialLookup {
             mut entries,
-            unresolved,
+            mut unresolved,
             manifest,
             last_slot,
         } = self.search_memory(keys)?;
-        let probes = manifest.plan_probes(keys, &unresolved);
+        let probes = manifest.plan_probes(keys, &mut unresolved);
         let read_count = run_probes(&probes, &mut |index, entry| {
             entries[index] = entries[index].max(Some(entry))
         })?;
@@ -134,11 +155,9 @@ impl DiskIndex {
         // An update since `search_memory` is in a memtable, unless that was flushed too.
         if state.manifest.tip.link.slot <= last_slot {
             let is_unchanged = state.active.tip.link.slot == last_slot;
-            for probe in &probes {
-                if is_unchanged || state.find_recent_entries(probe.hash).next().is_none() {
-                    state
-                        .cache
-                        .insert_result(probe.hash, entries[probe.key_index]);
+            for (key_index, hash) in unresolved {
+                if is_unchanged || state.find_recent_entries(hash).next().is_none() {
+                    state.cache.insert_result(hash, entries[key_index]);
                 }
             }
         }

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use delmora_types::Hash;
+use delmora_types::{Hash, Slot};
 
 use super::IndexTip;
 use super::buffer::{EntryBuffer, FutureIds};
@@ -46,6 +46,19 @@ impl<T: AsRef<Descriptor>> Manifest<T> {
             tree: Tree::default(),
             history: History::default(),
             gaps: Vec::new(),
+        }
+    }
+
+    /// Returns `None` if it has slots of another network. A prefill precedes the genesis.
+    pub fn bind_to_network(self, genesis_tip: IndexTip) -> Option<Self> {
+        let network_id = genesis_tip.link.chain_hash;
+        match self.tip.link.slot {
+            Slot(0) => Some(Self {
+                network_id,
+                tip: genesis_tip,
+                ..self
+            }),
+            _ => (self.network_id == network_id).then_some(self),
         }
     }
 

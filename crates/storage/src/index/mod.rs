@@ -42,7 +42,7 @@ use load::PartialLoad;
 use lookup::LookupCache;
 use maintenance::MaintenanceState;
 use manifest::{Manifest, ManifestFiles};
-pub use options::IndexOptions;
+pub use options::{IndexConfig, IndexOptions};
 use parking_lot::{Mutex, MutexGuard};
 pub use statistics::IndexStatistics;
 use table::Table;
@@ -134,7 +134,7 @@ impl DiskIndex {
     ) -> Result<Self> {
         let (files, stored) = ManifestFiles::open(&directory)?;
         let stored = stored
-            .filter(|stored| stored.network_id == genesis_tip.link.chain_hash)
+            .and_then(|stored| stored.bind_to_network(genesis_tip))
             .unwrap_or_else(|| {
                 Manifest::new(
                     HashKey([(); 2].map(|()| directory.generate_salt())),

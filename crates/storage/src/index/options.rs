@@ -1,5 +1,37 @@
 //! The sizes that shape the index. They can change between starts.
 
+use serde::{Deserialize, Deserializer, Serialize, de};
+
+const MIN_FILTER_MEMORY_BYTES: u64 = 16 << 20;
+/// A table of this many entries takes 2.2 GB.
+const MAX_TABLE_ENTRY_COUNT: u64 = 48_000_000;
+
+/// The `[index]` table of a validator's configuration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct IndexConfig {
+    /// See [`IndexOptions::filter_memory_bytes`].
+    #[serde(deserialize_with = "deserialize_memory_bytes")]
+    pub filter_memory_bytes: u64,
+}
+
+impl Default for IndexConfig {
+    fn default() -> Self {
+        Self {
+            filter_memory_bytes: 384 << 20,
+        }
+    }
+}
+
+fn deserialize_memory_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    match u64::deserialize(deserializer)? {
+        bytes @ MIN_FILTER_MEMORY_BYTES.. => Ok(bytes),
+        bytes => Err(de::Error::custom(format!(
+            "filter_memory_bytes is {bytes}, expected at least {MIN_FILTER_MEMORY_BYTES}"
+        ))),
+    }
+}
+
 /// Settings of the transfer index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct IndexOptions {
@@ -31,14 +63,24 @@ impl IndexOptions {
     }
 }
 
-impl Default for IndexOptions {
-    fn default() -> Self {
+impl From<IndexConfig> for IndexOptions {
+    fn from(
+        IndexConfig {
+            filter_memory_bytes,
+        }: IndexConfig,
+    ) -> Self {
         Self {
-            filter_memory_bytes: 384 << 20,
+            filter_memory_bytes,
             flush_entry_count: 104_000,
             flush_slot_count: 256,
             merge_factor: 7,
-            table_entry_count: 48_000_000,
+            table_entry_count: (filter_memory_bytes / 8).min(MAX_TABLE_ENTRY_COUNT),
         }
+    }
+}
+
+impl Default for IndexOptions {
+    fn default() -> Self {
+        IndexConfig::default().into()
     }
 }

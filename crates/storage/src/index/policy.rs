@@ -120,7 +120,7 @@ impl<T: AsRef<Descriptor> + Clone> Policy<'_, T> {
     fn get_unmerged_entry_limit(&self) -> u64 {
         let memory_bytes = self.options.filter_memory_bytes;
         let free_bytes = memory_bytes.saturating_sub(3 * self.options.table_entry_count);
-        (free_bytes.max(memory_bytes / 2) * 8 / 10).max(1)
+        (free_bytes.max(memory_bytes / 2) / 10 * 8).max(1)
     }
 
     fn count_dead_entries(&self, tables: &[T]) -> u64 {

@@ -60,7 +60,7 @@ impl Descriptor {
         let bits_per_entry = match bounds.positions.scale_count(entry_count, Interval::FULL) {
             _ if !is_live => 0,
             // Under a quarter of the filters of such tables would fit in memory.
-            density if density > 3 * context.options.filter_memory_bytes => 0,
+            density if density / 3 > context.options.filter_memory_bytes => 0,
             density if density < context.options.table_entry_count / 24 => 18,
             density if density < context.options.table_entry_count / 3 => 14,
             _ => 10,
@@ -135,24 +135,18 @@ impl Table {
         Ok(filter)
     }
 
-    /// Returns the first read of a search for `hash`, unless memory shows that it is absent.
-    #[inline]
-    pub fn plan_probe(&self, key_index: usize, hash: KeyHash) -> Option<Probe<'_>> {
-        let is_possible = self
+    /// Returns the first read of a search for `hash`, which must lie in the table's positions.
+    pub fn create_probe(&self, key_index: usize, hash: KeyHash) -> Probe<'_> {
+        let page_number = self
             .descriptor
-            .bounds
-            .positions
-            .contains(hash.get_position())
-            && (self.filter.as_ref()).is_none_or(|filter| filter.may_contain(hash));
-        is_possible.then(|| Probe {
+            .get_home_pages()
+            .get_index(hash.get_position()) as u64;
+        Probe {
             table: self,
-            page_number: self
-                .descriptor
-                .get_home_pages()
-                .get_index(hash.get_position()) as u64,
+            page_number,
             key_index,
             hash,
-        })
+        }
     }
 }
 
@@ -165,8 +159,8 @@ pub(super) fn get_page_entries(payload: &[u8]) -> &[[u8; ENTRY_BYTES]] {
 pub(super) struct Probe<'a> {
     table: &'a Table,
     page_number: u64,
-    pub key_index: usize,
-    pub hash: KeyHash,
+    key_index: usize,
+    hash: KeyHash,
 }
 
 /// Calls `visit_entry` with each matching entry and its `key_index`. Returns the number of reads.

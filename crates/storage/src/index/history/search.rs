@@ -89,7 +89,7 @@ impl DiskIndex {
         let mut searches: Vec<_> = hashes.iter().map(start_search).collect();
         drop(state);
 
-        let probes = manifest.plan_probes(&keys, &hashes);
+        let probes = manifest.plan_probes(&keys, &mut hashes.clone());
         let read_count = run_probes(&probes, &mut |index, entry| {
             searches[index].entries.push(entry.to_index_entry())
         })?;
@@ -158,7 +158,7 @@ impl DiskIndex {
                     return read_catalog(table);
                 }
                 let probes: Vec<_> = (hashes.iter())
-                    .filter_map(|(index, hash)| table.plan_probe(*index, *hash))
+                    .map(|(index, hash)| table.create_probe(*index, *hash))
                     .collect();
                 let read_count = run_probes(&probes, &mut |index, entry| {
                     searches[index].entries.push(entry.to_index_entry())
