@@ -65,6 +65,15 @@ impl Job {
         }
     }
 
+    /// Iterates over the batches to verify, which are within their senders' quotas.
+    pub fn iter_batches(&self) -> impl Iterator<Item = &Batch> {
+        let batches = match &self.task {
+            Task::VerifyBatches { batches, .. } => &batches[..],
+            _ => &[],
+        };
+        batches.iter().map(|(batch, _)| batch)
+    }
+
     /// Performs the computation.
     pub fn compute_result(self, verifier: &dyn Verifier) -> JobResult {
         JobResult(match self.task {

@@ -88,6 +88,9 @@ pub struct NetworkOverrides {
     /// How batches travel.
     #[arg(long, value_parser = ["relays", "direct"])]
     batch_routing: Option<String>,
+    /// Synthetic ids in each transfer index, for `bench` and `testbed prefill`.
+    #[arg(long, value_name = "COUNT")]
+    prefilled_ids: Option<u64>,
     /// TOML to merge into every validator's config, such as consensus.max_leader_timeout_ms=0.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<toml::Table>,
@@ -95,6 +98,7 @@ pub struct NetworkOverrides {
 
 impl NetworkOverrides {
     pub fn apply_overrides(&self, scenario: &mut Scenario) -> Result<()> {
+        scenario.prefilled_ids = self.prefilled_ids.unwrap_or(scenario.prefilled_ids);
         scenario.parameters.backup_views = self.backup_views.or(scenario.parameters.backup_views);
         for (key, value) in [
             ("vote_routing", &self.vote_routing),

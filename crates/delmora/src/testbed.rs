@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use delmora_testbed::bench::{HostOptions, run_host};
+use delmora_testbed::bench::{HostOptions, prefill_index, run_host};
 use delmora_testbed::deployment::{Deployment, DeploymentOptions, Placement, create_deployment};
 use delmora_testbed::devnet::DEFAULT_MEMBER_COUNT;
 use delmora_testbed::history::History;
@@ -21,6 +21,16 @@ use crate::scenario_arguments::{NetworkOverrides, TimingOverrides};
 pub enum Command {
     /// Writes genesis, keys, API certificates and configs. Equal arguments yield identical files.
     Deploy(DeployArguments),
+    /// Writes a scenario's prefilled ids to a new data directory. Run it before choosing the genesis time.
+    Prefill {
+        /// The validator's data directory: DATA_ROOT/validator-I.
+        data_dir: PathBuf,
+        /// A built-in name or a file.
+        #[arg(long, default_value = "aged-chain")]
+        scenario: String,
+        #[command(flatten)]
+        network: NetworkOverrides,
+    },
     /// Runs this machine's validators through a scenario and records them, then serves until SIGINT or SIGTERM.
     Run(RunArguments),
     /// Records one validator's finalization times, chain hashes and metrics until SIGINT or SIGTERM.
@@ -173,6 +183,15 @@ fn run_report(arguments: &ReportArguments) -> Result<()> {
 pub fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Deploy(arguments) => run_deploy(arguments),
+        Command::Prefill {
+            data_dir,
+            scenario,
+            network,
+        } => {
+            let mut scenario = Scenario::load_by_name(&scenario)?;
+            network.apply_overrides(&mut scenario)?;
+            prefill_index(&scenario, &data_dir)
+        }
         Command::Run(arguments) => {
             let mut scenario = Scenario::load_by_name(&arguments.scenario)?;
             arguments.timing.apply_overrides(&mut scenario);

@@ -4,7 +4,7 @@ use std::fs;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
-use delmora_storage::ColdStoreConfig;
+use delmora_storage::{ColdStoreConfig, IndexConfig};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -29,6 +29,9 @@ pub struct Config {
     /// Serving finalized blocks to peers that are behind.
     #[serde(default)]
     pub history: HistoryConfig,
+    /// The memory of the transfer index.
+    #[serde(default)]
+    pub index: IndexConfig,
     /// Where archive segments beyond the local budget are moved (R8).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cold_store: Option<ColdStoreConfig>,

@@ -9,8 +9,9 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::Error;
 use crate::inbox::Inbox;
+use crate::prefetcher::Prefetcher;
+use crate::state::SharedState;
 use crate::threads::Threads;
-use crate::watchdog::Watchdog;
 
 const NORMAL_WORKER_COUNT: usize = 2;
 /// On a saturated machine, messages overtake normal jobs, and the waiting batches form larger jobs.
@@ -41,8 +42,8 @@ impl JobQueue {
 }
 
 /// Urgent jobs have a worker of their own, at full priority. Dropping the pool stops the workers.
-#[derive(Default)]
 pub(crate) struct JobPool {
+    prefetcher: Prefetcher,
     urgent: Arc<JobQueue>,
     normal: Arc<JobQueue>,
 }
@@ -52,13 +53,17 @@ impl JobPool {
         threads: &mut Threads,
         verifier: &Arc<dyn Verifier>,
         inbox: &Inbox,
-        watchdog: &Watchdog,
+        state: &SharedState,
     ) -> Result<Self, Error> {
-        let pool = Self::default();
+        let pool = Self {
+            prefetcher: Prefetcher::start(threads, state.reader.clone())?,
+            urgent: Arc::default(),
+            normal: Arc::default(),
+        };
         let normal_workers = [(&pool.normal, NORMAL_NICE_INCREMENT); NORMAL_WORKER_COUNT];
         for (queue, nice_increment) in normal_workers.into_iter().chain([(&pool.urgent, 0)]) {
             let (queue, verifier, inbox) = (Arc::clone(queue), Arc::clone(verifier), inbox.clone());
-            let timer = watchdog.register_thread("jobs");
+            let timer = state.watchdog.register_thread("jobs");
             threads.spawn_thread("jobs", move || {
                 // Only Linux keeps a nice value for each thread. A failure costs nothing but speed.
                 if cfg!(target_os = "linux") {
@@ -74,6 +79,7 @@ impl JobPool {
     }
 
     pub fn submit_job(&self, job: Job) {
+        self.prefetcher.prefetch_keys(job.iter_batches());
         let queue = if job.is_urgent() {
             &self.urgent
         } else {

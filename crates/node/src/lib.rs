@@ -24,6 +24,7 @@ mod ledger;
 mod log_queue;
 mod log_throttle;
 mod metrics;
+mod prefetcher;
 mod process;
 mod state;
 mod threads;

@@ -51,6 +51,7 @@ impl Validator {
 
         let options = LedgerOptions {
             cold_store: config.cold_store.clone(),
+            index: config.index.into(),
             ..LedgerOptions::default()
         };
         let ledger = Ledger::open(&directory, &genesis, options)?;
@@ -109,7 +110,7 @@ impl Validator {
                 state.metrics.wal_bytes.clone(),
                 inbox.clone(),
             )?,
-            jobs: JobPool::start(&mut threads, &verifier, &inbox, &state.watchdog)?,
+            jobs: JobPool::start(&mut threads, &verifier, &inbox, &state)?,
             ledger: start_ledger(&mut threads, ledger, &api, &state, &inbox)?,
             attester: start_attester(&mut threads, state.reader.clone(), inbox.clone())?,
             history: HistoryServer::start(&mut threads, config, network.get_handle(), &state)?,

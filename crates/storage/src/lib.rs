@@ -28,5 +28,7 @@ pub use index::{
     DiskIndex, HistoryAnswer, HistoryQuery, IndexConfig, IndexOptions, IndexStatistics, IndexTip,
     KeyListSource,
 };
-pub use ledger::{BackgroundTask, BatchStager, Ledger, LedgerOptions, LedgerReader, open_index};
+pub use ledger::{
+    BackgroundTask, BatchStager, INDEX_DIRECTORY, Ledger, LedgerOptions, LedgerReader, open_index,
+};
 pub use wal::{Wal, WalError, WalOptions, WalRecovery};

@@ -63,6 +63,25 @@ fn healthy_run_reports_every_figure_and_its_records_reproduce_the_report() {
 }
 
 #[test]
+fn aged_chain_runs_on_prefilled_indexes_and_a_prefill_replaces_no_index() {
+    let directory = create_test_directory();
+    let report = run_scenario(
+        directory.path(),
+        "aged-chain --prefilled-ids 1000000 --duration 2",
+    );
+    assert!(
+        report["periods"][0]["max_disk_mb"].as_f64().unwrap() > 45.0,
+        "{report}"
+    );
+    std::fs::create_dir_all(directory.path().join("data/index/file")).unwrap();
+    assert_fails_with(
+        directory.path(),
+        "testbed prefill data",
+        "already has a transfer index",
+    );
+}
+
+#[test]
 fn coin_views_decide_the_slots_of_a_killed_leader() {
     let report = run_scenario(create_test_directory().path(), "coin-views --duration 5");
     assert!(

@@ -12,21 +12,9 @@ fn get_time_ms(slot: u64) -> u64 {
     1_800_000_000_000 + slot * SLOT_MS
 }
 
-pub fn build_tip(slot: u64) -> IndexTip {
-    let link = ChainLink {
-        slot: Slot(slot),
-        chain_hash: Hash([0; 32]),
-        window_start_ms: get_time_ms(slot + 64),
-    };
-    IndexTip {
-        link,
-        next_start_ms: get_time_ms(slot + 1),
-    }
-}
-
 pub struct Chain {
     pub window_slot_count: u64,
-    pub window_ms: u64,
+    window_ms: u64,
     is_time_ordered: bool,
 }
 
@@ -37,6 +25,19 @@ impl Chain {
             window_slot_count,
             window_ms: window_slot_count * SLOT_MS,
             is_time_ordered,
+        }
+    }
+
+    pub fn build_tip(&self, slot: u64) -> IndexTip {
+        let link = ChainLink {
+            slot: Slot(slot),
+            chain_hash: Hash([0; 32]),
+            window_start_ms: get_time_ms(slot + 64),
+        };
+        IndexTip {
+            link,
+            next_start_ms: get_time_ms(slot + 1),
+            window_ms: self.window_ms,
         }
     }
 

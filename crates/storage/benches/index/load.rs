@@ -6,7 +6,7 @@ use delmora_storage::DiskIndex;
 use delmora_types::{IndexUpdate, Slot};
 use rustix::time::ClockId;
 
-use crate::chain::{Chain, TRANSFERS_PER_SLOT, build_tip};
+use crate::chain::{Chain, TRANSFERS_PER_SLOT};
 use crate::read_clock;
 
 pub fn run_benchmark(chain: &Chain, index: &DiskIndex) {
@@ -24,7 +24,7 @@ pub fn run_benchmark(chain: &Chain, index: &DiskIndex) {
             statistics.written_bytes as f64 / entry_count,
         );
     };
-    index.skip_to(build_tip(last_slot));
+    index.skip_to(chain.build_tip(last_slot));
     std::thread::scope(|scope| {
         let loader = scope.spawn(|| {
             for slot in (1..=last_slot).rev() {

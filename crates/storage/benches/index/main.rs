@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Parser, Subcommand};
-use delmora_storage::{DiskFileSystem, DiskIndex, IndexConfig};
+use delmora_storage::{DiskFileSystem, DiskIndex, IndexConfig, IndexOptions};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::chain::Chain;
@@ -31,6 +31,9 @@ struct Arguments {
     time_ordered: bool,
     #[arg(long, global = true, default_value_t = IndexConfig::default().filter_memory_bytes)]
     filter_memory_bytes: u64,
+    /// Divide the ids, the memory and all table sizes by this, which keeps the reads and written bytes per transfer.
+    #[arg(long, global = true, default_value_t = 1)]
+    scale_divisor: u64,
     /// Run in a new cgroup with this memory limit, which includes the page cache. Needs root.
     #[arg(long, global = true)]
     memory_limit_mib: Option<u64>,
@@ -70,21 +73,23 @@ fn main() {
         .map(memory_limit::MemoryLimit::enter_cgroup);
     let temporary = tempfile::tempdir_in(&arguments.directory).unwrap();
     let directory = DiskFileSystem::get_directory(temporary.path()).unwrap();
-    let chain = Chain::new(arguments.ids, arguments.time_ordered);
-    let options = IndexConfig {
+    let chain = Chain::new(
+        arguments.ids / arguments.scale_divisor,
+        arguments.time_ordered,
+    );
+    let mut options: IndexOptions = IndexConfig {
         filter_memory_bytes: arguments.filter_memory_bytes,
     }
     .into();
-    let open_index = || {
-        DiskIndex::open(
-            directory.clone(),
-            chain::build_tip(0),
-            chain.window_ms,
-            options,
-            None,
-        )
-        .unwrap()
-    };
+    for size in [
+        &mut options.filter_memory_bytes,
+        &mut options.flush_entry_count,
+        &mut options.table_entry_count,
+    ] {
+        *size /= arguments.scale_divisor;
+    }
+    let open_index =
+        || DiskIndex::open(directory.clone(), chain.build_tip(0), options, None).unwrap();
     match &arguments.command {
         Some(Command::SteadyState(settings)) => {
             steady_state::run_benchmark(settings, &chain, &directory, open_index)

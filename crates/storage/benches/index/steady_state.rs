@@ -7,7 +7,7 @@ use delmora_storage::{Directory, DiskIndex};
 use delmora_types::TransferIndex;
 use rustix::time::ClockId;
 
-use crate::chain::{Chain, TRANSFERS_PER_SLOT, build_tip};
+use crate::chain::{Chain, TRANSFERS_PER_SLOT};
 use crate::{read_clock, read_process_value};
 
 #[derive(clap::Args)]
@@ -64,9 +64,9 @@ fn run_at_full_speed(chain: &Chain, index: &DiskIndex, directory: &Directory, sl
             chain.build_key_list(slot),
             read_clock(ClockId::ProcessCPUTime),
         );
-        index.insert_slot(build_tip(slot), &updates);
+        index.insert_slot(chain.build_tip(slot), &updates);
         // The ledger's thread pauses for two slots between steps.
-        if slot % 2 == 0 {
+        if slot % 2 == 0 || index.is_memtable_full() {
             run_background_steps(index, directory);
         }
         cpu_time += read_clock(ClockId::ProcessCPUTime) - started_at;
@@ -99,7 +99,7 @@ fn run_slot(
     }
     let started_at = Instant::now();
     let entries = index.find_entries(&keys).unwrap();
-    index.insert_slot(build_tip(slot), &updates);
+    index.insert_slot(chain.build_tip(slot), &updates);
     let duration = started_at.elapsed();
     assert_eq!(entries, expected);
     duration

@@ -89,7 +89,8 @@ impl EntryBuffer {
         let plan = Descriptor::plan_table(context, self.bounds, self.entries.len() as u64, true);
         let mut writer = TableWriter::create(context, plan)?;
         writer.append_entries(
-            EntrySorter::new(context.window_ms).sort_entries(&self.entries, self.bounds.positions),
+            EntrySorter::new(context.get_window_ms())
+                .sort_entries(&self.entries, self.bounds.positions),
         )?;
         writer.finish_table()
     }

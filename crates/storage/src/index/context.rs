@@ -1,5 +1,7 @@
 //! What all parts of one open index share.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use super::IndexOptions;
 use super::entry::HashKey;
 use super::paged_file::format_file_name;
@@ -12,12 +14,21 @@ pub(super) struct Context {
     pub directory: Directory,
     pub cold_store: Option<ColdStore>,
     pub options: IndexOptions,
-    pub window_ms: u64,
+    /// That of the latest tip.
+    pub window_ms: AtomicU64,
     pub hash_key: HashKey,
     pub counters: Counters,
 }
 
 impl Context {
+    pub fn get_window_ms(&self) -> u64 {
+        self.window_ms.load(Ordering::Relaxed)
+    }
+
+    pub fn set_window_ms(&self, window_ms: u64) {
+        self.window_ms.store(window_ms, Ordering::Relaxed);
+    }
+
     /// Validators finalize the same blocks. Those that share a disk should not flush together.
     pub fn draw_flush_entry_count(&self) -> u64 {
         self.options.flush_entry_count * (40 + self.directory.generate_salt() % 25) / 64

@@ -120,7 +120,7 @@ impl DiskIndex {
             // No block through `slot` is stamped after `window_start_ms`.
             if link
                 .window_start_ms
-                .saturating_add(2 * self.context.window_ms)
+                .saturating_add(2 * self.context.get_window_ms())
                 < gap.retention.first
             {
                 let last_needed = match gap.retention.contains(PERMANENT_MS) {

@@ -119,7 +119,7 @@ impl Merge {
             output: None,
             history_writer: (dead_count > 0).then(create_history_writer).transpose()?,
             entries: Default::default(),
-            sorter: EntrySorter::new(context.window_ms),
+            sorter: EntrySorter::new(context.get_window_ms()),
         })
     }
 

@@ -57,6 +57,8 @@ pub struct IndexTip {
     pub link: ChainLink,
     /// The start of the next slot, or a lower bound. Entries that are retained for less are dead.
     pub next_start_ms: u64,
+    /// The deduplication window. It changes only at the upgrade to protocol version 2.
+    pub window_ms: u64,
 }
 
 impl From<&ChainState> for IndexTip {
@@ -64,6 +66,10 @@ impl From<&ChainState> for IndexTip {
         Self {
             link: state.get_link(),
             next_start_ms: state.get_next_start_ms(),
+            window_ms: state
+                .get_configuration()
+                .get_parameters()
+                .get_deduplication_window_ms(),
         }
     }
 }
@@ -104,6 +110,7 @@ impl State {
                 .take()
                 .is_some_and(|frozen| frozen.tip == manifest.tip);
             if !is_flush {
+                context.set_window_ms(manifest.tip.window_ms);
                 self.active = Memtable::new(context, manifest.tip);
                 self.cache = LookupCache::default();
             }
@@ -128,7 +135,6 @@ impl DiskIndex {
     pub fn open(
         directory: Directory,
         genesis_tip: IndexTip,
-        window_ms: u64,
         options: IndexOptions,
         cold_store: Option<ColdStore>,
     ) -> Result<Self> {
@@ -145,7 +151,7 @@ impl DiskIndex {
             directory,
             cold_store,
             options,
-            window_ms,
+            window_ms: stored.tip.window_ms.into(),
             hash_key: stored.hash_key,
             counters: Default::default(),
         });
@@ -204,6 +210,7 @@ impl DiskIndex {
             state.active.tip.link.slot.next(),
             "slots are inserted in order"
         );
+        self.context.set_window_ms(tip.window_ms);
         state.active.insert_slot(tip, &buffer);
         state.cache.remove_results(&buffer.entries);
         state.freeze_full_memtable(&self.context);

@@ -84,7 +84,7 @@ fn write_random_table(
     let (positions, mut remaining_count) = (plan.bounds.positions, plan.entry_count);
     let mut random = SmallRng::seed_from_u64(plan.layout.id);
     let mut writer = TableWriter::create(context, plan)?;
-    let (mut sorter, mut entries) = (EntrySorter::new(context.window_ms), Vec::new());
+    let (mut sorter, mut entries) = (EntrySorter::new(context.get_window_ms()), Vec::new());
     let range_count = remaining_count.div_ceil(RANGE_ENTRY_COUNT);
     for (range, remaining_range_count) in positions
         .split_evenly(range_count)
@@ -126,8 +126,8 @@ impl DiskIndex {
         let start_ms = self.get_tip().next_start_ms;
         let get_retention_ms = |number: u64| {
             start_ms
-                + (u128::from(context.window_ms) * u128::from(number) / u128::from(entry_count))
-                    as u64
+                + (u128::from(context.get_window_ms()) * u128::from(number)
+                    / u128::from(entry_count)) as u64
         };
         let tree = plan_tables(context, entry_count).convert_tables(|plan| {
             let Interval { first, last } = plan.bounds.slots;

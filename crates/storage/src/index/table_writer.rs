@@ -45,7 +45,7 @@ impl TableWriter {
             payload: Vec::new(),
             filter: (plan.filter_page_count > 0)
                 .then(|| Filter::new(plan.bounds.positions, plan.filter_page_count)),
-            retention: HistogramBuilder::new(context.window_ms),
+            retention: HistogramBuilder::new(context.get_window_ms()),
             descriptor: Descriptor {
                 entry_count: 0,
                 ..plan

@@ -166,14 +166,6 @@ fn read_entries(
     Ok(Some(state.complete_link))
 }
 
-/// No entry of version 1 ever dies, so the start of the next slot does not matter.
-fn build_tip(link: ChainLink) -> IndexTip {
-    IndexTip {
-        link,
-        next_start_ms: 0,
-    }
-}
-
 impl DiskIndex {
     /// Copies the entries of version 1, if its files exist, and then removes them. The manifest
     /// stays at slot 0 until the copy is complete, so an interrupted migration starts again.
@@ -210,6 +202,11 @@ impl DiskIndex {
 
     fn copy_version_1_entries(&self) -> Result<()> {
         let (context, mut maintenance) = (&self.context, self.lock_maintenance());
+        // No entry of version 1 ever dies, so the start of the next slot does not matter.
+        let build_tip = |link| IndexTip {
+            link,
+            ..self.get_tip()
+        };
         let lost_table_count = context.counters.lost_table_count.get();
         let mut write_buffer = |buffer: EntryBuffer| {
             let table = buffer.write_table(context)?;

@@ -12,10 +12,14 @@ use crate::index::{
 };
 use crate::{ColdStore, DataDirectory, Result};
 
+/// The name of the transfer index in a data directory.
+pub const INDEX_DIRECTORY: &str = "index";
+
 fn get_genesis_tip(genesis: &Genesis) -> IndexTip {
     IndexTip {
         link: ChainLink::from_genesis(genesis),
         next_start_ms: genesis.get_parameters().genesis_time_ms,
+        window_ms: genesis.get_parameters().get_deduplication_window_ms(),
     }
 }
 
@@ -27,9 +31,10 @@ pub fn open_index(
     cold_store: Option<ColdStore>,
 ) -> Result<DiskIndex> {
     DiskIndex::open(
-        data_directory.get_root().create_subdirectory("index")?,
+        data_directory
+            .get_root()
+            .create_subdirectory(INDEX_DIRECTORY)?,
         get_genesis_tip(genesis),
-        genesis.get_parameters().get_deduplication_window_ms(),
         options,
         cold_store,
     )
@@ -49,7 +54,7 @@ impl Shared {
             self.index.rewind_to(get_genesis_tip(&self.genesis));
         }
         if self.index.can_replay_through(tip.link.slot)
-            && let Err(error) = self.replay_key_lists(tip.link.slot)
+            && let Err(error) = self.replay_key_lists(tip)
         {
             tracing::warn!(%error, "cannot replay the last blocks into the transfer index");
         }
@@ -76,9 +81,12 @@ impl Shared {
         self.index.run_refill_step(self)
     }
 
-    fn replay_key_lists(&self, last_slot: Slot) -> Result<()> {
-        let mut tip = self.index.get_tip();
-        while tip.link.slot < last_slot {
+    fn replay_key_lists(&self, last_tip: IndexTip) -> Result<()> {
+        let mut tip = IndexTip {
+            window_ms: last_tip.window_ms,
+            ..self.index.get_tip()
+        };
+        while tip.link.slot < last_tip.link.slot {
             self.reserve_index_memory()?;
             let (link, updates) = self.read_key_list(tip.link.slot.next())?;
             tip.link = link;
@@ -93,16 +101,16 @@ impl KeyListSource for Shared {
         let finalized = self.read_block(slot)?;
         Ok((
             finalized.link,
-            finalized.list_index_updates(self.genesis.get_parameters()),
+            finalized.list_index_updates(self.get_state().get_configuration().get_parameters()),
         ))
     }
 
     fn find_last_permanent_slot(&self, slot: Slot) -> Slot {
-        if self.genesis.get_protocol_version() == 1 {
-            slot
-        } else {
-            Slot(0)
-        }
+        slot.min(
+            self.get_state()
+                .get_configuration()
+                .get_last_version_1_slot(),
+        )
     }
 }
 

@@ -15,7 +15,7 @@ pub use background::BackgroundTask;
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, ExecutedBlock, FinalizedBlock, Genesis, Slot,
 };
-pub use index::open_index;
+pub use index::{INDEX_DIRECTORY, open_index};
 use parking_lot::{Mutex, RwLock};
 pub use reader::LedgerReader;
 use shared::{Shared, Tail};

@@ -5,3 +5,6 @@ mod history;
 mod lookups;
 mod model;
 mod recovery;
+mod samples;
+#[path = "../storage/tarball.rs"]
+mod tarball;

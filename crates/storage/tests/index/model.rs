@@ -29,6 +29,7 @@ pub fn build_tip(slot: u64) -> IndexTip {
     IndexTip {
         link,
         next_start_ms: get_time_ms(slot + 1),
+        window_ms: WINDOW_MS,
     }
 }
 
@@ -256,7 +257,7 @@ pub fn open_index(
     options: IndexOptions,
     cold_store: Option<ColdStore>,
 ) -> Result<DiskIndex> {
-    DiskIndex::open(directory, build_tip(0), WINDOW_MS, options, cold_store)
+    DiskIndex::open(directory, build_tip(0), options, cold_store)
 }
 
 pub struct Disks {

@@ -10,7 +10,7 @@ use crate::staging::{get_batches, get_segment_bytes, prepare_ledger, stage_batch
 const CHILD_VARIABLE: &str = "DELMORA_TEST_IS_CHILD";
 
 /// Runs the current test's `body` in a child process, because the limit applies to all threads.
-fn run_in_child_process(body: impl FnOnce()) {
+pub fn run_in_child_process(body: impl FnOnce()) {
     if env::var_os(CHILD_VARIABLE).is_some() {
         return body();
     }
@@ -26,7 +26,7 @@ fn run_in_child_process(body: impl FnOnce()) {
 }
 
 /// Calls `operation` while no file can be written beyond `limit_bytes`.
-fn limit_file_size<T>(limit_bytes: u64, operation: impl FnOnce() -> T) -> T {
+pub fn limit_file_size<T>(limit_bytes: u64, operation: impl FnOnce() -> T) -> T {
     let original = getrlimit(Resource::Fsize);
     let current = Some(limit_bytes);
     setrlimit(

@@ -7,6 +7,7 @@ mod data_directory;
 mod eviction;
 mod fixture;
 mod full_disk;
+mod index;
 mod ledger;
 mod ledger_faults;
 mod s3;

@@ -47,7 +47,7 @@ fn push_sample_block(fixture: &mut Fixture) {
 }
 
 /// Unpacks the sample `name`, whose genesis has `deduplication_window_ms`, and builds its model.
-fn load_sample(name: &str, deduplication_window_ms: Option<u64>) -> (Fixture, ColdStoreConfig) {
+pub fn load_sample(name: &str, deduplication_window_ms: Option<u64>) -> (Fixture, ColdStoreConfig) {
     let mut fixture = Fixture::from_genesis(deal_genesis(deduplication_window_ms));
     let config = build_directory_config(&fixture, 0);
     extract_sample(name, fixture.directory.path());

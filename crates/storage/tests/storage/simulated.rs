@@ -22,9 +22,12 @@ pub const TABLE_BYTES: usize = 4096;
 pub const CATALOG_PATHS: [&str; 2] = ["archive/v2-0.catalog", "archive/v2-1.catalog"];
 /// More than the pause between two scrub passes.
 const SCRUB_ROUND_COUNT: usize = 100;
+const WINDOW_MS: u64 = Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS;
 
-pub static CHAIN: LazyLock<ModelChain> = LazyLock::new(|| ModelChain::generate(1, 1_000));
-pub static OTHER_CHAIN: LazyLock<ModelChain> = LazyLock::new(|| ModelChain::generate(2, 50));
+pub static CHAIN: LazyLock<ModelChain> =
+    LazyLock::new(|| ModelChain::generate(1, 1_000, WINDOW_MS));
+pub static OTHER_CHAIN: LazyLock<ModelChain> =
+    LazyLock::new(|| ModelChain::generate(2, 50, WINDOW_MS));
 
 /// A chain of protocol version 2, whose blocks each repeat one earlier transfer.
 pub struct ModelChain {
@@ -34,9 +37,10 @@ pub struct ModelChain {
 }
 
 impl ModelChain {
-    fn generate(seed: u64, slot_count: u64) -> Self {
+    pub fn generate(seed: u64, slot_count: u64, deduplication_window_ms: u64) -> Self {
         let parameters = Parameters {
             window: 4,
+            deduplication_window_ms: Some(deduplication_window_ms),
             ..Parameters::new(GENESIS_TIME_MS)
         };
         let genesis = deal_network(seed, parameters, &[("region", "127.0.0.1:1"); 4], 2)

@@ -4,12 +4,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use nix::sys::signal::Signal;
+use rayon::prelude::*;
 
 use super::injector::FaultInjector;
+use super::prefill_index;
 use super::supervisor::Supervisor;
 use super::work_directory::WorkDirectory;
 use crate::StopSignal;
 use crate::clock::get_unix_time_ms;
+use crate::deployment::{DATA_DIRECTORY, get_validator_directory};
 use crate::history::{History, Recorder};
 use crate::load::{LoadGenerator, SIGNING_LEAD_MS};
 use crate::network::{LocalNetwork, NetworkOptions};
@@ -19,6 +22,7 @@ use crate::scenario::{Scenario, ScheduledFault};
 const RECORD_FILE: &str = "bench.records";
 /// Disk use of a validator: archive and index for each transfer byte, and the WAL.
 const DISK_BYTES_PER_TRANSFER_BYTE: f64 = 1.25;
+const DISK_BYTES_PER_PREFILLED_ID: f64 = 48.0;
 const FIXED_DISK_BYTES: f64 = 64e6;
 
 /// The inputs of [`run_bench`].
@@ -42,10 +46,10 @@ fn estimate_disk_bytes(scenario: &Scenario) -> Result<u64> {
     let bytes_per_second =
         ((load.rate + load.bulk_rate) * load.transfer_bytes.mean as f64).min(capacity);
     let chain_bytes = bytes_per_second * (scenario.warmup_s + scenario.duration_s) as f64;
-    Ok(
-        ((chain_bytes * DISK_BYTES_PER_TRANSFER_BYTE + FIXED_DISK_BYTES)
-            * scenario.validators as f64) as u64,
-    )
+    Ok(((chain_bytes * DISK_BYTES_PER_TRANSFER_BYTE
+        + scenario.prefilled_ids as f64 * DISK_BYTES_PER_PREFILLED_ID
+        + FIXED_DISK_BYTES)
+        * scenario.validators as f64) as u64)
 }
 
 async fn run_scenario(
@@ -114,6 +118,15 @@ pub async fn run_bench(options: BenchOptions, stop: StopSignal) -> Result<Report
     std::fs::create_dir_all(output_directory)
         .with_context(|| format!("cannot create {}", output_directory.display()))?;
 
+    if scenario.prefilled_ids > 0 {
+        eprintln!("prefilling each index with {} ids", scenario.prefilled_ids);
+        (0..scenario.validators)
+            .into_par_iter()
+            .try_for_each(|index| {
+                let directory = get_validator_directory(work_directory.get_path(), index);
+                prefill_index(scenario, &directory.join(DATA_DIRECTORY))
+            })?;
+    }
     eprintln!(
         "starting {} validators in {}, seed {}",
         scenario.validators,

@@ -3,9 +3,11 @@
 mod host;
 mod injector;
 mod local;
+mod prefill;
 mod resource_monitor;
 mod supervisor;
 mod work_directory;
 
 pub use host::{HostOptions, run_host};
 pub use local::{BenchOptions, run_bench};
+pub use prefill::prefill_index;

@@ -22,6 +22,7 @@ macro_rules! embed_scenarios {
 /// Names and TOML text of the built-in scenarios.
 const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "healthy",
+    "aged-chain",
     "large-transfers",
     "full-blocks",
     "many-banks",
@@ -64,6 +65,8 @@ pub struct Scenario {
     pub drain_timeout_s: u64,
     /// Limit on each validator's resident memory and the page cache of its data directory together.
     pub memory_limit_mib: Option<u32>,
+    /// Synthetic ids in each validator's transfer index at the start.
+    pub prefilled_ids: u64,
     /// The region that [`Scenario::set_fault_region`] replaces.
     pub fault_region: Option<String>,
     /// The offered load.
@@ -84,6 +87,7 @@ impl Default for Scenario {
             duration_s: 60,
             drain_timeout_s: 30,
             memory_limit_mib: None,
+            prefilled_ids: 0,
             fault_region: None,
             load: Workload::default(),
             parameters: ChainParameters::default(),

@@ -72,11 +72,11 @@ impl Search {
 impl DiskIndex {
     /// Answers each query from the live entries and from history. It can wait for the cold store.
     pub fn look_up_history(&self, queries: &[HistoryQuery]) -> Result<Vec<HistoryAnswer>> {
-        let window_ms = self.context.window_ms;
         let keys: Vec<_> = queries.iter().map(|query| query.key).collect();
         let hashes = self.hash_keys(&keys);
         let state = self.lock_complete_state()?;
         let (manifest, tip) = (state.manifest.clone(), state.active.tip);
+        let window_ms = tip.window_ms;
         let start_search = |&(index, hash): &(usize, KeyHash)| Search {
             query: queries[index],
             retention: None,

@@ -1,0 +1,93 @@
+//! The index opens the files of each format version (`docs/storage.md`).
+
+use std::fs;
+use std::path::Path;
+
+use delmora_storage::{
+    ColdStore, DiskFileSystem, DiskIndex, IndexOptions, MemoryFileSystem, OpenMode,
+};
+
+use crate::model::{Chain, Disks, build_tip, open_index};
+use crate::recovery::load_missing_slots;
+use crate::tarball::{export_sample, extract_sample};
+
+const SLOT_COUNT: u64 = 400;
+
+fn save_files(disk: &MemoryFileSystem, directory: &Path) {
+    fs::create_dir(directory).unwrap();
+    for name in disk.get_root().list_files().unwrap() {
+        let file = disk.get_root().open_file(&name, OpenMode::Read).unwrap();
+        fs::write(directory.join(name), file.read_all().unwrap()).unwrap();
+    }
+}
+
+fn load_files(directory: &Path) -> MemoryFileSystem {
+    let disk = MemoryFileSystem::new(0);
+    for entry in directory.read_dir().unwrap().map(Result::unwrap) {
+        let (file, bytes) = (
+            disk.get_root()
+                .create_file(entry.file_name().to_str().unwrap()),
+            fs::read(entry.path()),
+        );
+        file.unwrap().write_at(0, &bytes.unwrap()).unwrap();
+    }
+    disk
+}
+
+/// A repair would hide a change of the format.
+fn assert_undamaged(index: &DiskIndex) {
+    let statistics = index.get_statistics();
+    assert_eq!(
+        (statistics.lost_table_count, statistics.repaired_page_count),
+        (0, 0)
+    );
+}
+
+fn check_sample(directory: &Path) {
+    let mut chain = Chain {
+        last_permanent_slot: 10,
+        ..Chain::default()
+    };
+    chain.push_mixed_slots(SLOT_COUNT);
+
+    let disks = Disks {
+        cold: Some(load_files(&directory.join("cold"))),
+        ..Disks::new(2, false)
+    };
+    let index = disks.open_index();
+    index.skip_to(build_tip(SLOT_COUNT));
+    while load_missing_slots(&chain, &index, 50) {}
+    chain.first_stored_slot = 200;
+    chain.wait_until_complete(&index);
+    assert_undamaged(&index);
+
+    let cold_store = ColdStore::from_memory(&load_files(&directory.join("cold")), 0);
+    let local = DiskFileSystem::get_directory(&directory.join("index")).unwrap();
+    let index = open_index(local, IndexOptions::SMALL, Some(cold_store)).unwrap();
+    assert!(index.get_flushed_slot().0 > SLOT_COUNT - 10);
+    chain.catch_up(&index).unwrap();
+    chain.check_complete(&index);
+    // The scrub compares the parity.
+    (0..500).for_each(|_| chain.run_steps(&index).unwrap());
+    chain.push_mixed_slots(20);
+    chain.catch_up(&index).unwrap();
+    chain.check_complete(&index);
+    assert_undamaged(&index);
+}
+
+#[test]
+fn version_2_sample_opens_and_grows() {
+    let directory = tempfile::tempdir().unwrap();
+    extract_sample("index-v2", directory.path());
+    check_sample(directory.path());
+}
+
+#[test]
+fn new_sample_opens_and_grows() {
+    let (directory, disks) = (tempfile::tempdir().unwrap(), Disks::new(1, true));
+    disks.build_index(SLOT_COUNT);
+    save_files(&disks.local, &directory.path().join("index"));
+    save_files(&disks.cold.unwrap(), &directory.path().join("cold"));
+    export_sample("index", directory.path());
+    check_sample(directory.path());
+}

@@ -1,0 +1,159 @@
+//! The transfer index within the ledger. `tests/index` has the tests of the index alone.
+
+use std::fs;
+
+use delmora_storage::{IndexOptions, Ledger, MemoryFileSystem, StorageError};
+use delmora_types::{AbsenceClaim, Assertion, Outcome};
+
+use crate::fixture::{Fixture, flip_byte, wait_until};
+use crate::full_disk::{limit_file_size, run_in_child_process};
+use crate::samples::load_sample;
+use crate::simulated::{CHAIN, Machine, ModelChain, OTHER_CHAIN, read_file, run_tasks, write_file};
+
+/// Replaces the index of `target` by that of `source`.
+fn copy_index(source: &Machine, target: &Machine) {
+    let list_paths = |machine: &Machine| {
+        let names = machine
+            .disk
+            .get_root()
+            .get_subdirectory("index")
+            .list_files();
+        names
+            .unwrap()
+            .into_iter()
+            .map(|name| format!("index/{name}"))
+    };
+    list_paths(target).for_each(|path| target.disk.get_root().remove_file(&path).unwrap());
+    list_paths(source)
+        .for_each(|path| write_file(&target.disk, &path, &read_file(&source.disk, &path)));
+}
+
+#[test]
+fn index_that_is_missing_old_ahead_or_foreign_is_restored_before_it_answers() {
+    for (chain, last_slot) in [(&CHAIN, 0), (&CHAIN, 30), (&CHAIN, 300), (&OTHER_CHAIN, 50)] {
+        let source = Machine {
+            chain,
+            ..Machine::new(MemoryFileSystem::new(1), false)
+        };
+        let target = Machine::new(MemoryFileSystem::new(2), false);
+        source.fill_ledger(last_slot);
+        target.fill_ledger(150);
+        copy_index(&source, &target);
+        let mut ledger = target.open_ledger().unwrap();
+        assert!(
+            matches!(
+                CHAIN.append_through(&mut ledger, 151),
+                Err(StorageError::IndexUnavailable)
+            ),
+            "{last_slot}"
+        );
+        run_tasks(&ledger, 1);
+        CHAIN.append_through(&mut ledger, 320).unwrap();
+        CHAIN.check_reader(&ledger.get_reader());
+    }
+}
+
+#[test]
+fn absence_is_attested_from_history_and_not_across_its_gap() {
+    let chain = Box::leak(Box::new(ModelChain::generate(1, 400, 2_000)));
+    let [complete, synced] = [1, 2].map(|seed| Machine {
+        chain,
+        ..Machine::new(MemoryFileSystem::new(seed), true)
+    });
+    let [complete, mut synced] = [complete.fill_ledger(400), synced.fill_ledger(0)];
+    chain.install_state(&mut synced, 400).unwrap();
+    while let Some(slots) = synced.get_reader().list_missing_ranges().pop() {
+        let updates = chain
+            .get_block(slots.end().0)
+            .list_index_updates(chain.genesis.get_parameters());
+        synced
+            .get_reader()
+            .load_key_lists(*slots.end()..=*slots.end(), &updates)
+            .unwrap();
+    }
+    run_tasks(&complete, 100);
+    assert!(
+        complete
+            .get_reader()
+            .get_index_statistics()
+            .history_entry_count
+            > 1_000
+    );
+
+    // Slot 100 applies the first id of slot 50 again, because its window has passed.
+    let transfer = chain.get_block(50).block.iter_transfers().next().unwrap();
+    assert_eq!(chain.get_block(100).outcomes[3], Outcome::Applied);
+    let check_absence = |ledger: &Ledger, offset_ms: i64| {
+        let expires_at_ms = transfer.get_expires_at_ms().strict_add_signed(offset_ms);
+        let assertion = Assertion::Absences(vec![AbsenceClaim {
+            key: transfer.get_key(),
+            expires_at_ms,
+        }]);
+        ledger.get_reader().check_assertion(&assertion).unwrap()
+    };
+    let cases = [
+        (-1_001, true),
+        (-1_000, false),
+        (1_000, false),
+        (8_000, true),
+        (12_500, false),
+        (30_000, true),
+        (100_000, false),
+    ];
+    for (offset_ms, is_absent) in cases {
+        assert_eq!(
+            [&complete, &synced].map(|ledger| check_absence(ledger, offset_ms)),
+            [is_absent, false],
+            "{offset_ms}"
+        );
+    }
+}
+
+/// Without the cold store, the entries of the first slots can only come from the old index.
+fn check_migration_without_replay(fixture: &Fixture) {
+    for _ in 0..2 {
+        let ledger = fixture.open_manual_ledger();
+        assert!(fixture.is_index_correct(&ledger.get_reader()).unwrap());
+        assert!(!fixture.get_data_path().join("index/v1.sqlite").exists());
+    }
+}
+
+#[test]
+fn interrupted_migration_starts_again_and_reads_no_old_block() {
+    run_in_child_process(|| {
+        let (fixture, _) = load_sample("ledger-v1", None);
+        let (index_path, database) = (fixture.get_data_path().join("index"), "v1.sqlite");
+        let original = fs::read(index_path.join(database)).unwrap();
+        let directory =
+            crate::chain::open_data_directory(&fixture.get_data_path(), &fixture.genesis);
+        let open_index =
+            || delmora_storage::open_index(&directory, &fixture.genesis, IndexOptions::SMALL, None);
+        // It creates the shared-memory file, which exceeds the limits.
+        let connection = rusqlite::Connection::open(index_path.join(database)).unwrap();
+        connection
+            .query_row("SELECT 1 FROM state", [], |_| Ok(()))
+            .unwrap();
+        // The first attempt fails at its first table, and the others after several saved merges.
+        for limit_bytes in [8_192, 12_288, 12_288] {
+            let error = limit_file_size(limit_bytes, open_index).err().unwrap();
+            assert!(error.to_string().contains(".table"), "{error}");
+        }
+        drop(connection);
+        drop(directory);
+        check_migration_without_replay(&fixture);
+        // A power loss can undo the removal of any old file.
+        fs::write(index_path.join(database), original).unwrap();
+        check_migration_without_replay(&fixture);
+    });
+}
+
+#[test]
+fn damaged_index_of_version_1_is_restored_from_the_blocks() {
+    for (name, offset) in [("index/v1.pages", 60), ("index/v1.sqlite", 0)] {
+        let (fixture, config) = load_sample("ledger-v1", None);
+        flip_byte(&fixture.get_data_path().join(name), offset);
+        let ledger = fixture.open_ledger(Some(config));
+        wait_until(|| ledger.get_reader().list_missing_ranges().is_empty());
+        fixture.check_reader(&ledger.get_reader());
+    }
+}
