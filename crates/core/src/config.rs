@@ -56,6 +56,16 @@ pub enum Mutation {
     SkipResendToProposer,
     /// R6: a validator that lost state sets no signing floor.
     SkipSigningFloor,
+    /// R11: one peer's chain hash confirms a state.
+    TrustOneChainHash,
+    /// R11: a state is not checked against its slot's commitment.
+    SkipStateCheck,
+    /// R12: restored blocks are not checked against the chain.
+    SkipGapCheck,
+    /// R12: a key list may omit its live updates.
+    AcceptOmittedKeyList,
+    /// R12: no entry is expected to outlive its block by more than one deduplication window.
+    FetchOneWindowOfKeyLists,
 }
 
 /// The `[consensus]` section of a validator's configuration.
@@ -70,6 +80,8 @@ pub struct Config {
     pub seal_margin_ms: u64,
     /// Number of unverified transfers that starts a signature check before its deadline.
     pub verification_batch_size: usize,
+    /// A validator that is further behind skips to a recent state (R11).
+    pub max_replayed_slots: u64,
     /// Sign despite lost state or a signing floor (R6.4). Set only by an operator's command.
     #[serde(skip)]
     pub override_signing_floor: bool,
@@ -86,6 +98,8 @@ impl Default for Config {
             max_leader_timeout_ms: 8_000,
             seal_margin_ms: 20,
             verification_batch_size: 4_096,
+            // Range sync executes these in about a minute, and leaves no gap to restore.
+            max_replayed_slots: 4_096,
             override_signing_floor: false,
             #[cfg(feature = "mutations")]
             mutation: None,

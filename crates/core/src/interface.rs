@@ -1,10 +1,14 @@
 //! What a driver gives to the core and what it gets back.
 
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
 use delmora_types::{
-    Assertion, Block, CertifiedBlock, ChainLink, Checkpoint, ExecutionCertificate, Hash,
-    SignatureSet, Slot, Transfer, ValidatorIndex,
+    Assertion, Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, ExecutionCertificate,
+    FinalizedBlock, Gap, Hash, IndexUpdate, SignatureSet, Slot, Transfer, ValidatorIndex,
 };
 
+use crate::message::SyncRequest;
 use crate::{Job, JobResult, LogEntry, Message, Rejection, Stage, Verified};
 
 /// The driver's clocks.
@@ -52,8 +56,13 @@ pub enum Input {
     Executed(ChainLink),
     /// The archive is fsynced through this slot, which was reported `Executed` before.
     Archived(Slot),
-    /// The archive cannot read this slot. The core fetches it and emits [`Action::Repair`].
-    ArchiveDamaged(Slot),
+    /// The ledger has durably performed the [`Action::InstallState`] with this state.
+    StateInstalled(Arc<ChainState>),
+    /// All current gaps of the stores (R12). Report them at the start, after [`Input::StateInstalled`]
+    /// and when they change, in order with [`Input::Restored`].
+    GapsListed(Vec<Gap>),
+    /// The gaps after an [`Action::Restore`], whether or not it succeeded.
+    Restored(Vec<Gap>),
 }
 
 /// Work for the driver. V1 is enforced inside the core: an action that depends on a record
@@ -92,12 +101,14 @@ pub enum Action {
         block: CertifiedBlock,
         is_logged: bool,
     },
-    /// A certified replacement for a slot that was reported as [`Input::ArchiveDamaged`].
-    Repair(CertifiedBlock),
-    /// Read this finalized slot from the archive and send it as [`Message::Finalized`] (R3).
-    ServeBlock {
+    /// After the earlier [`Action::Finalize`], skip to this state and report [`Input::StateInstalled`].
+    InstallState(Box<VerifiedState>),
+    /// Store this and report [`Input::Restored`]. One runs at a time, and it must not wait for execution.
+    Restore(Restoration),
+    /// Send `peer` the result of [`crate::build_sync_reply`]. The request may be dropped.
+    ServeHistory {
         peer: ValidatorIndex,
-        slot: Slot,
+        request: SyncRequest,
     },
     /// The transfers of this [`Input::Submit`] are on disk.
     ConfirmSubmission(u64),
@@ -122,6 +133,25 @@ pub enum Action {
     },
 }
 
+/// A state that the finalized chain commits to, and the block that yielded it (R11).
+#[derive(Clone, Debug)]
+pub struct VerifiedState {
+    pub state: Arc<ChainState>,
+    pub tip: FinalizedBlock,
+}
+
+/// Verified content for the newest slots of a gap (R12).
+#[derive(Clone, Debug)]
+pub enum Restoration {
+    /// Consecutive blocks, oldest first.
+    Blocks(Vec<FinalizedBlock>),
+    /// Every index update of `slots` that is still live, in any order.
+    KeyLists {
+        slots: RangeInclusive<Slot>,
+        updates: Vec<IndexUpdate>,
+    },
+}
+
 /// A snapshot for status endpoints and metrics.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
@@ -131,6 +161,9 @@ pub struct Report {
     pub is_awaiting_floor: bool,
     pub signing_floor: Slot,
     pub finalized: Slot,
+    /// The slots whose index entries and whose blocks are not restored yet (R12).
+    pub missing_key_list_count: u64,
+    pub missing_block_count: u64,
     /// The calibrated clock minus the wall clock.
     pub clock_offset_ms: i64,
     pub is_quorum_reachable: bool,

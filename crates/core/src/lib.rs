@@ -36,8 +36,11 @@ pub use config::{BatchRouting, Config, Mutation, Setup, VoteRouting};
 pub use event::{Event, Stage};
 pub use fair_share::FairQueue;
 pub use ingress::{Ingress, Rejection, Verified};
-pub use interface::{Action, Footprint, Input, Now, Output, PeerReport, Report, SyncId};
+pub use interface::{
+    Action, Footprint, Input, Now, Output, PeerReport, Report, Restoration, SyncId, VerifiedState,
+};
 pub use job::{Job, JobResult};
 pub use message::{Lane, Message};
 pub use record::{LogEntry, Record, RejoinState};
+pub use recovery::{History, build_sync_reply};
 pub use replica::{Replica, Restorer};

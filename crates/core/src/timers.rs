@@ -15,6 +15,7 @@ pub(crate) enum Timer {
     Relay,
     Verification,
     Fetch,
+    Download,
     Status,
     Beacon,
     State,
@@ -45,6 +46,12 @@ impl Timers {
             None => {}
         }
         self.queue.insert((deadline_ms, timer));
+    }
+
+    /// Sets `timer` unless it is due earlier already.
+    pub fn advance_timer(&mut self, timer: Timer, deadline_ms: u64) {
+        let current_ms = self.deadlines_ms.get(&timer).unwrap_or(&u64::MAX);
+        self.set_timer(timer, deadline_ms.min(*current_ms));
     }
 
     /// Is ready once the monotonic time `deadline_ms` has passed. Until then, sets `timer` to it.

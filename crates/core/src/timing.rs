@@ -88,14 +88,51 @@ pub(crate) const MAX_VERIFICATION_DELAY_MS: u64 = 500;
 /// A missing batch or manifest usually arrives by itself within this time.
 const DATA_REQUEST_DELAY_MS: u64 = 8;
 const CERTIFICATE_REQUEST_DELAY_MS: u64 = 40;
-/// The first backoff of a request for a whole block, and for any other item.
-const BLOCK_BACKOFF_MS: u64 = 500;
 const ITEM_BACKOFF_MS: u64 = 25;
 const MAX_BACKOFF_MS: u64 = 2_000;
 /// The rate at which replies to outstanding requests are expected.
 const REPLIES_PER_MS: u64 = 4;
 const MIN_STATE_INTERVAL_MS: u64 = 20;
 const STATE_INTERVAL_MS_PER_MESSAGE: u64 = 2;
+
+// Downloads (R10).
+
+/// Allowance for a peer's disk, its queue and the transmission of one reply.
+const SYNC_SLACK_MS: u64 = 500;
+/// TCP slow start needs about this many round trips for a reply on an idle connection.
+const SLOW_START_ROUND_TRIPS: u64 = 6;
+/// The assumed time for which an untried peer works on a reply.
+const FIRST_REPLY_MS: u64 = 50;
+/// Each failed peer adds this to the assumed latency of the untried ones in its region.
+const REGIONAL_FAILURE_MS: u64 = 100;
+const SYNC_BACKOFF_MS: u64 = 100;
+const SOURCE_AVOIDANCE_MS: u64 = 1_000;
+/// A peer's latency and failures are forgotten after this long without a request to it.
+pub(crate) const SOURCE_RECORD_LIFETIME_MS: u64 = 600_000;
+/// A reply counts for this long after its request, even if that has timed out.
+pub(crate) const MAX_SYNC_REPLY_AGE_MS: u64 = 60_000;
+
+/// Returns the assumed latency of an untried peer. It is high enough to favour warm connections.
+pub(crate) fn estimate_first_reply_ms(round_trip_ms: u64, regional_failure_count: u64) -> u64 {
+    SLOW_START_ROUND_TRIPS / 2 * round_trip_ms
+        + FIRST_REPLY_MS
+        + regional_failure_count * REGIONAL_FAILURE_MS
+}
+
+/// Returns how long after a failure a peer is asked only if no other can be.
+pub(crate) fn get_source_avoidance_ms(failure_count: u32) -> u64 {
+    SOURCE_AVOIDANCE_MS << (2 * failure_count.min(5))
+}
+
+/// Returns the least pause before a request is repeated to a peer that failed `failure_count` times.
+pub(crate) fn get_sync_backoff_ms(failure_count: u32) -> u64 {
+    (SYNC_BACKOFF_MS << failure_count.min(8)).min(MAX_BACKOFF_MS)
+}
+
+/// Returns whether a reply of four times the size would still have been in time.
+pub(crate) fn is_sync_reply_fast(latency_ms: u64, round_trip_ms: u64) -> bool {
+    latency_ms <= SLOW_START_ROUND_TRIPS * round_trip_ms + SYNC_SLACK_MS / 4
+}
 
 pub(crate) fn get_status_period_ms(validator_count: usize) -> u64 {
     (validator_count as u64 * STATUS_SPACING_MS).max(MIN_STATUS_PERIOD_MS)
@@ -104,7 +141,6 @@ pub(crate) fn get_status_period_ms(validator_count: usize) -> u64 {
 /// Returns how long a missing `item` may take to arrive without a request.
 pub(crate) fn get_first_request_delay_ms(item: Item) -> u64 {
     match item {
-        Item::Block => 0,
         Item::Batch(_) | Item::Manifest(_) => DATA_REQUEST_DELAY_MS,
         Item::Certificate => CERTIFICATE_REQUEST_DELAY_MS,
     }
@@ -179,13 +215,22 @@ pub(crate) struct LeaderView {
 /// The inputs of one request's retry delay.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct FetchAttempt {
-    pub item: Item,
-    /// The number of earlier requests for `item`.
+    /// The number of earlier requests for the item.
     pub attempt: u32,
     /// The round trip to the farthest peer that is asked.
     pub round_trip_ms: u64,
     /// The number of outstanding fetches.
     pub fetch_count: usize,
+}
+
+/// The inputs of a sync request's timeout.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SyncAttempt {
+    /// The number of earlier requests for the same slots.
+    pub attempt: u32,
+    pub round_trip_ms: u64,
+    /// The median of the download's recent replies, which rises when the own link is the limit.
+    pub median_latency_ms: u64,
 }
 
 /// The measurements that all adaptive waits depend on.
@@ -249,16 +294,21 @@ impl Timing {
         self.delays.get_message_allowance_ms()
     }
 
+    /// R10: returns how long after a sync request another peer is asked. It doubles with every
+    /// second attempt, up to eight times.
+    pub fn get_sync_timeout_ms(self, request: SyncAttempt) -> u64 {
+        let timeout_ms = SYNC_SLACK_MS
+            + self.delays.get_processing_allowance_ms()
+            + (SLOW_START_ROUND_TRIPS * request.round_trip_ms).max(3 * request.median_latency_ms);
+        timeout_ms << (request.attempt / 2).min(3)
+    }
+
     /// R4: returns how long after a request it is repeated. A large backlog takes longer to arrive,
     /// and asking again would only add to it.
     pub fn get_retry_delay_ms(self, fetch: FetchAttempt) -> u64 {
-        let first_backoff_ms = match fetch.item {
-            Item::Block => BLOCK_BACKOFF_MS,
-            _ => ITEM_BACKOFF_MS,
-        };
         fetch.round_trip_ms
             + fetch.fetch_count as u64 / REPLIES_PER_MS
             + self.delays.get_message_allowance_ms()
-            + (first_backoff_ms << fetch.attempt.min(8)).min(MAX_BACKOFF_MS)
+            + (ITEM_BACKOFF_MS << fetch.attempt.min(8)).min(MAX_BACKOFF_MS)
     }
 }

@@ -15,6 +15,9 @@ use crate::peer_state::{PeerCounters, PeerState};
 use crate::send_queue::{PushOutcome, SendQueue};
 use crate::{Counters, Lane, Outgoing, get_max_message_bytes};
 
+/// State sync sends a block with every member's statement head in one message.
+const STATE_BYTES_PER_MEMBER: usize = 128;
+
 /// A message exceeded [`get_max_message_bytes`] and was not sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{} message of {payload_bytes} bytes exceeds the limit of {limit_bytes} bytes", lane.as_str())]
@@ -41,7 +44,11 @@ pub(crate) struct SharedState {
 impl SharedState {
     pub fn new(genesis: &Genesis, own_index: ValidatorIndex, waker: Waker) -> Self {
         let validator_count = genesis.get_validator_count();
-        let max_message_bytes = get_max_message_bytes(genesis.get_parameters().max_block_bytes);
+        let max_block_bytes = genesis.get_parameters().max_block_bytes;
+        let state_bytes =
+            get_max_message_bytes(genesis.get_members().len() * STATE_BYTES_PER_MEMBER);
+        let max_message_bytes =
+            get_max_message_bytes(max_block_bytes).max(max_block_bytes + state_bytes);
         Self {
             own_index,
             validator_count,

@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 
 use delmora_api::Api;
-use delmora_core::{Action, Input, Message, Now, Output, Replica};
+use delmora_core::{Action, Input, Message, Now, Output, Replica, Restoration};
 use delmora_network::Outgoing;
 use delmora_persistence::LedgerTask;
 use delmora_types::{Assertion, Hash, SignatureSet, ValidatorIndex};
@@ -33,6 +33,7 @@ pub(crate) struct Sinks {
     pub jobs: JobPool,
     pub ledger: Sender<LedgerTask>,
     pub attester: Sender<Assertion>,
+    pub repair: Sender<Restoration>,
     pub history: HistoryServer,
     pub api: Api,
 }
@@ -170,8 +171,12 @@ impl ConsensusLoop {
             Action::Finalize { block, is_logged } => {
                 drop(sinks.ledger.send(LedgerTask::Finalize { block, is_logged }));
             }
-            Action::Repair(_) => {}
-            Action::ServeBlock { peer, slot } => sinks.history.request_block(peer, slot),
+            Action::InstallState(verified) => {
+                tracing::info!(slot = %verified.tip.link.slot, "skipping to a state from peers");
+                drop(sinks.ledger.send(LedgerTask::InstallState(verified)));
+            }
+            Action::Restore(restoration) => drop(sinks.repair.send(restoration)),
+            Action::ServeHistory { peer, request } => sinks.history.submit_request(peer, request),
             Action::ConfirmSubmission(id) => {
                 if let Some(persisted) = self.submissions.remove(&id) {
                     // An error means that the client has disconnected.
@@ -231,7 +236,7 @@ impl ConsensusLoop {
 }
 
 /// Encodes `message` once, whatever the number of recipients.
-fn encode_message(recipients: Vec<ValidatorIndex>, message: &Message) -> Outgoing {
+pub(crate) fn encode_message(recipients: Vec<ValidatorIndex>, message: &Message) -> Outgoing {
     let encode = || {
         let mut payload = Vec::with_capacity(borsh::object_length(message)?);
         borsh::to_writer(&mut payload, message).map(|()| payload)

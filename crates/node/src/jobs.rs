@@ -11,11 +11,9 @@ use crate::Error;
 use crate::inbox::Inbox;
 use crate::prefetcher::Prefetcher;
 use crate::state::SharedState;
-use crate::threads::Threads;
+use crate::threads::{Threads, lower_thread_priority};
 
 const NORMAL_WORKER_COUNT: usize = 2;
-/// On a saturated machine, messages overtake normal jobs, and the waiting batches form larger jobs.
-const NORMAL_NICE_INCREMENT: i32 = 10;
 
 /// The core bounds both queues: batches by its pool, and coins by its window.
 #[derive(Default)]
@@ -60,14 +58,15 @@ impl JobPool {
             urgent: Arc::default(),
             normal: Arc::default(),
         };
-        let normal_workers = [(&pool.normal, NORMAL_NICE_INCREMENT); NORMAL_WORKER_COUNT];
-        for (queue, nice_increment) in normal_workers.into_iter().chain([(&pool.urgent, 0)]) {
+        let normal_workers = [(&pool.normal, false); NORMAL_WORKER_COUNT];
+        for (queue, is_urgent) in normal_workers.into_iter().chain([(&pool.urgent, true)]) {
             let (queue, verifier, inbox) = (Arc::clone(queue), Arc::clone(verifier), inbox.clone());
             let timer = state.watchdog.register_thread("jobs");
             threads.spawn_thread("jobs", move || {
-                // Only Linux keeps a nice value for each thread. A failure costs nothing but speed.
-                if cfg!(target_os = "linux") {
-                    let _ = rustix::process::nice(nice_increment);
+                // On a saturated machine, messages overtake normal jobs, and the waiting batches
+                // form larger jobs.
+                if !is_urgent {
+                    lower_thread_priority();
                 }
                 while let Some(job) = queue.take_job() {
                     let _task = timer.begin_task();

@@ -4,11 +4,12 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use delmora_api::Api;
 use delmora_persistence::{Finalizer, LedgerProgress, LedgerTask};
-use delmora_storage::Ledger;
+use delmora_storage::{Ledger, StorageError};
 use delmora_types::clock::get_unix_time;
 
 use crate::Error;
@@ -19,6 +20,8 @@ use crate::threads::Threads;
 
 /// Without new blocks, the archive's progress is reported this often.
 const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// A block is executed again this often while the index is being restored (R12).
+const INDEX_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Starts the thread. When the sender is dropped, it fsyncs the archive and exits.
 pub(crate) fn start_ledger(
@@ -67,7 +70,14 @@ impl LedgerWorker {
                 }
             }
             while self.finalizer.has_work() {
-                health.retry_operation(|| self.run_step(receiver))?;
+                let is_index_complete =
+                    health.retry_operation(|| match self.run_step(receiver) {
+                        Err(StorageError::IndexUnavailable) if !state.is_stopping() => Ok(false),
+                        result => result.map(|()| true),
+                    })?;
+                if !is_index_complete {
+                    thread::sleep(INDEX_POLL_INTERVAL);
+                }
             }
         }
     }

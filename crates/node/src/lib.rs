@@ -4,6 +4,7 @@
 //! network -> ingress (one thread per lane) -> consensus <-> job workers
 //!                                 API -> consensus <-> WAL
 //!                                        consensus <-> ledger -> API
+//!                                        consensus <-> repair
 //!                                        consensus -> history -> network
 //! ```
 //!
@@ -26,6 +27,7 @@ mod log_throttle;
 mod metrics;
 mod prefetcher;
 mod process;
+mod repair;
 mod state;
 mod threads;
 mod validator;

@@ -5,6 +5,16 @@ use std::thread::{self, JoinHandle};
 
 use crate::Error;
 
+const BACKGROUND_NICE_INCREMENT: i32 = 10;
+
+/// Lets other threads preempt the calling one.
+pub(crate) fn lower_thread_priority() {
+    // Only Linux keeps a nice value for each thread. A failure costs nothing but speed.
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(BACKGROUND_NICE_INCREMENT);
+    }
+}
+
 /// The runtime's threads. Each one exits when its queue is closed.
 #[derive(Default)]
 pub(crate) struct Threads(Vec<JoinHandle<()>>);

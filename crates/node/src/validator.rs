@@ -21,6 +21,7 @@ use crate::ingress::start_ingress;
 use crate::jobs::JobPool;
 use crate::ledger::start_ledger;
 use crate::metrics::build_registry;
+use crate::repair::start_repair;
 use crate::state::{CoreSnapshot, SharedState};
 use crate::threads::Threads;
 use crate::wal::WalWriter;
@@ -113,6 +114,7 @@ impl Validator {
             jobs: JobPool::start(&mut threads, &verifier, &inbox, &state)?,
             ledger: start_ledger(&mut threads, ledger, &api, &state, &inbox)?,
             attester: start_attester(&mut threads, state.reader.clone(), inbox.clone())?,
+            repair: start_repair(&mut threads, state.reader.clone(), inbox.clone())?,
             history: HistoryServer::start(&mut threads, config, network.get_handle(), &state)?,
             api: api.clone(),
         };

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 
-use delmora_core::Input;
+use delmora_core::{Input, VerifiedState};
 use delmora_storage::{Ledger, Result};
 use delmora_types::{Block, CertifiedBlock, ChainLink, FinalizedBlock, Slot};
 
@@ -21,12 +21,15 @@ pub enum LedgerTask {
     },
     /// An undecided block of the next slot.
     Speculate(Block),
+    /// The state of a later slot (R11).
+    InstallState(Box<VerifiedState>),
 }
 
 /// The methods of [`Ledger`] that a [`Finalizer`] uses. Simulations of a full load substitute a model.
 pub trait BlockStore {
     fn speculate_block(&mut self, block: &Block) -> Option<ChainLink>;
     fn append_block(&mut self, block: CertifiedBlock) -> Result<Arc<FinalizedBlock>>;
+    fn install_state(&mut self, verified: &VerifiedState) -> Result<()>;
     fn sync_archive(&mut self) -> Result<Slot>;
     fn get_durable_slot(&self) -> Slot;
 }
@@ -38,6 +41,10 @@ impl BlockStore for Ledger {
 
     fn append_block(&mut self, block: CertifiedBlock) -> Result<Arc<FinalizedBlock>> {
         Ledger::append_block(self, block)
+    }
+
+    fn install_state(&mut self, verified: &VerifiedState) -> Result<()> {
+        Ledger::install_state(self, (*verified.state).clone(), &verified.tip)
     }
 
     fn sync_archive(&mut self) -> Result<Slot> {
@@ -52,7 +59,7 @@ impl BlockStore for Ledger {
 /// The results of a [`Finalizer`]. The driver publishes `blocks` before it passes on `inputs`.
 #[derive(Default)]
 pub struct LedgerProgress {
-    /// Consecutive blocks that would survive a power loss.
+    /// Blocks that would survive a power loss, in order. Only an installed state skips slots.
     pub blocks: Vec<Arc<FinalizedBlock>>,
     /// For the core.
     pub inputs: Vec<Input>,
@@ -112,6 +119,13 @@ impl Finalizer {
                 self.progress
                     .inputs
                     .extend(link.map(|link| Input::Speculated { block_hash, link }));
+            }
+            Some(LedgerTask::InstallState(verified)) => {
+                store.install_state(verified)?;
+                let VerifiedState { state, tip } = (**verified).clone();
+                self.release_durable_blocks(tip.link.slot);
+                self.progress.blocks.push(Arc::new(tip));
+                self.progress.inputs.push(Input::StateInstalled(state));
             }
             None => {
                 let durable_slot = store.sync_archive()?;

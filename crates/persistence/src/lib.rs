@@ -5,9 +5,11 @@
 
 mod finalizer;
 mod group_commit;
+mod history;
 mod restart;
 mod wal_payload;
 
 pub use finalizer::{BlockStore, Finalizer, LedgerProgress, LedgerTask};
 pub use group_commit::{GroupWriter, MAX_GROUP_BYTES, WalGroup};
+pub use history::{LedgerHistory, store_restoration};
 pub use restart::{Recovered, RecoveryError, recover_replica, recover_wal};

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use delmora_types::{
-    Block, CertifiedBlock, ChainLink, Checkpoint, ExecutionCertificate, FinalizedBlock, Hash,
-    MemoryLedger, Outcome, Slot, TransferKey,
+    Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, ExecutionCertificate, FinalizedBlock,
+    Hash, MemoryLedger, Outcome, Slot, TransferKey,
 };
 use rustc_hash::FxHashSet;
 
@@ -16,6 +16,8 @@ use crate::violation::require;
 pub(crate) struct Chain {
     genesis_link: ChainLink,
     blocks: Vec<Arc<FinalizedBlock>>,
+    /// The state after each slot from 0.
+    states: Vec<ChainState>,
     ledger: MemoryLedger,
     /// The last undecided block that was executed, and its link.
     speculation: Option<(Hash, ChainLink)>,
@@ -28,6 +30,7 @@ impl Chain {
         Self {
             genesis_link: ChainLink::from_genesis(&keyring.genesis),
             blocks: Vec::new(),
+            states: vec![ChainState::from_genesis(&keyring.genesis)],
             speculation: None,
             ledger: MemoryLedger::new(&keyring.genesis),
             applied_keys: FxHashSet::default(),
@@ -44,6 +47,10 @@ impl Chain {
 
     pub fn get_shared_block(&self, slot: Slot) -> Option<&Arc<FinalizedBlock>> {
         self.blocks.get(slot.0.checked_sub(1)? as usize)
+    }
+
+    pub fn get_state(&self, slot: Slot) -> &ChainState {
+        &self.states[slot.0 as usize]
     }
 
     pub fn get_link(&self, slot: Slot) -> ChainLink {
@@ -112,6 +119,7 @@ impl Chain {
                 "{key:?} took effect again in slot {slot}"
             );
         }
+        self.states.push(self.ledger.state.clone());
         self.blocks.push(finalized.into());
         Ok(())
     }

@@ -33,6 +33,12 @@ const REQUEST_US: u64 = 100;
 /// Admission and the receipt, apart from the signature.
 const ADMISSION_US_PER_TRANSFER: u64 = 20;
 const EXECUTION_US_PER_TRANSFER: u64 = 1;
+/// Reading and hashing a block for a peer, and deriving its key list.
+const HISTORY_BYTES_PER_US: u64 = 330;
+const KEY_LIST_US_PER_TRANSFER: u64 = 1;
+const INDEX_LOAD_KEYS_PER_US: u64 = 4;
+/// The default of `history.max_bytes_per_second`.
+const HISTORY_BUDGET_BYTES_PER_US: u64 = 32;
 
 /// Interpolates [`VERIFICATION_US`], and continues its last segment.
 fn get_verification_us(signature_count: usize) -> u64 {
@@ -60,6 +66,10 @@ pub(crate) fn get_execution_us(block: &Block) -> u64 {
     block.get_transfer_count() as u64 * EXECUTION_US_PER_TRANSFER
 }
 
+pub(crate) fn get_index_load_us(key_count: u64) -> u64 {
+    key_count / INDEX_LOAD_KEYS_PER_US
+}
+
 /// Two cores, each with a FIFO queue. The foreground core receives, verifies, handles and sends
 /// messages. The background core runs jobs, admission and execution.
 pub(crate) struct Processor {
@@ -67,6 +77,7 @@ pub(crate) struct Processor {
     is_limited: bool,
     foreground_idle_us: u64,
     background_idle_us: u64,
+    history_idle_us: u64,
     /// The peers that have a frame in the current direction of the current step.
     framed_peers: ValidatorSet,
     pub busy_us: u64,
@@ -78,6 +89,7 @@ impl Processor {
             is_limited,
             foreground_idle_us: 0,
             background_idle_us: 0,
+            history_idle_us: 0,
             framed_peers: ValidatorSet::default(),
             busy_us: 0,
         }
@@ -100,6 +112,22 @@ impl Processor {
         self.background_idle_us =
             self.background_idle_us.max(now_ms * 1_000) + self.charge_time(cost_us);
         self.background_idle_us / 1_000 - now_ms
+    }
+
+    /// Returns the milliseconds until a sync reply leaves. Its thread has a low priority, so it
+    /// delays no other work, and a byte budget.
+    pub fn serve_history(&mut self, now_ms: u64, byte_count: u64, key_count: u64) -> u64 {
+        let cost_us = self
+            .charge_time(byte_count / HISTORY_BYTES_PER_US + key_count * KEY_LIST_US_PER_TRANSFER);
+        let start_us = self.history_idle_us.max(now_ms * 1_000);
+        if self.is_limited {
+            self.history_idle_us = start_us + cost_us.max(byte_count / HISTORY_BUDGET_BYTES_PER_US);
+        }
+        (start_us + cost_us) / 1_000 - now_ms
+    }
+
+    pub fn get_history_delay_ms(&self, now_ms: u64) -> u64 {
+        (self.history_idle_us / 1_000).saturating_sub(now_ms)
     }
 
     /// Returns the time until the foreground core is idle.

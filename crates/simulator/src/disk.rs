@@ -8,7 +8,7 @@ use delmora_storage::{
     ColdStore, DataDirectory, Ledger, LedgerOptions, LedgerReader, MemoryFileSystem, Result,
     WalOptions,
 };
-use delmora_types::{Genesis, Hash, Manifest, Slot, ValidatorIndex};
+use delmora_types::{Gap, Genesis, Hash, Manifest, Slot, ValidatorIndex};
 use rustc_hash::FxHashMap;
 
 use crate::scenario::Scenario;
@@ -22,6 +22,8 @@ pub(crate) struct Disk {
     pub wal_contents: WalContents,
     /// The synced WAL, unless [`crate::Scenario::uses_real_storage`].
     pub shared_entries: Vec<LogEntry>,
+    /// The gaps, newest first, unless [`crate::Scenario::uses_real_storage`].
+    pub model_gaps: Vec<Gap>,
 }
 
 /// What the synced WAL is obliged to keep, each item with its highest `retain_through`. The real
@@ -83,6 +85,7 @@ impl Disk {
             archive_tip: Slot(0),
             archive_synced: Slot(0),
             shared_entries: Vec::new(),
+            model_gaps: Vec::new(),
             wal_contents: WalContents::default(),
         }
     }
@@ -98,6 +101,7 @@ impl Disk {
             archive_tip: self.archive_synced,
             archive_synced: self.archive_synced,
             shared_entries: self.shared_entries.clone(),
+            model_gaps: self.model_gaps.clone(),
             wal_contents: WalContents::default(),
         }
     }

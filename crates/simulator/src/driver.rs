@@ -111,6 +111,10 @@ impl Simulation {
             }
             Work::FireTimer => {}
             Work::DeliverInput(input) => self.push_input(node, *input),
+            Work::SendMessage(peer, message) => {
+                self.send_through_behaviors(node, &[peer], *message)
+            }
+            Work::FinishRestoration(restoration) => self.finish_restoration(node, &restoration),
             Work::CompleteWalWrite => self.complete_wal_write(node)?,
             Work::RunLedgerTasks { is_retry } => self.run_ledger_tasks(node, is_retry)?,
             Work::RunBackgroundStep(task) => self.run_background_step(node, task)?,
@@ -140,8 +144,10 @@ impl Simulation {
                 Arrival::Input(input) => {
                     self.handle_messages(node, now, &mut packets)?;
                     let process = self.get_running_process(node);
-                    if let Input::Executed(link) = &*input {
-                        process.executed = link.slot;
+                    match &*input {
+                        Input::Executed(link) => process.executed = link.slot,
+                        Input::StateInstalled(state) => process.executed = state.get_link().slot,
+                        _ => {}
                     }
                     process.replica.handle_input(now, *input);
                 }
@@ -320,8 +326,9 @@ impl Simulation {
                     LedgerTask::Finalize { block, is_logged },
                 );
             }
-            Action::Repair(block) => self.repair_block(node, block)?,
-            Action::ServeBlock { peer, slot } => self.serve_block(node, peer, slot)?,
+            Action::InstallState(verified) => self.install_state(node, verified)?,
+            Action::Restore(restoration) => self.start_restoration(node, restoration)?,
+            Action::ServeHistory { peer, request } => self.serve_history(node, peer, request),
             Action::ConfirmSubmission(id) => self.workload.confirm_submission(id),
             Action::PublishCheckpoint(checkpoint) => {
                 self.record_chain_proof(node, checkpoint.slot);

@@ -41,6 +41,7 @@ mod soak;
 mod storage_driver;
 mod submissions;
 mod summary;
+mod sync_driver;
 mod trace;
 mod validator_set;
 mod violation;

@@ -184,7 +184,7 @@ impl Simulation {
             restored_through,
             is_ledger_retry_scheduled: false,
         });
-        self.resume_process(node);
+        self.report_gaps(node);
         self.start_background_tasks(node);
         Ok(())
     }

@@ -3,9 +3,13 @@
 use std::io;
 use std::sync::Arc;
 
+use delmora_core::{History, Restoration, VerifiedState};
 use delmora_persistence::BlockStore;
 use delmora_storage::{Result, StorageError};
-use delmora_types::{Block, CertifiedBlock, ChainLink, FinalizedBlock, Slot};
+use delmora_types::{
+    Block, CertifiedBlock, ChainLink, ChainSnapshot, FinalizedBlock, Gap, GapContent, Hash, Slot,
+    SlotCommitment,
+};
 
 use crate::chain::Chain;
 use crate::disk::Disk;
@@ -29,6 +33,21 @@ impl BlockStore for ModelLedger<'_> {
             .clone())
     }
 
+    fn install_state(&mut self, verified: &VerifiedState) -> Result<()> {
+        let (first, tip) = (self.sync_archive()?.next(), &verified.tip);
+        for content in [GapContent::Blocks, GapContent::KeyLists] {
+            let gap = Gap {
+                content,
+                first,
+                last: tip.link.slot,
+                last_chain_hash: Some(tip.link.chain_hash),
+            };
+            self.disk.model_gaps.insert(0, gap);
+        }
+        self.disk.archive_tip = tip.link.slot;
+        self.sync_archive().map(drop)
+    }
+
     fn sync_archive(&mut self) -> Result<Slot> {
         if self.is_full {
             return Err(StorageError::Io {
@@ -42,5 +61,61 @@ impl BlockStore for ModelLedger<'_> {
 
     fn get_durable_slot(&self) -> Slot {
         self.disk.archive_synced
+    }
+}
+
+impl Disk {
+    pub fn shrink_model_gaps(&mut self, restoration: &Restoration) {
+        let (content, slots) = match restoration {
+            Restoration::Blocks(blocks) => (
+                GapContent::Blocks,
+                blocks[0].link.slot..=blocks[blocks.len() - 1].link.slot,
+            ),
+            Restoration::KeyLists { slots, .. } => (GapContent::KeyLists, slots.clone()),
+        };
+        self.model_gaps.retain_mut(|gap| {
+            if gap.content == content && slots.contains(&gap.last) {
+                (gap.last, gap.last_chain_hash) = (slots.start().saturating_sub(1), None);
+            }
+            gap.first <= gap.last
+        });
+    }
+}
+
+pub(crate) struct ModelHistory<'a> {
+    pub chain: &'a Chain,
+    pub disk: &'a Disk,
+}
+
+impl ModelHistory<'_> {
+    fn get_block(&self, slot: Slot) -> Option<&FinalizedBlock> {
+        let is_missing = (self.disk.model_gaps.iter())
+            .any(|gap| gap.content == GapContent::Blocks && (gap.first..=gap.last).contains(&slot));
+        self.chain
+            .get_block(slot)
+            .filter(|_| slot <= self.disk.archive_tip && !is_missing)
+    }
+}
+
+impl History for ModelHistory<'_> {
+    fn read_block(&self, slot: Slot) -> Option<FinalizedBlock> {
+        self.get_block(slot).cloned()
+    }
+
+    fn read_commitment(&self, slot: Slot) -> Option<(Hash, SlotCommitment)> {
+        let finalized = self.get_block(slot)?;
+        Some((
+            finalized.block.get_block_hash(),
+            finalized.get_commitment()?,
+        ))
+    }
+
+    fn read_chain_hash(&self, slot: Slot) -> Option<Hash> {
+        Some(self.get_block(slot)?.link.chain_hash)
+    }
+
+    fn get_snapshot(&self) -> (Slot, ChainSnapshot) {
+        let slot = self.disk.archive_tip;
+        (slot, self.chain.get_state(slot).to_snapshot())
     }
 }

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
-use delmora_core::Input;
+use delmora_core::{Input, Message, Restoration};
 use delmora_storage::BackgroundTask;
+use delmora_types::ValidatorIndex;
 
 use crate::banks::BankTask;
 use crate::packet::Packet;
@@ -43,6 +44,8 @@ pub(crate) enum Work {
     HandleInbox,
     FireTimer,
     DeliverInput(Box<Input>),
+    SendMessage(ValidatorIndex, Box<Message>),
+    FinishRestoration(Box<Restoration>),
     CompleteWalWrite,
     RunLedgerTasks { is_retry: bool },
     RunBackgroundStep(BackgroundTask),

@@ -223,6 +223,13 @@ impl Scenario {
                     .push((validator, Misbehavior::draw(random)));
             }
         }
+        if seed % 4 == 1 {
+            scenario.parameters.deduplication_window_ms = Some(20_000);
+        }
+        if seed % 3 == 1 {
+            // Short outages then end in a state sync (R11).
+            (scenario.configs.iter_mut()).for_each(|config| config.max_replayed_slots = 0);
+        }
         scenario.enforces_bans = seed % 4 == 3;
         scenario.max_region_delay_ms = draw_choice(random, &[1, 20, 100, 200]);
         scenario.max_jitter_ms = draw_choice(random, &[0, 5, 50]);

@@ -48,7 +48,7 @@ impl MessageClass {
             Message::BatchOffer(_)
             | Message::Batch(_)
             | Message::Manifest(_)
-            | Message::Finalized(_) => Self::Data,
+            | Message::SyncReply(_) => Self::Data,
             _ => return None,
         })
     }

@@ -3,10 +3,9 @@
 use std::mem;
 use std::time::Duration;
 
-use delmora_core::{Input, LogEntry, Message, Record};
+use delmora_core::{Input, LogEntry, Record};
 use delmora_persistence::{BlockStore, Finalizer, LedgerTask, WalGroup};
 use delmora_storage::{BackgroundTask, LedgerReader};
-use delmora_types::{CertifiedBlock, GapContent, Slot, ValidatorIndex};
 use rand::Rng;
 use strum::VariantArray;
 
@@ -168,7 +167,11 @@ impl Simulation {
             if let Input::Archived(_) = input {
                 self.record_archive_progress(node);
             }
+            let has_new_gaps = matches!(input, Input::StateInstalled(_));
             self.push_input(node, input);
+            if has_new_gaps {
+                self.report_gaps(node);
+            }
         }
         Ok(())
     }
@@ -207,60 +210,5 @@ impl Simulation {
             self.report_gaps(node);
         }
         self.publish_ledger_progress(node)
-    }
-
-    fn report_gaps(&mut self, node: NodeIndex) {
-        for gap in self
-            .get_ledger_reader(node)
-            .iter()
-            .flat_map(LedgerReader::list_gaps)
-        {
-            if gap.content == GapContent::Blocks {
-                (gap.first.0..=gap.last.0)
-                    .for_each(|slot| self.push_input(node, Input::ArchiveDamaged(Slot(slot))));
-            }
-        }
-    }
-
-    pub(crate) fn repair_block(&mut self, node: NodeIndex, block: CertifiedBlock) -> Verdict {
-        let slot = block.certificate.slot;
-        require!(
-            slot <= self.nodes[node].disk.archive_tip,
-            Order,
-            "node {node} repairs unarchived slot {slot}"
-        );
-        self.chain.check_block(&self.keyring, block, u64::MAX)?;
-        if let Some((reader, finalized)) =
-            self.get_ledger_reader(node).zip(self.chain.get_block(slot))
-        {
-            let _ = reader.restore_blocks(std::slice::from_ref(finalized));
-        }
-        Ok(())
-    }
-
-    pub(crate) fn serve_block(
-        &mut self,
-        node: NodeIndex,
-        peer: ValidatorIndex,
-        slot: Slot,
-    ) -> Verdict {
-        let is_archived = (Slot(1)..=self.nodes[node].disk.archive_tip).contains(&slot);
-        require!(
-            is_archived,
-            Order,
-            "node {node} serves slot {slot}, which its archive does not hold"
-        );
-        let finalized = match self.get_ledger_reader(node) {
-            Some(reader) => reader.read_block(slot).ok(),
-            None => self.chain.get_shared_block(slot).cloned(),
-        };
-        if let Some(finalized) = finalized {
-            let certified = CertifiedBlock {
-                block: finalized.block.clone(),
-                certificate: finalized.certificate.clone(),
-            };
-            self.send_through_behaviors(node, &[peer], Message::Finalized(certified));
-        }
-        Ok(())
     }
 }

@@ -56,7 +56,8 @@ pub(crate) fn describe_message(message: &Message) -> String {
             describe_lock(entry.lock.as_ref())
         ),
         Message::CoinShare { .. } | Message::Coin { .. } => format!("slot={slot} view={view}"),
-        Message::Finalized(certified) => describe_manifest(certified.block.get_manifest()),
+        Message::SyncRequest(request) => format!("{request:?}"),
+        Message::SyncReply(reply) => format!("id={} {}", reply.id, <&str>::from(&reply.payload)),
         Message::Manifest(manifest) => describe_manifest(manifest),
         Message::Batch(batch) => format!("{:.6}", batch.get_digest()),
         Message::BatchOffer(offer) => {

@@ -21,14 +21,20 @@ impl Simulation {
 
     fn create_body(&mut self) -> TransferBody {
         self.workload.next_id += 1;
-        let parameters = self.keyring.genesis.get_parameters();
+        let now_ms = START_WALL_MS + self.queue.now_ms;
+        let window_ms = self.scenario.parameters.get_deduplication_window_ms();
+        let mut id = u128::from(self.workload.next_id);
+        if id.is_multiple_of(5) {
+            // A UUIDv7 of the future stays in the index for almost two windows (R7).
+            id |= u128::from(now_ms + window_ms * 3 / 4) << 80 | 7 << 76 | 2 << 62;
+        }
         TransferBody {
             debtor_member: MemberId(
                 self.random
                     .random_range(0..self.scenario.get_member_count() as u32),
             ),
-            id: u128::from(self.workload.next_id).to_be_bytes(),
-            expires_at_ms: parameters.genesis_time_ms + parameters.get_deduplication_window_ms(),
+            id: id.to_be_bytes(),
+            expires_at_ms: now_ms + window_ms / 2,
             amount_minor: 1,
             currency: "EUR".to_owned(),
             remittance: "x".repeat(self.random.random_range(0..100)),
@@ -36,7 +42,7 @@ impl Simulation {
         }
     }
 
-    /// Returns a signed transfer with a new key and no expiry.
+    /// Returns a signed transfer with a new key.
     pub fn create_transfer(&mut self) -> Transfer {
         let body = self.create_body();
         self.keyring.sign_transfer(&body)

@@ -31,7 +31,7 @@ pub enum StorageError {
     #[error("slot {slot} is not in the ledger")]
     NotFound { slot: Slot },
     /// The block is damaged, or a state sync skipped it. [`crate::LedgerReader::restore_blocks`] stores it.
-    #[error("the archived block of slot {slot} is corrupt or missing")]
+    #[error("the archived block of slot {slot} is corrupt or missing, and not restored yet")]
     Corrupt { slot: Slot },
     /// The last links of a version 1 archive, which its migration needs, cannot be read.
     #[error(

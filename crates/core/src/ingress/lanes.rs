@@ -73,7 +73,7 @@ mod tests {
             (Lane::Consensus, &payload[..10]),
             (Lane::Consensus, &padded),
             (Lane::Consensus, &[]),
-            (Lane::Sync, &[Message::FINALIZED_TAG]),
+            (Lane::Sync, &[0]),
         ];
         for (lane, payload) in refused {
             assert!(matches!(

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use delmora_types::{
-    AbsenceClaim, Assertion, Batch, Coin, Hash, Manifest, Signature, SignatureSet, Slot,
-    ValidatorIndex, View, build_attestation_message, build_checkpoint_message,
-    build_execution_message,
+    AbsenceClaim, Assertion, Batch, Block, Coin, CommitCertificate, FinalizedBlock, Hash,
+    IndexUpdate, Manifest, Signature, SignatureSet, Slot, ValidatorIndex, View,
+    build_attestation_message, build_checkpoint_message, build_execution_message,
 };
 
 use super::Rejection;
@@ -13,8 +13,8 @@ use super::cache::SignatureCache;
 use crate::agreement::rank_lock_view;
 use crate::message::{
     BatchOffer, Certificate, Lock, MAX_BATCH_BYTES, MAX_BLOCK_BATCHES, Proposal, Route, Statement,
-    Timeout, TimeoutCertificate, VoteKind, build_coin_message, build_proposal_message,
-    build_timeout_message,
+    SyncPayload, SyncRequest, Timeout, TimeoutCertificate, VoteKind, build_coin_message,
+    build_proposal_message, build_timeout_message,
 };
 use crate::{Committee, Config, Message, Mutation};
 
@@ -126,15 +126,11 @@ impl<'a> Validator<'a> {
                 self.check_coin(slot, view, &decision.coin)?;
                 self.check_certificate(&decision.certificate)
             }
-            Message::Finalized(certified) => {
-                let (block, certificate) = (&certified.block, &certified.certificate);
-                require_condition(
-                    (block.get_header().slot, block.get_block_hash())
-                        == (certificate.slot, certificate.block_hash),
-                    "certificate is for another block",
-                )?;
-                self.check_certificate(&certificate.clone().into())
-            }
+            Message::SyncReply(reply) => self.check_sync_payload(&reply.payload),
+            Message::SyncRequest(request) => require_condition(
+                (1..=SyncRequest::MAX_SLOT_COUNT).contains(&request.slot_count),
+                "slot_count is out of range",
+            ),
             Message::BatchOffer(offer) => self.check_offer(sender, offer),
             Message::Batch(batch) => check_batch(batch),
             Message::Manifest(manifest) => check_manifest(manifest),
@@ -206,10 +202,51 @@ impl<'a> Validator<'a> {
             }
             Message::AttestationRequest(Assertion::Outcomes { .. })
             | Message::StateRequest { .. }
+            | Message::Archived(_)
             | Message::Watermark(_)
             | Message::RejoinRequest { .. } => Ok(()),
         }?;
         Ok(self.checks)
+    }
+
+    /// Checks what needs no chain hash. The requester checks the rest (R11, R12).
+    fn check_sync_payload(&mut self, payload: &SyncPayload) -> Outcome {
+        match payload {
+            SyncPayload::CertifiedBlocks(blocks) => (blocks.iter()).try_for_each(|certified| {
+                self.check_certified_block(&certified.block, &certified.certificate)
+            }),
+            SyncPayload::FinalizedBlocks(blocks) => blocks
+                .iter()
+                .try_for_each(|block| self.check_finalized_block(block)),
+            SyncPayload::State(_, tip) => self.check_finalized_block(tip),
+            SyncPayload::KeyLists(lists) => require_condition(
+                lists.iter().all(|list| {
+                    list.updates.is_empty()
+                        || IndexUpdate::compute_list_hash(&list.updates)
+                            == list.commitment.summary.index_hash
+                }),
+                "key list does not match its index_hash",
+            ),
+            SyncPayload::Unavailable | SyncPayload::ChainHash(_) => Ok(()),
+        }
+    }
+
+    fn check_certified_block(&mut self, block: &Block, certificate: &CommitCertificate) -> Outcome {
+        require_condition(
+            (block.get_header().slot, block.get_block_hash())
+                == (certificate.slot, certificate.block_hash),
+            "certificate is for another block",
+        )?;
+        self.check_certificate(&certificate.clone().into())
+    }
+
+    fn check_finalized_block(&mut self, finalized: &FinalizedBlock) -> Outcome {
+        let parameters = self.committee.get_genesis().get_parameters();
+        require_condition(
+            finalized.check_index_updates(parameters).is_ok(),
+            "block does not match its index_hash",
+        )?;
+        self.check_certified_block(&finalized.block, &finalized.certificate)
     }
 
     fn check_index(&self, index: ValidatorIndex) -> Outcome {

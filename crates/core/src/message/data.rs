@@ -41,8 +41,6 @@ pub struct BatchOffer {
 /// One piece of a slot's data (R4).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Item {
-    /// The whole finalized block with its certificate.
-    Block,
     /// The commit certificate.
     Certificate,
     /// The manifest with this block hash.

@@ -2,12 +2,14 @@
 
 mod agreement;
 mod data;
+mod key_list;
 mod recovery;
+mod sync;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_types::{
-    Assertion, Batch, CertifiedBlock, Checkpoint, Coin, CoinShare, ExecutionCertificate, Hash,
-    Manifest, Signature, Slot, View,
+    Assertion, Batch, Checkpoint, Coin, CoinShare, ExecutionCertificate, Hash, Manifest, Signature,
+    Slot, View,
 };
 
 pub use self::agreement::{
@@ -15,9 +17,11 @@ pub use self::agreement::{
     build_coin_message, build_proposal_message, build_timeout_message,
 };
 pub use self::data::{BatchOffer, Envelope, Item, MAX_BATCH_BYTES, MAX_BLOCK_BATCHES, Route};
+pub use self::key_list::KeyList;
 pub use self::recovery::{
     CheckpointVote, Echo, ExecutionVote, Position, RejoinAnswer, Status, Watermark,
 };
+pub use self::sync::{SyncContent, SyncPayload, SyncReply, SyncRequest};
 
 /// Traffic classes, each with its own queue and connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -46,8 +50,7 @@ impl Lane {
 #[strum_discriminants(name(MessageKind), derive(strum::VariantArray))]
 #[strum(serialize_all = "snake_case")]
 pub enum Message {
-    /// A finalized block for a laggard. Its tag is [`Message::FINALIZED_TAG`].
-    Finalized(CertifiedBlock),
+    SyncReply(SyncReply),
     Proposal(Box<Proposal>),
     Vote(Vote),
     Certificate(Certificate),
@@ -74,6 +77,10 @@ pub enum Message {
     Manifest(Manifest),
     /// The reply to [`Item::Batch`].
     Batch(Batch),
+    /// The reply to a request for items that the sender has only in its archive (R3).
+    Archived(Slot),
+    /// Asks for finalized history (R10).
+    SyncRequest(SyncRequest),
     /// Asks for the recipient's current state in `first..=last` (R5).
     StateRequest {
         first: Slot,
@@ -98,14 +105,10 @@ pub enum Message {
 }
 
 impl Message {
-    /// This byte followed by a borsh `CertifiedBlock` encodes [`Message::Finalized`], so a history
-    /// server need not decode what it reads.
-    pub const FINALIZED_TAG: u8 = 0;
-
     /// Returns the lane that carries this message.
     pub fn get_lane(&self) -> Lane {
         match self {
-            Self::Finalized(_) => Lane::Sync,
+            Self::SyncReply(_) => Lane::Sync,
             Self::BatchOffer(_) | Self::Batch(_) | Self::AttestationRequest(_) => Lane::Batch,
             _ => Lane::Consensus,
         }

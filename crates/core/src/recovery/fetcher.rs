@@ -1,10 +1,11 @@
-//! Pulls missing certificates, manifests, batches and blocks (R4): near peers first, then the
+//! Pulls missing certificates, manifests and batches (R4): near peers first, then the
 //! proposer, then all peers, without end.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use delmora_types::{Hash, Slot, ValidatorIndex};
 
+use super::sync::get_last_distant_slot;
 use crate::chain::iter_slots;
 use crate::context::Context;
 use crate::data::{DataStore, Pool};
@@ -13,11 +14,6 @@ use crate::outbox::Outbox;
 use crate::timers::Timer;
 use crate::timing::{self, FetchAttempt};
 use crate::{Event, Message};
-
-/// Whole blocks that may be requested or held ahead of the ledger.
-pub(crate) const SYNC_DEPTH: u64 = 8;
-/// Slots this close to the peers' finalized slot are completed piece by piece, not as whole blocks.
-const NEAR_TIP_SLOTS: u64 = 4;
 
 struct Fetch {
     source: Option<ValidatorIndex>,
@@ -30,8 +26,6 @@ pub(crate) struct Fetcher {
     fetches: BTreeMap<(Slot, Item), Fetch>,
     /// No fetch is due before this time.
     next_due_ms: u64,
-    /// Finalized slots that the archive cannot read.
-    pub damaged_slots: BTreeSet<Slot>,
 }
 
 impl Fetcher {
@@ -40,7 +34,6 @@ impl Fetcher {
             seed,
             fetches: BTreeMap::new(),
             next_due_ms: u64::MAX,
-            damaged_slots: BTreeSet::new(),
         }
     }
 
@@ -65,30 +58,13 @@ impl Fetcher {
         self.fetches.contains_key(&(slot, item))
     }
 
+    pub fn is_fetching_slot(&self, slot: Slot) -> bool {
+        let first = self.fetches.range((slot, Item::Certificate)..).next();
+        first.is_some_and(|((first_slot, _), _)| *first_slot == slot)
+    }
+
     pub fn get_count(&self) -> usize {
         self.fetches.len()
-    }
-}
-
-/// Returns the last slot that is fetched as a whole block.
-fn get_last_distant_slot(context: &Context) -> Slot {
-    context
-        .peers
-        .get_honest_finalized()
-        .saturating_sub(NEAR_TIP_SLOTS)
-}
-
-/// Range sync: keeps requests for the next blocks outstanding while this validator is far behind.
-pub(crate) fn fetch_finalized_blocks(context: &Context, store: &mut DataStore) {
-    let delivered = context.chain.delivered;
-    let last = get_last_distant_slot(context)
-        .min(delivered + SYNC_DEPTH)
-        .min(context.chain.get_window_end());
-    for slot in iter_slots(delivered.next()..=last).filter(|slot| !store.blocks.is_complete(*slot))
-    {
-        store
-            .fetcher
-            .add_fetch(slot, Item::Block, None, context.now.monotonic_ms);
     }
 }
 
@@ -122,9 +98,7 @@ pub(crate) fn fetch_certificates(context: &Context, store: &mut DataStore, peer:
 
 fn is_needed(context: &Context, store: &DataStore, slot: Slot, item: Item) -> bool {
     match item {
-        Item::Block if store.fetcher.damaged_slots.contains(&slot) => true,
         _ if slot <= context.chain.delivered || store.blocks.is_complete(slot) => false,
-        Item::Block => true,
         Item::Certificate => store.blocks.get_certificate(slot).is_none(),
         Item::Manifest(block_hash) => store.blocks.get_manifest(slot, &block_hash).is_none(),
         Item::Batch(digest) => store.pool.get_quota_owner(&digest).is_some(),
@@ -137,27 +111,19 @@ fn select_peers(
     context: &Context,
     store: &DataStore,
     slot: Slot,
-    is_block: bool,
     attempt: u32,
 ) -> Vec<ValidatorIndex> {
-    let is_holder = |peer: &ValidatorIndex| {
-        !is_block
-            || context
-                .peers
-                .get_status(*peer)
-                .is_some_and(|status| status.finalized >= slot)
-    };
     let is_responsive = |peer: &ValidatorIndex| context.peers.is_responsive(*peer);
     let mut candidates = if attempt < 2 {
         context.get_region_peers()
     } else {
         Vec::new()
     };
-    candidates.retain(|peer| is_holder(peer) && is_responsive(peer));
+    candidates.retain(is_responsive);
     if candidates.is_empty() {
         candidates = context.get_all_peers();
         // Liveness must not depend on the failure detector, so some attempts ignore it.
-        candidates.retain(|peer| is_holder(peer) && (attempt % 4 == 3 || is_responsive(peer)));
+        candidates.retain(|peer| attempt % 4 == 3 || is_responsive(peer));
     }
     let Hash(random) = Hash::compute(&[
         &store.fetcher.seed,
@@ -165,7 +131,7 @@ fn select_peers(
         &attempt.to_be_bytes(),
     ]);
     let offset = usize::from(u16::from_be_bytes([random[0], random[1]]));
-    let count = candidates.len().min(if is_block { 1 } else { 2 });
+    let count = candidates.len().min(2);
     (0..count)
         .map(|index| candidates[(offset + index) % candidates.len()])
         .collect()
@@ -199,10 +165,9 @@ pub(crate) fn send_due_requests(context: &Context, store: &mut DataStore, outbox
             .iter_mut()
             .filter(|(_, fetch)| fetch.due_ms <= now_ms)
         {
-            let is_block = item == Item::Block;
-            let selection = selections.entry((slot, is_block, fetch.attempt));
+            let selection = selections.entry((slot, fetch.attempt));
             let mut peers = selection
-                .or_insert_with(|| select_peers(context, store, slot, is_block, fetch.attempt))
+                .or_insert_with(|| select_peers(context, store, slot, fetch.attempt))
                 .clone();
             match select_source(context, &store.pool, slot, item, fetch) {
                 Some(source) if fetch.attempt == 0 && context.was_disconnected(source, slot) => {
@@ -220,7 +185,6 @@ pub(crate) fn send_due_requests(context: &Context, store: &mut DataStore, outbox
                 .unwrap_or(0);
             fetch.due_ms = now_ms
                 + timing.get_retry_delay_ms(FetchAttempt {
-                    item,
                     attempt: fetch.attempt,
                     round_trip_ms,
                     fetch_count,
@@ -230,7 +194,6 @@ pub(crate) fn send_due_requests(context: &Context, store: &mut DataStore, outbox
                 .into_iter()
                 .for_each(|peer| requests.entry((peer, slot)).or_default().push(item));
             outbox.count_event(match item {
-                Item::Block => Event::BlockRequested,
                 Item::Certificate => Event::CertificateRequested,
                 Item::Manifest(_) => Event::ManifestRequested,
                 Item::Batch(_) => Event::BatchRequested,

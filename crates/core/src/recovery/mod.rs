@@ -1,15 +1,17 @@
-//! Recovery (R3-R6): pulling and serving data, exchanging statuses and state, and rejoining.
+//! Recovery (R3-R6, R10-R12): pulling and serving data, exchanging statuses and state, rejoining
+//! and syncing.
 
 mod fetcher;
 mod rejoin;
 mod server;
 mod state_exchange;
 mod status;
+mod sync;
 
-pub(crate) use self::fetcher::{
-    Fetcher, SYNC_DEPTH, fetch_certificates, fetch_finalized_blocks, send_due_requests,
-};
+pub(crate) use self::fetcher::{Fetcher, fetch_certificates, send_due_requests};
 pub(crate) use self::rejoin::Rejoin;
 pub(crate) use self::server::Server;
 pub(crate) use self::state_exchange::StateExchange;
 pub(crate) use self::status::StatusSchedule;
+pub(crate) use self::sync::Synchronizer;
+pub use self::sync::{History, build_sync_reply};

@@ -225,11 +225,16 @@ impl Rejoin {
     }
 
     /// Ends the rejoin if its conditions hold, and then returns the new [`Context::signs_above`].
-    pub fn try_finish(&mut self, context: &Context, outbox: &mut Outbox) -> Option<Slot> {
+    pub fn try_finish(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        is_catching_up: bool,
+    ) -> Option<Slot> {
         if context.signs_above.is_some() {
             return None;
         }
-        self.is_ready = self.is_ready || self.has_caught_up(context);
+        self.is_ready = self.is_ready || (!is_catching_up && self.has_caught_up(context));
         if !self.is_ready {
             return None;
         }

@@ -1,4 +1,4 @@
-//! Answers peers' requests from the block store and the pool, or else from the archive (R3).
+//! Answers peers' requests from the block store and the pool (R3).
 
 use delmora_types::{Slot, ValidatorIndex};
 
@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::data::DataStore;
 use crate::message::Item;
 use crate::outbox::Outbox;
-use crate::{Action, Event, Message};
+use crate::{Event, Message};
 
 /// Each peer may pull this many blocks' worth of live data per second.
 const BUDGET_BLOCKS_PER_SECOND: usize = 8;
@@ -59,7 +59,6 @@ impl Server {
         let mut is_incomplete = false;
         for item in items {
             let reply = match item {
-                Item::Block => None,
                 Item::Certificate => store
                     .blocks
                     .get_certificate(slot)
@@ -77,7 +76,7 @@ impl Server {
             }
         }
         if is_incomplete && (Slot(1)..=context.chain.get_finalized()).contains(&slot) {
-            outbox.emit_action(Action::ServeBlock { peer, slot });
+            self.send_reply(context, outbox, peer, Message::Archived(slot));
         }
     }
 }

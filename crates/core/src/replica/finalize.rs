@@ -1,13 +1,16 @@
 //! From a commit certificate to a finalized, archived slot (R1, R2, R8).
 
-use delmora_types::{CertifiedBlock, ChainLink, CommitCertificate, Slot, View};
+use delmora_types::{CertifiedBlock, ChainLink, ChainState, CommitCertificate, Slot, View};
 
 use super::Replica;
 use crate::agreement::Instance;
-use crate::chain::iter_slots;
-use crate::recovery::{SYNC_DEPTH, fetch_certificates};
+use crate::chain::{Chain, iter_slots};
+use crate::recovery::fetch_certificates;
 use crate::routing::Router;
-use crate::{Action, Event, Message, Record, Stage};
+use crate::{Action, Event, Message, Record, Stage, VerifiedState};
+
+/// Blocks that the ledger may have been handed and not yet executed.
+const MAX_UNEXECUTED_SLOTS: u64 = 8;
 
 impl Replica {
     /// R2: acts on a commit certificate in every state. One above the window is pulled again later.
@@ -58,6 +61,12 @@ impl Replica {
         self.end_instance(certificate);
     }
 
+    fn remove_instance(&mut self, slot: Slot) {
+        self.instances.remove(&slot);
+        self.router.remove_slot(slot);
+        self.outbox.timers.cancel_slot(slot);
+    }
+
     /// Ends the slot's instance and timers, and keeps only the certified block.
     pub(super) fn end_instance(&mut self, certificate: CommitCertificate) {
         let slot = certificate.slot;
@@ -67,26 +76,17 @@ impl Replica {
             slot,
             certificate.block_hash,
         );
-        self.instances.remove(&slot);
-        self.router.remove_slot(slot);
-        self.outbox.timers.cancel_slot(slot);
+        self.remove_instance(slot);
         self.store
             .retain_blocks(slot, |block_hash| *block_hash == certificate.block_hash);
         self.store.blocks.set_certificate(certificate);
         self.outbox.dirty_slots.insert(slot);
     }
 
-    /// A whole block counts whenever it arrives, whoever was asked for it (R4).
-    pub(super) fn handle_finalized_block(&mut self, certified: CertifiedBlock) {
-        let (context, slot) = (&self.context, certified.certificate.slot);
-        if self.store.fetcher.damaged_slots.remove(&slot) {
-            self.outbox.count_event(Event::BlockRepaired);
-            return self.outbox.emit_action(Action::Repair(certified));
-        }
-        let last = (context.chain.delivered + SYNC_DEPTH).min(context.chain.get_window_end());
-        if (context.chain.delivered.next()..=last).contains(&slot)
-            && !self.store.blocks.is_complete(slot)
-        {
+    /// Takes a block that range sync requested, so its slot is not above the window (R10).
+    pub(super) fn handle_synced_block(&mut self, certified: CertifiedBlock) {
+        let slot = certified.certificate.slot;
+        if slot > self.context.chain.delivered && !self.store.blocks.is_complete(slot) {
             self.outbox.count_event(Event::BlockSynced);
             self.store.blocks.set_synced(certified.block);
         }
@@ -96,7 +96,7 @@ impl Replica {
     /// R1: hands complete slots to the ledger in order, after the fsync of their certificates.
     pub(super) fn deliver_blocks(&mut self) {
         let context = &mut self.context;
-        while context.chain.delivered < context.chain.get_finalized() + SYNC_DEPTH {
+        while context.chain.delivered < context.chain.get_finalized() + MAX_UNEXECUTED_SLOTS {
             let slot = context.chain.delivered.next();
             let Some((certified, is_logged)) =
                 self.store.blocks.take_complete(&self.store.pool, slot)
@@ -136,18 +136,50 @@ impl Replica {
         context.chain.append(link);
         self.execution_votes
             .handle_executed(context, &mut self.outbox, link);
+        self.advance_window(self.context.chain.get_window_end());
+    }
+
+    /// R11: has the ledger skip to `verified`, after the blocks that it was handed before.
+    pub(super) fn install_state(&mut self, verified: VerifiedState) {
+        // R6.3 relies on every validator holding the certificate of its finalized slot.
+        self.rejoin.record_certificate(&verified.tip.certificate);
+        self.context.chain.delivered = verified.tip.link.slot;
+        self.outbox
+            .emit_after_sync(Action::InstallState(verified.into()));
+    }
+
+    pub(super) fn handle_installed_state(&mut self, state: &ChainState) {
+        let (chain, finalized) = (&mut self.context.chain, state.get_link().slot);
+        self.outbox.count_event(Event::StateInstalled);
+        self.sync.gaps.missing_key_list_count += finalized.0 - chain.get_finalized().0;
+        let delivered = chain.delivered;
+        *chain = Chain::new(&self.context.genesis, state.get_links());
+        chain.delivered = delivered;
+        while let Some(slot) = self
+            .instances
+            .keys()
+            .next()
+            .filter(|slot| **slot <= finalized)
+        {
+            self.remove_instance(*slot);
+        }
+        self.advance_window(finalized.next());
+    }
+
+    /// Releases what the finalized slot has made obsolete, and opens the slots from `first_new_slot`.
+    fn advance_window(&mut self, first_new_slot: Slot) {
+        let (context, finalized) = (&self.context, self.context.chain.get_finalized());
         self.store
             .blocks
-            .remove_old_slots(&mut self.store.pool, link.slot);
-        self.store.pool.remove_expired(link.slot);
+            .remove_old_slots(&mut self.store.pool, finalized);
+        self.store.pool.remove_expired(finalized);
         self.last_finalized_ms = context.now.monotonic_ms;
         self.state_exchange
             .request_dropped_state(context, &mut self.outbox);
         for peer in context.get_all_peers() {
             fetch_certificates(context, &mut self.store, peer);
         }
-        let window_end = context.chain.get_window_end();
-        self.open_slots(window_end);
+        self.open_slots(first_new_slot);
     }
 
     /// Opens the slots from `first` to the end of the window (S4).

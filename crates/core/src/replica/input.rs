@@ -7,7 +7,7 @@ use crate::job::{Completion, JobResult};
 use crate::message::{Item, Status};
 use crate::recovery::{StatusSchedule, fetch_certificates};
 use crate::timing::MAX_CONFIRMATION_DELAY_MS;
-use crate::{Input, Message, Now, Rejection};
+use crate::{Action, Input, Message, Now, Rejection};
 
 impl Replica {
     /// Records one input. Its effects appear in the next [`Replica::poll_output`].
@@ -88,11 +88,11 @@ impl Replica {
             }
             Input::Executed(link) => self.handle_executed(link),
             Input::Archived(slot) => self.handle_archived(slot),
-            Input::ArchiveDamaged(slot) => {
-                self.store.fetcher.damaged_slots.insert(slot);
-                self.store
-                    .fetcher
-                    .add_fetch(slot, Item::Block, None, now.monotonic_ms);
+            Input::StateInstalled(state) => self.handle_installed_state(&state),
+            Input::GapsListed(gaps) => self.sync.gaps.handle_gaps(context, &gaps),
+            Input::Restored(gaps) => {
+                self.sync.gaps.finish_restoration();
+                self.sync.gaps.handle_gaps(context, &gaps);
             }
         }
     }
@@ -101,7 +101,25 @@ impl Replica {
     pub(super) fn handle_message(&mut self, sender: ValidatorIndex, message: Message) {
         let context = &self.context;
         match message {
-            Message::Finalized(certified) => self.handle_finalized_block(certified),
+            Message::SyncRequest(request) => self.outbox.emit_action(Action::ServeHistory {
+                peer: sender,
+                request,
+            }),
+            Message::SyncReply(reply) => {
+                for certified in self.sync.handle_reply(context, sender, reply) {
+                    self.handle_synced_block(certified);
+                }
+            }
+            Message::Archived(slot) => {
+                if self.store.fetcher.is_fetching_slot(slot) {
+                    (self.sync.range_sync).handle_archived_slot(
+                        context,
+                        &self.store.blocks,
+                        sender,
+                        slot,
+                    );
+                }
+            }
             Message::BatchOffer(offer) => {
                 self.relay
                     .handle_offer(context, &mut self.store, &mut self.outbox, sender, offer)

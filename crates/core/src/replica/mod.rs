@@ -20,7 +20,7 @@ use crate::execution_votes::ExecutionVotes;
 use crate::message::{Vote, VoteKind};
 use crate::outbox::Outbox;
 use crate::recovery::{
-    Rejoin, Server, StateExchange, StatusSchedule, fetch_finalized_blocks, send_due_requests,
+    Rejoin, Server, StateExchange, StatusSchedule, Synchronizer, send_due_requests,
 };
 use crate::routing::Router;
 use crate::timers::{SlotTimer, Timer};
@@ -38,6 +38,7 @@ pub struct Replica {
     relay: Relay,
     verification: Verification,
     server: Server,
+    sync: Synchronizer,
     state_exchange: StateExchange,
     status_schedule: StatusSchedule,
     rejoin: Rejoin,
@@ -120,6 +121,8 @@ impl Replica {
             is_awaiting_floor: self.rejoin.state.is_state_lost,
             signing_floor: self.rejoin.get_signing_floor(),
             finalized,
+            missing_key_list_count: self.sync.gaps.missing_key_list_count,
+            missing_block_count: self.sync.gaps.missing_block_count,
             clock_offset_ms: context.get_clock_ms().wrapping_sub(context.now.wall_ms) as i64,
             is_quorum_reachable: context.peers.is_quorum_reachable(),
             peers,
@@ -184,7 +187,11 @@ impl Replica {
         while let Some(message) = self.outbox.loopback.pop_front() {
             self.handle_message(self.context.own_index, message);
         }
-        if let Some(floor) = self.rejoin.try_finish(&self.context, &mut self.outbox) {
+        let is_catching_up = self.sync.is_catching_up(&self.context);
+        if let Some(floor) = self
+            .rejoin
+            .try_finish(&self.context, &mut self.outbox, is_catching_up)
+        {
             self.context.signs_above = Some(floor);
             self.status_schedule.expedite_broadcast();
             self.mark_all_slots_dirty();
@@ -203,12 +210,16 @@ impl Replica {
             self.advance_slot(slot);
         }
         self.deliver_blocks();
+        if let Some(state) =
+            (self.sync).run_due_work(&self.context, &self.store.blocks, &mut self.outbox)
+        {
+            self.install_state(state);
+        }
         let context = &self.context;
         self.relay
             .forward_due_offers(context, &self.store.pool, &mut self.outbox);
         self.verification
             .start_jobs(context, &mut self.store, &mut self.outbox);
-        fetch_finalized_blocks(context, &mut self.store);
         send_due_requests(context, &mut self.store, &mut self.outbox);
         self.state_exchange
             .send_requested_state(context, &mut self.outbox, &self.instances);

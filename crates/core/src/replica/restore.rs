@@ -11,7 +11,7 @@ use crate::checkpoints::Checkpoints;
 use crate::context::Context;
 use crate::data::{DataStore, Origin, Relay, Verification};
 use crate::outbox::Outbox;
-use crate::recovery::{Rejoin, Server, StateExchange, StatusSchedule};
+use crate::recovery::{Rejoin, Server, StateExchange, StatusSchedule, Synchronizer};
 use crate::routing::Router;
 use crate::{Now, Record, Setup};
 
@@ -35,6 +35,7 @@ impl Restorer {
             .for_each(|certificate| rejoin.record_certificate(certificate));
         let chain = Chain::new(&setup.genesis, links);
         let (store, outbox) = (DataStore::new(&setup), Outbox::new(setup.index));
+        let nonce = setup.nonce;
         let context = Context::new(setup, chain, now);
         let replica = Replica {
             instances: BTreeMap::new(),
@@ -43,6 +44,7 @@ impl Restorer {
             relay: Relay::new(context.genesis.get_validator_count(), &store.pool),
             verification: Verification::default(),
             server: Server::new(&context),
+            sync: Synchronizer::new(&context, nonce),
             state_exchange: StateExchange::default(),
             status_schedule: StatusSchedule::new(&context),
             rejoin,

@@ -59,7 +59,7 @@ impl Devnet {
     fn assert_healthy(&self, case: &str) {
         for path in ["/livez", "/metrics"] {
             let response = fetch_response(&self.address.to_string(), path).unwrap();
-            assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+            assert!(response.starts_with("HTTP/1.0 200"), "{response}");
         }
         let status = fs::read_to_string(format!("/proc/{}/status", self.pids[0])).unwrap();
         let mut words = status

@@ -7,6 +7,8 @@ mod deployment;
 mod devnet;
 mod full_disk;
 mod host_faults;
+mod local_network;
 mod operations;
 mod payments;
+mod state_sync;
 mod support;

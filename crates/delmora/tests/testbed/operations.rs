@@ -139,7 +139,7 @@ impl Network {
     fn wait_until_ready(&self, index: u16) {
         wait_until(&format!("validator {index} is ready"), || {
             self.fetch_response(index, "/readyz")
-                .filter(|response| response.starts_with("HTTP/1.1 200"))
+                .filter(|response| response.starts_with("HTTP/1.0 200"))
         });
     }
 

@@ -74,8 +74,17 @@ pub fn wait_until<T>(description: &str, mut condition: impl FnMut() -> Option<T>
 
 /// Returns the whole HTTP response, or `None` if nothing listens on `address`.
 pub fn fetch_response(address: &str, path: &str) -> Option<String> {
+    send_request(address, &format!("GET {path}"), "")
+}
+
+/// Like [`fetch_response`], with any method and a JSON `body`.
+pub fn send_request(address: &str, method_and_path: &str, body: &str) -> Option<String> {
     let (mut stream, mut response) = (TcpStream::connect(address).ok()?, String::new());
-    let request = format!("GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n");
+    let request = format!(
+        "{method_and_path} HTTP/1.0\r\nHost: localhost\r\nContent-Length: {}\r\n\
+         Content-Type: application/json\r\n\r\n{body}",
+        body.len()
+    );
     stream.write_all(request.as_bytes()).ok()?;
     stream.read_to_string(&mut response).ok().map(|_| response)
 }

@@ -1,4 +1,4 @@
-//! Serves finalized blocks to peers that are behind (R3, R4).
+//! Serves finalized history to peers (R10).
 
 mod pacer;
 mod queue;
@@ -7,20 +7,24 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use delmora_core::Message;
-use delmora_network::{Lane, Outgoing};
-use delmora_types::{Slot, ValidatorIndex};
+use delmora_core::message::{SyncPayload, SyncRequest};
+use delmora_core::{Message, build_sync_reply};
+use delmora_persistence::LedgerHistory;
+use delmora_types::ValidatorIndex;
 use parking_lot::Mutex;
 
 use self::pacer::Pacer;
 use self::queue::RequestQueue;
+use crate::consensus::encode_message;
 use crate::log_throttle::LogThrottle;
 use crate::state::SharedState;
-use crate::threads::Threads;
+use crate::threads::{Threads, lower_thread_priority};
 use crate::{Config, Error};
 
-/// The least that a read is charged, so that the budget also bounds reads of empty blocks.
+/// The least that a reply is charged, so that the budget also bounds reads of empty blocks.
 const MIN_CHARGED_BYTES: usize = 8 << 10;
+/// A reply is sent incomplete when its reads have taken this long, well within the peer's timeout.
+const MAX_READ_DURATION: Duration = Duration::from_millis(100);
 /// A thread that waits for budget notices shutdown within this time.
 const MAX_SLEEP: Duration = Duration::from_millis(250);
 
@@ -64,8 +68,8 @@ impl HistoryServer {
         Ok(server)
     }
 
-    pub fn request_block(&self, peer: ValidatorIndex, slot: Slot) {
-        self.0.queue_request(&self.0.local_requests, peer, slot);
+    pub fn submit_request(&self, peer: ValidatorIndex, request: SyncRequest) {
+        self.0.queue_request(&self.0.local_requests, peer, request);
     }
 }
 
@@ -80,69 +84,64 @@ impl Drop for HistoryServer {
 }
 
 impl Shared {
-    fn queue_request(&self, queue: &RequestQueue, peer: ValidatorIndex, slot: Slot) {
-        if !queue.push_request(peer, slot) {
+    fn queue_request(&self, queue: &RequestQueue, peer: ValidatorIndex, request: SyncRequest) {
+        if !queue.push_request(peer, request) {
             self.state.metrics.count_history_request("dropped");
         }
     }
 
     fn serve_local_requests(&self) {
-        while let Some((peer, slot)) = self.local_requests.take_request() {
+        lower_thread_priority();
+        let reader = &self.state.reader;
+        while let Some((peer, request)) = self.local_requests.take_request() {
             match &self.cold_requests {
-                Some(queue) if !self.state.reader.is_slot_local(slot) => {
-                    self.queue_request(queue, peer, slot)
+                Some(queue) if !reader.is_slot_local(request.last) => {
+                    self.queue_request(queue, peer, request)
                 }
-                _ => self.serve_block(peer, slot),
+                queue => self.serve_request(peer, request, queue.is_some()),
             }
         }
     }
 
     fn serve_cold_requests(&self) {
-        while let Some((peer, slot)) = self
+        lower_thread_priority();
+        while let Some((peer, request)) = self
             .cold_requests
             .as_ref()
             .and_then(RequestQueue::take_request)
         {
-            self.serve_block(peer, slot);
+            self.serve_request(peer, request, false);
         }
     }
 
-    /// Sends the block, then waits until the budget covers it.
-    fn serve_block(&self, peer: ValidatorIndex, slot: Slot) {
-        let result = self.send_block(peer, slot);
+    /// Sends the reply, then waits until the budget covers it.
+    fn serve_request(&self, peer: ValidatorIndex, request: SyncRequest, is_local_only: bool) {
+        let (reader, started_at) = (&self.state.reader, Instant::now());
+        let may_read = &|slot| {
+            slot >= request.last
+                || (started_at.elapsed() < MAX_READ_DURATION
+                    && (!is_local_only || reader.is_slot_local(slot)))
+        };
+        let history = LedgerHistory { reader, may_read };
+        let reply = build_sync_reply(&request, &history, self.state.genesis.get_parameters());
         self.state
             .metrics
-            .count_history_request(if result.is_ok() { "served" } else { "failed" });
-        let now = Instant::now();
-        if let Err(error) = &result
-            && let Some(suppressed_count) = self.throttle.lock().admit_message(now)
+            .count_history_request(match reply.payload {
+                SyncPayload::Unavailable => "failed",
+                _ => "served",
+            });
+        let message = encode_message(vec![peer], &Message::SyncReply(reply));
+        let charged_bytes = message.payload.len().max(MIN_CHARGED_BYTES);
+        if let Err(error) = self.network.send_messages([message])
+            && let Some(suppressed_count) = self.throttle.lock().admit_message(started_at)
         {
-            tracing::warn!(%peer, %slot, %error, suppressed_count, "cannot serve a block");
+            tracing::warn!(%peer, %error, suppressed_count, "cannot serve history");
         }
-        let charged_bytes = result.unwrap_or(0).max(MIN_CHARGED_BYTES);
-        let deadline = now + self.pacer.lock().charge_bytes(charged_bytes, now);
+        let deadline = started_at + self.pacer.lock().charge_bytes(charged_bytes, started_at);
         while !self.state.is_stopping()
             && let Some(delay) = deadline.checked_duration_since(Instant::now())
         {
             thread::sleep(delay.min(MAX_SLEEP));
         }
-    }
-
-    /// Returns the size of the message.
-    fn send_block(
-        &self,
-        peer: ValidatorIndex,
-        slot: Slot,
-    ) -> Result<usize, Box<dyn std::error::Error>> {
-        let encoded_block = self.state.reader.read_certified_bytes(slot)?;
-        let payload = [&[Message::FINALIZED_TAG], &encoded_block[..]].concat();
-        let payload_bytes = payload.len();
-        let message = Outgoing {
-            recipients: vec![peer],
-            lane: Lane::Sync,
-            payload: payload.into(),
-        };
-        self.network.send_messages([message])?;
-        Ok(payload_bytes)
     }
 }

@@ -1,7 +1,7 @@
 //! Floods its peers with future slots, future views, batches and requests.
 
 use delmora_core::Message;
-use delmora_core::message::{Item, Route, Statement, VoteKind};
+use delmora_core::message::{Item, Route, Statement, SyncContent, SyncRequest, VoteKind};
 use delmora_types::{Hash, Slot, View};
 use rand::Rng;
 
@@ -23,7 +23,7 @@ fn draw_message(actor: &mut Actor<'_>) -> Option<Message> {
     let view = View(actor.random.random_range(0..view_range));
     let block_hash = Hash(actor.random.random());
     let route = draw_choice(actor.random, &[Route::Final, Route::Relay, Route::Standby]);
-    Some(match actor.random.random_range(0..8) {
+    Some(match actor.random.random_range(0..9) {
         0 => {
             let proposer = actor
                 .committee
@@ -51,7 +51,6 @@ fn draw_message(actor: &mut Actor<'_>) -> Option<Message> {
         }
         4 => {
             let items = vec![
-                Item::Block,
                 Item::Certificate,
                 Item::Manifest(block_hash),
                 Item::Batch(block_hash),
@@ -68,6 +67,19 @@ fn draw_message(actor: &mut Actor<'_>) -> Option<Message> {
         6 => Message::RejoinRequest {
             nonce: block_hash.0,
         },
+        7 => Message::SyncRequest(SyncRequest {
+            id: 0,
+            content: draw_choice(
+                actor.random,
+                &[
+                    SyncContent::FinalizedBlocks,
+                    SyncContent::KeyLists { live_from_ms: 0 },
+                    SyncContent::State,
+                ],
+            ),
+            last: Slot(actor.random.random_range(0..=actor.tip.0 + 1)),
+            slot_count: actor.random.random_range(1..4),
+        }),
         _ => Message::Batch(actor.forge_batch()),
     })
 }

@@ -5,12 +5,14 @@ mod bad_coin_share;
 mod bad_relay;
 mod double_voter;
 mod equivocator;
+mod false_history;
 mod false_rejoin_answer;
 mod false_status;
 mod flooder;
 mod garbler;
 mod invalid_block;
 mod lock_forger;
+mod slow_history;
 mod stale_lock;
 mod withholder;
 
@@ -60,6 +62,12 @@ pub enum Misbehavior {
     BadCoinShare,
     FalseStatus,
     FalseRejoinAnswer,
+    /// Serves forged states, key lists and blocks.
+    FalseHistory,
+    /// Answers no sync request.
+    SilentHistory,
+    /// Drops, delays or shortens half of its sync replies.
+    SlowHistory,
     /// Floods future slots, future views, batches and requests.
     Flooder,
     /// Changes random bytes of its encoded messages.
@@ -101,6 +109,9 @@ impl Misbehavior {
             Self::BadCoinShare => Box::new(bad_coin_share::BadCoinShare),
             Self::FalseStatus => Box::new(false_status::FalseStatus),
             Self::FalseRejoinAnswer => Box::new(false_rejoin_answer::FalseRejoinAnswer),
+            Self::FalseHistory => Box::new(false_history::FalseHistory::default()),
+            Self::SilentHistory => Box::new(slow_history::SilentHistory),
+            Self::SlowHistory => Box::new(slow_history::SlowHistory::default()),
             Self::Flooder => Box::new(flooder::Flooder::default()),
             Self::Garbler => Box::new(garbler::Garbler),
         })

@@ -12,6 +12,7 @@ use delmora_simulator::{
 use delmora_types::{Slot, ValidatorIndex};
 use strum::IntoEnumIterator;
 
+use crate::fault_cases::state_sync::restore_from_a_lying_neighbour;
 use crate::support::{
     BOOT_MS, Steps, configure_validators, drop_selected, start_network, use_all_to_all_votes,
 };
@@ -33,6 +34,14 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
         Mutation::VoteAfterTimeout | Mutation::VoteAfterEarlyTimeout => {
             (Detector::Seeds, Invariant::SigningRule)
         }
+        Mutation::TrustOneChainHash | Mutation::SkipStateCheck | Mutation::SkipGapCheck => (
+            Detector::Schedule(restore_from_a_lying_neighbour),
+            Invariant::Agreement,
+        ),
+        Mutation::AcceptOmittedKeyList | Mutation::FetchOneWindowOfKeyLists => (
+            Detector::Schedule(restore_from_a_lying_neighbour),
+            Invariant::ExactlyOnce,
+        ),
         Mutation::ForgetTimeoutsOnEntry => (
             Detector::Schedule(time_out_view_before_entering_it),
             Invariant::SigningRule,

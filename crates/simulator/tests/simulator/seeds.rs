@@ -14,7 +14,12 @@ fn random_seeds_hold_every_invariant_and_reach_every_branch() {
     assert_eq!(summary.failures, []);
     // A reply budget holds 1 MiB, more than these small blocks can use up.
     // L5 needs a rare network, which `regressions.rs` replays.
-    let directed_events = [Event::RequestRefused, Event::TimedOutByChainQuality];
+    // False history needs a liar next to a validator with a gap, as in `state_sync.rs`.
+    let directed_events = [
+        Event::SyncReplyRejected,
+        Event::RequestRefused,
+        Event::TimedOutByChainQuality,
+    ];
     for event in Event::iter().filter(|event| !directed_events.contains(event)) {
         assert!(
             summary.get_event_count(event) > 0,

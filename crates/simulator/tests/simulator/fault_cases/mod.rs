@@ -11,4 +11,5 @@ mod links;
 mod memory;
 mod rejoin;
 mod routing;
+pub mod state_sync;
 mod storage;

@@ -1,0 +1,74 @@
+//! Learns a finalized slot's chain hash from `f + 1` equal replies, one of which is honest (R11).
+
+use std::collections::BTreeMap;
+
+use delmora_types::{Hash, Slot, ValidatorIndex};
+
+use crate::context::Context;
+use crate::message::{SyncContent, SyncRequest};
+use crate::outbox::Outbox;
+use crate::timers::Timer;
+use crate::{Message, Mutation, timing};
+
+pub(super) struct ChainHashQuery {
+    request: SyncRequest,
+    replies: BTreeMap<ValidatorIndex, Hash>,
+    due_ms: u64,
+    pub attempt: u32,
+    pub chain_hash: Option<Hash>,
+}
+
+impl ChainHashQuery {
+    pub fn new(id: u64, slot: Slot) -> Self {
+        Self {
+            request: SyncRequest {
+                id,
+                content: SyncContent::ChainHash,
+                last: slot,
+                slot_count: 1,
+            },
+            replies: BTreeMap::new(),
+            due_ms: 0,
+            attempt: 0,
+            chain_hash: None,
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        context: &Context,
+        peer: ValidatorIndex,
+        id: u64,
+        chain_hash: Hash,
+    ) {
+        if id != self.request.id || self.chain_hash.is_some() {
+            return;
+        }
+        self.replies.insert(peer, chain_hash);
+        let equal_count = (self.replies.values())
+            .filter(|other| **other == chain_hash)
+            .count();
+        if equal_count > context.genesis.get_max_faults()
+            || context.config.is_mutated(Mutation::TrustOneChainHash)
+        {
+            self.chain_hash = Some(chain_hash);
+        }
+    }
+
+    /// Asks the peers that have not replied, until the result is known.
+    pub fn send_requests(&mut self, context: &Context, outbox: &mut Outbox) {
+        if self.chain_hash.is_some() {
+            return;
+        }
+        if self.due_ms <= context.now.monotonic_ms {
+            let mut peers = context.get_all_peers();
+            peers.retain(|peer| !self.replies.contains_key(peer));
+            outbox.send_message(peers, Message::SyncRequest(self.request));
+            self.due_ms = context.now.monotonic_ms
+                + context.peers.get_delays().quorum_round_trip_ms
+                + timing::get_sync_backoff_ms(self.attempt);
+            self.attempt += 1;
+        }
+        outbox.timers.advance_timer(Timer::Download, self.due_ms);
+    }
+}

@@ -1,0 +1,310 @@
+//! Fetches ranges of slots from many peers, in a sliding window of bounded size (R10).
+
+use std::collections::{BTreeMap, VecDeque};
+
+use delmora_types::{Slot, ValidatorIndex};
+
+use super::sources::{Failure, Sources};
+use crate::context::Context;
+use crate::message::{SyncContent, SyncPayload, SyncReply, SyncRequest};
+use crate::outbox::Outbox;
+use crate::timers::Timer;
+use crate::timing::{self, SyncAttempt};
+use crate::{Event, Message};
+
+/// The window starts at this many pieces and grows with each reply, since the link rate is unknown.
+const INITIAL_PIECE_COUNT: usize = 16;
+
+enum PieceState {
+    Queued,
+    Requested {
+        id: u64,
+    },
+    Received {
+        peer: ValidatorIndex,
+        payload: SyncPayload,
+    },
+}
+
+/// The `slot_count` slots through `last`.
+struct Piece {
+    last: Slot,
+    slot_count: u64,
+    attempt: u32,
+    state: PieceState,
+}
+
+struct SentRequest {
+    peer: ValidatorIndex,
+    request: SyncRequest,
+    attempt: u32,
+    sent_ms: u64,
+    /// Its piece went to another peer. A late reply still counts.
+    is_timed_out: bool,
+}
+
+pub(super) struct Download {
+    /// In the order in which they are needed.
+    pieces: VecDeque<Piece>,
+    window_piece_count: usize,
+    max_piece_count: usize,
+    /// The slots that are expected to fit in one reply.
+    request_slot_count: u64,
+    requests: BTreeMap<u64, SentRequest>,
+    last_id: u64,
+    pub sources: Sources,
+}
+
+impl Download {
+    /// `seed` is random, and differs between downloads.
+    pub fn new(seed: u64, max_piece_count: usize) -> Self {
+        Self {
+            pieces: VecDeque::new(),
+            window_piece_count: INITIAL_PIECE_COUNT.min(max_piece_count),
+            max_piece_count,
+            request_slot_count: 1,
+            requests: BTreeMap::new(),
+            last_id: seed,
+            sources: Sources::new(seed),
+        }
+    }
+
+    pub fn create_request_id(&mut self) -> u64 {
+        self.last_id = self.last_id.wrapping_add(1);
+        self.last_id
+    }
+
+    pub fn has_request(&self, id: u64) -> bool {
+        self.requests.contains_key(&id)
+    }
+
+    pub fn get_piece_count(&self) -> usize {
+        self.pieces.len()
+    }
+
+    /// Adds a range, unless a piece ends at `last`. Lower ranges are fetched first, each from its end.
+    pub fn add_range(&mut self, first: Slot, last: Slot) {
+        if let Err(index) = self.pieces.binary_search_by_key(&last, |piece| piece.last) {
+            self.insert_piece(index, last, last.0 - first.0 + 1);
+        }
+    }
+
+    fn insert_piece(&mut self, index: usize, last: Slot, slot_count: u64) {
+        self.pieces.insert(
+            index,
+            Piece {
+                last,
+                slot_count,
+                attempt: 0,
+                state: PieceState::Queued,
+            },
+        );
+    }
+
+    /// Removes the pieces whose last slot `is_needed` rejects.
+    pub fn retain_pieces(&mut self, is_needed: impl Fn(Slot) -> bool) {
+        self.pieces.retain(|piece| is_needed(piece.last));
+        if self.pieces.is_empty() {
+            self.pieces.shrink_to_fit();
+        }
+    }
+
+    /// Returns the reply to the first piece. The caller accepts or rejects it.
+    pub fn get_first_payload(&self) -> Option<&SyncPayload> {
+        self.pieces.front()?.get_payload()
+    }
+
+    pub fn accept_first_payload(&mut self) {
+        self.pieces.pop_front();
+    }
+
+    /// Fetches the first piece again, and all others that its sender supplied.
+    pub fn reject_first_payload(&mut self, context: &Context, outbox: &mut Outbox) {
+        let PieceState::Received { peer: sender, .. } = self.pieces[0].state else {
+            unreachable!("the first piece has a payload");
+        };
+        outbox.count_event(Event::SyncReplyRejected);
+        (self.sources).record_failure(sender, Failure::FalseReply, context.now.monotonic_ms);
+        for piece in &mut self.pieces {
+            if matches!(piece.state, PieceState::Received { peer, .. } if peer == sender) {
+                piece.state = PieceState::Queued;
+            }
+        }
+    }
+
+    /// Shortens a piece to its newest `slot_count` slots, and queues the rest behind it.
+    fn split_piece(&mut self, index: usize, slot_count: u64) {
+        let piece = &mut self.pieces[index];
+        let Some(rest_count @ 1..) = piece.slot_count.checked_sub(slot_count) else {
+            return;
+        };
+        piece.slot_count = slot_count;
+        let rest_last = piece.last.saturating_sub(slot_count);
+        self.insert_piece(index + 1, rest_last, rest_count);
+        // Splits push received pieces out of the window. This bounds their memory.
+        if let Some(piece) = self.pieces.get_mut(self.max_piece_count * 3 / 2 + 1) {
+            piece.state = PieceState::Queued;
+        }
+    }
+
+    fn requeue_piece(pieces: &mut VecDeque<Piece>, failed_id: u64) {
+        for piece in pieces {
+            if matches!(piece.state, PieceState::Requested { id } if id == failed_id) {
+                piece.state = PieceState::Queued;
+            }
+        }
+    }
+
+    /// Returns the payload if it supplies a piece that was still missing.
+    pub fn handle_reply(
+        &mut self,
+        context: &Context,
+        peer: ValidatorIndex,
+        reply: SyncReply,
+    ) -> Option<&SyncPayload> {
+        let (SyncReply { id, payload }, now_ms) = (reply, context.now.monotonic_ms);
+        self.requests.get(&id).filter(|sent| sent.peer == peer)?;
+        let SentRequest {
+            request,
+            sent_ms,
+            is_timed_out,
+            ..
+        } = self.requests.remove(&id)?;
+        if !is_timed_out {
+            self.sources.release_peer(peer, now_ms);
+        }
+        Self::requeue_piece(&mut self.pieces, id);
+        let Some(slot_count) = payload.count_supplied_slots(&request) else {
+            let failure = match payload {
+                SyncPayload::Unavailable => Failure::NotSupplied,
+                _ => Failure::FalseReply,
+            };
+            self.sources.record_failure(peer, failure, now_ms);
+            return None;
+        };
+
+        let latency_ms = now_ms - sent_ms;
+        let byte_count = borsh::object_length(&payload).expect("counting bytes cannot fail") as u64;
+        let max_bytes = SyncReply::get_max_bytes(context.get_parameters()) as u64;
+        let fitting_count =
+            (max_bytes * 7 / 8 * slot_count / byte_count).clamp(1, SyncRequest::MAX_SLOT_COUNT);
+        // A reply that could have been longer counts as slower.
+        let possible_count = fitting_count.clamp(slot_count, request.slot_count);
+        self.sources
+            .record_latency(peer, latency_ms * possible_count / slot_count, now_ms);
+        self.sources.record_reply(peer, latency_ms, now_ms);
+        if timing::is_sync_reply_fast(latency_ms, context.peers.get_round_trip_ms(peer)) {
+            self.request_slot_count = self.request_slot_count.max(4 * slot_count);
+        }
+        self.request_slot_count = self.request_slot_count.min(fitting_count);
+        self.window_piece_count = self.max_piece_count.min(self.window_piece_count + 1);
+
+        let index = self.pieces.iter().position(|piece| {
+            piece.last == request.last
+                && piece.slot_count >= slot_count
+                && !matches!(piece.state, PieceState::Received { .. })
+        })?;
+        self.split_piece(index, slot_count);
+        self.pieces[index].state = PieceState::Received { peer, payload };
+        self.pieces[index].get_payload()
+    }
+
+    /// Moves overdue requests to other peers, and fills the window with requests for `content`.
+    pub fn send_requests(&mut self, context: &Context, outbox: &mut Outbox, content: SyncContent) {
+        self.time_out_requests(context, outbox);
+        let now_ms = context.now.monotonic_ms;
+        for index in 0..self.window_piece_count {
+            let (last, attempt) = match self.pieces.get(index) {
+                Some(&Piece {
+                    last,
+                    attempt,
+                    state: PieceState::Queued,
+                    ..
+                }) => (last, attempt),
+                Some(_) => continue,
+                None => break,
+            };
+            let Some(peer) = self.sources.acquire_peer(context, last, attempt) else {
+                outbox
+                    .timers
+                    .advance_timer(Timer::Download, now_ms + timing::get_sync_backoff_ms(0));
+                break;
+            };
+            self.split_piece(index, self.request_slot_count);
+            let id = self.create_request_id();
+            let piece = &mut self.pieces[index];
+            (piece.state, piece.attempt) = (PieceState::Requested { id }, attempt + 1);
+            let request = SyncRequest {
+                id,
+                content,
+                last,
+                slot_count: piece.slot_count,
+            };
+            let sent = SentRequest {
+                peer,
+                request,
+                attempt,
+                sent_ms: now_ms,
+                is_timed_out: false,
+            };
+            outbox.timers.advance_timer(
+                Timer::Download,
+                sent.get_deadline_ms(context, &self.sources),
+            );
+            self.requests.insert(id, sent);
+            outbox.count_event(match content {
+                SyncContent::CertifiedBlocks => Event::BlockRequested,
+                _ => Event::HistoryRequested,
+            });
+            outbox.send_message(vec![peer], Message::SyncRequest(request));
+        }
+    }
+
+    fn time_out_requests(&mut self, context: &Context, outbox: &mut Outbox) {
+        let now_ms = context.now.monotonic_ms;
+        self.requests.retain(|id, sent| {
+            if sent.is_timed_out {
+                return now_ms < sent.sent_ms + timing::MAX_SYNC_REPLY_AGE_MS;
+            }
+            let deadline_ms = sent.get_deadline_ms(context, &self.sources);
+            let is_connected = context.peers.get_status(sent.peer).is_some();
+            if now_ms < deadline_ms && is_connected {
+                outbox.timers.advance_timer(Timer::Download, deadline_ms);
+                return true;
+            }
+            outbox.count_event(Event::SyncRequestTimedOut);
+            sent.is_timed_out = true;
+            self.sources.release_peer(sent.peer, now_ms);
+            let failure = if context.peers.is_responsive(sent.peer) {
+                self.sources
+                    .record_latency(sent.peer, deadline_ms - sent.sent_ms, now_ms);
+                Failure::NotSupplied
+            } else {
+                Failure::Unreachable
+            };
+            self.sources.record_failure(sent.peer, failure, now_ms);
+            Self::requeue_piece(&mut self.pieces, *id);
+            true
+        });
+    }
+}
+
+impl Piece {
+    fn get_payload(&self) -> Option<&SyncPayload> {
+        match &self.state {
+            PieceState::Received { payload, .. } => Some(payload),
+            _ => None,
+        }
+    }
+}
+
+impl SentRequest {
+    fn get_deadline_ms(&self, context: &Context, sources: &Sources) -> u64 {
+        let timeout_ms = context.get_timing().get_sync_timeout_ms(SyncAttempt {
+            attempt: self.attempt,
+            round_trip_ms: context.peers.get_round_trip_ms(self.peer),
+            median_latency_ms: sources.median_latency_ms,
+        });
+        self.sent_ms + timeout_ms
+    }
+}

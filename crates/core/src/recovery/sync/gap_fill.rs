@@ -1,0 +1,184 @@
+//! Fills one gap, newest slot first: each slot's chain hash proves it and its parent's (R12).
+
+use delmora_types::{FinalizedBlock, Gap, GapContent, Hash, IndexUpdate, Slot};
+
+use super::chain_hash_query::ChainHashQuery;
+use super::download::Download;
+use crate::context::Context;
+use crate::message::{KeyList, SyncContent, SyncPayload, SyncRequest};
+use crate::outbox::Outbox;
+use crate::{Mutation, Restoration};
+
+/// The pieces that one [`Restoration`] combines.
+const MAX_RESTORED_PIECE_COUNT: usize = 4;
+
+pub(super) struct GapFill {
+    /// It outlives a gap, so that peers' failures are remembered.
+    pub download: Download,
+    /// The slots that remain, and the chain hash of the last of them.
+    pub remainder: Option<(Gap, ChainHashQuery)>,
+}
+
+/// Returns the time from which index entries can still affect an outcome (R7).
+fn get_live_from_ms(context: &Context) -> u64 {
+    let schedule = context
+        .chain
+        .get_schedule(context.chain.get_finalized().next());
+    schedule.map_or(0, |schedule| schedule.start_ms)
+}
+
+/// Returns the chain hash before the descending `blocks`, if that after them is `chain_hash`.
+fn verify_blocks(context: &Context, blocks: &[FinalizedBlock], chain_hash: Hash) -> Option<Hash> {
+    blocks.iter().try_fold(chain_hash, |chain_hash, block| {
+        (block.link.chain_hash == chain_hash || context.config.is_mutated(Mutation::SkipGapCheck))
+            .then_some(block.parent_chain_hash)
+    })
+}
+
+/// Like [`verify_blocks`]. It also requires that no live updates were left out.
+fn verify_key_lists(context: &Context, lists: &[KeyList], chain_hash: Hash) -> Option<Hash> {
+    lists.iter().try_fold(chain_hash, |chain_hash, list| {
+        let is_complete = !list.updates.is_empty()
+            || !list.has_live_updates(get_live_from_ms(context))
+            || context.config.is_mutated(Mutation::AcceptOmittedKeyList);
+        (is_complete && list.commitment.compute_chain_hash(list.block_hash) == chain_hash)
+            .then_some(list.commitment.parent_chain_hash)
+    })
+}
+
+/// Returns whether no version 2 slot through that of `list` wrote a live entry. None is stamped
+/// above `window_start_ms`, and an entry outlives its block by at most two windows.
+fn is_before_live_slots(context: &Context, list: &KeyList) -> bool {
+    let window_count = 2 - u64::from(
+        context
+            .config
+            .is_mutated(Mutation::FetchOneWindowOfKeyLists),
+    );
+    let max_retention_ms = window_count * context.get_parameters().get_deduplication_window_ms();
+    list.commitment
+        .window_start_ms
+        .saturating_add(max_retention_ms)
+        < get_live_from_ms(context)
+}
+
+impl GapFill {
+    pub fn new(seed: u64, max_piece_count: usize) -> Self {
+        Self {
+            download: Download::new(seed, max_piece_count),
+            remainder: None,
+        }
+    }
+
+    /// Returns whether `gap` is the remainder, except for a few slots that storage filled by itself.
+    pub fn is_filling(&self, gap: &Gap) -> bool {
+        self.remainder.as_ref().is_some_and(|(remainder, _)| {
+            (remainder.content, remainder.first) == (gap.content, gap.first)
+                && (gap.last..=gap.last + SyncRequest::MAX_SLOT_COUNT).contains(&remainder.last)
+        })
+    }
+
+    pub fn stop_filling(&mut self) {
+        self.remainder = None;
+        self.download.retain_pieces(|_| false);
+    }
+
+    /// A gap of key lists must be within one protocol version.
+    pub fn start_filling(&mut self, gap: Gap) {
+        let mut query = ChainHashQuery::new(self.download.create_request_id(), gap.last);
+        query.chain_hash = gap.last_chain_hash;
+        self.remainder = Some((gap, query));
+        self.download.add_range(gap.first, gap.last);
+    }
+
+    pub fn send_requests(&mut self, context: &Context, outbox: &mut Outbox) {
+        let mut content = SyncContent::FinalizedBlocks;
+        if let Some((gap, query)) = &mut self.remainder {
+            query.send_requests(context, outbox);
+            // The chain hash of a version 1 slot covers its keys only through its block.
+            if gap.content == GapContent::KeyLists
+                && gap.last > context.genesis.get_last_version_1_slot()
+            {
+                content = SyncContent::KeyLists {
+                    live_from_ms: get_live_from_ms(context),
+                };
+            }
+        }
+        self.download.send_requests(context, outbox, content);
+    }
+
+    /// Removes the newest slots that have arrived and are verified.
+    pub fn take_restoration(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> Option<Restoration> {
+        let (gap, query) = self.remainder.as_mut()?;
+        let (chain_hash, last) = (query.chain_hash.as_mut()?, gap.last);
+        let (mut blocks, mut updates) = (Vec::new(), Vec::<IndexUpdate>::new());
+        for _ in 0..MAX_RESTORED_PIECE_COUNT {
+            let Some(payload) = self
+                .download
+                .get_first_payload()
+                .filter(|_| gap.first <= gap.last)
+            else {
+                break;
+            };
+            let verified = match payload {
+                SyncPayload::FinalizedBlocks(received) => {
+                    verify_blocks(context, received, *chain_hash).map(|parent| {
+                        blocks.extend_from_slice(received);
+                        (parent, received.len() as u64)
+                    })
+                }
+                SyncPayload::KeyLists(lists) => {
+                    verify_key_lists(context, lists, *chain_hash).map(|parent| {
+                        lists
+                            .iter()
+                            .for_each(|list| updates.extend_from_slice(&list.updates));
+                        let is_rest_dead = lists
+                            .last()
+                            .is_some_and(|list| is_before_live_slots(context, list));
+                        (
+                            parent,
+                            if is_rest_dead {
+                                u64::MAX
+                            } else {
+                                lists.len() as u64
+                            },
+                        )
+                    })
+                }
+                _ => unreachable!("a payload matches its request"),
+            };
+            let Some((parent_chain_hash, slot_count)) = verified else {
+                self.download.reject_first_payload(context, outbox);
+                break;
+            };
+            self.download.accept_first_payload();
+            *chain_hash = parent_chain_hash;
+            gap.last = gap
+                .last
+                .saturating_sub(slot_count)
+                .max(Slot(gap.first.0 - 1));
+        }
+        let (slots, content) = (gap.last.next()..=last, gap.content);
+        if gap.last < gap.first {
+            self.stop_filling();
+        }
+        (!slots.is_empty()).then(|| match content {
+            GapContent::Blocks => {
+                blocks.reverse();
+                Restoration::Blocks(blocks)
+            }
+            GapContent::KeyLists => {
+                let parameters = context.get_parameters();
+                updates.extend(
+                    blocks
+                        .iter()
+                        .flat_map(|block| block.list_index_updates(parameters)),
+                );
+                Restoration::KeyLists { slots, updates }
+            }
+        })
+    }
+}

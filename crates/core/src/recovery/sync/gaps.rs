@@ -1,0 +1,146 @@
+//! Assigns the stores' gaps to concurrent fills, and paces the restoration of blocks (R12).
+
+use std::iter;
+
+use delmora_types::{Gap, GapContent};
+
+use super::gap_fill::GapFill;
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::timers::Timer;
+use crate::{Action, Event, Restoration};
+
+/// About a megabyte each: twice the bandwidth-delay product of 1 Gbit/s and 200 ms.
+const KEY_LIST_PIECE_COUNT: usize = 56;
+const BLOCK_PIECE_COUNT: usize = 8;
+/// Several gaps are filled at once, so that one which no peer can supply does not block the others.
+const BLOCK_FILL_COUNT: usize = 4;
+/// Old blocks take a quarter of a 1 Gbit/s link, and almost none of it while the validator catches up.
+const BLOCK_BYTES_PER_MS: usize = 32_000;
+const CATCH_UP_BLOCK_BYTES_PER_MS: usize = 2_000;
+/// The least that a block is charged, which bounds the rate of certificate checks.
+const MIN_CHARGED_BLOCK_BYTES: usize = 64_000;
+
+pub(crate) struct Gaps {
+    key_list_fill: GapFill,
+    block_fills: Vec<GapFill>,
+    /// An [`Action::Restore`] awaits its result.
+    is_restoring: bool,
+    next_block_restoration_ms: u64,
+    pub missing_key_list_count: u64,
+    pub missing_block_count: u64,
+}
+
+impl Gaps {
+    pub(super) fn new(mut create_seed: impl FnMut() -> u64) -> Self {
+        Self {
+            key_list_fill: GapFill::new(create_seed(), KEY_LIST_PIECE_COUNT),
+            block_fills: (0..BLOCK_FILL_COUNT)
+                .map(|_| GapFill::new(create_seed(), BLOCK_PIECE_COUNT))
+                .collect(),
+            is_restoring: false,
+            next_block_restoration_ms: 0,
+            missing_key_list_count: 0,
+            missing_block_count: 0,
+        }
+    }
+
+    pub(super) fn iter_fills(&mut self) -> impl Iterator<Item = &mut GapFill> {
+        iter::once(&mut self.key_list_fill).chain(&mut self.block_fills)
+    }
+
+    pub fn finish_restoration(&mut self) {
+        self.is_restoring = false;
+    }
+
+    /// Takes the stores' current gaps. A list that may precede the running restoration is ignored.
+    pub fn handle_gaps(&mut self, context: &Context, gaps: &[Gap]) {
+        if self.is_restoring {
+            return;
+        }
+        let (mut key_list_gaps, block_gaps): (Vec<Gap>, Vec<Gap>) = gaps
+            .iter()
+            .partition(|gap| gap.content == GapContent::KeyLists);
+        let count_slots = |gaps: &[Gap]| gaps.iter().map(|gap| gap.last.0 - gap.first.0 + 1).sum();
+        self.missing_key_list_count = count_slots(&key_list_gaps);
+        self.missing_block_count = count_slots(&block_gaps);
+        let last_version_1_slot = context.genesis.get_last_version_1_slot();
+        for gap in key_list_gaps
+            .iter_mut()
+            .filter(|gap| gap.last > last_version_1_slot)
+        {
+            gap.first = gap.first.max(last_version_1_slot.next());
+        }
+        assign_gaps(
+            std::slice::from_mut(&mut self.key_list_fill),
+            &key_list_gaps,
+        );
+        assign_gaps(&mut self.block_fills, &block_gaps);
+    }
+
+    pub(super) fn fill_gaps(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        is_catching_up: bool,
+    ) {
+        if !self.is_restoring
+            && let Some(restoration) = (self.take_blocks(context, outbox, is_catching_up))
+                .or_else(|| self.key_list_fill.take_restoration(context, outbox))
+        {
+            self.is_restoring = true;
+            outbox.emit_action(Action::Restore(restoration));
+        }
+        self.iter_fills()
+            .for_each(|fill| fill.send_requests(context, outbox));
+    }
+
+    fn take_blocks(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        is_catching_up: bool,
+    ) -> Option<Restoration> {
+        let now_ms = context.now.monotonic_ms;
+        if now_ms < self.next_block_restoration_ms {
+            outbox
+                .timers
+                .advance_timer(Timer::Download, self.next_block_restoration_ms);
+            return None;
+        }
+        let (index, restoration) = (self.block_fills.iter_mut().enumerate())
+            .find_map(|(index, fill)| Some((index, fill.take_restoration(context, outbox)?)))?;
+        self.block_fills.rotate_left(index + 1);
+        if let Restoration::Blocks(blocks) = &restoration {
+            let mut charged_bytes = 0;
+            for finalized in blocks {
+                outbox.count_event(Event::BlockRepaired);
+                charged_bytes += finalized.block.get_byte_size().max(MIN_CHARGED_BLOCK_BYTES);
+            }
+            let bytes_per_ms = if is_catching_up {
+                CATCH_UP_BLOCK_BYTES_PER_MS
+            } else {
+                BLOCK_BYTES_PER_MS
+            };
+            self.next_block_restoration_ms = now_ms + (charged_bytes / bytes_per_ms) as u64;
+        }
+        Some(restoration)
+    }
+}
+
+/// Stops the fills whose gap has changed, and gives each idle fill the first gap that has none.
+fn assign_gaps(fills: &mut [GapFill], gaps: &[Gap]) {
+    for fill in fills
+        .iter_mut()
+        .filter(|fill| !gaps.iter().any(|gap| fill.is_filling(gap)))
+    {
+        fill.stop_filling();
+    }
+    for gap in gaps {
+        if !fills.iter().any(|fill| fill.is_filling(gap))
+            && let Some(fill) = fills.iter_mut().find(|fill| fill.remainder.is_none())
+        {
+            fill.start_filling(*gap);
+        }
+    }
+}

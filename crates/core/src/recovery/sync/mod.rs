@@ -1,0 +1,94 @@
+//! Fetches finalized history from peers: the next blocks (R10), a recent state (R11), and what the
+//! archive and the index lack (R12).
+
+mod chain_hash_query;
+mod download;
+mod gap_fill;
+mod gaps;
+mod range_sync;
+mod reply;
+mod sources;
+mod state_sync;
+
+use delmora_types::{CertifiedBlock, Hash, ValidatorIndex};
+
+use self::gaps::Gaps;
+use self::range_sync::RangeSync;
+pub(super) use self::range_sync::get_last_distant_slot;
+pub use self::reply::{History, build_sync_reply};
+use self::state_sync::StateSync;
+use crate::VerifiedState;
+use crate::context::Context;
+use crate::data::BlockStore;
+use crate::message::{SyncPayload, SyncReply};
+use crate::outbox::Outbox;
+
+pub(crate) struct Synchronizer {
+    pub range_sync: RangeSync,
+    state_sync: StateSync,
+    pub gaps: Gaps,
+}
+
+impl Synchronizer {
+    pub fn new(context: &Context, nonce: [u8; 32]) -> Self {
+        let mut random = Hash(nonce);
+        let mut create_seed = || {
+            random = Hash::compute(&[&random.0]);
+            u64::from_be_bytes(std::array::from_fn(|index| random.0[index]))
+        };
+        Self {
+            range_sync: RangeSync::new(context, create_seed()),
+            state_sync: StateSync::new(create_seed()),
+            gaps: Gaps::new(create_seed),
+        }
+    }
+
+    /// Returns whether the index is incomplete, or `f + 1` peers are more than a window ahead.
+    pub fn is_catching_up(&self, context: &Context) -> bool {
+        self.gaps.missing_key_list_count > 0
+            || context.peers.get_honest_finalized() > context.chain.get_window_end()
+    }
+
+    /// Returns the blocks that `reply` supplies to range sync.
+    pub fn handle_reply(
+        &mut self,
+        context: &Context,
+        peer: ValidatorIndex,
+        reply: SyncReply,
+    ) -> Vec<CertifiedBlock> {
+        let fills = self.gaps.iter_fills();
+        if let SyncPayload::ChainHash(chain_hash) = reply.payload {
+            let queries = fills.filter_map(|fill| Some(&mut fill.remainder.as_mut()?.1));
+            for query in queries.chain(&mut self.state_sync.query) {
+                query.handle_reply(context, peer, reply.id, chain_hash);
+            }
+            return Vec::new();
+        }
+        let mut downloads = fills
+            .map(|fill| &mut fill.download)
+            .chain([&mut self.state_sync.download]);
+        match downloads.find(|download| download.has_request(reply.id)) {
+            Some(download) => {
+                download.handle_reply(context, peer, reply);
+                Vec::new()
+            }
+            None => self.range_sync.handle_reply(context, peer, reply),
+        }
+    }
+
+    /// Sends the requests and restorations that are due. Returns a state for the caller to install.
+    pub fn run_due_work(
+        &mut self,
+        context: &Context,
+        blocks: &BlockStore,
+        outbox: &mut Outbox,
+    ) -> Option<VerifiedState> {
+        let is_index_complete = self.gaps.missing_key_list_count == 0;
+        self.gaps
+            .fill_gaps(context, outbox, self.is_catching_up(context));
+        // Range sync continues meanwhile, so liveness does not depend on state sync.
+        self.range_sync.send_requests(context, blocks, outbox);
+        self.state_sync
+            .poll_state(context, outbox, is_index_complete)
+    }
+}

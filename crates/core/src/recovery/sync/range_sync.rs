@@ -1,0 +1,91 @@
+//! Range sync (R10): fetches the next blocks whole, for execution.
+
+use delmora_types::{CertifiedBlock, Slot, ValidatorIndex};
+
+use super::download::Download;
+use crate::chain::iter_slots;
+use crate::context::Context;
+use crate::data::BlockStore;
+use crate::message::{SyncContent, SyncPayload, SyncReply};
+use crate::outbox::Outbox;
+
+/// Slots this close to the peers' finalized slot are completed item by item while peers cache them.
+const NEAR_TIP_SLOTS: u64 = 4;
+/// Full blocks of this total size may be requested or held ahead of the ledger.
+const WINDOW_BYTES: usize = 64_000_000;
+const MIN_WINDOW_SLOTS: usize = 8;
+
+/// Returns the last slot that is fetched whole without first asking for its items.
+pub(in crate::recovery) fn get_last_distant_slot(context: &Context) -> Slot {
+    context
+        .peers
+        .get_honest_finalized()
+        .saturating_sub(NEAR_TIP_SLOTS)
+}
+
+fn get_window_slot_count(context: &Context) -> usize {
+    (WINDOW_BYTES / context.get_parameters().max_block_bytes).max(MIN_WINDOW_SLOTS)
+}
+
+fn is_needed(context: &Context, blocks: &BlockStore, slot: Slot) -> bool {
+    let delivered = context.chain.delivered;
+    (delivered.next()..=delivered + get_window_slot_count(context) as u64).contains(&slot)
+        && slot <= context.chain.get_window_end()
+        && !blocks.is_complete(slot)
+}
+
+pub(crate) struct RangeSync {
+    pub(super) download: Download,
+}
+
+impl RangeSync {
+    pub(super) fn new(context: &Context, seed: u64) -> Self {
+        Self {
+            download: Download::new(seed, get_window_slot_count(context)),
+        }
+    }
+
+    /// `peer` has finalized `slot` and no longer serves its items.
+    pub fn handle_archived_slot(
+        &mut self,
+        context: &Context,
+        blocks: &BlockStore,
+        peer: ValidatorIndex,
+        slot: Slot,
+    ) {
+        if is_needed(context, blocks, slot) {
+            (self.download.sources).record_claim(peer, slot, context.now.monotonic_ms);
+            self.download.add_range(slot, slot);
+        }
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        context: &Context,
+        peer: ValidatorIndex,
+        reply: SyncReply,
+    ) -> Vec<CertifiedBlock> {
+        match self.download.handle_reply(context, peer, reply) {
+            Some(SyncPayload::CertifiedBlocks(blocks)) => blocks.clone(),
+            _ => Vec::new(),
+        }
+    }
+
+    pub(super) fn send_requests(
+        &mut self,
+        context: &Context,
+        blocks: &BlockStore,
+        outbox: &mut Outbox,
+    ) {
+        let is_needed = |slot| is_needed(context, blocks, slot);
+        self.download.retain_pieces(is_needed);
+        let last = get_last_distant_slot(context).min(context.chain.get_window_end());
+        for slot in
+            iter_slots(context.chain.delivered.next()..=last).filter(|slot| is_needed(*slot))
+        {
+            self.download.add_range(slot, slot);
+        }
+        self.download
+            .send_requests(context, outbox, SyncContent::CertifiedBlocks);
+    }
+}

@@ -1,0 +1,87 @@
+//! Builds the reply to a [`SyncRequest`]. Drivers run it off the consensus thread.
+
+use borsh::BorshSerialize;
+use delmora_types::{
+    CertifiedBlock, ChainSnapshot, FinalizedBlock, Hash, Parameters, Slot, SlotCommitment,
+};
+
+use crate::message::{KeyList, SyncContent, SyncPayload, SyncReply, SyncRequest};
+
+/// A validator's finalized history. A method returns `None` for what it cannot read.
+pub trait History {
+    fn read_block(&self, slot: Slot) -> Option<FinalizedBlock>;
+
+    /// Returns the block hash and the commitment of a version 2 slot.
+    fn read_commitment(&self, slot: Slot) -> Option<(Hash, SlotCommitment)>;
+
+    fn read_chain_hash(&self, slot: Slot) -> Option<Hash>;
+
+    /// Returns the last executed slot and the state after it.
+    fn get_snapshot(&self) -> (Slot, ChainSnapshot);
+}
+
+/// Answers `request` from `history`.
+pub fn build_sync_reply(
+    request: &SyncRequest,
+    history: &impl History,
+    parameters: &Parameters,
+) -> SyncReply {
+    let payload = match request.content {
+        SyncContent::CertifiedBlocks => {
+            let read_block = |slot| {
+                let FinalizedBlock {
+                    block, certificate, ..
+                } = history.read_block(slot)?;
+                Some(CertifiedBlock { block, certificate })
+            };
+            read_items(request, parameters, read_block).map(SyncPayload::CertifiedBlocks)
+        }
+        SyncContent::FinalizedBlocks => {
+            read_items(request, parameters, |slot| history.read_block(slot))
+                .map(SyncPayload::FinalizedBlocks)
+        }
+        SyncContent::KeyLists { live_from_ms } => {
+            let read_list = |slot| {
+                let (block_hash, commitment) = history.read_commitment(slot)?;
+                let mut list = KeyList {
+                    block_hash,
+                    commitment,
+                    updates: Vec::new(),
+                };
+                if list.has_live_updates(live_from_ms) {
+                    list.updates = history.read_block(slot)?.list_index_updates(parameters);
+                }
+                Some(list)
+            };
+            read_items(request, parameters, read_list).map(SyncPayload::KeyLists)
+        }
+        SyncContent::State => {
+            let (slot, snapshot) = history.get_snapshot();
+            (history.read_block(slot)).map(|tip| SyncPayload::State(snapshot, tip.into()))
+        }
+        SyncContent::ChainHash => history
+            .read_chain_hash(request.last)
+            .map(SyncPayload::ChainHash),
+    };
+    SyncReply {
+        id: request.id,
+        payload: payload.unwrap_or(SyncPayload::Unavailable),
+    }
+}
+
+/// Reads the newest requested slots that fit in a reply. Returns `None` if there is none.
+fn read_items<T: BorshSerialize>(
+    request: &SyncRequest,
+    parameters: &Parameters,
+    read_item: impl FnMut(Slot) -> Option<T>,
+) -> Option<Vec<T>> {
+    let (mut items, mut byte_count) = (Vec::new(), 0);
+    for item in request.iter_slots().map_while(read_item) {
+        byte_count += borsh::object_length(&item).expect("counting bytes cannot fail");
+        if byte_count > SyncReply::get_max_bytes(parameters) && !items.is_empty() {
+            break;
+        }
+        items.push(item);
+    }
+    (!items.is_empty()).then_some(items)
+}

@@ -1,0 +1,157 @@
+//! Chooses the peer for each request of a download, from the latencies and failures so far (R10).
+
+use std::collections::{BTreeMap, VecDeque};
+
+use delmora_types::{Slot, ValidatorIndex};
+
+use crate::context::Context;
+use crate::timing;
+
+/// The replies to this many requests fit in a peer's send queue.
+const MAX_REQUESTS_PER_PEER: u64 = 6;
+const LATENCY_SAMPLE_COUNT: usize = 15;
+/// Liveness must not depend on the failure detector, so one in this many attempts ignores it.
+const ATTEMPTS_PER_PROBE: u32 = 4;
+
+/// Why a request yielded nothing. The value is added to the peer's failure count.
+#[derive(Clone, Copy)]
+pub(super) enum Failure {
+    /// The peer is silent altogether, perhaps because this validator is cut off.
+    Unreachable = 0,
+    NotSupplied = 1,
+    FalseReply = 16,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Source {
+    request_count: u64,
+    /// Each reply since the last failure allows one more concurrent request.
+    reply_count: u64,
+    /// Follows a higher sample at once, and a lower one gradually.
+    latency_ms: Option<u64>,
+    failure_count: u32,
+    /// The time of the last failure, until the next reply.
+    failed_ms: Option<u64>,
+    updated_ms: u64,
+    /// The peer has finalized this slot, whatever its last status says.
+    claimed_slot: Slot,
+}
+
+pub(super) struct Sources {
+    seed: u64,
+    sources: BTreeMap<ValidatorIndex, Source>,
+    recent_latencies_ms: VecDeque<u64>,
+    pub median_latency_ms: u64,
+}
+
+impl Sources {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            seed,
+            sources: BTreeMap::new(),
+            recent_latencies_ms: VecDeque::new(),
+            median_latency_ms: 0,
+        }
+    }
+
+    fn update_source(&mut self, peer: ValidatorIndex, now_ms: u64) -> &mut Source {
+        let source = self.sources.entry(peer).or_default();
+        source.updated_ms = now_ms;
+        source
+    }
+
+    pub fn record_claim(&mut self, peer: ValidatorIndex, slot: Slot, now_ms: u64) {
+        let source = self.update_source(peer, now_ms);
+        source.claimed_slot = source.claimed_slot.max(slot);
+    }
+
+    /// Undoes [`Self::acquire_peer`].
+    pub fn release_peer(&mut self, peer: ValidatorIndex, now_ms: u64) {
+        self.update_source(peer, now_ms).request_count -= 1;
+    }
+
+    /// `latency_ms` is that of a reply, or a lower bound from a timeout.
+    pub fn record_latency(&mut self, peer: ValidatorIndex, latency_ms: u64, now_ms: u64) {
+        let source = self.update_source(peer, now_ms);
+        let previous_ms = source.latency_ms.unwrap_or(0);
+        source.latency_ms = Some(latency_ms.max(latency_ms.midpoint(previous_ms)));
+    }
+
+    pub fn record_reply(&mut self, peer: ValidatorIndex, latency_ms: u64, now_ms: u64) {
+        let source = self.update_source(peer, now_ms);
+        (source.reply_count, source.failed_ms) = (source.reply_count + 1, None);
+        self.recent_latencies_ms.push_front(latency_ms);
+        self.recent_latencies_ms.truncate(LATENCY_SAMPLE_COUNT);
+        let mut samples_ms = Vec::from(self.recent_latencies_ms.clone());
+        samples_ms.sort_unstable();
+        self.median_latency_ms = samples_ms[samples_ms.len() / 2];
+    }
+
+    pub fn record_failure(&mut self, peer: ValidatorIndex, failure: Failure, now_ms: u64) {
+        let source = self.update_source(peer, now_ms);
+        source.failure_count = source.failure_count.saturating_add(failure as u32);
+        (source.reply_count, source.failed_ms) = (0, Some(now_ms));
+    }
+
+    /// Picks the holder of `slot` whose reply is expected first, and counts a request to it. If all
+    /// holders are avoided, they take turns. Returns `None` if the request should wait.
+    pub fn acquire_peer(
+        &mut self,
+        context: &Context,
+        slot: Slot,
+        attempt: u32,
+    ) -> Option<ValidatorIndex> {
+        let now_ms = context.now.monotonic_ms;
+        self.sources.retain(|_, source| {
+            source.request_count > 0
+                || now_ms < source.updated_ms + timing::SOURCE_RECORD_LIFETIME_MS
+        });
+        let holders = context.committee.iter_validators().filter_map(|peer| {
+            let source = self.sources.get(&peer).copied().unwrap_or_default();
+            let finalized = context.peers.get_status(peer)?.finalized;
+            let is_usable = context.peers.is_responsive(peer)
+                || (attempt + 1).is_multiple_of(ATTEMPTS_PER_PROBE);
+            (finalized.max(source.claimed_slot) >= slot).then_some((peer, source, is_usable))
+        });
+        let mut failed_counts = BTreeMap::new();
+        for (peer, _) in self
+            .sources
+            .iter()
+            .filter(|(_, source)| source.failed_ms.is_some())
+        {
+            *failed_counts
+                .entry(context.committee.get_location(*peer).0)
+                .or_default() += 1;
+        }
+        let rank_holder = |&(peer, source, is_usable): &(ValidatorIndex, Source, bool)| {
+            let failed_ms = (source.failed_ms).filter(|failed_ms| {
+                now_ms < failed_ms + timing::get_source_avoidance_ms(source.failure_count)
+            });
+            let latency_ms = source.latency_ms.unwrap_or_else(|| {
+                let failed_count = failed_counts.get(&context.committee.get_location(peer).0);
+                timing::estimate_first_reply_ms(
+                    context.peers.get_round_trip_ms(peer),
+                    *failed_count.unwrap_or(&0),
+                )
+            });
+            // Validators with equal measurements must not all choose the same peers.
+            let weight = 1_024 + (self.seed.wrapping_mul(2 * u64::from(peer.0) + 1) >> 56);
+            (
+                !is_usable,
+                failed_ms,
+                (latency_ms + 1) * (source.request_count + 1) * weight,
+            )
+        };
+        let (peer, source, _) = holders.min_by_key(rank_holder)?;
+        let is_backing_off = (source.failed_ms).is_some_and(|failed_ms| {
+            now_ms < failed_ms + timing::get_sync_backoff_ms(source.failure_count)
+        });
+        if is_backing_off
+            || source.request_count >= MAX_REQUESTS_PER_PEER.min(source.reply_count + 1)
+        {
+            return None;
+        }
+        self.update_source(peer, now_ms).request_count += 1;
+        Some(peer)
+    }
+}

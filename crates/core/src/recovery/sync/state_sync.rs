@@ -1,0 +1,104 @@
+//! State sync (R11): a validator that is far behind fetches a recent state and skips the slots before it.
+
+use std::sync::Arc;
+
+use delmora_types::{ChainSnapshot, ChainState, FinalizedBlock};
+
+use super::chain_hash_query::ChainHashQuery;
+use super::download::Download;
+use crate::context::Context;
+use crate::message::{SyncContent, SyncPayload};
+use crate::outbox::Outbox;
+use crate::{Mutation, VerifiedState};
+
+/// A state whose slot `f + 1` peers have not finalized after this many queries is replaced.
+const MAX_QUERY_ATTEMPTS: u32 = 10;
+
+/// Returns whether a state and its key lists are cheaper than executing the missing blocks.
+fn is_far_behind(context: &Context) -> bool {
+    let parameters = context.get_parameters();
+    parameters.deduplication_window_ms.is_some_and(|window_ms| {
+        let indexed_slots = window_ms / parameters.slot_interval_ms;
+        let max_lag_slots = indexed_slots
+            .min(context.config.max_replayed_slots)
+            .max(2 * parameters.window);
+        context.peers.get_honest_finalized() > context.chain.delivered + max_lag_slots
+    })
+}
+
+/// Returns the state if the chain hash of `tip` commits to it.
+fn restore_state(
+    context: &Context,
+    snapshot: &ChainSnapshot,
+    tip: &FinalizedBlock,
+) -> Option<VerifiedState> {
+    let state = ChainState::from_snapshot(&context.genesis, snapshot.clone()).ok()?;
+    let result = state.check_commitment(tip.block.get_header(), &tip.get_commitment()?);
+    (result.is_ok() || context.config.is_mutated(Mutation::SkipStateCheck)).then(|| VerifiedState {
+        state: Arc::new(state),
+        tip: tip.clone(),
+    })
+}
+
+pub(super) struct StateSync {
+    pub download: Download,
+    /// Confirms the chain hash of the received state.
+    pub query: Option<ChainHashQuery>,
+}
+
+impl StateSync {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            download: Download::new(seed, 1),
+            query: None,
+        }
+    }
+
+    /// Returns a state to install, whose slot is above the delivered one.
+    pub fn poll_state(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        is_index_complete: bool,
+    ) -> Option<VerifiedState> {
+        let is_needed = is_index_complete && is_far_behind(context);
+        self.download
+            .retain_pieces(|slot| is_needed && slot > context.chain.delivered);
+        if self.download.get_piece_count() == 0 {
+            self.query = None;
+            if is_needed {
+                let slot = context
+                    .peers
+                    .get_honest_finalized()
+                    .saturating_sub(context.get_parameters().window);
+                self.download.add_range(slot, slot);
+            }
+        }
+        let verified = self.verify_state(context, outbox);
+        self.download
+            .send_requests(context, outbox, SyncContent::State);
+        verified
+    }
+
+    fn verify_state(&mut self, context: &Context, outbox: &mut Outbox) -> Option<VerifiedState> {
+        let id = self.download.create_request_id();
+        let SyncPayload::State(snapshot, tip) = self.download.get_first_payload()? else {
+            unreachable!("a payload matches its request");
+        };
+        let query = (self.query).get_or_insert_with(|| ChainHashQuery::new(id, tip.link.slot));
+        query.send_requests(context, outbox);
+        let verified = match query.chain_hash {
+            None if query.attempt <= MAX_QUERY_ATTEMPTS => return None,
+            Some(chain_hash) if chain_hash == tip.link.chain_hash => {
+                restore_state(context, snapshot, tip)
+            }
+            _ => None,
+        };
+        self.query = None;
+        match verified {
+            Some(_) => self.download.accept_first_payload(),
+            None => self.download.reject_first_payload(context, outbox),
+        }
+        verified
+    }
+}

@@ -1,0 +1,107 @@
+//! The files of a small network whose validators a test starts by itself.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Command;
+
+use delmora_types::Parameters;
+use delmora_types::dealer::{DealtNetwork, deal_network};
+use tempfile::TempDir;
+
+use crate::support::*;
+
+pub struct LocalNetwork {
+    pub keys: DealtNetwork,
+    pub hosts: Vec<Host>,
+    _root: TempDir,
+}
+
+/// One validator's working directory.
+pub struct Host {
+    pub directory: PathBuf,
+    pub api_address: String,
+}
+
+impl LocalNetwork {
+    /// `validator_count` is at most 4.
+    pub fn create(validator_count: u16, parameters: Parameters, has_cold_store: bool) -> Self {
+        let (root, first_port) = (create_test_directory(), find_free_ports());
+        let get_address = |offset| format!("127.0.0.1:{}", first_port + offset);
+        let locations: Vec<_> = (0..validator_count)
+            .map(|index| ("region", get_address(index)))
+            .collect();
+        let keys = deal_network(rand::random(), parameters, &locations, 2).unwrap();
+        let create_host = |index: u16| {
+            let (directory, api_address) = (
+                root.path().join(index.to_string()),
+                get_address(validator_count + index),
+            );
+            let cold_directory = directory.join("cold");
+            fs::create_dir_all(&cold_directory).unwrap();
+            keys.genesis.save(directory.join("genesis.json")).unwrap();
+            (keys.validator_keys[usize::from(index)].save(directory.join("key.json"))).unwrap();
+            let mut config = format!(
+                "genesis_file = 'genesis.json'\nkey_file = 'key.json'\ndata_dir = 'data'\n\
+                 network.listen = '{}'\napi.listen = '{api_address}'\n",
+                get_address(index)
+            );
+            if has_cold_store {
+                config += &format!(
+                    "cold_store = {{ url = 'file://{}', local_budget_bytes = 0 }}",
+                    cold_directory.display()
+                );
+            }
+            fs::write(directory.join("validator.toml"), config).unwrap();
+            Host {
+                directory,
+                api_address,
+            }
+        };
+        Self {
+            hosts: (0..validator_count).map(create_host).collect(),
+            keys,
+            _root: root,
+        }
+    }
+}
+
+impl Host {
+    pub fn build_command(&self) -> Command {
+        let mut command = build_command(&self.directory, "validator --config validator.toml");
+        command.stderr(File::create(self.directory.join("log")).unwrap());
+        command
+    }
+
+    pub fn spawn_validator(&self) -> BackgroundProcess {
+        BackgroundProcess::spawn_command(&mut self.build_command())
+    }
+
+    pub fn wait_for_text(&self, path: &str, expected: &str) {
+        wait_for_response_text(&self.api_address, path, expected);
+    }
+
+    pub fn wait_until_ready(&self) {
+        self.wait_for_text("/readyz", "200 OK");
+    }
+
+    pub fn wait_for_slot(&self, slot: u64) {
+        wait_until(&format!("slot {slot} is finalized"), || {
+            (self.fetch_metric("delmora_finalized_slot") >= slot).then_some(())
+        });
+    }
+
+    pub fn wait_for_new_blocks(&self) {
+        self.wait_for_slot(self.fetch_metric("delmora_finalized_slot") + 4);
+    }
+
+    /// Returns the log since the last start.
+    pub fn read_log(&self) -> String {
+        fs::read_to_string(self.directory.join("log")).unwrap()
+    }
+
+    pub fn fetch_metric(&self, series: &str) -> u64 {
+        let metrics = fetch_response(&self.api_address, "/metrics").unwrap();
+        let value = metrics.lines().find_map(|line| line.strip_prefix(series));
+        value.unwrap().trim().parse::<f64>().unwrap() as u64
+    }
+}

@@ -1,0 +1,49 @@
+//! The repair thread: reports the stores' gaps to the core, and stores what it fetched for them (R12).
+//!
+//! It is separate from the ledger thread, which may be waiting for the index to be complete.
+
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use delmora_core::{Input, Restoration};
+use delmora_persistence::store_restoration;
+use delmora_storage::LedgerReader;
+
+use crate::Error;
+use crate::inbox::Inbox;
+use crate::log_throttle::LogThrottle;
+use crate::threads::Threads;
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// After a failure the core fetches the same slots again.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Reports the current gaps and starts the thread, which exits when the sender is dropped.
+pub(crate) fn start_repair(
+    threads: &mut Threads,
+    reader: LedgerReader,
+    inbox: Inbox,
+) -> Result<Sender<Restoration>, Error> {
+    let (sender, receiver) = mpsc::channel();
+    inbox.send_input(Input::GapsListed(reader.list_gaps()));
+    threads.spawn_thread("repair", move || {
+        let mut throttle = LogThrottle::default();
+        loop {
+            match receiver.recv_timeout(REPORT_INTERVAL) {
+                Ok(restoration) => {
+                    if let Err(error) = store_restoration(&reader, &restoration) {
+                        if let Some(suppressed_count) = throttle.admit_message(Instant::now()) {
+                            tracing::error!(%error, suppressed_count, "cannot store restored history");
+                        }
+                        thread::sleep(RETRY_DELAY);
+                    }
+                    inbox.send_input(Input::Restored(reader.list_gaps()));
+                }
+                Err(RecvTimeoutError::Timeout) => inbox.send_input(Input::GapsListed(reader.list_gaps())),
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+        }
+    })?;
+    Ok(sender)
+}

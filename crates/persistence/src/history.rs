@@ -1,0 +1,56 @@
+//! Connects sync to the ledger: what peers read from it, and what is restored into it (R10-R12).
+
+use std::sync::Arc;
+
+use delmora_core::{History, Restoration};
+use delmora_storage::{LedgerReader, Result};
+use delmora_types::{ChainSnapshot, FinalizedBlock, Hash, Slot, SlotCommitment};
+
+/// The history in a ledger. Storage itself reports why a read fails.
+pub struct LedgerHistory<'a> {
+    pub reader: &'a LedgerReader,
+    /// A reply ends before the first slot that this rejects.
+    pub may_read: &'a dyn Fn(Slot) -> bool,
+}
+
+impl LedgerHistory<'_> {
+    fn get_reader(&self, slot: Slot) -> Option<&LedgerReader> {
+        (self.may_read)(slot).then_some(self.reader)
+    }
+}
+
+impl History for LedgerHistory<'_> {
+    fn read_block(&self, slot: Slot) -> Option<FinalizedBlock> {
+        self.get_reader(slot)?
+            .read_block(slot)
+            .ok()
+            .map(Arc::unwrap_or_clone)
+    }
+
+    fn read_commitment(&self, slot: Slot) -> Option<(Hash, SlotCommitment)> {
+        let summary = self.get_reader(slot)?.read_summary(slot).ok()?;
+        let commitment = SlotCommitment {
+            parent_chain_hash: summary.parent_chain_hash,
+            window_start_ms: summary.link.window_start_ms,
+            summary: summary.execution?,
+        };
+        Some((summary.certificate.block_hash, commitment))
+    }
+
+    fn read_chain_hash(&self, slot: Slot) -> Option<Hash> {
+        Some(self.get_reader(slot)?.read_link(slot).ok()?.chain_hash)
+    }
+
+    fn get_snapshot(&self) -> (Slot, ChainSnapshot) {
+        let state = self.reader.get_state();
+        (state.get_link().slot, state.to_snapshot())
+    }
+}
+
+/// Writes `restoration` into its gap.
+pub fn store_restoration(reader: &LedgerReader, restoration: &Restoration) -> Result<()> {
+    match restoration {
+        Restoration::Blocks(blocks) => reader.restore_blocks(blocks),
+        Restoration::KeyLists { slots, updates } => reader.load_key_lists(slots.clone(), updates),
+    }
+}

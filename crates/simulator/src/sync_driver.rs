@@ -1,0 +1,180 @@
+//! Performs and checks the actions of sync (R10-R12).
+
+use std::ops::RangeInclusive;
+
+use delmora_core::message::{SyncPayload, SyncRequest};
+use delmora_core::{Input, Message, Restoration, VerifiedState, build_sync_reply};
+use delmora_persistence::{LedgerHistory, LedgerTask, store_restoration};
+use delmora_types::{Gap, IndexUpdate, Slot, ValidatorIndex};
+use rustc_hash::FxHashSet;
+
+use crate::model_ledger::ModelHistory;
+use crate::queue::{NodeIndex, Work};
+use crate::violation::require;
+use crate::{Simulation, Verdict, cost};
+
+/// A server drops a request that would wait longer than this for its budget.
+const MAX_HISTORY_QUEUE_MS: u64 = 2_000;
+
+impl Simulation {
+    fn list_gaps(&self, node: NodeIndex) -> Vec<Gap> {
+        match self.get_ledger_reader(node) {
+            Some(reader) => reader.list_gaps(),
+            None => self.nodes[node].disk.model_gaps.clone(),
+        }
+    }
+
+    pub(crate) fn report_gaps(&mut self, node: NodeIndex) {
+        self.push_input(node, Input::GapsListed(self.list_gaps(node)));
+    }
+
+    pub(crate) fn serve_history(
+        &mut self,
+        node: NodeIndex,
+        peer: ValidatorIndex,
+        request: SyncRequest,
+    ) {
+        let (parameters, now_ms) = (&self.scenario.parameters, self.queue.now_ms);
+        if self.nodes[node].processor.get_history_delay_ms(now_ms) > MAX_HISTORY_QUEUE_MS {
+            return;
+        }
+        let reply = match &self.get_ledger_reader(node) {
+            Some(reader) => build_sync_reply(
+                &request,
+                &LedgerHistory {
+                    reader,
+                    may_read: &|_| true,
+                },
+                parameters,
+            ),
+            None => build_sync_reply(
+                &request,
+                &ModelHistory {
+                    chain: &self.chain,
+                    disk: &self.nodes[node].disk,
+                },
+                parameters,
+            ),
+        };
+        let byte_count = borsh::object_length(&reply).expect("a reply is encodable") as u64;
+        let key_count = match &reply.payload {
+            SyncPayload::KeyLists(lists) => {
+                lists.iter().map(|list| list.updates.len() as u64).sum()
+            }
+            _ => 0,
+        };
+        let delay_ms = self.nodes[node]
+            .processor
+            .serve_history(now_ms, byte_count, key_count);
+        self.schedule_work(
+            node,
+            delay_ms,
+            Work::SendMessage(peer, Message::SyncReply(reply).into()),
+        );
+    }
+
+    /// P1 and P6: the state is the reference chain's.
+    pub(crate) fn install_state(
+        &mut self,
+        node: NodeIndex,
+        verified: Box<VerifiedState>,
+    ) -> Verdict {
+        let slot = verified.tip.link.slot;
+        self.trace(format_args!("v{node} installs the state of slot {slot}"));
+        let is_genuine = self.chain.get_block(slot).is_some_and(|expected| {
+            let check_state = |commitment| {
+                verified
+                    .state
+                    .check_commitment(expected.block.get_header(), &commitment)
+                    .is_ok()
+            };
+            expected.link == verified.tip.link && expected.get_commitment().is_some_and(check_state)
+        });
+        require!(
+            is_genuine,
+            Agreement,
+            "node {node} installs a false state of slot {slot}"
+        );
+        let delivered = std::mem::replace(&mut self.get_running_process(node).delivered, slot);
+        require!(
+            delivered < slot,
+            Order,
+            "node {node} installs slot {slot} after slot {delivered}"
+        );
+        self.nodes[node].may_lack_blocks = self.scenario.uses_real_storage;
+        let delay_ms = self.draw_disk_delay_ms(node);
+        self.submit_ledger_task(node, delay_ms, LedgerTask::InstallState(verified));
+        Ok(())
+    }
+
+    pub(crate) fn start_restoration(
+        &mut self,
+        node: NodeIndex,
+        restoration: Restoration,
+    ) -> Verdict {
+        let mut delay_ms = self.draw_disk_delay_ms(node);
+        match &restoration {
+            Restoration::Blocks(blocks) => {
+                for link in blocks.iter().map(|finalized| finalized.link) {
+                    require!(
+                        link == self.chain.get_link(link.slot),
+                        Agreement,
+                        "node {node} restores the false {link:?}"
+                    );
+                }
+            }
+            Restoration::KeyLists { slots, updates } => {
+                self.check_key_lists(node, slots, updates)?;
+                let cost_us = cost::get_index_load_us(updates.len() as u64);
+                delay_ms += self.nodes[node]
+                    .processor
+                    .run_background(self.queue.now_ms, cost_us);
+            }
+        }
+        self.schedule_work(node, delay_ms, Work::FinishRestoration(restoration.into()));
+        Ok(())
+    }
+
+    /// P6: `updates` are among those of `slots` in the reference chain, and include every live one.
+    fn check_key_lists(
+        &mut self,
+        node: NodeIndex,
+        slots: &RangeInclusive<Slot>,
+        updates: &[IndexUpdate],
+    ) -> Verdict {
+        let next_slot = self.get_running_process(node).executed.next();
+        let live_from_ms = self.chain.get_start_ms(&self.keyring, next_slot);
+        let flatten_update = |IndexUpdate { key, entry }| {
+            (key, entry.slot, entry.fingerprint, entry.retain_until_ms)
+        };
+        let mut unmatched: FxHashSet<_> = updates.iter().copied().map(flatten_update).collect();
+        let blocks =
+            (slots.start().0..=slots.end().0).filter_map(|slot| self.chain.get_block(Slot(slot)));
+        for update in blocks.flat_map(|block| block.list_index_updates(&self.scenario.parameters)) {
+            require!(
+                unmatched.remove(&flatten_update(update))
+                    || update.entry.retain_until_ms < live_from_ms,
+                ExactlyOnce,
+                "node {node} restores its index without the live {update:?}"
+            );
+        }
+        require!(
+            unmatched.is_empty(),
+            ExactlyOnce,
+            "node {node} restores the false entries {unmatched:?}"
+        );
+        Ok(())
+    }
+
+    pub(crate) fn finish_restoration(&mut self, node: NodeIndex, restoration: &Restoration) {
+        match self
+            .get_ledger_reader(node)
+            .map(|reader| store_restoration(&reader, restoration))
+        {
+            Some(Ok(())) => {}
+            Some(Err(error)) => self.trace(format_args!("v{node} fails to restore: {error}")),
+            None => self.nodes[node].disk.shrink_model_gaps(restoration),
+        }
+        self.push_input(node, Input::Restored(self.list_gaps(node)));
+    }
+}

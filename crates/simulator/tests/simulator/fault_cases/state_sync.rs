@@ -1,0 +1,153 @@
+//! Validators that are more than a deduplication window behind fetch a state (R11, R12).
+
+use delmora_core::Event;
+use delmora_simulator::{
+    Crash, DiskLoss, Fault, LinkEffect, Misbehavior, Scenario, Simulation, Store, Verdict,
+};
+use delmora_storage::{DiskFault, IndexOptions};
+use delmora_types::ValidatorIndex;
+
+use crate::support::{Steps, create_scenario, start_network};
+
+const LAGGARD: ValidatorIndex = ValidatorIndex(0);
+const WINDOW_MS: u64 = 20_000;
+
+fn shorten_windows(mut scenario: Scenario) -> Scenario {
+    scenario.parameters.deduplication_window_ms = Some(WINDOW_MS);
+    scenario.parameters.window = 4;
+    scenario.index_options = IndexOptions::SMALL;
+    scenario
+}
+
+fn wait_until_ready(simulation: &mut Simulation) -> Verdict<u64> {
+    simulation.run_until("the laggard is ready", 20_000, |simulation| {
+        simulation
+            .get_report(LAGGARD)
+            .is_some_and(|report| report.is_ready)
+    })
+}
+
+/// The only peer in the laggard's region lies, and so is asked first. Each wipe draws other lies.
+pub fn restore_from_a_lying_neighbour(scenario: Scenario) -> Verdict {
+    let mut scenario = shorten_windows(scenario);
+    scenario.region_count = 2;
+    scenario.local_budget_bytes = None;
+    scenario.misbehaviors = vec![(ValidatorIndex(2), Misbehavior::FalseHistory)];
+    let mut simulation = start_network(scenario, 8 * WINDOW_MS)?;
+    for _ in 0..8 {
+        simulation.lose_disk(LAGGARD, DiskLoss::Wipe)?;
+        simulation.wait_for_signing(LAGGARD.into(), 20_000)?;
+        simulation.require_full_recovery()?;
+    }
+    assert_eq!(simulation.get_event_count(Event::StateInstalled), 8);
+    assert!(simulation.get_event_count(Event::SyncReplyRejected) >= 3 * 8);
+    Ok(())
+}
+
+#[test]
+fn time_to_recover_does_not_grow_with_the_age_of_the_chain() -> Verdict {
+    for loss in [DiskLoss::Wipe, DiskLoss::Rollback] {
+        let mut durations_ms = Vec::new();
+        for window_count in [3, 24] {
+            let mut simulation = start_network(shorten_windows(create_scenario()), 3_000)?;
+            simulation.create_backup(LAGGARD);
+            simulation.run_for(window_count * WINDOW_MS)?;
+            let highest_signed = simulation.get_highest_signed(LAGGARD);
+            simulation.lose_disk(LAGGARD, loss)?;
+            durations_ms.push(wait_until_ready(&mut simulation)?);
+            simulation.wait_for_signing(LAGGARD.into(), 20_000)?;
+            assert!(simulation.get_report(LAGGARD).unwrap().signing_floor > highest_signed);
+            assert_eq!(simulation.get_event_count(Event::StateInstalled), 1);
+            simulation.require_full_recovery()?;
+        }
+        assert!(
+            2 * durations_ms[1] <= 3 * durations_ms[0],
+            "{durations_ms:?}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn state_sync_survives_a_power_loss_at_any_point() -> Verdict {
+    let mut simulation = start_network(shorten_windows(Scenario::new(1, 4)), 3 * WINDOW_MS)?;
+    for uptime_ms in (100..1_600).step_by(50) {
+        simulation.lose_disk(LAGGARD, DiskLoss::Wipe)?;
+        for _ in 0..3 {
+            simulation.run_for(uptime_ms)?;
+            simulation.run_with_fault(Fault::Crash(LAGGARD.into(), Crash::PowerLoss), 1)?;
+        }
+        wait_until_ready(&mut simulation)?;
+        simulation.require_full_recovery()?;
+    }
+    simulation
+        .wait_for_signing(LAGGARD.into(), 20_000)
+        .map(drop)
+}
+
+#[test]
+fn running_validator_skips_a_long_partition_and_keeps_its_pending_transfers() -> Verdict {
+    let mut simulation = start_network(shorten_windows(create_scenario()), 3_000)?;
+    let partition =
+        simulation.start_fault(Fault::Partition(LAGGARD.into(), LinkEffect::Disconnect))?;
+    simulation.run_for(3 * WINDOW_MS)?;
+    let [applied_meanwhile, only_here] = [(); 2].map(|()| simulation.create_transfer());
+    simulation.submit_transfers(LAGGARD, vec![applied_meanwhile.clone(), only_here.clone()]);
+    simulation.submit_transfers(ValidatorIndex(1), vec![applied_meanwhile]);
+    simulation.run_for(1_500)?;
+    simulation.end_fault(partition)?;
+    simulation.run_until("the pending transfer is applied", 6_000, |simulation| {
+        let tip = simulation.get_block(simulation.get_tip()).unwrap();
+        tip.iter_outcomes()
+            .any(|entry| entry == (only_here.as_ref(), delmora_types::Outcome::Applied))
+    })?;
+    assert_eq!(simulation.get_event_count(Event::StateInstalled), 1);
+    assert_eq!(simulation.get_event_count(Event::StateLost), 0);
+    simulation.require_full_recovery()
+}
+
+#[test]
+fn f_peers_that_stall_or_lie_do_not_prevent_recovery() -> Verdict {
+    for misbehavior in [
+        Misbehavior::SilentHistory,
+        Misbehavior::SlowHistory,
+        Misbehavior::FalseHistory,
+    ] {
+        let mut scenario = shorten_windows(Scenario::new(1, 13));
+        let neighbours = scenario.get_region_validators(0) - LAGGARD.into();
+        scenario.misbehaviors = neighbours
+            .iter()
+            .map(|validator| (validator, misbehavior))
+            .collect();
+        let mut simulation = start_network(scenario, 3 * WINDOW_MS)?;
+        simulation.lose_disk(LAGGARD, DiskLoss::Wipe)?;
+        let elapsed_ms = wait_until_ready(&mut simulation)?;
+        assert!(elapsed_ms < 6_000, "{misbehavior:?}: {elapsed_ms} ms");
+        simulation.require_full_recovery()?;
+    }
+    Ok(())
+}
+
+/// The cold store is down, so the index cannot refill itself from the validator's own blocks.
+#[test]
+fn lost_index_is_restored_from_peers_in_either_protocol_version() -> Verdict {
+    for deduplication_window_ms in [None, Some(3 * WINDOW_MS)] {
+        let mut scenario = shorten_windows(Scenario::new(1, 4));
+        (
+            scenario.parameters.deduplication_window_ms,
+            scenario.slots_per_segment,
+        ) = (deduplication_window_ms, 8);
+        let mut simulation = start_network(scenario, 6 * WINDOW_MS)?;
+        simulation.start_fault(Fault::ColdStoreOutage(LAGGARD.into()))?;
+        let crash = simulation.start_fault(Fault::Crash(LAGGARD.into(), Crash::Kill))?;
+        (0..100).for_each(|_| {
+            simulation.inject_disk_fault(LAGGARD, Store::Index, DiskFault::DeletedFile)
+        });
+        simulation.end_fault(crash)?;
+        simulation.require_progress(simulation.get_all())?;
+        assert!(simulation.get_event_count(Event::HistoryRequested) > 0);
+        assert_eq!(simulation.get_event_count(Event::StateInstalled), 0);
+        simulation.require_full_recovery()?;
+    }
+    Ok(())
+}
