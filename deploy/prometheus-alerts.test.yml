@@ -43,6 +43,28 @@ tests:
       - { series: 'delmora_clock_offset_seconds{instance="clock-offset"}', values: -1x30 }
       - { series: 'delmora_wal_bytes{instance="wal-large"}', values: 3000000000x30 }
       - { series: 'process_resident_memory_bytes{job="delmora",instance="memory-high"}', values: 900000000x30 }
+      - { series: 'delmora_duplicate_key{instance="healthy"}', values: 0x30 }
+      - { series: 'delmora_duplicate_key{instance="duplicate-key"}', values: 1x30 }
+      - { series: 'delmora_fault_margin{instance="healthy"}', values: 33x30 }
+      - { series: 'delmora_fault_margin{instance="no-fault-margin"}', values: 0x30 }
+      - { series: 'delmora_peer_responsive{instance="healthy"}', values: 1x30 }
+      - { series: 'delmora_peer_responsive{instance="peer-not-responding"}', values: 0x30 }
+      - { series: 'delmora_peer_bans_total{instance="healthy"}', values: 0x30 }
+      - { series: 'delmora_peer_bans_total{instance="peer-banned"}', values: 0+1x30 }
+      - { series: 'delmora_peer_duplicate_key{instance="healthy"}', values: 0x30 }
+      - { series: 'delmora_peer_duplicate_key{instance="peer-duplicate-key"}', values: 1x30 }
+      - { series: 'delmora_cold_store_failing{instance="healthy"}', values: 0x30 }
+      - { series: 'delmora_cold_store_failing{instance="cold-store-failing"}', values: 1x30 }
+      - { series: 'delmora_archive_damaged_slots_total{instance="healthy"}', values: 0x30 }
+      - { series: 'delmora_archive_damaged_slots_total{instance="data-damaged"}', values: 0+1x30 }
+      - { series: 'delmora_archive_missing_slots{instance="healthy"}', values: 9000-100x30 }
+      - { series: 'delmora_archive_missing_slots{instance="restore-stalled"}', values: 9x30 }
+      - { series: 'delmora_api_certificate_expiry_timestamp_seconds{instance="healthy"}', values: 9000000x30 }
+      - { series: 'delmora_api_certificate_expiry_timestamp_seconds{instance="certificate-expiring"}', values: 86400x30 }
+      - { series: 'delmora_api_client_certificate_expiry_timestamp_seconds{instance="healthy"}', values: 9000000x30 }
+      - { series: 'delmora_api_client_certificate_expiry_timestamp_seconds{instance="client-certificate-expiring"}', values: 86400x30 }
+      - { series: 'delmora_api_tls_reload_failing{instance="healthy"}', values: 0x30 }
+      - { series: 'delmora_api_tls_reload_failing{instance="tls-reload-failing"}', values: 1x30 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 15m
@@ -60,3 +82,14 @@ tests:
           - { labels: '{alertname="DelmoraClockOffset",instance="clock-offset"}', value: 1 }
           - { labels: '{alertname="DelmoraWalLarge",instance="wal-large"}', value: 1 }
           - { labels: '{alertname="DelmoraMemoryHigh",instance="memory-high"}', value: 1 }
+          - { labels: '{alertname="DelmoraDuplicateKey",instance="duplicate-key"}', value: 1 }
+          - { labels: '{alertname="DelmoraNoFaultMargin",instance="no-fault-margin"}', value: 1 }
+          - { labels: '{alertname="DelmoraPeerNotResponding",instance="peer-not-responding"}', value: 1 }
+          - { labels: '{alertname="DelmoraPeerBanned",instance="peer-banned"}', value: 1 }
+          - { labels: '{alertname="DelmoraPeerDuplicateKey",instance="peer-duplicate-key"}', value: 1 }
+          - { labels: '{alertname="DelmoraColdStoreFailing",instance="cold-store-failing"}', value: 1 }
+          - { labels: '{alertname="DelmoraDataDamaged",instance="data-damaged"}', value: 1 }
+          - { labels: '{alertname="DelmoraRestoreStalled",instance="restore-stalled"}', value: 1 }
+          - { labels: '{alertname="DelmoraCertificateExpiring",instance="certificate-expiring"}', value: 1 }
+          - { labels: '{alertname="DelmoraClientCertificateExpiring",instance="client-certificate-expiring"}', value: 1 }
+          - { labels: '{alertname="DelmoraTlsReloadFailing",instance="tls-reload-failing"}', value: 1 }

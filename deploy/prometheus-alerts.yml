@@ -83,3 +83,65 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Resident memory exceeds 800 MB.
+      - alert: DelmoraDuplicateKey
+        expr: delmora_duplicate_key == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Two processes use this validator's key. Stop one at once.
+      - alert: DelmoraNoFaultMargin
+        expr: delmora_fault_margin == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: One more failed validator halts the chain.
+      - alert: DelmoraPeerNotResponding
+        expr: delmora_peer_responsive == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Validator {{ $labels.peer }} does not respond or cannot sign.
+      - alert: DelmoraPeerBanned
+        expr: increase(delmora_peer_bans_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Validator {{ $labels.peer }} provably misbehaved.
+      - alert: DelmoraPeerDuplicateKey
+        expr: delmora_peer_duplicate_key == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: Two processes use the key of validator {{ $labels.peer }}.
+      - alert: DelmoraColdStoreFailing
+        expr: avg_over_time(delmora_cold_store_failing[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The cold store fails or hangs, so the local disk fills and old blocks are unreadable.
+      - alert: DelmoraDataDamaged
+        expr: increase(delmora_archive_damaged_slots_total[1h]) > 0 or increase(delmora_index_repaired_pages_total[1h]) > 0 or increase(delmora_index_lost_tables_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Stored data was found damaged. It is repaired, but check the device.
+      - alert: DelmoraRestoreStalled
+        expr: delmora_archive_missing_slots > 0 and delta(delmora_archive_missing_slots[5m]) >= 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Missing blocks are not being restored.
+      - alert: DelmoraCertificateExpiring
+        expr: delmora_api_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: critical }
+        annotations:
+          summary: A certificate of api.tls expires within 14 days.
+      - alert: DelmoraClientCertificateExpiring
+        expr: delmora_api_client_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: A connected client's certificate expires within 14 days.
+      - alert: DelmoraTlsReloadFailing
+        expr: delmora_api_tls_reload_failing == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: A file of api.tls is invalid, so a renewal or revocation is not in force.

@@ -28,6 +28,7 @@ impl Backend for HaltedBackend {
 
     fn get_status(&self) -> Status {
         Status {
+            health: None,
             state: ValidatorState::Ready,
             validator: ValidatorIndex(0),
             finalized_slot: BLOCK.link.slot,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use delmora_types::api::Status;
+use delmora_types::api::{Health, Status};
 use delmora_types::{
     Assertion, ChainState, Checkpoint, FinalizedBlock, HistoryAnswer, HistoryQuery, IndexEntry,
     SignatureSet, Slot, SlotSummary, Transfer, TransferKey,
@@ -25,6 +25,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns why the process needs a restart, or `None`.
     fn get_liveness_failure(&self) -> Option<String> {
         None
+    }
+
+    /// Returns the `health` of `GET /v1/status`.
+    fn get_health(&self) -> Health {
+        Health::default()
     }
 
     /// Returns all metrics in the OpenMetrics text format.

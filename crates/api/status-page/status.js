@@ -4,6 +4,10 @@
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const VISIBLE_SLOT_COUNT = 120;
+const RATE_PERIOD_MS = 5000;
+const MAXIMUM_PERIOD_MS = 300_000;
+// The validator keeps the finalization times of this many slots.
+const MAX_FETCHED_SLOT_COUNT = 256;
 const LAG_THRESHOLD_MS = 2000;
 // The view of a commit certificate that follows a coin-view decision (C6).
 const DECISION_VIEW = 0xffffffff;
@@ -12,6 +16,8 @@ const PATH_NAMES = { fast: "fast path", backup: "backup leader", coin: "coin vie
 const getElement = (id) => document.getElementById(id);
 const formatNumber = (value) => Math.round(value).toLocaleString("en");
 const formatLatency = (ms) => (ms === undefined ? "–" : `${formatNumber(ms)} ms`);
+
+class Refusal extends Error {}
 
 function setText(id, text) {
   getElement(id).textContent = text;
@@ -29,7 +35,7 @@ function sendRequest(path) {
 
 async function fetchText(path) {
   const response = await sendRequest(path);
-  if (!response.ok) throw new Error((await response.json()).detail);
+  if (!response.ok) throw new Refusal((await response.json()).detail);
   return response.text();
 }
 
@@ -38,13 +44,20 @@ async function fetchUnreadyReason() {
   return response.ok ? null : (await response.json()).detail;
 }
 
-// Returns the last VISIBLE_SLOT_COUNT summaries, and requests only those after `known`.
-async function fetchSummaries(known, finalizedSlot) {
-  const from = Math.max(1, finalizedSlot - VISIBLE_SLOT_COUNT + 1, (known.at(-1)?.slot ?? 0) + 1);
-  if (from > finalizedSlot) return known;
-  const text = await fetchText(`v1/block-summaries?from=${from}&to=${finalizedSlot}`);
-  const fetched = text.trimEnd().split("\n").map((line) => JSON.parse(line));
-  return [...known, ...fetched].slice(-VISIBLE_SLOT_COUNT);
+// Returns the summaries of the last MAXIMUM_PERIOD_MS, and at least the visible ones. It requests
+// only those after `known`.
+async function fetchSummaries(known, { finalized_slot, health }) {
+  const from = Math.max(finalized_slot - MAX_FETCHED_SLOT_COUNT, known.at(-1)?.slot ?? 0) + 1;
+  if (from > finalized_slot) return known;
+  const text = await fetchText(`v1/block-summaries?from=${from}&to=${finalized_slot}`);
+  const summaries = [...known];
+  for (const line of text.trimEnd().split("\n")) {
+    const [summary, previous] = [JSON.parse(line), summaries.at(-1)];
+    const startMs = previous?.slot === summary.slot - 1 ? previous.next_start_ms : undefined;
+    summaries.push({ ...summary, start_ms: startMs ?? summary.timestamp_ms });
+  }
+  return summaries.filter((summary) =>
+    summary.slot > finalized_slot - VISIBLE_SLOT_COUNT || summary.finalized_at_ms > health.time_ms - MAXIMUM_PERIOD_MS);
 }
 
 function getPath({ view }) {
@@ -53,91 +66,134 @@ function getPath({ view }) {
 }
 
 // Undefined for slots that this process did not finalize recently.
-function getLatencyMs({ finalized_at_ms, timestamp_ms }) {
-  return finalized_at_ms === undefined ? undefined : Math.max(0, finalized_at_ms - timestamp_ms);
+function getLatencyMs({ finalized_at_ms, start_ms }) {
+  return finalized_at_ms === undefined ? undefined : Math.max(0, finalized_at_ms - start_ms);
 }
 
-function renderSlots(summaries) {
-  const latencies = summaries.map(getLatencyMs).filter((ms) => ms !== undefined).sort((a, b) => a - b);
-  const axisMaximumMs = Math.max(1, Math.ceil((latencies.at(-1) ?? 0) / 100)) * 100;
+function sortLatencies(summaries) {
+  return summaries.map(getLatencyMs).filter((ms) => ms !== undefined).sort((a, b) => a - b);
+}
+
+// A slot that is still open counts with its age, so the figures show a halt while it lasts.
+function renderFigures(summaries, { time_ms, stall_ms }, isBehind) {
+  const selectRecent = (periodMs) => summaries.filter((summary) => summary.finalized_at_ms > time_ms - periodMs);
+  const recent = selectRecent(RATE_PERIOD_MS);
+  const appliedCount = recent.reduce((sum, summary) => sum + summary.applied_count, 0);
+  const medianMs = sortLatencies(recent)[Math.floor(recent.length / 2)];
+  const maximumMs = sortLatencies(selectRecent(MAXIMUM_PERIOD_MS)).at(-1);
+  const ongoing = `over ${formatLatency(stall_ms)}`;
+  const figures = {
+    "transfer-rate": formatNumber((1000 * appliedCount) / RATE_PERIOD_MS),
+    "latency-median": medianMs === undefined ? ongoing : formatLatency(medianMs),
+    "latency-maximum": maximumMs >= stall_ms - LAG_THRESHOLD_MS ? formatLatency(maximumMs) : ongoing,
+  };
+  for (const [id, text] of Object.entries(figures)) setText(id, isBehind ? "–" : text);
+}
+
+function renderSlots() {
+  const visible = summaries.slice(-VISIBLE_SLOT_COUNT);
+  const selected = visible.find((summary) => summary.slot === selectedSlot) ?? visible.at(-1);
+  const axisMaximumMs = Math.max(1, Math.ceil((sortLatencies(visible).at(-1) ?? 0) / 100)) * 100;
   const createBar = (summary) => {
-    const [path, latencyMs] = [getPath(summary), getLatencyMs(summary)];
-    const title = `Slot ${summary.slot}: ${PATH_NAMES[path]}, ${formatLatency(latencyMs)}, ` +
-      `${formatNumber(summary.applied_count)} transfers, proposer ${summary.proposer}`;
-    const bar = createElement("li", { className: path, title });
-    bar.style.height = `${(100 * (latencyMs ?? 0)) / axisMaximumMs}%`;
+    const bar = createElement("li", { className: getPath(summary), onclick: () => selectSlot(summary.slot) });
+    bar.classList.toggle("selected", summary === selected);
+    bar.style.height = `${(100 * (getLatencyMs(summary) ?? 0)) / axisMaximumMs}%`;
     return bar;
   };
-  getElement("slots").replaceChildren(...summaries.map(createBar));
+  getElement("slots").replaceChildren(...visible.map(createBar));
   for (const path of Object.keys(PATH_NAMES)) {
-    setText(`${path}-count`, summaries.filter((summary) => getPath(summary) === path).length);
+    setText(`${path}-count`, visible.filter((summary) => getPath(summary) === path).length);
   }
   setText("axis-maximum", formatLatency(axisMaximumMs));
   setText("axis-middle", formatLatency(axisMaximumMs / 2));
-  setText("latency-median", formatLatency(latencies[Math.floor(latencies.length / 2)]));
-  setText("latency-maximum", formatLatency(latencies.at(-1)));
-  if (summaries.length < 2) return;
-  const [first, last] = [summaries[0], summaries.at(-1)];
-  const appliedCount = summaries.slice(1).reduce((sum, summary) => sum + summary.applied_count, 0);
-  const durationMs = last.timestamp_ms - first.timestamp_ms;
-  setText("transfer-rate", durationMs > 0 ? formatNumber((1000 * appliedCount) / durationMs) : "–");
-  setText("first-slot", `Slot ${formatNumber(first.slot)}`);
-  setText("last-slot", `Slot ${formatNumber(last.slot)}`);
+  if (selected === undefined) return;
+  Object.assign(getElement("slot-selector"), { min: visible[0].slot, max: visible.at(-1).slot, value: selected.slot });
+  setText("first-slot", `Slot ${formatNumber(visible[0].slot)}`);
+  setText("last-slot", `Slot ${formatNumber(visible.at(-1).slot)}`);
+  setText("slot-details", `Slot ${formatNumber(selected.slot)}: ${PATH_NAMES[getPath(selected)]}, ` +
+    `${formatLatency(getLatencyMs(selected))}, ${formatNumber(selected.applied_count)} transfers, proposer ${selected.proposer}`);
 }
 
-function renderValidators(genesis, status) {
+// Selecting the newest slot follows the chain again.
+function selectSlot(slot) {
+  selectedSlot = slot === summaries.at(-1)?.slot ? undefined : slot;
+  renderSlots();
+}
+
+function renderValidators(configuration, status) {
+  const { health } = status;
   const peers = new Map(status.peers.map((peer) => [peer.validator, peer]));
   peers.set(status.validator, { finalized_slot: status.finalized_slot, connected: true });
-  const createCell = ({ index }) => {
-    const { finalized_slot = null, connected = false } = peers.get(index) ?? {};
-    const lag = finalized_slot === null ? null : Math.max(0, status.finalized_slot - finalized_slot);
-    const isCurrent = lag !== null && lag * genesis.parameters.slot_interval_ms <= LAG_THRESHOLD_MS;
-    const state = !connected ? "disconnected" : isCurrent ? "current" : "lagging";
-    const properties = {
-      id: `validator-${index}`,
-      className: index === status.validator ? `${state} own` : state,
-      title: `Validator ${index}: ${state}, finalized slot ${finalized_slot ?? "unknown"}`,
-    };
-    return createElement("li", properties, createElement("b", {}, `#${index}`), `lag ${lag ?? "?"}`);
+  const tipSlot = Math.max(status.finalized_slot, health.network_slot);
+  const describeFailure = (index) => {
+    if (health.banned.includes(index)) return "banned";
+    if (health.duplicate_key.includes(index)) return "duplicate";
+    if (!peers.get(index)?.connected) return "offline";
+    return health.unresponsive.includes(index) ? "no votes" : undefined;
   };
-  const regions = Map.groupBy(genesis.validators, (validator) => validator.region);
+  const createCell = ({ index }) => {
+    const [failure, finalizedSlot] = [describeFailure(index), peers.get(index)?.finalized_slot ?? null];
+    const lag = finalizedSlot === null ? null : Math.max(0, tipSlot - finalizedSlot);
+    const isCurrent = lag !== null && lag * configuration.parameters.slot_interval_ms <= LAG_THRESHOLD_MS;
+    const state = failure ? "failed" : isCurrent ? "current" : "lagging";
+    const properties = { id: `validator-${index}`, className: index === status.validator ? `${state} own` : state };
+    return createElement("li", properties, createElement("b", {}, `#${index}`), failure ?? `lag ${lag ?? "?"}`);
+  };
+  const regions = Map.groupBy(configuration.validators, (validator) => validator.region);
   getElement("regions").replaceChildren(...[...regions].map(([region, validators]) => createElement(
     "div", {}, createElement("h3", {}, region), createElement("ul", {}, ...validators.map(createCell)),
   )));
-  const connectedCount = [...peers.values()].filter((peer) => peer.connected).length;
-  setText("connected-count", `${connectedCount} of ${genesis.validators.length}`);
+  const respondingCount = configuration.validators.filter(({ index }) => !describeFailure(index)).length;
+  setText("responding-count", `${respondingCount} of ${configuration.validators.length}`);
 }
 
-function renderIdentity(genesis, status) {
-  const { region } = genesis.validators[status.validator];
+function renderIdentity(configuration, status) {
+  const own = configuration.validators.find(({ index }) => index === status.validator);
   document.title = `Delmora validator ${status.validator}`;
-  setText("title", `${document.title} · ${region}`);
-  setText("network", `Network ${genesis.network_id}`);
+  setText("title", `${document.title} · ${own?.region ?? "not in the validator set"}`);
+  setText("network", `Network ${configuration.network_id}`);
   setText("finalized-slot", formatNumber(status.finalized_slot));
 }
 
-function renderHealth(unreadyReason, isStale) {
-  setText("health", unreadyReason === null ? "Ready" : `Not ready: ${unreadyReason}`);
-  getElement("health").className = unreadyReason === null ? "healthy" : "unhealthy";
-  document.body.classList.toggle("stale", isStale);
+function renderHealth(className, text, warnings) {
+  Object.assign(getElement("health"), { className, textContent: text });
+  getElement("warnings").replaceChildren(...warnings.map((warning) => createElement("li", {}, warning)));
 }
 
-let genesis;
+async function refreshPage() {
+  const [configuration, status] = await Promise.all(
+    ["v1/configuration", "v1/status"].map(async (path) => JSON.parse(await fetchText(path))));
+  const unreadyReason = await fetchUnreadyReason();
+  const { warnings, network_slot } = status.health;
+  const lagMs = (network_slot - status.finalized_slot) * configuration.parameters.slot_interval_ms;
+  const isBehind = status.state !== "ready" || lagMs > LAG_THRESHOLD_MS;
+  // The address may serve another network after a restart.
+  if (networkId !== configuration.network_id) [networkId, summaries] = [configuration.network_id, []];
+  if (!isBehind) summaries = await fetchSummaries(summaries, status).catch(() => summaries);
+  renderIdentity(configuration, status);
+  renderValidators(configuration, status);
+  renderFigures(summaries, status.health, isBehind || (summaries.at(-1)?.slot ?? 0) < status.finalized_slot);
+  renderSlots();
+  if (unreadyReason !== null) renderHealth("unhealthy", `Not ready: ${unreadyReason}`, warnings);
+  else if (isBehind) renderHealth("degraded", `Catching up: ${formatNumber(lagMs / 1000)} s behind the network`, warnings);
+  else if (warnings.length > 0) renderHealth("degraded", "Ready, with warnings", warnings);
+  else renderHealth("healthy", "Ready", warnings);
+  document.body.className = isBehind ? "behind" : "";
+}
+
+let networkId;
 let summaries = [];
+let selectedSlot;
+let lastContact = new Date();
+getElement("slot-selector").addEventListener("input", ({ target }) => selectSlot(target.valueAsNumber));
 for (;;) {
   try {
-    genesis ??= JSON.parse(await fetchText("v1/genesis"));
-    const status = JSON.parse(await fetchText("v1/status"));
-    const unreadyReason = await fetchUnreadyReason();
-    renderIdentity(genesis, status);
-    renderValidators(genesis, status);
-    if (status.state === "ready") summaries = await fetchSummaries(summaries, status.finalized_slot);
-    renderSlots(summaries);
-    renderHealth(unreadyReason, false);
+    await refreshPage();
+    lastContact = new Date();
   } catch (error) {
-    // The address may serve another network after a restart.
-    [genesis, summaries] = [undefined, []];
-    renderHealth(`request failed (${error.message})`, true);
+    const cause = error instanceof Refusal ? `The validator refuses requests (${error.message})` : "No contact with this validator";
+    renderHealth("unhealthy", `${cause} since ${lastContact.toLocaleTimeString()}. The figures are from then.`, []);
+    document.body.className = "stale";
   }
   await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
 }

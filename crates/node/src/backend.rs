@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use delmora_api::{Backend, BackendError};
-use delmora_types::api::{PeerStatus, Status, ValidatorState};
+use delmora_types::api::{Health, PeerStatus, Status, ValidatorState};
 use delmora_types::{
     Assertion, ChainState, Checkpoint, FinalizedBlock, HistoryAnswer, HistoryQuery, IndexEntry,
     SignatureSet, Slot, SlotSummary, Transfer, TransferKey,
@@ -43,6 +43,7 @@ impl Backend for RuntimeBackend {
             connected,
         });
         Status {
+            health: None,
             state: if report.is_ready {
                 ValidatorState::Ready
             } else {
@@ -54,6 +55,10 @@ impl Backend for RuntimeBackend {
             signing_floor: report.signing_floor,
             peers: peers.collect(),
         }
+    }
+
+    fn get_health(&self) -> Health {
+        health::get_health(&self.state)
     }
 
     fn get_unready_reason(&self) -> Option<String> {

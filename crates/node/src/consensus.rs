@@ -213,9 +213,6 @@ impl ConsensusLoop {
             return;
         }
         self.next_snapshot_ms = now.monotonic_ms + SNAPSHOT_INTERVAL_MS;
-        self.state
-            .archive_progress
-            .measure_stall(&self.state.reader);
         let snapshot = CoreSnapshot::new(&self.replica);
         if has_become_ready {
             self.is_ready = true;

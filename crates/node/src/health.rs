@@ -1,5 +1,7 @@
 //! Disk failures and the reasons why `/readyz` and `/livez` fail.
 
+mod warnings;
+
 use std::fmt::Display;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -7,11 +9,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use delmora_core::Report;
-use delmora_storage::LedgerReader;
 use delmora_types::clock::get_unix_time;
 use delmora_types::{Genesis, Slot};
 use parking_lot::Mutex;
 
+pub(crate) use self::warnings::{describe_cold_store_failure, get_health, has_duplicate_key};
+use self::warnings::{format_validators, list_unresponsive};
 use crate::log_throttle::LogThrottle;
 use crate::state::SharedState;
 use crate::watchdog::TaskTimer;
@@ -31,23 +34,6 @@ pub(crate) struct DiskHealth {
     failure: Mutex<Option<String>>,
     is_cancelled: AtomicBool,
     operation_timer: Arc<TaskTimer>,
-}
-
-/// The archive's durable slot, and since when later blocks have waited for its background fsync.
-#[derive(Default)]
-pub(crate) struct ArchiveProgress(Mutex<Option<(Slot, Instant)>>);
-
-impl ArchiveProgress {
-    /// Takes a sample, and returns how long the durable slot has not advanced while blocks wait.
-    pub fn measure_stall(&self, reader: &LedgerReader) -> Duration {
-        let durable_slot = reader.get_durable_slot();
-        let mut waiting = self.0.lock();
-        if waiting.is_none_or(|(slot, _)| slot != durable_slot) {
-            *waiting =
-                (reader.get_last_slot() > durable_slot).then(|| (durable_slot, Instant::now()));
-        }
-        waiting.map_or(Duration::ZERO, |(_, since)| since.elapsed())
-    }
 }
 
 /// The validator began to stop while its disk was failing.
@@ -110,17 +96,26 @@ impl DiskHealth {
     }
 }
 
-/// Returns every reason why the validator is not healthy, or `None`.
-pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
+/// Returns the time since the last block, the start or the genesis time.
+fn get_stall(state: &SharedState) -> Duration {
     let genesis_time = Duration::from_millis(state.genesis.get_parameters().genesis_time_ms);
     let chain_age = get_unix_time().saturating_sub(genesis_time);
-    let stall = state.tip.lock().published_at.elapsed().min(chain_age);
+    state.tip.lock().published_at.elapsed().min(chain_age)
+}
+
+/// Returns every reason why the validator is not healthy, or `None`.
+pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
+    let stall = get_stall(state);
+    let missing_count = state.reader.get_index_statistics().missing_slot_count;
     let report = &state.core.lock().report;
     let reasons = [
         describe_hung_disk(state),
         state
             .get_disk_failure()
             .map(|failure| format!("disk failing: {failure}")),
+        has_duplicate_key(state)
+            .then(|| "duplicate key: more than f peers see two processes with this key".to_owned()),
+        (missing_count > 0).then(|| format!("restoring index: {missing_count} slots are missing")),
         describe_signing_floor(report),
         describe_progress(&state.genesis, report, stall),
     ];
@@ -150,12 +145,14 @@ pub(crate) fn describe_hung_disk(state: &SharedState) -> Option<String> {
             state.archive_health.operation_timer.get_duration(),
         ),
         (
-            "archive",
-            state.archive_progress.measure_stall(&state.reader),
+            "data directory",
+            state.reader.get_status().oldest_disk_operation_age,
         ),
     ];
-    let (store_name, duration) = waits.into_iter().max_by_key(|(_, duration)| *duration)?;
-    (duration > HUNG_DISK_THRESHOLD && state.get_disk_failure().is_none()).then(|| {
+    let (store_name, duration) = waits
+        .into_iter()
+        .find(|(_, duration)| *duration > HUNG_DISK_THRESHOLD)?;
+    state.get_disk_failure().is_none().then(|| {
         let seconds = duration.as_secs();
         format!("disk hung: {store_name}: a read, write or fsync has not returned for {seconds} s")
     })
@@ -200,11 +197,12 @@ fn describe_progress(genesis: &Genesis, report: &Report, stall: Duration) -> Opt
     }
     (stall > HALT_THRESHOLD + Duration::from_millis(parameters.slot_interval_ms)).then(|| {
         format!(
-            "halted: no block after slot {finalized} for {} s; {} of {} validators respond, the quorum is {}",
+            "halted: no block after slot {finalized} for {} s; {} of {} validators respond, the quorum is {}; not responding: {}",
             stall.as_secs(),
             report.peers.iter().filter(|peer| peer.is_responsive).count(),
             genesis.get_validator_count(),
             genesis.get_quorum(),
+format_validators(&list_unresponsive(genesis, report)),
         )
     })
 }

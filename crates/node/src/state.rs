@@ -1,7 +1,7 @@
 //! What the runtime's threads publish for each other, for the API and for the metrics.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use delmora_core::{Event, Footprint, Replica, Report};
@@ -10,7 +10,7 @@ use delmora_types::{ChainLink, Checkpoint, Genesis, Slot, ValidatorIndex};
 use parking_lot::Mutex;
 use strum::IntoEnumIterator;
 
-use crate::health::{ArchiveProgress, DiskHealth};
+use crate::health::DiskHealth;
 use crate::metrics::Metrics;
 use crate::watchdog::Watchdog;
 
@@ -57,9 +57,10 @@ pub(crate) struct SharedState {
     pub checkpoint: Mutex<Option<Checkpoint>>,
     /// Whether the consensus lane is up, by validator index.
     pub connections: Mutex<Vec<bool>>,
+    /// Set once the network has started.
+    pub network: OnceLock<delmora_network::Handle>,
     pub wal_health: Arc<DiskHealth>,
     pub archive_health: DiskHealth,
-    pub archive_progress: ArchiveProgress,
     pub watchdog: Watchdog,
     is_stopping: AtomicBool,
 }
@@ -83,12 +84,12 @@ impl SharedState {
             }),
             checkpoint: Mutex::default(),
             connections: Mutex::new(vec![false; genesis.get_validator_count()]),
+            network: OnceLock::new(),
             wal_health: Arc::new(
                 DiskHealth::new("WAL").with_timer(watchdog.register_thread("wal")),
             ),
             archive_health: DiskHealth::new("archive")
                 .with_timer(watchdog.register_thread("ledger")),
-            archive_progress: ArchiveProgress::default(),
             watchdog,
             is_stopping: AtomicBool::new(false),
             genesis,

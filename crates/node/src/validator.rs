@@ -86,6 +86,7 @@ impl Validator {
         let handler = start_ingress(&mut threads, &setup, &verifier, &state, &inbox)?;
         let network = Network::start(&config.network, &genesis, keys.get_secret_key(), handler)?;
 
+        state.network.get_or_init(|| network.get_handle());
         let backend = Arc::new(RuntimeBackend {
             state: Arc::clone(&state),
             inbox: inbox.clone(),

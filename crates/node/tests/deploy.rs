@@ -102,7 +102,15 @@ async fn alert_rules_and_dashboard_use_exported_metrics() {
                 .ok()
         })
         .await;
-    let exported_names = collect_exported_names(&metrics.expect("a slot is finalized"));
+    let mut exported_names = collect_exported_names(&metrics.expect("a slot is finalized"));
+    // These exist only with TLS. The API's own tests scrape them.
+    exported_names.extend(
+        [
+            "delmora_api_certificate_expiry_timestamp_seconds",
+            "delmora_api_client_certificate_expiry_timestamp_seconds",
+        ]
+        .map(String::from),
+    );
 
     let deploy_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy");
     for file_name in ["prometheus-alerts.yml", "grafana-dashboard.json"] {

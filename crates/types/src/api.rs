@@ -12,7 +12,7 @@ mod verdict;
 pub use request::{LookupRequest, MalformedTransfer, SubmitRequest};
 pub use result::{SubmitResponse, TransferResult, TransferStatus};
 pub use seal_schedule::SealSchedule;
-pub use status::{BlockSummary, PeerStatus, Problem, SlotAtTime, Status, ValidatorState};
+pub use status::{BlockSummary, Health, PeerStatus, Problem, SlotAtTime, Status, ValidatorState};
 pub use stream::BlockStreamItem;
 pub use verdict::{EvidenceVerifier, Verdict};
 

@@ -20,7 +20,7 @@ const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0;
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct StatusParameters {
-    /// `false` leaves `peers` empty, which suits frequent probes. The default is `true`.
+    /// `false` leaves `peers` empty and omits `health`, which suits frequent probes. The default is `true`.
     peers: Option<bool>,
 }
 
@@ -38,6 +38,8 @@ pub(super) async fn get_status(
     let mut status = state.get_status();
     if parameters.peers == Some(false) {
         status.peers.clear();
+    } else {
+        status.health = Some(state.backend.get_health());
     }
     Json(status).into_response()
 }
@@ -102,12 +104,13 @@ pub(super) async fn get_liveness(
     path = "/readyz",
     responses((status = OK, description = "The validator is healthy", content((String = "text/plain")))),
 )]
-pub(super) async fn get_readiness(
-    Shared(state): Shared<Arc<State>>,
-) -> Result<&'static str, ApiError> {
+pub(super) async fn get_readiness(Shared(state): Shared<Arc<State>>) -> Result<String, ApiError> {
     if let Some(reason) = state.backend.get_unready_reason() {
         return Err(ApiError::service_unavailable(reason));
     }
     state.check_ready()?;
-    Ok("ok\n")
+    let warnings = state.backend.get_health().warnings.into_iter();
+    Ok(warnings.fold("ok\n".to_owned(), |body, warning| {
+        format!("{body}warning: {warning}\n")
+    }))
 }

@@ -89,6 +89,7 @@ impl Backend for MemoryBackend {
         let ledger = self.ledger.lock();
         let tip = ledger.blocks.last().map(|block| block.link);
         Status {
+            health: None,
             state: ValidatorState::Ready,
             validator: ValidatorIndex(0),
             finalized_slot: tip.map_or(Slot(0), |link| link.slot),

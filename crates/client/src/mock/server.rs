@@ -193,6 +193,7 @@ impl Validator {
             _ => self.chain.keys.genesis.get_network_id(),
         };
         let status = Status {
+            health: None,
             state: ValidatorState::Ready,
             validator: self.index,
             finalized_slot,

@@ -1,7 +1,8 @@
-//! Prometheus metrics. `docs/operations.md` lists them.
+//! Prometheus metrics. `docs/monitoring.md` has the alerts on them.
 
 mod process;
 mod snapshot;
+mod storage;
 
 use std::sync::Arc;
 use std::time::Duration;

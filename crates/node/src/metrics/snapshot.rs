@@ -12,7 +12,8 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 
 use super::process;
-use crate::health::{describe_hung_disk, get_network_slot, get_unready_reason};
+use super::storage::encode_storage;
+use crate::health::{describe_hung_disk, get_network_slot, get_unready_reason, has_duplicate_key};
 use crate::log_queue::get_dropped_line_count;
 use crate::state::SharedState;
 
@@ -33,6 +34,7 @@ impl Collector for SnapshotCollector {
         self.encode_status(&mut encoder, &snapshot.report)?;
         self.encode_peers(&mut encoder, &snapshot.report)?;
         encode_footprint(&mut encoder, snapshot.footprint)?;
+        encode_storage(&mut encoder, &self.state.reader)?;
         let events = snapshot.event_counts.iter();
         let events = events
             .map(|(event, count)| ([("event", <&str>::from(event))], ConstCounter::new(*count)));
@@ -120,6 +122,21 @@ impl SnapshotCollector {
                 report.is_quorum_reachable.into(),
             ),
             (
+                "delmora_fault_margin",
+                "Responding validators beyond the quorum.",
+                report
+                    .peers
+                    .iter()
+                    .filter(|peer| peer.is_responsive)
+                    .count() as f64
+                    - state.genesis.get_quorum() as f64,
+            ),
+            (
+                "delmora_duplicate_key",
+                "1 while more than f peers see two processes with this key.",
+                has_duplicate_key(state).into(),
+            ),
+            (
                 "delmora_connected_peers",
                 "Peers whose consensus lane is up.",
                 self.network.get_connected_peer_count() as f64,
@@ -140,32 +157,38 @@ impl SnapshotCollector {
             .get_validators()
             .iter()
             .zip(&report.peers);
-        let lags = peers
+        let peers = peers
             .filter(|(info, _)| info.index != self.state.own_index)
             .map(|(info, peer)| {
-                let labels = [
-                    ("peer", info.index.to_string()),
-                    ("region", escape_label(&info.region)),
-                ];
                 (
-                    labels,
-                    ConstGauge::new(report.finalized.0.saturating_sub(peer.finalized.0)),
+                    [
+                        ("peer", info.index.to_string()),
+                        ("region", info.region.clone()),
+                    ],
+                    peer,
                 )
             });
+        let lags = peers.clone().map(|(labels, peer)| {
+            (
+                labels,
+                ConstGauge::new(report.finalized.0.saturating_sub(peer.finalized.0)),
+            )
+        });
         encode_family(
             encoder,
             "delmora_peer_lag_slots",
             "Finalized slot minus the peer's last reported one.",
             lags,
+        )?;
+        let flags =
+            peers.map(|(labels, peer)| (labels, ConstGauge::new(u64::from(peer.is_responsive))));
+        encode_family(
+            encoder,
+            "delmora_peer_responsive",
+            "1 while the peer sends statuses and can sign.",
+            flags,
         )
     }
-}
-
-/// The encoder writes label values as they are.
-fn escape_label(text: &str) -> String {
-    text.replace('\\', "\\\\")
-        .replace('"', "\\\"")
-        .replace('\n', "\\n")
 }
 
 fn encode_footprint(encoder: &mut DescriptorEncoder, footprint: Footprint) -> fmt::Result {
@@ -308,13 +331,16 @@ fn encode_peer_traffic(encoder: &mut DescriptorEncoder, peers: &[PeerCounters]) 
     })
 }
 
-fn encode_gauges(encoder: &mut DescriptorEncoder, gauges: &[(&str, &str, f64)]) -> fmt::Result {
+pub(super) fn encode_gauges(
+    encoder: &mut DescriptorEncoder,
+    gauges: &[(&str, &str, f64)],
+) -> fmt::Result {
     gauges.iter().try_for_each(|(name, help, value)| {
         encode_metric(encoder, name, help, ConstGauge::new(*value))
     })
 }
 
-fn encode_metric(
+pub(super) fn encode_metric(
     encoder: &mut DescriptorEncoder,
     name: &str,
     help: &str,

@@ -30,6 +30,28 @@ pub struct Status {
     /// The other validators.
     #[serde(default)]
     pub peers: Vec<PeerStatus>,
+    /// What an operator must know. Absent with `peers=false`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub health: Option<Health>,
+}
+
+/// One validator's view of its own and the network's condition.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Health {
+    /// This validator's Unix time.
+    pub time_ms: u64,
+    /// The highest slot that `f + 1` validators report as finalized.
+    pub network_slot: Slot,
+    /// The time since this validator last finalized a slot, or since its start.
+    pub stall_ms: u64,
+    /// The validators that are silent or cannot sign, whether or not their link is up.
+    pub unresponsive: Vec<ValidatorIndex>,
+    /// The validators that are disconnected for proven misbehaviour.
+    pub banned: Vec<ValidatorIndex>,
+    /// The validators whose key two processes use.
+    pub duplicate_key: Vec<ValidatorIndex>,
+    /// Conditions that need attention but leave this validator fit to serve.
+    pub warnings: Vec<String>,
 }
 
 /// What a validator knows about a peer.
@@ -66,6 +88,9 @@ pub struct BlockSummary {
     pub transfer_count: usize,
     /// The number of transfers that took effect.
     pub applied_count: usize,
+    /// When the next slot starts. Absent under protocol version 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub next_start_ms: Option<u64>,
     /// This validator's clock when it finalized the slot. Recent slots only.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub finalized_at_ms: Option<u64>,
@@ -88,6 +113,8 @@ impl BlockSummary {
             byte_size: finalized.block.get_byte_size(),
             transfer_count: outcomes.len(),
             applied_count: outcomes.iter().filter(is_applied).count(),
+            next_start_ms: (finalized.execution.as_ref())
+                .map(|execution| execution.summary.next_start_ms),
             finalized_at_ms,
         }
     }

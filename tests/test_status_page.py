@@ -1,0 +1,122 @@
+"""One status page in Chromium, kept open while a devnet (DELMORA_BINARY) fails, halts and recovers."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+CHROMIUM_OPTIONS = [
+    "--disable-quic",
+    "--disable-background-networking",
+    "--disable-component-update",
+]
+
+expect.set_options(timeout=120_000)
+
+
+@pytest.fixture
+def validators(tmp_path):
+    directory = tmp_path / "net"
+    command = [
+        os.environ["DELMORA_BINARY"],
+        "devnet",
+        "--dir",
+        directory,
+        "--validators",
+        "7",
+        "--demo",
+    ]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+        try:
+            while not (directory / "devnet.json").exists():
+                assert process.poll() is None
+                time.sleep(0.1)
+            yield json.loads((directory / "devnet.json").read_text())["validators"]
+        finally:
+            process.terminate()
+
+
+@pytest.fixture
+def page():
+    with sync_playwright() as playwright:
+        executable = shutil.which(os.environ.get("CHROMIUM", "chromium"))
+        yield playwright.chromium.launch(
+            executable_path=executable, args=CHROMIUM_OPTIONS
+        ).new_page()
+
+
+def send_signal(validators, signal_number):
+    for validator in validators:
+        os.kill(validator["pid"], signal_number)
+
+
+def read_number(page, selector):
+    return int(re.search(r"[\d,]+", page.inner_text(selector))[0].replace(",", ""))
+
+
+def test_the_page_follows_a_halt(validators, page):
+    page.goto(validators[0]["api_url"])
+    health, rate = page.locator("#health"), page.locator("#transfer-rate")
+    expect(health).to_have_text("Ready")
+    expect(page.locator("#responding-count")).to_have_text("7 of 7")
+    expect(rate).to_have_text(re.compile("^[1-9]"))
+
+    send_signal(validators[5:], signal.SIGSTOP)
+    expect(health).to_have_text("Ready, with warnings")
+    expect(page.locator("#warnings")).to_contain_text(
+        "one more failure halts the chain"
+    )
+
+    send_signal(validators[4:5], signal.SIGSTOP)
+    expect(health).to_have_text(
+        re.compile("Not ready: halted.*not responding: 4, 5, 6")
+    )
+    expect(page.locator("#regions .failed")).to_have_count(3)
+    expect(page.locator("#responding-count")).to_have_text("4 of 7")
+    expect(rate).to_have_text("0")
+    expect(page.locator("#latency-median")).to_contain_text("over")
+
+    halted_slot = read_number(page, "#finalized-slot")
+    page.keyboard.press("Tab")
+    page.keyboard.press("ArrowLeft")
+    expect(page.locator("#slot-details")).to_contain_text(f"Slot {halted_slot - 1:,}:")
+
+    halt_ms = read_number(page, "#latency-median")
+    send_signal(validators[4:], signal.SIGCONT)
+    expect(health).to_have_text("Ready")
+    assert read_number(page, "#latency-maximum") >= halt_ms - 250
+
+    send_signal(validators[:1], signal.SIGSTOP)
+    expect(health).to_contain_text("No contact with this validator since")
+    send_signal(validators[:1], signal.SIGCONT)
+    expect(health).to_have_text("Ready")
+
+
+def test_a_validator_that_catches_up_shows_its_lag_and_text_stays_text(
+    validators, page
+):
+    def rewrite_response(route):
+        body = route.fetch().json()
+        if "health" in body:
+            body["health"] |= {
+                "network_slot": body["finalized_slot"] + 40,
+                "warnings": ["<b>cold</b>"],
+            }
+        else:
+            body["validators"][0]["region"] = "<i>ap</i>"
+        route.fulfill(json=body)
+
+    page.route(re.compile("/v1/(status|configuration)"), rewrite_response)
+    page.goto(validators[0]["api_url"])
+    expect(page.locator("#health")).to_have_text("Catching up: 10 s behind the network")
+    expect(page.locator("#validator-0")).to_contain_text("lag 40")
+    expect(page.locator("#transfer-rate")).to_have_text("\N{EN DASH}")
+    expect(page.locator("#warnings")).to_have_text("<b>cold</b>")
+    expect(page.locator("#regions h3").first).to_have_text("<i>ap</i>")
+    page.unroute_all(behavior="ignoreErrors")
