@@ -135,7 +135,9 @@ def find_archived_header(data_directory: Path, slot: int) -> Header | None:
         return None
     network_id = bytes.fromhex(json.loads((data_directory / "identity.json").read_text())["network_id"])
     with path.open("rb") as file:
-        table = decode_slot_table(file.read(2 * TABLE_BYTES), xxh3_64_intdigest(network_id + path.name.encode()))
+        table = decode_slot_table(
+            file.read(2 * TABLE_BYTES), xxh3_64_intdigest(network_id + path.name.encode())
+        )
     for entry_slot, *extents in TABLE_ENTRY.iter_unpack(table):
         if int.from_bytes(entry_slot) == slot:
             body, summary = (read_extent(path, Reader(extent)) for extent in extents)
