@@ -6,9 +6,6 @@ use super::gaps::SlotRange;
 use super::{Archive, Files};
 use crate::{Result, StorageError};
 
-/// Old gaps are not listed while this many restored bytes wait for the cold store.
-const MAX_UNEVICTED_RESTORED_BYTES: u64 = 2 << 30;
-
 pub(super) fn encode_state(state: &ChainState) -> Vec<u8> {
     borsh::to_vec(&state.to_snapshot()).expect("sequence lengths fit in u32")
 }
@@ -75,11 +72,11 @@ impl Archive {
     }
 
     /// Returns the gaps that peers should fill, newest first. Those that end before
-    /// `first_required_slot` are omitted while filling them would overrun the local budget.
-    pub fn list_gaps(&self, first_required_slot: Slot) -> Vec<SlotRange> {
+    /// `first_required_slot` are omitted while `max_unevicted_bytes` of restored blocks await eviction.
+    pub fn list_gaps(&self, first_required_slot: Slot, max_unevicted_bytes: u64) -> Vec<SlotRange> {
         let state = self.state.lock();
         let has_space = self.reader.cold_store.is_none()
-            || state.unevicted_restored_bytes < MAX_UNEVICTED_RESTORED_BYTES;
+            || state.unevicted_restored_bytes < max_unevicted_bytes;
         (state.catalog.gaps.get_ranges().iter().rev().copied())
             .filter(|range| has_space || range.last >= first_required_slot)
             .filter(|range| state.adopting_slot != Some(range.first))

@@ -40,6 +40,8 @@ pub struct LedgerOptions {
     /// The bytes of blocks that the scrub reads in each step and tier. By default a step runs
     /// every second.
     pub scrub_step_bytes: u64,
+    /// The restoration of old blocks pauses while this many of their bytes wait for the cold store.
+    pub max_unevicted_bytes: u64,
     /// Applies to a new archive. Simulations lower it, to reach many segments in a short chain.
     pub slots_per_segment: u64,
     /// A smaller group of batches is not worth an fsync of its own, and goes to the WAL.
@@ -54,6 +56,7 @@ impl Default for LedgerOptions {
             sync_interval: Duration::from_millis(500),
             cold_store: None,
             scrub_step_bytes: 2 << 20,
+            max_unevicted_bytes: 2 << 30,
             slots_per_segment: SLOTS_PER_SEGMENT,
             min_staged_bytes: 64 << 10,
             index: IndexOptions::default(),

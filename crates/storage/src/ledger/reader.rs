@@ -56,7 +56,10 @@ impl LedgerReader {
             last: *range.end(),
             last_chain_hash: get_recent_hash(*range.end()),
         });
-        let ranges = self.0.archive.list_gaps(self.0.index.get_flushed_slot());
+        let ranges = self.0.archive.list_gaps(
+            self.0.index.get_flushed_slot(),
+            self.0.options.max_unevicted_bytes,
+        );
         let blocks = ranges.into_iter().map(|range| Gap {
             content: GapContent::Blocks,
             first: range.first,

@@ -164,6 +164,22 @@ fn outage_is_reported_is_no_damage_and_delays_no_local_repair() {
 }
 
 #[test]
+fn restoration_of_old_blocks_waits_for_their_eviction() {
+    let (machine, _, mut ledger) = prepare_ledger(0);
+    CHAIN.install_state(&mut ledger, 400).unwrap();
+    (0..200).for_each(|_| CHAIN.serve_gaps(&ledger.get_reader()).unwrap());
+    assert!((3..8).contains(&count_local_segments(&machine)));
+    machine.repair_ledger(&ledger);
+    assert_eq!(
+        (
+            ledger.get_reader().get_status().missing_slot_count,
+            count_local_segments(&machine)
+        ),
+        (0, 2)
+    );
+}
+
+#[test]
 fn empty_disk_adopts_its_cold_store() {
     let (mut machine, cold_disk, _) = prepare_ledger(800);
     let object = read_file(&cold_disk, &get_object_name(401));

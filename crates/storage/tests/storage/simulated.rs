@@ -172,6 +172,7 @@ impl Machine {
         let options = LedgerOptions {
             slots_per_segment: SLOTS_PER_SEGMENT,
             min_staged_bytes: 0,
+            max_unevicted_bytes: 50_000,
             index: IndexOptions::SMALL,
             ..LedgerOptions::default()
         };
