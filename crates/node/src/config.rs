@@ -19,6 +19,9 @@ pub struct Config {
     pub key_file: PathBuf,
     /// The directory of the WAL, the archive and the transfer index. Created if it is missing.
     pub data_dir: PathBuf,
+    /// How fast the scrub reads archived blocks, locally and again in the cold store. Default: 2 MiB.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scrub_bytes_per_second: Option<NonZeroU64>,
     /// Links to the other validators.
     pub network: delmora_network::Config,
     /// The HTTP API.

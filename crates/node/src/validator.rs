@@ -50,10 +50,14 @@ impl Validator {
         )?;
         let server = Server::bind(&config.api).await?;
 
+        let defaults = LedgerOptions::default();
         let options = LedgerOptions {
             cold_store: config.cold_store.clone(),
             index: config.index.into(),
-            ..LedgerOptions::default()
+            scrub_step_bytes: config
+                .scrub_bytes_per_second
+                .map_or(defaults.scrub_step_bytes, u64::from),
+            ..defaults
         };
         let ledger = Ledger::open(&directory, &genesis, options)?;
         let (inbox, commands) = Inbox::new();
