@@ -65,8 +65,7 @@ def verify_submission(genesis: Genesis, answer: Answer, submitted: SignedTransfe
         is_covered = deadline_ms <= compute_retention_ms(genesis, applied.id.bytes, timestamp_ms)
         is_earlier = timestamp_ms <= deadline_ms
     if applied.is_same_payment(submitted):
-        is_repeat = is_covered or verify_repeat(genesis, answer, submitted) is not None
-        if is_repeat or verify_absence(genesis, answer, submitted.get_claim()):
+        if is_covered or verify_repeat(genesis, answer, submitted) is not None:
             return Result(Status.FINALIZED, SignedTransfer(applied.body, receipt.get_signature()), receipt)
     elif (
         (is_covered and is_earlier)

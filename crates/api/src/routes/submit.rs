@@ -77,9 +77,10 @@ pub(super) async fn submit_transfers(
         admitted_at_ms,
         seal_times_ms: state.backend.get_seal_times_ms(),
     };
-    response.headers_mut().insert(
-        HeaderName::from_static(SealSchedule::HEADER_NAME),
-        HeaderValue::try_from(schedule.to_string()).expect("a schedule is printable ASCII"),
-    );
+    let mut value =
+        HeaderValue::try_from(schedule.to_string()).expect("a schedule is printable ASCII");
+    // This keeps a value that never repeats out of each connection's HPACK table.
+    value.set_sensitive(true);
+    (response.headers_mut()).insert(HeaderName::from_static(SealSchedule::HEADER_NAME), value);
     Ok(response)
 }

@@ -193,11 +193,24 @@ impl Submission<'_> {
             }
             let is_indefinite = result.status == Expired
                 || result.transfer.is_some() && result.verify(transfer, &verifier) == Ok(None);
-            if is_indefinite && find_history_query(&tip, transfer).is_some() {
-                claims.push((index, transfer.into()));
-            } else if is_indefinite {
+            if !is_indefinite {
+                continue;
+            }
+            if find_history_query(&tip, transfer).is_none() {
                 answers[index].set_retryable("no block has skipped this body as a repeat");
                 unproved.push(index);
+            } else if let Some(receipt) = &result.receipt
+                && receipt.precedes_deadline(transfer, verifier.0)
+            {
+                // Peers attest no absence here: alone, it would read as `expired` for a repeat
+                // that was reported `finalized`.
+                let reason = format!(
+                    "its id took effect in slot {}, over a window before its deadline; look the id up",
+                    receipt.header.slot
+                );
+                answers[index] = Answer::new(transfer.get_key(), Indeterminate).with_reason(reason);
+            } else {
+                claims.push((index, transfer.into()));
             }
         }
         let _ = attach_absences(state, caller, answers, &claims).await;

@@ -145,7 +145,14 @@ async fn a_body_that_outlives_its_entry_is_answered_only_after_a_block_has_skipp
         assert_proved(&fixture, &result, &later);
 
         advance_time(&fixture, 5 * WINDOW_MS);
-        assert_eq!(submit_verified(&fixture, &later).await.status, expected);
+        assert_eq!(
+            submit_verified(&fixture, &later).await.status,
+            Indeterminate
+        );
+        assert_eq!(
+            look_up_with_expiry(&fixture, &later).await.slot,
+            Some(Slot(1))
+        );
     }
 }
 
@@ -338,5 +345,8 @@ async fn no_replay_contradicts_an_answer() {
             statuses.insert(status);
         }
     }
-    assert_eq!(statuses, [Pending, Finalized, Conflict, Expired].into());
+    assert_eq!(
+        statuses,
+        [Pending, Finalized, Conflict, Expired, Indeterminate].into()
+    );
 }

@@ -21,10 +21,6 @@ impl LedgerReader {
     fn check_absences(&self, claims: &[AbsenceClaim]) -> Result<bool> {
         // The state is read first, so that the lookup reflects every block before the deadlines.
         let state = self.get_state();
-        let window_ms = state
-            .get_configuration()
-            .get_parameters()
-            .get_deduplication_window_ms();
         let build_query = |claim| state.find_history_query(claim);
         let Some(queries) = claims.iter().map(build_query).collect::<Option<Vec<_>>>() else {
             return Ok(false);
@@ -33,9 +29,7 @@ impl LedgerReader {
             let is_absent = match answer {
                 HistoryAnswer::Absent => true,
                 HistoryAnswer::Applied(entry) if entry.retain_until_ms != IndexEntry::PERMANENT => {
-                    let timestamp_ms = self.read_summary(entry.slot)?.header.timestamp_ms;
-                    let valid_deadlines_ms = Some(timestamp_ms)..=Some(timestamp_ms + window_ms);
-                    !valid_deadlines_ms.contains(&query.deadline_ms)
+                    Some(self.read_summary(entry.slot)?.header.timestamp_ms) > query.deadline_ms
                 }
                 _ => false,
             };

@@ -95,8 +95,7 @@ impl TransferResult {
         if applied.is_same_payment(submitted) {
             let is_definite = applied.get_body() == submitted.get_body()
                 || is_covered
-                || self.verify_repeat(submitted, verifier)?.is_some()
-                || self.verify_absence(submitted, verifier)?;
+                || self.verify_repeat(submitted, verifier)?.is_some();
             return Ok(is_definite.then_some(Verdict::Finalized));
         }
         // A key can take effect again after its retention, so `submitted` may be the earlier or the
