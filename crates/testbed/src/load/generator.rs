@@ -182,6 +182,15 @@ impl LoadGenerator {
             .cloned()
             .map(Bank::retry_late_transfers)
             .collect();
+        let client_statistics = || self.banks.values().map(|bank| bank.client.get_statistics());
+        let count_failovers = || {
+            client_statistics()
+                .map(|statistics| statistics.failover_count)
+                .sum::<u64>()
+        };
+        // Clients that connect while the network starts move to whichever validator is ready first.
+        tokio::time::sleep_until(start.into()).await;
+        let startup_failover_count = count_failovers();
         let mut progress = Progress::default();
         let summary = loop {
             match tokio::time::timeout(RECORD_INTERVAL, &mut summary_receiver).await {
@@ -202,14 +211,11 @@ impl LoadGenerator {
             time_ms: get_unix_time_ms(),
             counters,
         });
-        let client_statistics = || self.banks.values().map(|bank| bank.client.get_statistics());
         recorder.append_record(Record::LoadFinished(GeneratorStatistics {
             scheduling_lag_p99_ms: summary.lag_us.value_at_quantile(0.99) as f64 / 1e3,
             scheduling_lag_max_ms: summary.lag_us.max() as f64 / 1e3,
             late_signature_count: summary.late_signature_count,
-            failover_count: client_statistics()
-                .map(|statistics| statistics.failover_count)
-                .sum(),
+            failover_count: count_failovers() - startup_failover_count,
             resubmitted_transfer_count: client_statistics()
                 .map(|statistics| statistics.resubmitted_transfer_count)
                 .sum(),
