@@ -36,3 +36,8 @@ In Python I first trimmed the decoder and cached the upper part of Merkle paths.
 only from 5.8 to 5.3 s of CPU: the profile was flat, at about 80 function calls per receipt.
 
 The current figures are in `docs/banks.md`.
+
+## Without block downloads
+
+A member's certificate can no longer read blocks, so the Rust client is back at the second option: slots first, then receipts in slot order. It keeps the sample of one key in 250, which spares a new file the
+request for each key.

@@ -29,3 +29,38 @@ and 60,000-byte packets took 720 and 420 ms, and 270 and 280 ms with the buffer 
 
 With that on the API, the client and the peer links, the maximum fell from 4,033 ms to 1,779 and 1,835 ms. The p99 of `full-blocks` fell from 855 to 574 ms, because its first seconds no longer built a backlog.
 The same binary also stopped using huge pages.
+
+## One state machine
+
+With three endpoints, the monitor never left two partitioned validators, because it wanted two witnesses. It waited 6 s at a validator that hears but is not heard, stayed at one that fell 24 s
+behind, and delayed all of a bank's transfers for each retry of one. Its two tasks could be tested only in real time.
+
+`Failover` replaces it. A timeout only starts a search, and the client moves when a standby answers or supplies a chain proof. A proof needs no second witness, and a liar cannot fake one in a halt.
+
+### Faster detection or hedging
+
+- **Probe:** one status request 15 ms after each seal that holds a transfer. An answer shows that the batch has left; silence is known before the next seal elsewhere.
+- **Hedge:** no such probe. A transfer that has waited 600 ms is copied to another region, unless the oldest has waited 2 s.
+
+`simulate bench` with and without `--hedge`: 100 validators, 15,000 transfers a second, before origins suppressed repeats. Three figures are seeds 1, 4 and 6. The simulator has no TCP slow start.
+
+| Case | Probe | Hedge |
+|---|---|---|
+| Healthy: p99 ms; probes in 16 s; repeats | 534; 16,347; 0% | 535; 4,741; 1.8% |
+| us-east freezes: maximum ms | 1,015, 1,087, 1,229 | 1,092, 1,089, 1,290 |
+| Transfers sent again | 3,400 to 4,000 | 47,500 to 52,500 |
+| Its outbound links are cut: maximum ms | 1,801, 1,500, 1,792 | 2,042, 1,564, 1,780 |
+| p99 ms | 1,464, 1,194, 1,442 | 1,080, 1,070, 1,109 |
+| Its inbound links are cut: maximum ms | 1,318, 1,315, 1,364 | 2,442, 2,389, 2,101 |
+| A 10 s halt: backlog cleared ms; repeats | 3,621; 0.1% | 4,707; 13.2% |
+| Coin views only, 31 validators: repeats | 2.3% | 43.7% |
+
+Probing is the default. A hedge cannot start before the healthy p99, which is later than a probe times out, and it adds load exactly when the network is slow. With 16 real validators
+on a saturated machine (load average 37 to 88), one `region-outage` run each had a p99 of 3.4 s with probes and 40 s with hedges.
+
+### What failed
+
+- Resubmitting the open transfers as one request cost a whole slot: 1,056 ms against 805 on the virtual clock. A response waits for its slowest transfer, so the old request boundaries are now kept.
+- A status cannot show that an unheard validator has recovered. Returning with all transfers would repeat the onset, so one transfer tests it first.
+- Rejected on paper: hedging one transfer and moving only on its receipt. It takes two latencies after the timeout, over 2 s.
+- If only one of ten endpoints is connected, finding it takes up to 9 s: the standbys rotate every 2 s, and a long search resembles a halt.

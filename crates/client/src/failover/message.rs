@@ -30,10 +30,10 @@ pub enum FailoverStrategy {
     /// Probes the validator after each seal that holds a transfer, and resends only on evidence.
     #[default]
     Probe,
-    /// Copies every late transfer to another region instead. It saves one status request a slot and
-    /// is faster when a validator answers but is not heard by its peers. It is off because it is
-    /// slower after a freeze, and resends in every slow slot and halt. Use it where one-way link
-    /// failures are more common than crashes (`journal/client-failover.md`).
+    /// Copies every late transfer to another region instead. It saves about 70% of the probes, and
+    /// lowers the p99 by up to a quarter when a validator answers but is not heard by its peers. It is
+    /// off because its copies take up to 44% of the blocks when the network is slow. Use it for a
+    /// small bank whose validators often lose their outbound links (`journal/client-failover.md`).
     Hedge,
 }
 
