@@ -42,7 +42,7 @@ behind, and delayed all of a bank's transfers for each retry of one. Its two tas
 - **Probe:** one status request 15 ms after each seal that holds a transfer. An answer shows that the batch has left; silence is known before the next seal elsewhere.
 - **Hedge:** no such probe. A transfer that has waited 600 ms is copied to another region, unless the oldest has waited 2 s.
 
-`simulate bench` with and without `--hedge`: 100 validators, 15,000 transfers a second, before origins suppressed repeats. Three figures are seeds 1, 4 and 6. The simulator has no TCP slow start.
+In the simulator: 100 validators, 15,000 transfers a second, before origins suppressed repeats. Three figures are seeds 1, 4 and 6. The simulator has no TCP slow start.
 
 | Case | Probe | Hedge |
 |---|---|---|

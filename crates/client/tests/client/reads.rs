@@ -200,3 +200,40 @@ async fn a_search_among_new_transfers_asks_only_for_a_sample() {
     assert_eq!(result, Ok((0..1500).collect()));
     assert!(network.count_looked_up_keys(0) < 20);
 }
+
+#[tokio::test]
+async fn a_lookup_proves_an_expiry_only_with_the_deadline_and_enough_signatures() {
+    let network = MockNetwork::start(4).await;
+    let (unsent, expired) = (
+        create_transfer(&network),
+        sign_body(
+            &network,
+            &TransferBody {
+                expires_at_ms: 1,
+                ..build_body()
+            },
+        ),
+    );
+    let client = start_client_with(&network, |config| config.endpoints.truncate(1));
+    assert_eq!(client.look_up_transfer(&expired).await, Ok(Lookup::Expired));
+    assert_eq!(
+        client.look_up_transfer(expired.as_ref().get_key()).await,
+        Ok(Lookup::Unknown)
+    );
+    for behavior in [
+        Behavior::ShortAbsences,
+        Behavior::FixedStatus(TransferStatus::Expired),
+    ] {
+        network.set_behavior(0, behavior);
+        assert_eq!(
+            start_client(&network).look_up_transfer(&unsent).await,
+            Ok(Lookup::Unknown)
+        );
+    }
+    network.set_behavior(0, Behavior::FixedStatus(TransferStatus::Unknown));
+    (1..4).for_each(|index| {
+        network.set_behavior(index, Behavior::FixedStatus(TransferStatus::Indeterminate))
+    });
+    let lookup = start_client(&network).look_up_transfer(&unsent).await;
+    assert!(matches!(lookup, Ok(Lookup::Indeterminate { .. })));
+}
