@@ -97,3 +97,7 @@ In the first two columns the validator did not carry the whole load, and banks m
 probes a second, so an HTTP request cost about 73 us on the I/O thread, and a transfer 15 us in admission. The profile is flat: 35%
 kernel, which on loopback includes the receiver's TCP, 33% HTTP libraries, 14% Tokio and task groups, and 8% this crate. The floors are
 therefore about 25 us a request for the system calls, and 4 to 6 us a signature. Fewer requests would gain more than cheaper ones.
+
+The task groups at first delayed a follower that shares its client with the banks: its encoding job returned behind the block's 750 responses.
+At 4,000 transfers a second the median block delay was 42 and 46 ms, against 1 and 2 ms for 35d67db. Copying the binary frame on the
+I/O thread made it 4 ms (one run; load averages of 65 to 97).

@@ -69,6 +69,8 @@ pub(crate) async fn encode_block(
         };
         match cached {
             Some(bytes) => (bytes, None),
+            // This is one copy of the block. A job would return behind the block's responses.
+            None if format == Format::Binary => (job(), None),
             None => (caller.run_job(WorkClass::Tip, job).await?, None),
         }
     } else {

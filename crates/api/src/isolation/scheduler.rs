@@ -16,7 +16,7 @@ pub(crate) enum WorkClass {
     SharedSubmit,
     /// Receipts and block encodings of read requests.
     Query,
-    /// The encodings of recent blocks, which all followers of the chain wait for.
+    /// The JSON encodings of recent blocks, which followers of the chain wait for.
     Tip,
     /// Index lookups of read requests.
     Index,
