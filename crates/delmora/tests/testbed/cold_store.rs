@@ -77,6 +77,11 @@ fn empty_disk_syncs_from_cold_stores_and_failing_stores_lose_nothing() {
     for validator in [first, second, third, last] {
         assert!(validator.stop_with(Signal::SIGTERM));
     }
+    assert_fails_with(
+        directory,
+        "verify data/validator-3 --genesis net/genesis.json",
+        "pass the validator's cold store",
+    );
     for index in 0..4 {
         let verify = format!(
             "verify data/validator-{index} --genesis net/genesis.json --replay --cold-store file://{}",
