@@ -158,8 +158,8 @@ def test_corrupted_responses_never_yield_an_invalid_result(devnet, start_proxy):
 def test_large_lookup_keeps_the_order_of_its_ids(devnet):
     transfers = [devnet.sign_transfer() for _ in range(1300)]
     with Client(devnet.genesis, devnet.urls) as client:
-        client.submit_transfers(transfers[600:1200])
-        client.submit_transfers(transfers[:600])
+        for parity in (1, 0):
+            client.submit_transfers(transfers[index] for index in range(1200) if index // 100 % 2 == parity)
         results = client.look_up_transfers(0, [transfer.decode_body().id for transfer in transfers + transfers[:1]])
     assert [result.transfer for result in results] == transfers[:1200] + 100 * [None] + transfers[:1]
     with pytest.raises(ValueError, match="status is UNKNOWN"):

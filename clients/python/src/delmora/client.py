@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from itertools import pairwise
 from typing import Self, TypeVar
 from uuid import UUID
 
@@ -24,6 +25,8 @@ R = TypeVar("R")
 CHUNK_SIZE = 1000
 SUBMISSION_THREAD_COUNT = 16
 LOOKUP_THREAD_COUNT = 4
+# If most ids at this distance share a slot, a lookup needs no sorting.
+SAMPLE_INTERVAL = 100
 POLL_TIMEOUT_MS = 1000
 # Statuses without a proof. Of those that validators state for one transfer, the first listed is the result.
 UNPROVED_STATUSES = (Status.PENDING, Status.INDETERMINATE, Status.UNKNOWN)
@@ -85,7 +88,11 @@ class Client:
         if len(queries) <= CHUNK_SIZE:
             return look_up_chunk(queries)
         # A validator reads a whole block to build a receipt, so each request should cover few slots.
-        slots = map_chunks(partial(self._fetch_slot_hints, path + "receipts=false"), queries, LOOKUP_THREAD_COUNT)
+        fetch_slot_hints = partial(self._fetch_slot_hints, path + "receipts=false")
+        sample = map_chunks(fetch_slot_hints, queries[::SAMPLE_INTERVAL], LOOKUP_THREAD_COUNT)
+        if 2 * sum(slot == next_slot for slot, next_slot in pairwise(sample)) > len(sample):
+            return map_chunks(look_up_chunk, queries, LOOKUP_THREAD_COUNT)
+        slots = map_chunks(fetch_slot_hints, queries, LOOKUP_THREAD_COUNT)
         ordered = [queries[index] for index in sorted(range(len(queries)), key=slots.__getitem__)]
         results = dict(zip(ordered, map_chunks(look_up_chunk, ordered, LOOKUP_THREAD_COUNT), strict=True))
         return [results[query] for query in queries]

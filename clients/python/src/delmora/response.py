@@ -42,31 +42,36 @@ def decode_reason(data: bytes) -> str:
     return "".join(filter(str.isprintable, data[:MAX_REASON_BYTES].decode(errors="replace")))
 
 
-def read_receipt_paths(reader: Reader) -> ReceiptPaths:
-    data, start = reader.data, reader.offset + 8
-    reader.offset = find_paths_end(data, start)
-    return data[start - 8 : start], data[start : reader.offset]
+def read_receipt_paths(data: bytes, offset: int) -> tuple[ReceiptPaths, int]:
+    """Return the value of the present option at `offset`, and its end."""
+    end = find_paths_end(data, offset + 9)
+    return (data[offset + 1 : offset + 9], data[offset + 9 : end]), end
 
 
 def decode_answers(data: bytes, expected_count: int) -> list[Answer]:
     reader, results = Reader(data), []
     count = reader.read_integer(4)
     require(count == expected_count, f"{count} results for {expected_count} transfers")
-    read_byte = reader.read_byte
+    offset = reader.offset
     try:
+        # This loop dominates a large lookup, so it indexes `data` instead of calling `reader` for each field.
         for _ in range(count):
-            # Results are matched by their order, so debtor_member and id are skipped.
-            offset = reader.offset
             status = STATUSES[data[offset]]
+            # Results are matched by their order, so debtor_member and id are skipped.
             offset += 6 if data[offset + 1] else 2
             offset += 17 if data[offset] else 1
-            reader.offset = offset + (9 if data[offset] else 1)
-            slot = int.from_bytes(data[offset + 1 : reader.offset])
-            paths = read_receipt_paths(reader) if read_byte() else None
-            transfer = SignedTransfer.read(Reader(reader.read_prefixed())) if read_byte() else None
-            repeat_paths = read_receipt_paths(reader) if read_byte() else None
-            absence = (reader.read_integer(4), read_path(reader)) if read_byte() else None
-            results.append((status, slot, paths, transfer, repeat_paths, absence, reader.read_prefixed()))
+            start, offset = offset + 1, offset + (9 if data[offset] else 1)
+            slot = int.from_bytes(data[start:offset])
+            paths, offset = read_receipt_paths(data, offset) if data[offset] else (None, offset + 1)
+            reader.offset = offset + 5
+            transfer, offset = (SignedTransfer.read(reader), reader.offset) if data[offset] else (None, offset + 1)
+            repeat_paths, offset = read_receipt_paths(data, offset) if data[offset] else (None, offset + 1)
+            reader.offset = offset + 1
+            absence = (reader.read_integer(4), read_path(reader)) if data[offset] else None
+            start = reader.offset + 4
+            offset = start + int.from_bytes(data[start - 4 : start])
+            results.append((status, slot, paths, transfer, repeat_paths, absence, data[start:offset]))
+        reader.offset = offset
         slot_proofs = {proof[0].encoding[:8]: proof for proof in reader.read_list(read_slot_proof)}
         attestations = reader.read_list(lambda reader: read_signed_statement(reader, 0))
         return [
