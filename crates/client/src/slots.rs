@@ -50,6 +50,16 @@ pub(crate) async fn request_proof(
     if slot == Slot(0) {
         return Ok(Some(slot));
     }
+    let proof = request_chain_proof(pool, endpoint, slot).await?;
+    Ok(proof.map(|(proved_slot, _)| proved_slot))
+}
+
+/// Returns a verified proof of `slot` or a later one, with the slot that it proves.
+async fn request_chain_proof(
+    pool: &Pool,
+    endpoint: EndpointIndex,
+    slot: Slot,
+) -> Result<Option<(Slot, ChainProof)>, RequestError> {
     let path = format!(
         "/v1/checkpoints/{slot}?timeout_ms={}",
         PROOF_POLL_TIMEOUT.as_millis()
@@ -69,13 +79,22 @@ pub(crate) async fn request_proof(
             "expected a proof of slot {slot} or later, found slot {proved_slot}"
         )));
     }
-    Ok(Some(proved_slot))
+    Ok(Some((proved_slot, proof)))
 }
 
 /// Returns the highest slot that one of the first validators to answer claims and proves.
 pub(crate) async fn find_finalized_slot(pool: &Pool) -> Result<Slot, Error> {
     let prove_claim = async |endpoint: EndpointIndex| {
         let slot = pool.connections[endpoint].get_finalized_slot().await?;
+        // The tip's certified header is served at once as an anchor; its checkpoint takes another slot.
+        let anchored_slot =
+            slot.saturating_sub(pool.verifier.get_genesis().get_parameters().window);
+        if anchored_slot > Slot(0)
+            && let Some((_, ChainProof::Anchor { header, .. })) =
+                request_chain_proof(pool, endpoint, anchored_slot).await?
+        {
+            return Ok(header.slot);
+        }
         let proved_slot = request_proof(pool, endpoint, slot).await?;
         proved_slot.ok_or_else(|| {
             RequestError::Transport(format!("no proof of its finalized slot {slot}"))
