@@ -41,3 +41,10 @@ The current figures are in `docs/banks.md`.
 
 A member's certificate can no longer read blocks, so the Rust client is back at the second option: slots first, then receipts in slot order. It keeps the sample of one key in 250, which spares a new file the
 request for each key.
+
+Without downloads, a Python lookup of 200,000 ids rose from 4.3 to 7.8 s of CPU (one run each). It now skips the request for each slot when a sample shows that the ids are already grouped by slot, and
+decodes with fewer calls. Together, for 50,000 ids, old and new alternating at a load average of 67: 2.1, 2.3 and 2.3 s of CPU before, and 1.2, 1.4 and 1.6 s after. The two changes were not timed separately, and the
+unchanged block reader varied by as much between those runs, so the size of the gain is uncertain.
+
+Proving the finalized slot by a checkpoint instead of a block made every command wait for the next slot: `transfer status` of one row took 0.22 to 0.25 s. The tip's header is also the anchor proof of the slot one
+window earlier, which members may read and which exists at once: 0.04 to 0.05 s.
