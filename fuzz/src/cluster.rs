@@ -138,7 +138,7 @@ impl Cluster {
             monotonic_ms: 0,
             wall_ms: GENESIS_TIME_MS,
         };
-        let link = ChainLink::from_genesis(&NETWORK.genesis);
+        let state = ChainState::from_genesis(&NETWORK.genesis);
         let mut config = Config::default();
         if !has_leaders {
             config.max_leader_timeout_ms = 0;
@@ -152,7 +152,7 @@ impl Cluster {
                 nonce: [index as u8; 32],
             };
             let ingress = Ingress::new(&setup, Arc::new(HashVerifier));
-            let (replica, _) = Restorer::new(setup, &[link], None, now).finish(false, |_| true);
+            let (replica, _) = Restorer::new(setup, &state, None, now).finish(false, |_| true);
             Node {
                 ingress,
                 replica,

@@ -1,9 +1,12 @@
-//! The finalized prefix, and the window and slot clock that follow from it (S4, S5).
+//! The finalized prefix, and the window, slot times and leaders that follow from it (S4-S6).
 
 use std::collections::VecDeque;
+use std::mem;
 use std::ops::RangeInclusive;
 
-use delmora_types::{ChainLink, Genesis, Hash, Slot};
+use delmora_types::{
+    ChainLink, ChainState, Configuration, Hash, Header, LeaderSchedule, Slot, ValidatorIndex, View,
+};
 
 /// What the finalized chain fixes for one slot of the window.
 #[derive(Clone, Copy, Debug)]
@@ -12,50 +15,83 @@ pub(crate) struct Schedule {
     pub anchor: Hash,
 }
 
+impl From<&ChainLink> for Schedule {
+    /// Returns the schedule of the slot one window after `link`.
+    fn from(link: &ChainLink) -> Self {
+        Self {
+            start_ms: link.window_start_ms,
+            anchor: link.chain_hash,
+        }
+    }
+}
+
 pub(crate) struct Chain {
     tip: ChainLink,
     /// One entry per slot of the window, from `tip.slot + 1`.
     schedules: VecDeque<Schedule>,
+    leaders: LeaderSchedule,
+    /// The headers of the delivered slots above `tip`.
+    unexecuted_headers: VecDeque<Header>,
     /// The highest slot handed to the ledger, which is at or above `tip.slot`.
     pub delivered: Slot,
 }
 
 impl Chain {
-    /// `links` are the last `window` links of the chain, or all of them if it is shorter.
-    pub fn new(genesis: &Genesis, links: &[ChainLink]) -> Self {
-        let parameters = genesis.get_parameters();
-        let build_schedule = |index| Schedule {
+    pub fn new(state: &ChainState) -> Self {
+        let (configuration, tip) = (state.get_configuration(), state.get_link());
+        let parameters = configuration.get_parameters();
+        let initial = (tip.slot.0..parameters.window).map(|index| Schedule {
             start_ms: parameters.genesis_time_ms + index * parameters.slot_interval_ms,
-            anchor: genesis.get_network_id(),
-        };
-        let mut chain = Self {
-            tip: ChainLink::from_genesis(genesis),
-            schedules: (0..parameters.window).map(build_schedule).collect(),
-            delivered: Slot(0),
-        };
-        let links: Vec<_> = links.iter().filter(|link| link.slot > Slot(0)).collect();
-        if let Some(first) = links.first() {
-            let is_complete = first.slot == Slot(1) || links.len() as u64 >= parameters.window;
-            assert!(is_complete, "{} links do not cover the window", links.len());
-            chain.tip.slot = first.slot.saturating_sub(1);
+            anchor: configuration.get_network_id(),
+        });
+        let links = state.get_links().iter().filter(|link| link.slot > Slot(0));
+        Self {
+            tip,
+            schedules: initial.chain(links.map(Schedule::from)).collect(),
+            leaders: state.get_leaders().clone(),
+            unexecuted_headers: VecDeque::new(),
+            delivered: tip.slot,
         }
-        links.into_iter().for_each(|link| chain.append(*link));
-        chain.delivered = chain.tip.slot;
-        chain
     }
 
-    pub fn append(&mut self, link: ChainLink) {
-        assert_eq!(
-            link.slot,
-            self.tip.slot.next(),
-            "chain links must be consecutive"
-        );
+    /// R11: continues from `state`, and keeps the deliveries above it.
+    pub fn skip_to(&mut self, state: &ChainState) {
+        self.unexecuted_headers
+            .retain(|header| header.slot > state.get_link().slot);
+        *self = Self {
+            delivered: self.delivered,
+            unexecuted_headers: mem::take(&mut self.unexecuted_headers),
+            ..Self::new(state)
+        };
+    }
+
+    /// Records that the ledger is handed the block with `header`.
+    pub fn record_delivery(&mut self, header: Header) {
+        self.delivered = header.slot;
+        self.unexecuted_headers.push_back(header);
+    }
+
+    pub fn append(&mut self, configuration: &Configuration, link: ChainLink) {
+        let header = self
+            .unexecuted_headers
+            .pop_front()
+            .filter(|header| header.slot == link.slot)
+            .expect("slots are executed in the order of their delivery");
+        let schedule = self.schedules.pop_front().expect("the window is not empty");
+        self.leaders
+            .append_block(configuration, &header, schedule.start_ms);
+        self.schedules.push_back((&link).into());
         self.tip = link;
-        self.schedules.pop_front();
-        self.schedules.push_back(Schedule {
-            start_ms: link.window_start_ms,
-            anchor: link.chain_hash,
-        });
+    }
+
+    /// Returns the leaders of `slot` in view order (S6), or none outside the window.
+    pub fn get_leaders(&self, slot: Slot) -> &[ValidatorIndex] {
+        self.leaders.get_leaders(slot)
+    }
+
+    /// Returns `None` for a coin view, and outside the window.
+    pub fn get_leader(&self, slot: Slot, view: View) -> Option<ValidatorIndex> {
+        self.get_leaders(slot).get(view.0 as usize).copied()
     }
 
     pub fn get_tip(&self) -> &ChainLink {

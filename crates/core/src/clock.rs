@@ -1,22 +1,19 @@
-//! The calibrated clock (S7): the monotonic clock plus the median offset of all wall clocks.
+//! The calibrated clock (S7): the monotonic clock plus the median offset of all local clocks.
 
 use std::mem;
 
 use delmora_types::{Genesis, ValidatorIndex};
 
+use crate::local_clock::get_wall_offset_ms;
 use crate::{Now, timing};
 
 pub(crate) struct CalibratedClock {
-    /// Each peer's wall clock minus the own monotonic clock, and when that was measured.
+    /// Each peer's local clock minus the own monotonic clock, and when that was measured.
     samples: Vec<Option<(i64, u64)>>,
     min_sample_count: usize,
     offset_ms: i64,
     /// `offset_ms` has come from a median at least once.
     is_calibrated: bool,
-}
-
-fn get_wall_offset_ms(wall_ms: u64, monotonic_ms: u64) -> i64 {
-    wall_ms.min(i64::MAX as u64 / 2) as i64 - monotonic_ms as i64
 }
 
 impl CalibratedClock {
@@ -38,7 +35,7 @@ impl CalibratedClock {
         self.is_calibrated
     }
 
-    /// Records that the wall clock of `peer` was `wall_ms` at the own `monotonic_ms`.
+    /// Records that the local clock of `peer` was `wall_ms` at the own `monotonic_ms`.
     pub fn record_sample(&mut self, peer: ValidatorIndex, wall_ms: u64, monotonic_ms: u64) {
         self.samples[peer.to_usize()] =
             Some((get_wall_offset_ms(wall_ms, monotonic_ms), monotonic_ms));

@@ -1,8 +1,8 @@
-//! Roles that follow from genesis alone: leaders, coin winners and regional rotations.
+//! Roles that follow from genesis alone: coin winners and regional rotations.
 
 use std::sync::Arc;
 
-use delmora_types::{Coin, Genesis, Hash, Slot, ValidatorIndex, View};
+use delmora_types::{Coin, Genesis, Hash, ValidatorIndex, View};
 
 /// The validator set, arranged by region.
 #[derive(Clone, Debug)]
@@ -11,30 +11,21 @@ pub struct Committee {
     regions: Vec<Vec<ValidatorIndex>>,
     /// For each validator, its region and its index in that region.
     locations: Vec<(usize, usize)>,
-    leader_order: Vec<ValidatorIndex>,
 }
 
 impl Committee {
     pub fn new(genesis: Arc<Genesis>) -> Self {
-        let mut names: Vec<&str> = Vec::new();
-        let mut regions: Vec<Vec<ValidatorIndex>> = Vec::new();
-        let mut locations = Vec::new();
-        for validator in genesis.get_validators() {
-            let region = names.iter().position(|name| *name == validator.region);
-            let region = region.unwrap_or_else(|| {
-                names.push(&validator.region);
-                regions.push(Vec::new());
-                regions.len() - 1
-            });
-            locations.push((region, regions[region].len()));
-            regions[region].push(validator.index);
+        let regions = genesis.list_regions();
+        let mut locations = vec![(0, 0); genesis.get_validator_count()];
+        for (region, members) in regions.iter().enumerate() {
+            for (index, validator) in members.iter().enumerate() {
+                locations[validator.to_usize()] = (region, index);
+            }
         }
-        let leader_order = interleave_regions(&regions);
         Self {
             genesis,
             regions,
             locations,
-            leader_order,
         }
     }
 
@@ -54,26 +45,13 @@ impl Committee {
         view.0 <= self.genesis.get_parameters().backup_views
     }
 
-    /// Returns the leader of a leader view (S6), or `None` for a coin view.
-    pub fn get_leader(&self, slot: Slot, view: View) -> Option<ValidatorIndex> {
-        let count = self.leader_order.len() as u64;
-        let index = (slot.0 % count + u64::from(view.0)) % count;
-        self.is_leader_view(view)
-            .then(|| self.leader_order[index as usize])
-    }
-
-    /// Returns the leaders of `slot`, in view order.
-    pub fn iter_leaders(&self, slot: Slot) -> impl Iterator<Item = ValidatorIndex> + '_ {
-        (0..).map_while(move |view| self.get_leader(slot, View(view)))
-    }
-
     /// Returns the proposer that `coin` elects (C3). The modulo bias is below 2^-112.
     pub fn elect_winner(&self, coin: &Coin) -> ValidatorIndex {
         let Hash(digest) = Hash::compute(&[b"delmora/v1/winner", &coin.0]);
         let value = digest[..16]
             .iter()
             .fold(0, |value, byte| value << 8 | u128::from(*byte));
-        ValidatorIndex((value % self.leader_order.len() as u128) as u16)
+        ValidatorIndex((value % self.genesis.get_validator_count() as u128) as u16)
     }
 
     /// Returns the coin views from the first through `view`.
@@ -95,17 +73,4 @@ impl Committee {
     pub fn get_region_members(&self, validator: ValidatorIndex) -> &[ValidatorIndex] {
         &self.regions[self.get_location(validator).0]
     }
-}
-
-/// S6: spreads each region's validators evenly over the rotation. Regions of equal size alternate.
-fn interleave_regions(regions: &[Vec<ValidatorIndex>]) -> Vec<ValidatorIndex> {
-    let mut order = Vec::new();
-    for (region, members) in regions.iter().enumerate() {
-        for (index, validator) in members.iter().enumerate() {
-            let phase = (index * regions.len() + region) as u64 * (1 << 32) / members.len() as u64;
-            order.push((phase, *validator));
-        }
-    }
-    order.sort_unstable();
-    order.into_iter().map(|(_, validator)| validator).collect()
 }

@@ -3,11 +3,12 @@
 
 use std::sync::Arc;
 
-use delmora_types::{Genesis, Hash, Parameters, Signer, Slot, ValidatorIndex};
+use delmora_types::{CertifiedBlock, Genesis, Hash, Parameters, Signer, Slot, ValidatorIndex};
 
-use crate::agreement::{ChainQuality, ViewDurations};
+use crate::agreement::{ChainQuality, Suspects, ViewDurations};
 use crate::chain::Chain;
 use crate::job::Task;
+use crate::local_clock::LocalClock;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::timing::Timing;
@@ -24,10 +25,14 @@ pub(crate) struct Context {
     pub signer: Arc<dyn Signer>,
     pub config: Config,
     pub now: Now,
+    local_clock: LocalClock,
     pub chain: Chain,
     pub peers: Peers,
     pub view_durations: ViewDurations,
     pub chain_quality: ChainQuality,
+    pub suspects: Suspects,
+    /// The last slot that was certified late, perhaps because collectors withheld certificates (D5).
+    pub last_late_slot: Option<Slot>,
     /// This validator signs only above this slot (R6). `None` until its rejoin ends.
     pub signs_above: Option<Slot>,
 }
@@ -43,16 +48,69 @@ impl Context {
             committee,
             signer: setup.signer,
             config: setup.config,
+            local_clock: LocalClock::new(now),
             now,
             chain,
             view_durations: ViewDurations::default(),
             chain_quality: ChainQuality::default(),
+            suspects: Suspects::default(),
+            last_late_slot: None,
             signs_above: None,
         }
     }
 
+    /// Records that the ledger is handed the next block of the chain.
+    pub fn record_delivery(&mut self, certified: &CertifiedBlock) {
+        let header = certified.block.get_header();
+        let delay_ms = self.get_slot_age_ms(header.slot).unwrap_or(u64::MAX);
+        self.suspects.record_block(
+            certified,
+            self.chain.get_leaders(header.slot),
+            delay_ms,
+            self.genesis.get_max_faults(),
+        );
+        self.chain_quality
+            .record_block(&self.genesis, header.proposer);
+        self.chain.record_delivery(*header);
+    }
+
+    /// Returns the time since `slot` started, or `None` outside the window.
+    pub fn get_slot_age_ms(&self, slot: Slot) -> Option<u64> {
+        Some(
+            self.get_clock_ms()
+                .saturating_sub(self.chain.get_schedule(slot)?.start_ms),
+        )
+    }
+
     pub fn get_parameters(&self) -> &Parameters {
         self.genesis.get_parameters()
+    }
+
+    pub fn set_time(&mut self, now: Now) {
+        assert!(
+            now.monotonic_ms >= self.now.monotonic_ms,
+            "the monotonic clock went back"
+        );
+        self.now = now;
+        self.peers.set_time(now.monotonic_ms);
+        self.local_clock.observe_wall_clock(now);
+        let finalized = self.chain.get_finalized();
+        if let Some(next) = self
+            .chain
+            .get_schedule(finalized.next())
+            .filter(|_| finalized > Slot(0))
+        {
+            self.local_clock
+                .raise_floor(next.start_ms - self.get_parameters().slot_interval_ms, now);
+        }
+    }
+
+    /// Returns the time with the local clock (S8) in place of the wall clock.
+    pub fn get_local_now(&self) -> Now {
+        Now {
+            wall_ms: self.local_clock.get_time_ms(self.now),
+            ..self.now
+        }
     }
 
     /// Returns the calibrated clock (S7).
@@ -123,6 +181,12 @@ impl Context {
             .min(window)
     }
 
+    /// Returns the first responsive leader of `slot`.
+    pub fn select_responsive_leader(&self, slot: Slot) -> Option<ValidatorIndex> {
+        let mut leaders = self.chain.get_leaders(slot).iter().copied();
+        leaders.find(|leader| self.peers.is_responsive(*leader))
+    }
+
     pub fn get_all_validators(&self) -> Vec<ValidatorIndex> {
         self.committee.iter_validators().collect()
     }
@@ -152,8 +216,8 @@ impl Context {
 
     /// Observes the time since `slot` started.
     pub fn observe_slot_stage(&self, outbox: &mut Outbox, stage: Stage, slot: Slot) {
-        if let Some(schedule) = self.chain.get_schedule(slot) {
-            outbox.observe_stage(stage, self.get_clock_ms().saturating_sub(schedule.start_ms));
+        if let Some(age_ms) = self.get_slot_age_ms(slot) {
+            outbox.observe_stage(stage, age_ms);
         }
     }
 }

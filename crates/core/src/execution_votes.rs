@@ -218,7 +218,7 @@ impl SlotState {
         self.votes.clear();
         if Router::is_collector(context, slot) {
             let message = Message::ExecutionCertificate(certificate.clone());
-            outbox.send_message(context.get_region_peers(), message);
+            outbox.send_message(Router::get_certificate_recipients(context, slot), message);
         }
         outbox.emit_action(Action::PublishExecutionCertificate(certificate));
     }

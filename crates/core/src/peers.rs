@@ -8,10 +8,9 @@ use delmora_types::{Slot, ValidatorIndex};
 
 use crate::clock::CalibratedClock;
 use crate::message::{Echo, Status};
+use crate::order_statistics::select_nth_highest;
 use crate::timing::{self, Delays};
 use crate::{Committee, Now, PeerReport};
-
-const QUEUEING_SAMPLE_COUNT: usize = 7;
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -25,6 +24,12 @@ struct Peer {
     samples_ms: [Option<u64>; 3],
     /// Echoes of statuses sent before this time waited in a queue and are ignored.
     probed_ms: u64,
+    /// The round trip without queueing: the lowest sample, which rises slowly to follow a longer route.
+    base_round_trip_ms: Option<u64>,
+    /// The latest sample's excess over that.
+    queueing_delay_ms: u64,
+    /// It counts in [`Peers::responsive_count`].
+    was_responsive: bool,
 }
 
 impl Peer {
@@ -46,8 +51,6 @@ pub(crate) struct Peers {
     responsive_count: usize,
     quorum_reachable_since_ms: Option<u64>,
     honest_finalized: Slot,
-    /// The latest round trips within the own region, newest first.
-    regional_samples_ms: [u64; QUEUEING_SAMPLE_COUNT],
 }
 
 impl Peers {
@@ -64,7 +67,6 @@ impl Peers {
             responsive_count: 1,
             quorum_reachable_since_ms: None,
             honest_finalized: Slot(0),
-            regional_samples_ms: [0; QUEUEING_SAMPLE_COUNT],
         }
     }
 
@@ -110,13 +112,11 @@ impl Peers {
         let Some(sample_ms) = elapsed_ms.filter(|_| echo.monotonic_ms >= peer.probed_ms) else {
             return false;
         };
-        if is_regional {
-            self.regional_samples_ms.rotate_right(1);
-            self.regional_samples_ms[0] = sample_ms.min(timing::MAX_QUEUEING_DELAY_MS);
-            let mut samples_ms = self.regional_samples_ms;
-            self.delays.queueing_delay_ms =
-                *samples_ms.select_nth_unstable(QUEUEING_SAMPLE_COUNT / 2).1;
-        }
+        let base_ms = peer.base_round_trip_ms.map_or(sample_ms, |base_ms| {
+            sample_ms.min(base_ms + timing::BASE_ROUND_TRIP_STEP_MS)
+        });
+        peer.base_round_trip_ms = Some(base_ms);
+        peer.queueing_delay_ms = sample_ms - if is_regional { 0 } else { base_ms };
         peer.samples_ms.rotate_right(1);
         peer.samples_ms[0] = Some(sample_ms.min(timing::MAX_ROUND_TRIP_MS));
         let estimate_ms = peer.get_round_trip_ms().unwrap_or(sample_ms);
@@ -140,10 +140,13 @@ impl Peers {
         let genesis = self.committee.get_genesis();
         let (max_faults, quorum) = (genesis.get_max_faults(), genesis.get_quorum());
 
+        for peer in self.committee.iter_validators() {
+            self.peers[peer.to_usize()].was_responsive = self.is_responsive(peer);
+        }
         let responsive = self
             .committee
             .iter_validators()
-            .filter(|peer| self.is_responsive(*peer));
+            .filter(|peer| self.peers[peer.to_usize()].was_responsive);
         let mut round_trips_ms: Vec<_> = responsive
             .map(|peer| self.get_round_trip_ms(peer))
             .collect();
@@ -157,12 +160,12 @@ impl Peers {
         }
 
         let statuses = self.peers.iter().filter_map(|peer| peer.status);
-        let mut finalized: Vec<_> = statuses.map(|(status, _)| status.finalized).collect();
-        if let Some(index) = finalized.len().checked_sub(max_faults + 1) {
-            self.honest_finalized = self
-                .honest_finalized
-                .max(*finalized.select_nth_unstable(index).1);
-        }
+        let finalized =
+            select_nth_highest(statuses.map(|(status, _)| status.finalized), max_faults);
+        self.honest_finalized = self.honest_finalized.max(finalized);
+        let delays_ms = self.peers.iter().map(|peer| peer.queueing_delay_ms);
+        self.delays.queueing_delay_ms =
+            select_nth_highest(delays_ms, self.peers.len() / 2).min(timing::MAX_QUEUEING_DELAY_MS);
 
         self.clock
             .calibrate_offset(now, self.get_status_period_ms())
@@ -294,14 +297,14 @@ impl Peers {
         })
     }
 
-    /// Returns how many validators a quorum can do without: `f`, less those that are down.
-    pub fn get_spare_count(&self) -> usize {
-        let genesis = self.committee.get_genesis();
-        if self.is_stable() {
-            self.responsive_count - genesis.get_quorum()
-        } else {
-            genesis.get_max_faults()
+    /// Returns whether a quorum remains without `excluded` and the validators that are known to be down.
+    pub fn has_quorum_without(&self, excluded: impl Iterator<Item = ValidatorIndex>) -> bool {
+        let quorum = self.committee.get_genesis().get_quorum();
+        if !self.is_stable() {
+            return self.peers.len() >= quorum + excluded.count();
         }
+        let was_responsive = |peer: &ValidatorIndex| self.peers[peer.to_usize()].was_responsive;
+        self.responsive_count >= quorum + excluded.filter(was_responsive).count()
     }
 
     fn is_stable(&self) -> bool {
@@ -313,13 +316,6 @@ impl Peers {
     /// nor just after a heal or a pause, when the statuses of live peers are still arriving.
     fn get_stable_from_ms(&self) -> Option<u64> {
         Some(self.quorum_reachable_since_ms? + timing::SILENCE_SLACK_MS)
-    }
-
-    /// Returns the first responsive leader of `slot`.
-    pub fn select_responsive_leader(&self, slot: Slot) -> Option<ValidatorIndex> {
-        self.committee
-            .iter_leaders(slot)
-            .find(|leader| self.is_responsive(*leader))
     }
 
     /// Orders recipients farthest first. Writes are serial, so this hides their cost in the shorter

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::message::VoteKind;
 use crate::outbox::Outbox;
 use crate::timers::{SlotTimer, Timer};
-use crate::{Event, Message, VoteRouting};
+use crate::{Event, Message, VoteRouting, timing};
 
 /// Identifies an own message within its slot: its view, its type and, for votes, its kind.
 type MessageKey = (View, &'static str, Option<VoteKind>);
@@ -69,6 +69,20 @@ impl Router {
             && iter_collectors(context, members, slot).any(|peer| peer == context.own_index)
     }
 
+    /// Returns the peers to which a collector passes certificates. If both collectors of a region are
+    /// faulty, every round waits for an escalation, so after a late slot collectors serve all regions.
+    pub fn get_certificate_recipients(context: &Context, slot: Slot) -> Vec<ValidatorIndex> {
+        if context
+            .last_late_slot
+            .is_none_or(|late_slot| late_slot + timing::CERTIFICATE_BROADCAST_SLOTS < slot)
+        {
+            return context.get_region_peers();
+        }
+        let (mut recipients, regional) = (context.get_all_peers(), context.get_region_peers());
+        recipients.sort_by_cached_key(|peer| !regional.contains(peer));
+        recipients
+    }
+
     pub fn route_emission(
         &mut self,
         context: &Context,
@@ -93,7 +107,7 @@ impl Router {
                 Self::schedule_escalation(context, outbox, slot);
             }
             Emission::Aggregated(message) if Self::is_collector(context, slot) => {
-                outbox.send_message(context.get_region_peers(), message);
+                outbox.send_message(Self::get_certificate_recipients(context, slot), message);
             }
             Emission::Aggregated(_) => {}
             Emission::EscalationNeeded => Self::schedule_escalation(context, outbox, slot),

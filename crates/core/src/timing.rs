@@ -5,7 +5,7 @@ use delmora_types::View;
 
 use crate::message::Item;
 
-// Clocks and timestamps (S3, S7).
+// Clocks and timestamps (S3, S7, S8).
 
 /// A block stamped further ahead of the clock than this is not prepared yet.
 pub(crate) const MAX_TIMESTAMP_LEAD_MS: u64 = 2_000;
@@ -20,6 +20,15 @@ pub(crate) const MAX_MEDIAN_CORRECTION_MS: u64 = 1_000;
 /// different times would add up to more than `f` wrong samples.
 pub(crate) const CLOCK_SAMPLE_PERIODS: u64 = 2;
 
+/// A forward step of the wall clock is ignored for this long (S8), since a block's timestamp cannot
+/// be taken back.
+pub(crate) const CLOCK_STEP_HOLD_MS: u64 = 300_000;
+/// The local clock is at most this far behind a finalized timestamp. It exceeds a timestamp's lead,
+/// so that a proposer cannot move it.
+pub(crate) const CLOCK_FLOOR_MARGIN_MS: u64 = MAX_TIMESTAMP_LEAD_MS + MAX_MEDIAN_CORRECTION_MS;
+/// While the chain holds the local clock ahead of the wall clock, it loses one part in this many.
+pub(crate) const CLOCK_SLEW_DIVISOR: u64 = 16;
+
 // Statuses and failure detection (L4, R4, D6).
 
 /// A validator receives one periodic status per this interval, whatever the network's size.
@@ -32,6 +41,8 @@ pub(crate) const DEFAULT_ROUND_TRIP_MS: u64 = 100;
 pub(crate) const MAX_ROUND_TRIP_MS: u64 = 10_000;
 /// Allowance for jitter before a round trip sample is an outlier.
 const ROUND_TRIP_JITTER_MS: u64 = 30;
+/// A peer's round trip without queueing rises by at most this much with each sample.
+pub(crate) const BASE_ROUND_TRIP_STEP_MS: u64 = 1;
 pub(crate) const MAX_QUEUEING_DELAY_MS: u64 = 250;
 /// A slot's leaders send every peer a status this long before the slot starts.
 pub(crate) const BEACON_LEAD_MS: u64 = 900;
@@ -55,13 +66,18 @@ pub(crate) fn get_attestation_pause_ms(duration_ms: u64) -> u64 {
 
 /// Allowance for a leader's verification and fsync.
 const PROPOSAL_SLACK_MS: u64 = 150;
-/// Allowance for the voters' verification and fsyncs.
-const COMMIT_SLACK_MS: u64 = 200;
-/// Each backup view waits this much longer, since its leader may enter it later than its voters.
-const VIEW_INCREMENT_MS: u64 = 100;
+/// Allowance for the voters' verification and fsync in each round.
+const ROUND_SLACK_MS: u64 = 100;
+/// A backup view waits this much longer, since its leader may enter it later than its voters.
+const BACKUP_VIEW_SLACK_MS: u64 = 50;
 /// Allowance for fsyncs and queueing while a collector gathers a quorum.
 const ESCALATION_SLACK_MS: u64 = 150;
+/// For this many slots after a late one, collectors send their certificates to all peers.
+pub(crate) const CERTIFICATE_BROADCAST_SLOTS: u64 = 1_200;
 const BACKLOG_ALLOWANCE_MS_PER_SLOT: u64 = 15;
+/// Failed leaders alone can make this many slots overdue, and then must not gain time by it.
+const MAX_STALLED_SLOTS: u64 = 8;
+const HALT_ALLOWANCE_MS_PER_SLOT: u64 = 50;
 
 // The data path (D1-D4).
 
@@ -201,11 +217,19 @@ impl Delays {
     }
 }
 
+/// What a leader view is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ViewPhase {
+    Proposal,
+    PrepareCertificate,
+    CommitCertificate,
+}
+
 /// The inputs of one leader view's deadline.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LeaderView {
     pub view: View,
-    pub has_proposal: bool,
+    pub phase: ViewPhase,
     pub leader_round_trip_ms: u64,
     /// How long recent views took until their proposal, and until their commit certificate.
     pub recent_proposal_ms: u64,
@@ -242,8 +266,8 @@ pub(crate) struct Timing {
 }
 
 impl Timing {
-    /// Returns extra time for deadlines while many overdue slots compete for the same machines.
-    pub fn get_backlog_allowance_ms(self) -> u64 {
+    /// Returns extra time for waits while many overdue slots compete for the same machines.
+    fn get_backlog_allowance_ms(self) -> u64 {
         self.overdue_slot_count * BACKLOG_ALLOWANCE_MS_PER_SLOT
     }
 
@@ -252,25 +276,42 @@ impl Timing {
         self.delays.get_processing_allowance_ms() + self.get_backlog_allowance_ms()
     }
 
+    /// Returns extra time for a view while validators fetch and verify the backlog of a halt.
+    /// A leader that is down does not get it, because L4 times it out.
+    pub fn get_halt_allowance_ms(self) -> u64 {
+        self.overdue_slot_count.saturating_sub(MAX_STALLED_SLOTS) * HALT_ALLOWANCE_MS_PER_SLOT
+    }
+
     /// L3: returns how long after its beginning a leader view times out.
     pub fn get_view_timeout_ms(self, view: LeaderView) -> u64 {
-        let network_ms = view.leader_round_trip_ms
-            + PROPOSAL_SLACK_MS
-            + self.delays.get_processing_allowance_ms();
-        let proposal_ms = network_ms.max(2 * view.recent_proposal_ms)
-            + u64::from(view.view.0) * VIEW_INCREMENT_MS;
-        if !view.has_proposal {
-            return proposal_ms;
-        }
-        let voting_ms = 3 * self.delays.quorum_round_trip_ms
-            + COMMIT_SLACK_MS
-            + self.get_backlog_allowance_ms();
-        (proposal_ms + voting_ms).max(2 * view.recent_commit_ms)
+        let hop_ms = view.leader_round_trip_ms / 2;
+        let network_ms = hop_ms + PROPOSAL_SLACK_MS + self.delays.get_processing_allowance_ms();
+        let entry_ms = if view.view > View(0) {
+            BACKUP_VIEW_SLACK_MS
+        } else {
+            0
+        };
+        let proposal_ms =
+            network_ms.max(2 * view.recent_proposal_ms) + entry_ms + self.get_halt_allowance_ms();
+        let round_ms = self.delays.quorum_round_trip_ms + ROUND_SLACK_MS;
+        let rounds_ms = match view.phase {
+            ViewPhase::Proposal => return proposal_ms,
+            ViewPhase::PrepareCertificate => round_ms,
+            ViewPhase::CommitCertificate => 2 * round_ms,
+        };
+        // A voter may have to request a batch from the leader.
+        (proposal_ms + hop_ms + rounds_ms).max(2 * view.recent_commit_ms)
     }
 
     /// D5: returns how long collectors may take before a message is sent to all.
     pub fn get_escalation_delay_ms(self) -> u64 {
         2 * self.delays.quorum_round_trip_ms + ESCALATION_SLACK_MS + self.get_load_allowance_ms()
+    }
+
+    /// D5: returns whether a slot that is certified at `age_ms` can have waited for an escalation,
+    /// and not for the end of a halt.
+    pub fn is_slot_late(self, age_ms: u64) -> bool {
+        age_ms > self.get_escalation_delay_ms() && self.overdue_slot_count <= MAX_STALLED_SLOTS
     }
 
     /// D2: returns how long a relay gathers offers.

@@ -100,12 +100,7 @@ pub fn recover_replica(
         Err(StorageError::NotFound { .. } | StorageError::Corrupt { .. }) => None,
         Err(error) => return Err(error.into()),
     };
-    let mut restorer = Restorer::new(
-        setup.clone(),
-        &ledger.get_recent_links(),
-        last_certificate,
-        now,
-    );
+    let mut restorer = Restorer::new(setup.clone(), &reader.get_state(), last_certificate, now);
     let mut record_count = 0_u64;
     let (wal, is_damaged) = recover_wal(directory, ledger, wal_options, |entry| {
         record_count += 1;

@@ -49,6 +49,7 @@ impl Simulation {
                 random: &mut self.random,
                 now_ms: self.queue.now_ms,
                 tip: self.chain.get_tip(),
+                leaders: self.chain.get_leaders(),
                 known_transfers: &self.workload.recent_transfers,
                 sends: Vec::new(),
             };

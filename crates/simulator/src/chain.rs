@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, ExecutionCertificate, FinalizedBlock,
-    Hash, MemoryLedger, Outcome, Slot, TransferKey,
+    Hash, LeaderSchedule, MemoryLedger, Outcome, Slot, TransferKey,
 };
 use rustc_hash::FxHashSet;
 
@@ -56,6 +56,10 @@ impl Chain {
     pub fn get_link(&self, slot: Slot) -> ChainLink {
         self.get_block(slot)
             .map_or(self.genesis_link, |block| block.link)
+    }
+
+    pub fn get_leaders(&self) -> &LeaderSchedule {
+        self.ledger.state.get_leaders()
     }
 
     pub fn get_applied_count(&self) -> usize {

@@ -15,6 +15,16 @@ impl Simulation {
             Fault::Link { effect, .. } | Fault::Partition(_, effect) => effect.into(),
             _ => (&fault).into(),
         });
+        if let Fault::ClockStep {
+            validators,
+            offset_ms,
+        } = fault
+            && validators.len() > self.scenario.get_max_faults()
+        {
+            self.max_common_clock_lead_ms = self
+                .max_common_clock_lead_ms
+                .max(offset_ms.try_into().unwrap_or(0));
+        }
         self.faults.push((id, fault));
         self.apply_faults().map(|()| id)
     }

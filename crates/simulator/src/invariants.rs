@@ -109,7 +109,10 @@ impl Simulation {
         self.chain.check_block(
             &self.keyring,
             certified,
-            START_WALL_MS + self.queue.now_ms + MAX_TIMESTAMP_LEAD_MS,
+            START_WALL_MS
+                + self.queue.now_ms
+                + self.max_common_clock_lead_ms
+                + MAX_TIMESTAMP_LEAD_MS,
         )?;
         let is_durable = !is_logged || self.nodes[node].disk.has_certified_block(slot, &block_hash);
         require!(

@@ -3,7 +3,7 @@
 use delmora_core::{Ingress, LogEntry, Now, Record, Replica, Restorer, Setup};
 use delmora_persistence::{Finalizer, Recovered, RecoveryError, WalGroup, recover_replica};
 use delmora_storage::{BackgroundTask, WalOptions};
-use delmora_types::Slot;
+
 use rand::Rng;
 use strum::VariantArray;
 
@@ -97,15 +97,12 @@ impl Simulation {
     fn restart_from_model(&self, node: NodeIndex, setup: &Setup, now: Now) -> Restart {
         let disk = &self.nodes[node].disk;
         let (tip, entries) = (disk.archive_tip, disk.shared_entries.clone());
-        let first_slot = tip.saturating_sub(self.scenario.parameters.window - 1);
-        let links: Vec<_> = (first_slot.0..=tip.0)
-            .map(|slot| self.chain.get_link(Slot(slot)))
-            .collect();
         let certificate = self
             .chain
             .get_block(tip)
             .map(|block| block.certificate.clone());
-        let mut restorer = Restorer::new(setup.clone(), &links, certificate, now);
+        let mut restorer =
+            Restorer::new(setup.clone(), self.chain.get_state(tip), certificate, now);
         entries
             .iter()
             .for_each(|entry| restorer.replay_record(entry.record.clone()));

@@ -36,6 +36,8 @@ pub struct Simulation {
     pub(crate) nodes: Vec<Node>,
     pub(crate) network: Network,
     pub(crate) faults: Vec<(FaultId, Fault)>,
+    /// The largest forward step of more than `f` clocks at once. Timestamps may follow it.
+    pub(crate) max_common_clock_lead_ms: u64,
     pub(crate) adversary: Adversary,
     pub(crate) chain: Chain,
     pub(crate) history: SigningHistory,
@@ -102,6 +104,7 @@ impl Simulation {
             committee: Committee::new(keyring.genesis.clone()),
             queue: Queue::default(),
             faults: Vec::new(),
+            max_common_clock_lead_ms: 0,
             adversary: Adversary::default(),
             chain: Chain::new(&keyring),
             history: SigningHistory::new(&scenario),
@@ -213,8 +216,9 @@ impl Simulation {
         &self.scenario
     }
 
-    pub fn get_committee(&self) -> &Committee {
-        &self.committee
+    /// Returns the leaders of a slot in the window after [`Self::get_tip`], in view order.
+    pub fn get_leaders(&self, slot: Slot) -> &[ValidatorIndex] {
+        self.chain.get_leaders().get_leaders(slot)
     }
 
     pub fn get_now_ms(&self) -> u64 {

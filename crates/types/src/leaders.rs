@@ -1,10 +1,15 @@
 //! The leaders of each slot (S6). See `journal/leader-selection.md`.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Configuration, Hash, Header, Slot, ValidatorIndex, ValidatorInfo, codec};
+
+/// Backups are preferably the first leaders of this many slots earlier. Validators have just seen
+/// whether those work, so they seldom wait for two deadlines in one slot.
+const TRIED_SLOT_DISTANCES: Range<usize> = 8..32;
 
 /// The validators that failed as leaders most recently, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -147,9 +152,14 @@ impl LeaderSchedule {
         });
         let earlier = self.slots.iter().rev().map(|leaders| leaders.0[0]);
         let recent: BTreeSet<_> = earlier.clone().take(max_faults).collect();
-        let mut candidates = exclude_regions(configuration, eligible.clone(), earlier);
+        let mut candidates = exclude_regions(configuration, eligible.clone(), earlier.clone());
         candidates.retain(|info| !recent.contains(&info.index));
         let mut leaders = vec![candidates[0].index];
+        let tried: BTreeSet<_> = earlier
+            .take(TRIED_SLOT_DISTANCES.end)
+            .skip(TRIED_SLOT_DISTANCES.start)
+            .collect();
+        eligible.sort_by_key(|info| !tried.contains(&info.index));
         while leaders.len() < view_count.min(eligible.len()) {
             let remaining = eligible
                 .iter()

@@ -20,18 +20,16 @@ impl Instance {
         self.coins.get(index as usize).copied()
     }
 
-    /// Returns the leader of a leader view, or the proposer that a known coin elected.
-    pub(super) fn get_winner(&self, committee: &Committee, view: View) -> Option<ValidatorIndex> {
-        let elected = || {
-            self.get_coin(committee, view)
-                .map(|coin| committee.elect_winner(&coin))
-        };
-        committee.get_leader(self.slot, view).or_else(elected)
+    /// Returns the proposer that the current view's coin elects, if that coin is known.
+    pub(super) fn get_winner(&self, committee: &Committee) -> Option<ValidatorIndex> {
+        self.get_coin(committee, self.view)
+            .map(|coin| committee.elect_winner(&coin))
     }
 
     /// Records the coin of the current view, and returns whether it was unknown.
     pub(super) fn learn_coin(&mut self, committee: &Committee, coin: Coin) -> bool {
-        let is_new = self.get_winner(committee, self.view).is_none();
+        let is_new =
+            !committee.is_leader_view(self.view) && self.get_coin(committee, self.view).is_none();
         if is_new {
             self.coins.push(coin);
         }
@@ -94,7 +92,7 @@ impl Instance {
     }
 
     pub(super) fn combine_coin(&mut self, context: &Context, outbox: &mut Outbox) {
-        if self.get_winner(&context.committee, self.view).is_none()
+        if self.get_coin(&context.committee, self.view).is_none()
             && let Some(shares) = self
                 .current
                 .shares
@@ -177,7 +175,7 @@ impl Instance {
     /// C5 for the current view.
     pub(super) fn find_decision(&mut self, committee: &Committee, outbox: &mut Outbox) {
         let winner = self
-            .get_winner(committee, self.view)
+            .get_winner(committee)
             .filter(|_| self.decision.is_none());
         let certificate =
             winner.and_then(|winner| self.certificates.get(&(self.view, VoteKind::Lock(winner))));

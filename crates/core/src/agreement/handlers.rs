@@ -22,6 +22,19 @@ impl Instance {
     ) {
         let is_future_coin_view =
             view > self.view && view != View::DECISION && !context.committee.is_leader_view(view);
+        // L1. Leaders depend on the chain, which the ingress does not know. A certificate needs no
+        // such check, since it has honest signers.
+        let proposer = match &message {
+            Message::Proposal(_) => Some(sender),
+            Message::Vote(vote) => vote.statement.kind.get_proposer(),
+            _ => None,
+        };
+        if let (Some(proposer), Some(leader)) =
+            (proposer, context.chain.get_leader(self.slot, view))
+            && proposer != leader
+        {
+            return outbox.count_event(Event::DroppedForWrongLeader);
+        }
         match message {
             Message::Proposal(proposal) => {
                 self.handle_proposal(context, store, outbox, sender, &proposal)
@@ -83,7 +96,8 @@ impl Instance {
         if context.committee.is_leader_view(self.view) && self.is_open(context) {
             context.observe_slot_stage(outbox, Stage::SlotStartToProposal, self.slot);
             if let Some(elapsed_ms) = self.get_view_elapsed_ms(context) {
-                self.samples.push(ViewSample::UntilProposal(elapsed_ms));
+                self.samples
+                    .push(ViewSample::UntilProposal(sender, elapsed_ms));
             }
         }
     }

@@ -2,7 +2,6 @@
 
 use delmora_types::{ValidatorIndex, View};
 
-use super::tally::TimeoutTally;
 use super::{Emission, Instance, ViewSample};
 use crate::chain::Schedule;
 use crate::context::Context;
@@ -10,7 +9,7 @@ use crate::data::DataStore;
 use crate::message::{Lock, VoteKind};
 use crate::outbox::Outbox;
 use crate::timers::{SlotTimer, Timer};
-use crate::timing::{self, LeaderView};
+use crate::timing::{self, LeaderView, Timing, ViewPhase};
 use crate::{Event, Record, Stage};
 
 impl Instance {
@@ -53,6 +52,17 @@ impl Instance {
         )
     }
 
+    /// The backlog at the view's entry counts, or a deadline would shrink as earlier slots finish.
+    fn get_view_timing(&self, context: &Context) -> Timing {
+        let timing = context.get_timing();
+        Timing {
+            overdue_slot_count: timing
+                .overdue_slot_count
+                .max(self.current.overdue_slot_count),
+            ..timing
+        }
+    }
+
     pub(super) fn get_view_elapsed_ms(&self, context: &Context) -> Option<u64> {
         let begin_ms = self.get_view_begin_ms(context, context.chain.get_schedule(self.slot)?)?;
         Some(context.now.monotonic_ms.saturating_sub(begin_ms))
@@ -63,8 +73,10 @@ impl Instance {
     pub fn get_commit_sample(&self, context: &Context, view: View) -> Option<ViewSample> {
         let is_timely = view == self.view && !self.current.has_deadline_passed;
         let elapsed_ms = self.get_view_elapsed_ms(context).filter(|_| is_timely)?;
-        let allowance_ms = context.get_timing().get_backlog_allowance_ms();
+        let leader = context.chain.get_leader(self.slot, view)?;
+        let allowance_ms = self.get_view_timing(context).get_halt_allowance_ms();
         Some(ViewSample::UntilCommit(
+            leader,
             elapsed_ms.saturating_sub(allowance_ms),
         ))
     }
@@ -80,17 +92,25 @@ impl Instance {
         let Some(begin_ms) = self.get_view_begin_ms(context, schedule) else {
             return;
         };
-        let has_proposal = self.current.candidates.contains_key(&leader)
-            || self
-                .certificates
-                .contains_key(&(self.view, VoteKind::Prepare(leader)));
-        let timeout_ms = context.get_timing().get_view_timeout_ms(LeaderView {
-            view: self.view,
-            has_proposal,
-            leader_round_trip_ms: context.peers.get_round_trip_ms(leader),
-            recent_proposal_ms: context.view_durations.get_proposal_ms(),
-            recent_commit_ms: context.view_durations.get_commit_ms(),
-        });
+        let phase = if self
+            .certificates
+            .contains_key(&(self.view, VoteKind::Prepare(leader)))
+        {
+            ViewPhase::CommitCertificate
+        } else if self.current.candidates.contains_key(&leader) {
+            ViewPhase::PrepareCertificate
+        } else {
+            ViewPhase::Proposal
+        };
+        let timeout_ms = self
+            .get_view_timing(context)
+            .get_view_timeout_ms(LeaderView {
+                view: self.view,
+                phase,
+                leader_round_trip_ms: context.peers.get_round_trip_ms(leader),
+                recent_proposal_ms: context.view_durations.get_proposal_ms(),
+                recent_commit_ms: context.view_durations.get_commit_ms(),
+            });
         let timeout_ms = timeout_ms.min(context.config.max_leader_timeout_ms);
         if self.current.has_deadline_passed
             || outbox
@@ -106,15 +126,32 @@ impl Instance {
         }
         self.current.has_deadline_passed = true;
         if self.is_open(context) && context.peers.is_quorum_reachable() {
-            self.samples.push(if has_proposal {
-                ViewSample::UntilCommit(timeout_ms)
+            self.samples.push(if phase != ViewPhase::Proposal {
+                ViewSample::UntilCommit(leader, timeout_ms)
             } else {
-                ViewSample::UntilProposal(timeout_ms)
+                ViewSample::UntilProposal(leader, timeout_ms)
             });
         }
         self.time_out_through(context, outbox, self.view, Event::TimedOutByDeadline);
         if self.entry.is_some() {
             self.emissions.push(Emission::EscalationNeeded);
+        }
+    }
+
+    /// L6: times out the first open view for as long as its leader is a suspect without a proposal.
+    pub(super) fn time_out_suspects(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        schedule: Schedule,
+    ) {
+        while context.get_clock_ms() + timing::EARLY_TIMEOUT_LEAD_MS >= schedule.start_ms
+            && let view = self.get_next_open_view()
+            && let Some(leader) = context.chain.get_leader(self.slot, view)
+            && context.suspects.contains(leader)
+            && !self.current.candidates.contains_key(&leader)
+        {
+            self.time_out_through(context, outbox, view, Event::TimedOutFailedLeader);
         }
     }
 
@@ -137,11 +174,9 @@ impl Instance {
         if let Some((&view, _)) = joined {
             self.time_out_through(context, outbox, view, Event::TimedOutByJoining);
         }
-        let timeout_count = self
-            .timeout_tallies
-            .get(&self.view)
-            .map_or(0, TimeoutTally::get_count);
-        if timeout_count > context.peers.get_spare_count() {
+        if let Some(tally) = self.timeout_tallies.get(&self.view)
+            && !context.peers.has_quorum_without(tally.iter_senders())
+        {
             self.time_out_through(context, outbox, self.view, Event::TimedOutByJoining);
         }
         let timer = Timer::Slot(self.slot, SlotTimer::Suspicion);

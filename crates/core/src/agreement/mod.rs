@@ -9,6 +9,7 @@ mod handlers;
 mod leader_view;
 mod propose;
 mod state;
+mod suspects;
 mod tally;
 mod view_change;
 mod view_durations;
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use delmora_types::{Coin, CoinShare, CommitCertificate, Hash, Slot, ValidatorIndex, View};
 
 pub(crate) use self::chain_quality::ChainQuality;
+pub(crate) use self::suspects::Suspects;
 use self::tally::{ShareTally, TimeoutTally, VoteTally};
 pub(crate) use self::view_durations::{ViewDurations, ViewSample};
 use crate::chain::Schedule;
@@ -55,6 +57,8 @@ struct Candidate {
 #[derive(Default)]
 struct ViewState {
     entered_ms: u64,
+    /// The backlog at that time.
+    overdue_slot_count: u64,
     has_deadline_passed: bool,
     own_proposal: Option<Proposal>,
     own_share: Option<CoinShare>,
@@ -135,9 +139,10 @@ impl Instance {
     ) {
         if self.decision.is_some() {
             self.commit_decision(context, store, outbox);
-        } else if let Some(leader) = context.committee.get_leader(self.slot, self.view) {
+        } else if let Some(leader) = context.chain.get_leader(self.slot, self.view) {
             self.time_out_early(context, outbox, schedule, leader);
             self.time_out_at_deadline(context, outbox, schedule, leader);
+            self.time_out_suspects(context, outbox, schedule);
             // L1.
             if leader == context.own_index {
                 self.propose_block(context, store, outbox, schedule);
@@ -175,7 +180,7 @@ impl Instance {
 
     /// Returns the block that this slot will probably hold, for other slots' proposals (D3).
     fn get_expected_block(&self, context: &Context) -> Option<Hash> {
-        let proposer = context.committee.get_leader(self.slot, self.view);
+        let proposer = context.chain.get_leader(self.slot, self.view);
         let candidate = match proposer {
             Some(leader) => self
                 .current
@@ -238,10 +243,8 @@ impl Instance {
 
 /// Returns the proposer of a coin view vote, who alone assembles its certificate (C1, C2).
 fn get_sole_recipient(committee: &Committee, statement: &Statement) -> Option<ValidatorIndex> {
-    match statement.kind {
-        VoteKind::Prepare(proposer) | VoteKind::Lock(proposer) => {
-            (!committee.is_leader_view(statement.view)).then_some(proposer)
-        }
-        VoteKind::Commit => None,
-    }
+    statement
+        .kind
+        .get_proposer()
+        .filter(|_| !committee.is_leader_view(statement.view))
 }

@@ -48,7 +48,7 @@ impl Instance {
         });
         messages.extend(votes.copied().map(Message::Vote));
         let proposer = context
-            .committee
+            .chain
             .get_leader(self.slot, self.view)
             .unwrap_or(context.own_index);
         for kind in [VoteKind::Prepare(proposer), VoteKind::Lock(proposer)] {
@@ -100,7 +100,7 @@ impl Instance {
         {
             messages.extend(self.entry.clone().map(Message::TimeoutCertificate));
         }
-        if let Some(leader) = context.committee.get_leader(self.slot, self.view) {
+        if let Some(leader) = context.chain.get_leader(self.slot, self.view) {
             let kind = VoteKind::Prepare(leader);
             match self.certificates.get(&(self.view, kind)) {
                 Some(certificate) => messages.push(Message::Certificate(certificate.clone())),

@@ -51,6 +51,10 @@ impl TimeoutTally {
         self.senders.len()
     }
 
+    pub fn iter_senders(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.senders.iter().copied()
+    }
+
     pub fn add_timeout(&mut self, config: &Config, sender: ValidatorIndex, timeout: &Timeout) {
         if !self.senders.insert(sender) {
             return;

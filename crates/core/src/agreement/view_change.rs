@@ -127,6 +127,7 @@ impl Instance {
             &mut self.current,
             ViewState {
                 entered_ms,
+                overdue_slot_count: context.get_overdue_slot_count(),
                 ..ViewState::default()
             },
         )
@@ -134,12 +135,12 @@ impl Instance {
 
     /// V1: only a winner's block can become a lock, so the other blocks of the view are released.
     fn retain_winner_blocks(&mut self, committee: &Committee, store: &mut DataStore) {
-        let winner_votes = self.get_winner(committee, self.view).map(VoteKind::Prepare);
-        for kind in winner_votes.into_iter().chain([VoteKind::Commit]) {
-            let vote = self.own_votes.get(&(self.view, kind));
-            self.retained_blocks
-                .extend(vote.map(|vote| vote.statement.block_hash));
-        }
+        let winner_kind = self.get_winner(committee).map(VoteKind::Prepare);
+        let winner_votes = self.own_votes.iter().filter(|((view, kind), _)| {
+            *view == self.view && (committee.is_leader_view(*view) || Some(*kind) == winner_kind)
+        });
+        self.retained_blocks
+            .extend(winner_votes.map(|(_, vote)| vote.statement.block_hash));
         self.retained_blocks
             .extend(self.lock.as_ref().map(Lock::get_block_hash));
         store.retain_blocks(self.slot, |block_hash| {

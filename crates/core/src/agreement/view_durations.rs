@@ -2,35 +2,35 @@
 
 use std::collections::VecDeque;
 
-const SAMPLE_COUNT: usize = 16;
+use delmora_types::ValidatorIndex;
 
-/// Milliseconds from the beginning of a leader view.
+use crate::order_statistics::select_nth_highest;
+
+/// Milliseconds from the beginning of one leader's view.
 #[derive(Clone, Copy)]
 pub(crate) enum ViewSample {
-    UntilProposal(u64),
-    UntilCommit(u64),
+    UntilProposal(ValidatorIndex, u64),
+    UntilCommit(ValidatorIndex, u64),
 }
 
-/// Durations from the beginning of recent views. An expired deadline is a sample too, so deadlines
-/// grow while most views miss them. The median keeps faulty leaders from inflating them.
+/// The latest duration of each of the last `2f + 1` leaders, so that `f` of them cannot move the
+/// median. An expired deadline is a sample too, so deadlines grow while most leaders miss them.
 #[derive(Default)]
-struct Samples(VecDeque<u64>);
+struct Samples {
+    durations_ms: VecDeque<(ValidatorIndex, u64)>,
+    median_ms: u64,
+}
 
 impl Samples {
-    fn add_sample(&mut self, duration_ms: u64) {
-        if self.0.len() == SAMPLE_COUNT {
-            self.0.pop_front();
-        }
-        self.0.push_back(duration_ms);
-    }
-
-    fn get_median_ms(&self) -> u64 {
-        let mut samples = [0; SAMPLE_COUNT];
-        samples
-            .iter_mut()
-            .zip(&self.0)
-            .for_each(|(sample, duration_ms)| *sample = *duration_ms);
-        *samples.select_nth_unstable(SAMPLE_COUNT / 2).1
+    fn add_sample(&mut self, leader: ValidatorIndex, duration_ms: u64, max_faults: usize) {
+        self.durations_ms.retain(|(other, _)| *other != leader);
+        self.durations_ms.push_front((leader, duration_ms));
+        self.durations_ms.truncate(2 * max_faults + 1);
+        let durations_ms = self
+            .durations_ms
+            .iter()
+            .map(|(_, duration_ms)| *duration_ms);
+        self.median_ms = select_nth_highest(durations_ms, max_faults);
     }
 }
 
@@ -41,22 +41,45 @@ pub(crate) struct ViewDurations {
 }
 
 impl ViewDurations {
-    pub fn add_samples(&mut self, samples: impl IntoIterator<Item = ViewSample>) {
+    pub fn add_samples(
+        &mut self,
+        samples: impl IntoIterator<Item = ViewSample>,
+        max_faults: usize,
+    ) {
         for sample in samples {
             match sample {
-                ViewSample::UntilProposal(duration_ms) => {
-                    self.until_proposal.add_sample(duration_ms)
+                ViewSample::UntilProposal(leader, duration_ms) => {
+                    self.until_proposal
+                        .add_sample(leader, duration_ms, max_faults)
                 }
-                ViewSample::UntilCommit(duration_ms) => self.until_commit.add_sample(duration_ms),
+                ViewSample::UntilCommit(leader, duration_ms) => {
+                    self.until_commit
+                        .add_sample(leader, duration_ms, max_faults)
+                }
             }
         }
     }
 
     pub fn get_proposal_ms(&self) -> u64 {
-        self.until_proposal.get_median_ms()
+        self.until_proposal.median_ms
     }
 
     pub fn get_commit_ms(&self) -> u64 {
-        self.until_commit.get_median_ms()
+        self.until_commit.median_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_more_than_f_slow_leaders_raise_the_median() {
+        let mut samples = Samples::default();
+        (2..5).for_each(|leader| samples.add_sample(ValidatorIndex(leader), 200, 2));
+        (0..100).for_each(|view| samples.add_sample(ValidatorIndex(view % 2), 8_000, 2));
+        assert_eq!(samples.median_ms, 200);
+        samples.add_sample(ValidatorIndex(6), 900, 2);
+        assert_eq!(samples.median_ms, 900);
     }
 }

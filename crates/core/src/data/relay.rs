@@ -179,9 +179,7 @@ impl Relay {
             let mut recipients = context.get_region_peers();
             recipients
                 .retain(|peer| *peer != offer.envelope.origin && context.peers.is_usable(*peer));
-            let proposer = context
-                .peers
-                .select_responsive_leader(offer.envelope.target);
+            let proposer = context.select_responsive_leader(offer.envelope.target);
             recipients.sort_by_key(|peer| Some(*peer) != proposer);
             outbox.count_event(event);
             outbox.send_message(

@@ -27,7 +27,7 @@ pub(crate) struct Verification {
 fn is_about_to_propose(context: &Context, store: &DataStore) -> bool {
     let target = store.pool.get_last_unverified_target();
     [target, target.saturating_sub(1)].into_iter().any(|slot| {
-        context.peers.select_responsive_leader(slot) == Some(context.own_index)
+        context.select_responsive_leader(slot) == Some(context.own_index)
             && store.blocks.get_expected(slot).is_none()
     })
 }
@@ -35,7 +35,7 @@ fn is_about_to_propose(context: &Context, store: &DataStore) -> bool {
 impl Verification {
     /// Returns the time by which a batch for `target` that arrives now should be in a job.
     pub(super) fn get_deadline_ms(context: &Context, target: Slot) -> u64 {
-        let leader = (context.peers.select_responsive_leader(target)).unwrap_or(context.own_index);
+        let leader = (context.select_responsive_leader(target)).unwrap_or(context.own_index);
         let lead_ms = if leader == context.own_index {
             timing::PROPOSER_VERIFICATION_LEAD_MS
         } else {

@@ -305,36 +305,30 @@ impl<'a> Validator<'a> {
         Ok(())
     }
 
-    /// Requires a coin exactly in a coin view, and returns the view's winner.
+    /// Requires a coin exactly in a coin view, and returns the proposer that it elects.
     fn check_winner(
         &mut self,
         slot: Slot,
         view: View,
         coin: Option<&Coin>,
-    ) -> Result<ValidatorIndex, Rejection> {
+    ) -> Result<Option<ValidatorIndex>, Rejection> {
         match coin {
-            Some(coin) => self
-                .check_coin(slot, view, coin)
-                .map(|()| self.committee.elect_winner(coin)),
-            None => self
-                .committee
-                .get_leader(slot, view)
-                .ok_or(Rejection::Malformed("coin is missing")),
+            Some(coin) => self.check_coin(slot, view, coin)?,
+            None => require_condition(self.committee.is_leader_view(view), "coin is missing")?,
         }
+        Ok(coin.map(|coin| self.committee.elect_winner(coin)))
     }
 
     fn check_statement(&self, statement: &Statement) -> Outcome {
-        let leader = self.committee.get_leader(statement.slot, statement.view);
-        match (statement.kind, leader) {
-            (VoteKind::Prepare(proposer), Some(leader)) => {
-                require_condition(proposer == leader, "proposer is not the leader")
-            }
-            (VoteKind::Prepare(proposer) | VoteKind::Lock(proposer), _) => {
+        let is_leader_view = self.committee.is_leader_view(statement.view);
+        match statement.kind {
+            VoteKind::Prepare(proposer) if is_leader_view => self.check_index(proposer),
+            VoteKind::Prepare(proposer) | VoteKind::Lock(proposer) => {
                 self.check_coin_view(statement.view)?;
                 self.check_index(proposer)
             }
-            (VoteKind::Commit, _) => require_condition(
-                leader.is_some() || statement.view == View::DECISION,
+            VoteKind::Commit => require_condition(
+                is_leader_view || statement.view == View::DECISION,
                 "commit vote in a coin view",
             ),
         }
@@ -364,7 +358,7 @@ impl<'a> Validator<'a> {
         )?;
         let winner = self.check_winner(slot, statement.view, lock.coin.as_ref())?;
         require_condition(
-            statement.kind == VoteKind::Prepare(winner)
+            matches!(statement.kind, VoteKind::Prepare(proposer) if winner.unwrap_or(proposer) == proposer)
                 || self.config.is_mutated(Mutation::LockNonWinner),
             "lock is not the winner's prepare certificate",
         )?;
@@ -420,16 +414,10 @@ impl<'a> Validator<'a> {
         self.check_lock(slot, view, lock.as_ref())
     }
 
-    /// V2 and L1.
+    /// V2.
     fn check_proposal(&mut self, sender: ValidatorIndex, proposal: &Proposal) -> Outcome {
         let (slot, view, manifest) = (proposal.get_slot(), proposal.get_view(), &proposal.manifest);
         check_manifest(manifest)?;
-        require_condition(
-            self.committee
-                .get_leader(slot, view)
-                .is_none_or(|leader| leader == sender),
-            "sender is not the leader",
-        )?;
         if let Some(justification) = &proposal.justification {
             require_condition(
                 justification.slot == slot,

@@ -127,6 +127,15 @@ pub fn build_coin_message(network_id: &Hash, slot: Slot, view: View) -> Vec<u8> 
     build_view_message("delmora/v1/coin", network_id, slot, view, &[])
 }
 
+impl VoteKind {
+    pub fn get_proposer(self) -> Option<ValidatorIndex> {
+        match self {
+            Self::Prepare(proposer) | Self::Lock(proposer) => Some(proposer),
+            Self::Commit => None,
+        }
+    }
+}
+
 impl Statement {
     /// Returns the bytes that a vote for this statement signs.
     pub fn build_message(&self, network_id: &Hash) -> Vec<u8> {

@@ -69,11 +69,7 @@ impl StatusSchedule {
         self.beacon_slot = self.beacon_slot.max(context.chain.get_finalized().next());
         while let Some(schedule) = context.chain.get_schedule(self.beacon_slot) {
             let slot = self.beacon_slot;
-            if context
-                .committee
-                .iter_leaders(slot)
-                .any(|leader| leader == context.own_index)
-            {
+            if context.chain.get_leaders(slot).contains(&context.own_index) {
                 let beacon_ms =
                     context.to_monotonic_ms(schedule.start_ms.saturating_sub(BEACON_LEAD_MS));
                 if outbox
@@ -112,7 +108,7 @@ impl StatusSchedule {
                 certified,
                 signs_above: context.signs_above,
                 monotonic_ms: context.now.monotonic_ms,
-                wall_ms: context.now.wall_ms,
+                wall_ms: context.get_local_now().wall_ms,
                 echo: context.peers.get_echo(*peer),
                 is_probe,
             };

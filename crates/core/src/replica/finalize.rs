@@ -4,10 +4,10 @@ use delmora_types::{CertifiedBlock, ChainLink, ChainState, CommitCertificate, Sl
 
 use super::Replica;
 use crate::agreement::Instance;
-use crate::chain::{Chain, iter_slots};
+use crate::chain::iter_slots;
 use crate::recovery::fetch_certificates;
 use crate::routing::Router;
-use crate::{Action, Event, Message, Record, Stage, VerifiedState};
+use crate::{Action, Event, Message, Record, Stage, VerifiedState, timing};
 
 /// Blocks that the ledger may have been handed and not yet executed.
 const MAX_UNEXECUTED_SLOTS: u64 = 8;
@@ -43,11 +43,19 @@ impl Replica {
         context.observe_slot_stage(&mut self.outbox, Stage::SlotStartToCertificate, slot);
         if let Some(instance) = self.instances.get(&slot) {
             let sample = instance.get_commit_sample(context, certificate.view);
-            context.view_durations.add_samples(sample);
+            context
+                .view_durations
+                .add_samples(sample, context.genesis.get_max_faults());
+        }
+        if context
+            .get_slot_age_ms(slot)
+            .is_some_and(|age_ms| context.get_timing().is_slot_late(age_ms))
+        {
+            context.last_late_slot = context.last_late_slot.max(Some(slot));
         }
         // Both collectors forward, however each got it: one lost packet then delays no client.
         if Router::is_collector(context, slot) && slot > context.peers.get_honest_finalized() {
-            let recipients = context.get_region_peers();
+            let recipients = Router::get_certificate_recipients(context, slot);
             self.outbox.send_message(
                 recipients.clone(),
                 Message::Certificate(certificate.clone().into()),
@@ -103,11 +111,7 @@ impl Replica {
             else {
                 return;
             };
-            context.chain.delivered = slot;
-            let proposer = certified.block.get_header().proposer;
-            context
-                .chain_quality
-                .record_block(&context.genesis, proposer);
+            context.record_delivery(&certified);
             for digest in certified.block.get_manifest().get_digests() {
                 self.store.pool.mark_finalized(*digest, slot);
             }
@@ -122,18 +126,24 @@ impl Replica {
             });
             // Quotas no longer apply to what the next slot's proposals need.
             self.outbox.dirty_slots.insert(slot.next());
+            // The block may have made their leaders suspects (L6).
+            let horizon_ms = context.get_clock_ms() + timing::EARLY_TIMEOUT_LEAD_MS;
+            let is_imminent = |slot: &&Slot| {
+                context
+                    .chain
+                    .get_schedule(**slot)
+                    .is_some_and(|schedule| schedule.start_ms <= horizon_ms)
+            };
+            self.outbox
+                .dirty_slots
+                .extend(self.instances.keys().take_while(is_imminent));
         }
     }
 
     pub(super) fn handle_executed(&mut self, link: ChainLink) {
         let context = &mut self.context;
-        assert!(
-            link.slot <= context.chain.delivered,
-            "slot {} was executed before its delivery",
-            link.slot
-        );
         context.observe_slot_stage(&mut self.outbox, Stage::SlotStartToFinalized, link.slot);
-        context.chain.append(link);
+        context.chain.append(&context.genesis, link);
         self.execution_votes
             .handle_executed(context, &mut self.outbox, link);
         self.advance_window(self.context.chain.get_window_end());
@@ -152,9 +162,7 @@ impl Replica {
         let (chain, finalized) = (&mut self.context.chain, state.get_link().slot);
         self.outbox.count_event(Event::StateInstalled);
         self.sync.gaps.missing_key_list_count += finalized.0 - chain.get_finalized().0;
-        let delivered = chain.delivered;
-        *chain = Chain::new(&self.context.genesis, state.get_links());
-        chain.delivered = delivered;
+        chain.skip_to(state);
         while let Some(slot) = self
             .instances
             .keys()

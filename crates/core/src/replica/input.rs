@@ -12,7 +12,7 @@ use crate::{Action, Input, Message, Now, Rejection};
 impl Replica {
     /// Records one input. Its effects appear in the next [`Replica::poll_output`].
     pub fn handle_input(&mut self, now: Now, input: Input) {
-        self.set_time(now);
+        self.context.set_time(now);
         let context = &mut self.context;
         match input {
             Input::Message(sender, message) => {
@@ -206,9 +206,10 @@ impl Replica {
                 view,
                 message,
             );
-            self.context
-                .view_durations
-                .add_samples(instance.samples.drain(..));
+            self.context.view_durations.add_samples(
+                instance.samples.drain(..),
+                self.context.genesis.get_max_faults(),
+            );
             self.outbox.dirty_slots.insert(slot);
         }
     }

@@ -59,14 +59,15 @@ fn get_expected_proposer(
     let view = instances
         .get(&slot)
         .map_or(View(0), Instance::get_next_open_view);
-    context.committee.get_leader(slot, view)
+    context.chain.get_leader(slot, view)
 }
 
 impl Replica {
     /// Runs every rule that the inputs since the last call or the passing of time has enabled.
     pub fn poll_output(&mut self, now: Now) -> Output {
-        self.set_time(now);
-        if self.context.peers.refresh_aggregates(now) {
+        self.context.set_time(now);
+        let local_now = self.context.get_local_now();
+        if self.context.peers.refresh_aggregates(local_now) {
             self.mark_all_slots_dirty();
         }
         let escalations = self.expire_timers();
@@ -150,15 +151,6 @@ impl Replica {
             pool_bytes: self.store.pool.get_byte_count(),
             pending_bytes: self.origin.get_pending_bytes(),
         }
-    }
-
-    fn set_time(&mut self, now: Now) {
-        assert!(
-            now.monotonic_ms >= self.context.now.monotonic_ms,
-            "the monotonic clock went back"
-        );
-        self.context.now = now;
-        self.context.peers.set_time(now.monotonic_ms);
     }
 
     fn mark_all_slots_dirty(&mut self) {
@@ -261,7 +253,7 @@ impl Replica {
         instance.apply_rules(context, &mut self.store, &mut self.outbox);
         context
             .view_durations
-            .add_samples(instance.samples.drain(..));
+            .add_samples(instance.samples.drain(..), context.genesis.get_max_faults());
         for emission in mem::take(&mut instance.emissions) {
             if let Emission::ToAggregate(Message::Vote(Vote { statement, .. })) = &emission
                 && statement.kind == VoteKind::Commit

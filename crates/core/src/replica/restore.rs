@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use delmora_types::{ChainLink, CommitCertificate, Slot, Transfer};
+use delmora_types::{ChainState, CommitCertificate, Slot, Transfer};
 
 use super::Replica;
 use crate::agreement::Instance;
@@ -22,10 +22,10 @@ pub struct Restorer {
 }
 
 impl Restorer {
-    /// `links` are the archive's last `window` links, and `last_certificate` is that of its tip.
+    /// `state` and `last_certificate` are those of the archive's last slot.
     pub fn new(
         setup: Setup,
-        links: &[ChainLink],
+        state: &ChainState,
         last_certificate: Option<CommitCertificate>,
         now: Now,
     ) -> Self {
@@ -33,7 +33,7 @@ impl Restorer {
         last_certificate
             .iter()
             .for_each(|certificate| rejoin.record_certificate(certificate));
-        let chain = Chain::new(&setup.genesis, links);
+        let chain = Chain::new(state);
         let (store, outbox) = (DataStore::new(&setup), Outbox::new(setup.index));
         let nonce = setup.nonce;
         let context = Context::new(setup, chain, now);

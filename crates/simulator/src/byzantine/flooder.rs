@@ -25,10 +25,12 @@ fn draw_message(actor: &mut Actor<'_>) -> Option<Message> {
     let route = draw_choice(actor.random, &[Route::Final, Route::Relay, Route::Standby]);
     Some(match actor.random.random_range(0..9) {
         0 => {
-            let proposer = actor
-                .committee
-                .get_leader(slot, view)
-                .unwrap_or(actor.index);
+            let leader = *actor
+                .leaders
+                .get_leaders(slot)
+                .get(view.0 as usize)
+                .unwrap_or(&actor.index);
+            let proposer = draw_choice(actor.random, &[leader, actor.index]);
             actor.sign_vote(Statement {
                 slot,
                 view,

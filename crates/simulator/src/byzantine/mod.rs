@@ -4,6 +4,7 @@
 mod bad_coin_share;
 mod bad_relay;
 mod double_voter;
+mod echo_delayer;
 mod equivocator;
 mod false_history;
 mod false_rejoin_answer;
@@ -12,8 +13,11 @@ mod flooder;
 mod garbler;
 mod invalid_block;
 mod lock_forger;
+mod omitter;
+mod premature_timeouts;
 mod slow_history;
 mod stale_lock;
+mod useless_block;
 mod withholder;
 
 use delmora_core::message::{
@@ -22,13 +26,17 @@ use delmora_core::message::{
 };
 use delmora_core::{Committee, Message};
 use delmora_types::{
-    Batch, Hash, Header, Manifest, Signature, Signer, Slot, Transfer, TransferBody, ValidatorIndex,
+    Batch, Hash, Header, LeaderSchedule, Manifest, Signature, Signer, Slot, Transfer, TransferBody,
+    ValidatorIndex,
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use strum::VariantArray;
 
+use self::omitter::Omitter;
+use self::premature_timeouts::PrematureTimeouts;
+use self::useless_block::{Contents, UselessBlock};
 use self::withholder::Withholder;
 use crate::random::draw_choice;
 use crate::{MessageClass, ValidatorSet};
@@ -43,6 +51,24 @@ pub enum Misbehavior {
     Twin,
     /// Proposes two blocks in one view.
     Equivocator,
+    /// Proposes empty blocks.
+    EmptyBlock,
+    /// Proposes blocks whose batch does not exist.
+    UnavailableBlock,
+    /// Proposes blocks of one replayed batch, which it sends 400 ms late.
+    SlowLeader,
+    /// Never proposes.
+    SilentLeader,
+    /// Withholds its proposals from just under a third of its peers.
+    PartialLeader,
+    /// Sends no vote, timeout or coin share, and as a collector nothing that it assembles.
+    Abstainer,
+    /// Times out every leader view before its slot starts.
+    PrematureTimeouts,
+    /// The same, and sends nothing else.
+    SilentAfterTimeouts,
+    /// Makes the round trips within its region seem long.
+    EchoDelayer,
     /// Votes for every block that it sees, in every round.
     DoubleVoter,
     /// Reports no lock in its timeouts, and proposes against the lock of its justification.
@@ -84,6 +110,30 @@ impl Misbehavior {
         Some(match self {
             Self::Twin => return None,
             Self::Equivocator => Box::new(equivocator::Equivocator),
+            Self::EmptyBlock => Box::new(UselessBlock::new(Contents::Nothing)),
+            Self::UnavailableBlock => Box::new(UselessBlock::new(Contents::UnavailableBatch)),
+            Self::SlowLeader => Box::new(UselessBlock::new(Contents::LateBatch)),
+            Self::SilentLeader => Box::new(Omitter::new(&[Proposal], 100)),
+            Self::PartialLeader => Box::new(Omitter::new(&[Proposal], 34)),
+            Self::Abstainer => Box::new(Omitter::new(
+                &[
+                    PrepareVote,
+                    LockVote,
+                    CommitVote,
+                    Timeout,
+                    CoinShare,
+                    PrepareCertificate,
+                    LockCertificate,
+                    CommitCertificate,
+                    TimeoutCertificate,
+                    Coin,
+                    Decision,
+                ],
+                100,
+            )),
+            Self::PrematureTimeouts => Box::new(PrematureTimeouts::new(false)),
+            Self::SilentAfterTimeouts => Box::new(PrematureTimeouts::new(true)),
+            Self::EchoDelayer => Box::new(echo_delayer::EchoDelayer::default()),
             Self::DoubleVoter => Box::new(double_voter::DoubleVoter::default()),
             Self::StaleLock => Box::new(stale_lock::StaleLock),
             Self::LockForger => Box::new(lock_forger::LockForger::default()),
@@ -151,6 +201,8 @@ pub(crate) struct Actor<'a> {
     pub now_ms: u64,
     /// The highest finalized slot in the network.
     pub tip: Slot,
+    /// The leaders of the window after `tip`.
+    pub leaders: &'a LeaderSchedule,
     /// Validly signed transfers that clients submitted recently.
     pub known_transfers: &'a [Transfer],
     pub sends: Vec<(ValidatorSet, Message)>,

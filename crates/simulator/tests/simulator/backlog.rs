@@ -1,9 +1,9 @@
 //! A backlog that builds up at every origin during a long halt (D3, D7).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use delmora_simulator::{Crash, Fault, LinkEffect, Scenario, Simulation, ValidatorSet, Verdict};
-use delmora_types::Slot;
+use delmora_types::{Slot, ValidatorIndex};
 
 use crate::support::{Steps, start_network};
 
@@ -33,13 +33,29 @@ fn submit_backlog(simulation: &mut Simulation, origins: ValidatorSet) {
     }
 }
 
+/// Origins replace a batch once it is finalized, so a validator that is behind them may also hold
+/// those of the blocks that it has yet to finalize. They do not count.
 fn get_max_pool_bytes(simulation: &Simulation) -> usize {
-    let validators = simulation.get_all();
-    let footprints =
-        (validators.iter()).filter_map(|validator| simulation.get_footprint(validator));
-    footprints.fold(0, |max_bytes, footprint| {
-        footprint.pool_bytes.max(max_bytes)
-    })
+    let get_pool_bytes = |validator: ValidatorIndex| {
+        let slots = simulation.get_lowest_finalized(validator.into()).0 + 1..;
+        let blocks = slots.map_while(|slot| simulation.get_block(Slot(slot)));
+        let sizes: BTreeMap<_, _> = blocks
+            .flat_map(|finalized| finalized.block.get_batches())
+            .map(|batch| (batch.get_digest(), batch.get_byte_size()))
+            .collect();
+        Some(
+            simulation
+                .get_footprint(validator)?
+                .pool_bytes
+                .saturating_sub(sizes.values().sum()),
+        )
+    };
+    simulation
+        .get_all()
+        .iter()
+        .filter_map(get_pool_bytes)
+        .max()
+        .unwrap_or(0)
 }
 
 /// Halts the network by killing `f + 1` validators, and runs until the backlog is finalized.

@@ -4,7 +4,7 @@ use std::env;
 
 use delmora_core::{Config, VoteRouting};
 use delmora_simulator::{Fault, LinkEffect, Scenario, Selector, Simulation, ValidatorSet, Verdict};
-use delmora_types::{Slot, ValidatorIndex, View};
+use delmora_types::{Slot, ValidatorIndex};
 
 pub const SLOT_MS: u64 = 250;
 /// Every validator has connected and rejoined by this time, and slot 1 has not started.
@@ -89,9 +89,7 @@ impl Steps for Simulation {
     }
 
     fn get_leader(&self, slot: Slot, view: u32) -> ValidatorIndex {
-        self.get_committee()
-            .get_leader(slot, View(view))
-            .expect("view is a leader view")
+        self.get_leaders(slot)[view as usize]
     }
 
     fn wait_for_catch_up(&mut self, validators: ValidatorSet, timeout_ms: u64) -> Verdict<u64> {

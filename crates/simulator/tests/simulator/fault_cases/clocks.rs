@@ -1,6 +1,7 @@
 //! Wall clocks step.
 
 use delmora_simulator::{Crash, Fault, Simulation, Verdict};
+use delmora_types::ValidatorIndex;
 
 use crate::support::{SLOT_MS, Steps, start_default_network};
 
@@ -36,5 +37,67 @@ fn f_clocks_step_both_ways_also_across_a_restart() -> Verdict {
         simulation.end_fault(step)?;
         require_steady_slots(&mut simulation)?;
     }
+    simulation.require_full_recovery()
+}
+
+const HOUR_MS: i64 = 3_600_000;
+
+fn step_all_clocks(simulation: &Simulation, offset_ms: i64) -> Fault {
+    Fault::ClockStep {
+        validators: simulation.get_all(),
+        offset_ms,
+    }
+}
+
+fn get_clock_offset_ms(simulation: &Simulation) -> i64 {
+    simulation
+        .get_report(ValidatorIndex(0))
+        .unwrap()
+        .clock_offset_ms
+}
+
+#[test]
+fn a_short_forward_step_of_all_clocks_never_reaches_the_chain() -> Verdict {
+    let mut simulation = start_default_network()?;
+    let step = simulation.start_fault(step_all_clocks(&simulation, HOUR_MS))?;
+    (0..3).try_for_each(|_| require_steady_slots(&mut simulation))?;
+    simulation.end_fault(step)?;
+    (0..5).try_for_each(|_| require_steady_slots(&mut simulation))?;
+    assert!(get_clock_offset_ms(&simulation).abs() < 100);
+    simulation.require_full_recovery()
+}
+
+/// Requires 15 slots in every 16 intervals, and that the chain's lead shrinks accordingly.
+fn require_slewed_slots(simulation: &mut Simulation) -> Verdict {
+    simulation.run_for(6_000)?;
+    let (lead_ms, slot_count) = (
+        get_clock_offset_ms(simulation),
+        simulation.count_slots(32_000)?,
+    );
+    assert!(slot_count.abs_diff(120) <= 2, "{slot_count} slots");
+    assert!(lead_ms.abs_diff(HOUR_MS) < 20_000, "lead_ms is {lead_ms}");
+    assert!((lead_ms - get_clock_offset_ms(simulation)).abs_diff(2_000) < 200);
+    Ok(())
+}
+
+#[test]
+fn the_chain_continues_after_all_validators_started_an_hour_ahead() -> Verdict {
+    let mut simulation = start_default_network()?;
+    let restart = Fault::Crash(simulation.get_all(), Crash::Kill);
+    let step = simulation.start_fault(step_all_clocks(&simulation, HOUR_MS))?;
+    simulation.run_with_fault(restart.clone(), 10)?;
+    simulation.run_for(15_000)?;
+    simulation.end_fault(step)?;
+    require_slewed_slots(&mut simulation)?;
+    simulation.run_with_fault(restart, 10)?;
+    require_slewed_slots(&mut simulation)?;
+    simulation.require_full_recovery()
+}
+
+#[test]
+fn the_chain_continues_while_all_clocks_are_an_hour_behind() -> Verdict {
+    let mut simulation = start_default_network()?;
+    simulation.start_fault(step_all_clocks(&simulation, -HOUR_MS))?;
+    require_slewed_slots(&mut simulation)?;
     simulation.require_full_recovery()
 }

@@ -52,13 +52,21 @@ fn time_to_recover_does_not_grow_with_the_age_of_the_chain() -> Verdict {
             let mut simulation = start_network(shorten_windows(create_scenario()), 3_000)?;
             simulation.create_backup(LAGGARD);
             simulation.run_for(window_count * WINDOW_MS)?;
-            let highest_signed = simulation.get_highest_signed(LAGGARD);
-            simulation.lose_disk(LAGGARD, loss)?;
-            durations_ms.push(wait_until_ready(&mut simulation)?);
-            simulation.wait_for_signing(LAGGARD.into(), 20_000)?;
-            assert!(simulation.get_report(LAGGARD).unwrap().signing_floor > highest_signed);
-            assert_eq!(simulation.get_event_count(Event::StateInstalled), 1);
-            simulation.require_full_recovery()?;
+            // One duration depends on the phases of the slot and of the reconnections.
+            let mut total_ms = 0;
+            for loss_count in 1..=8 {
+                let highest_signed = simulation.get_highest_signed(LAGGARD);
+                simulation.lose_disk(LAGGARD, loss)?;
+                total_ms += wait_until_ready(&mut simulation)?;
+                simulation.wait_for_signing(LAGGARD.into(), 20_000)?;
+                assert!(simulation.get_report(LAGGARD).unwrap().signing_floor > highest_signed);
+                assert_eq!(
+                    simulation.get_event_count(Event::StateInstalled),
+                    loss_count
+                );
+                simulation.require_full_recovery()?;
+            }
+            durations_ms.push(total_ms);
         }
         assert!(
             2 * durations_ms[1] <= 3 * durations_ms[0],

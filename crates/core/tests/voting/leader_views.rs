@@ -1,0 +1,161 @@
+//! L1 to L5.
+
+use delmora_core::Message;
+use delmora_core::message::VoteKind;
+use delmora_types::{Manifest, Slot};
+
+use crate::harness::Harness;
+use crate::peers::*;
+
+/// Starts a voter 3 s before the slot. Its responsive peers are those for which `is_responsive` holds.
+fn start_early_voter(is_responsive: impl Fn(&delmora_types::ValidatorIndex) -> bool) -> Harness {
+    let mut voter = Harness::start_at(Harness::start_voter().index, START_MS - 3_000, Vec::new());
+    voter.responsive_peers = voter.quorum.0.into_iter().filter(is_responsive).collect();
+    voter
+}
+
+#[test]
+fn l1_only_the_leader_proposes_and_is_voted_for() {
+    let (mut voter, block) = (Harness::start_voter(), build_empty_block(get_leader(0)));
+    voter.deliver_proposal(0, &build_empty_block(get_leader(1)));
+    voter.deliver_proposal(0, &block);
+    assert_eq!(voter.take_votes(), [build_prepare_statement(0, &block)]);
+    assert_eq!(voter.take_proposals(), []);
+}
+
+#[test]
+fn l2_each_round_needs_a_quorum_of_distinct_voters() {
+    let (mut voter, block) = (Harness::start_voter(), build_empty_block(get_leader(0)));
+    let (prepare, commit) = (
+        build_prepare_statement(0, &block),
+        build_statement(0, VoteKind::Commit, &block),
+    );
+    let [first, second, _] = voter.quorum.0;
+    voter.deliver_proposal(0, &block);
+    for statement in [prepare, commit] {
+        voter.deliver_message(first, sign_vote(first, statement));
+        voter.deliver_message(first, sign_vote(first, statement));
+        assert_eq!(voter.take_votes(), [statement]);
+        assert_eq!(voter.ledger.state.get_link().slot, Slot(0));
+        voter.deliver_message(second, sign_vote(second, statement));
+    }
+    assert_eq!(voter.ledger.state.get_link().slot, SLOT);
+}
+
+#[test]
+fn l2_a_commit_vote_waits_for_the_certified_block() {
+    let (mut voter, (block, batch)) = (
+        Harness::start_voter(),
+        build_block_with_batch(get_leader(0)),
+    );
+    voter.deliver_certificate(build_prepare_statement(0, &block));
+    voter.deliver_message(get_leader(0), Message::Manifest(block.clone()));
+    assert_eq!(voter.take_votes(), []);
+    voter.deliver_message(get_leader(0), Message::Batch(batch));
+    assert_eq!(
+        voter.take_votes(),
+        [build_statement(0, VoteKind::Commit, &block)]
+    );
+}
+
+/// Unmeasured round trips count as 100 ms.
+#[test]
+fn l3_the_deadline_depends_on_the_view_and_on_its_progress() {
+    for (view, step_count, timeout_ms) in [(0, 0, 200), (1, 0, 250), (0, 1, 450), (0, 2, 650)] {
+        let mut voter = Harness::start_voter();
+        if view > 0 {
+            voter.advance_clock(100);
+            voter.enter_view(view, None);
+        }
+        let block = build_empty_block(get_leader(view));
+        if step_count >= 1 {
+            voter.deliver_proposal(view, &block);
+        }
+        if step_count >= 2 {
+            voter.deliver_certificate(build_prepare_statement(view, &block));
+        }
+        voter.advance_clock(timeout_ms - 1);
+        assert_eq!(voter.take_timeouts(), []);
+        voter.advance_clock(1);
+        let lock = (step_count >= 2).then(|| voter.quorum.build_lock(view, &block));
+        assert_eq!(
+            voter.take_timeouts(),
+            [sign_timeout(voter.index, SLOT, view, lock.as_ref())]
+        );
+    }
+}
+
+#[test]
+fn l4_a_silent_leader_is_timed_out_a_second_before_its_slot() {
+    let mut voter = start_early_voter(|peer| *peer != get_leader(0));
+    voter.advance_clock(1_999);
+    assert_eq!(voter.take_timeouts(), []);
+    voter.advance_clock(1);
+    assert_eq!(
+        voter.take_timeouts(),
+        [sign_timeout(voter.index, SLOT, 0, None)]
+    );
+}
+
+#[test]
+fn l4_a_validator_without_a_quorum_suspects_nobody() {
+    let mut voter = start_early_voter(|peer| *peer == get_leader(1));
+    voter.advance_clock(3_000);
+    assert_eq!(voter.take_timeouts(), []);
+}
+
+#[test]
+fn l4_more_than_f_timeouts_are_joined() {
+    let mut voter = start_early_voter(|_| true);
+    voter.advance_clock(1_000);
+    voter.deliver_timeout(voter.quorum.0[0], SLOT, 0);
+    assert_eq!(voter.take_timeouts(), []);
+    voter.deliver_timeout(voter.quorum.0[1], SLOT, 0);
+    assert_eq!(
+        voter.take_timeouts(),
+        [sign_timeout(voter.index, SLOT, 0, None)]
+    );
+}
+
+#[test]
+fn l4_one_timeout_is_joined_only_if_another_validator_is_down() {
+    for (sender, timeout_count) in [(get_leader(1), 0), (get_leader(0), 1)] {
+        let mut voter = start_early_voter(|peer| *peer != get_leader(1));
+        voter.deliver_timeout(sender, SLOT, 0);
+        voter.advance_clock(3_000);
+        assert_eq!(
+            voter.take_timeouts().len(),
+            timeout_count,
+            "sender {sender}"
+        );
+    }
+}
+
+#[test]
+fn l5_leader_views_are_timed_out_while_one_proposer_wins_every_slot() {
+    let mut voter = Harness::start_voter();
+    let [first, second, _] = voter.quorum.0;
+    let mut anchors = vec![NETWORK.genesis.get_network_id(); WINDOW as usize];
+    voter.advance_clock(SLOT_INTERVAL_MS - 1_001);
+    for (slot, proposer) in (1..).zip([first; 10].into_iter().chain([second])) {
+        let timestamp_ms = START_MS + (slot - 1) * SLOT_INTERVAL_MS;
+        let block = Manifest::new(
+            Slot(slot),
+            proposer,
+            timestamp_ms,
+            anchors[slot as usize - 1],
+            Vec::new(),
+        )
+        .unwrap();
+        voter.deliver_certificate(build_statement(0, VoteKind::Commit, &block));
+        voter.deliver_message(proposer, Message::Manifest(block));
+        anchors.push(voter.ledger.state.get_link().chain_hash);
+        voter.advance_clock(1);
+        let is_timed_out = voter
+            .take_timeouts()
+            .iter()
+            .any(|timeout| timeout.slot == Slot(slot + 1));
+        assert_eq!(is_timed_out, (9..=10).contains(&slot), "after slot {slot}");
+        voter.advance_clock(SLOT_INTERVAL_MS - 1);
+    }
+}

@@ -1,0 +1,8 @@
+//! The voting rules of `docs/protocol.md`, each as a script against one replica of four.
+
+mod coin_views;
+mod every_view;
+mod harness;
+mod leader_views;
+mod peers;
+mod window;
