@@ -20,7 +20,7 @@ impl Prefetcher {
         threads.spawn_thread("index-prefetch", move || {
             for keys in receiver {
                 // Execution repeats a failed lookup, and reports the error.
-                let _ = reader.look_up_transfers(&keys);
+                let _ = reader.prefetch_keys(&keys);
             }
         })?;
         Ok(Self(sender))

@@ -95,7 +95,7 @@ fn run_slot(
     for group in keys.chunks(arguments.group_size) {
         *due_at += Duration::from_secs(group.len() as u64) / rate;
         std::thread::sleep(due_at.saturating_duration_since(Instant::now()));
-        index.look_up_keys(group).unwrap();
+        index.prefetch_keys(group).unwrap();
     }
     let started_at = Instant::now();
     let entries = index.find_entries(&keys).unwrap();

@@ -41,7 +41,7 @@ mod ring {
     use super::Request;
     use crate::file_system::disk::{BLOCK_BYTES, find_aligned_start};
 
-    const QUEUE_DEPTH: usize = 256;
+    const QUEUE_DEPTH: usize = 64;
 
     thread_local! {
         static RING: Cell<Option<Ring>> = const { Cell::new(None) };

@@ -15,6 +15,8 @@ use crate::{Result, StorageError};
 /// A full generation takes 8.7 MB.
 const GENERATION_ENTRY_COUNT: usize = 229_000;
 
+/// An execution that needs a read waits for the prefetch of at most this many keys.
+const PREFETCH_GROUP_KEY_COUNT: usize = 1024;
 /// The filter blocks of this many keys are loaded together.
 const FILTER_GROUP_KEY_COUNT: usize = 32;
 
@@ -113,6 +115,14 @@ impl DiskIndex {
         Ok(self.read_entries(keys)?.0)
     }
 
+    /// Reads the entries of `keys` ahead of their execution.
+    pub fn prefetch_keys(&self, keys: &[TransferKey]) -> Result<()> {
+        keys.chunks(PREFETCH_GROUP_KEY_COUNT).try_for_each(|group| {
+            let _guard = self.read_lock.lock();
+            self.read_entries(group).map(drop)
+        })
+    }
+
     /// Like [`Self::look_up_keys`], but returns `None` instead of doing I/O or failing.
     pub fn find_cached_entries(&self, keys: &[TransferKey]) -> Option<Vec<Option<IndexEntry>>> {
         let mut lookup = self.search_memory(keys).ok()?;
@@ -170,6 +180,10 @@ impl TransferIndex for DiskIndex {
     type Error = StorageError;
 
     fn find_entries(&self, keys: &[TransferKey]) -> Result<Vec<Option<IndexEntry>>> {
+        if let Some(entries) = self.find_cached_entries(keys) {
+            return Ok(entries);
+        }
+        let _guard = self.read_lock.lock();
         let (entries, read_count) = self.read_entries(keys)?;
         self.context.counters.execution_read_count.add(read_count);
         Ok(entries)

@@ -43,7 +43,7 @@ use lookup::LookupCache;
 use maintenance::MaintenanceState;
 use manifest::{Manifest, ManifestFiles};
 pub use options::{IndexConfig, IndexOptions};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{FairMutex, Mutex, MutexGuard};
 pub use statistics::IndexStatistics;
 use table::Table;
 
@@ -123,6 +123,8 @@ impl State {
 /// The applied transfers of one chain. [`crate::Ledger`] owns one. Locks are taken in field order.
 pub struct DiskIndex {
     context: Arc<Context>,
+    /// Held by a prefetch or an execution while it reads, so that they never read one key twice.
+    read_lock: FairMutex<()>,
     uploads: Mutex<UploadState>,
     loads: Mutex<Vec<PartialLoad>>,
     maintenance: Mutex<MaintenanceState>,
@@ -158,6 +160,7 @@ impl DiskIndex {
         let manifest =
             stored.convert_tables(|descriptor| Table::open(&context, descriptor.clone(), None))?;
         let index = Self {
+            read_lock: FairMutex::default(),
             uploads: Mutex::default(),
             loads: Mutex::default(),
             maintenance: Mutex::new(MaintenanceState::new(files)),

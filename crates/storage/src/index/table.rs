@@ -18,8 +18,8 @@ pub(super) const MAX_PAGE_ENTRY_COUNT: usize = (PAYLOAD_BYTES - 1) / ENTRY_BYTES
 pub(super) const ENTRY_COUNT_OFFSET: usize = MAX_PAGE_ENTRY_COUNT * ENTRY_BYTES;
 /// At this load, 3% of lookups need a second page.
 const MEAN_PAGE_ENTRY_COUNT: u64 = 94;
-/// Bounds the page buffers of one lookup to 1 MiB.
-const MAX_PARALLEL_READ_COUNT: usize = 256;
+/// More reads overflow a device's queue, which delays the WAL and moves reads to kernel threads.
+const MAX_PARALLEL_READ_COUNT: usize = 64;
 
 /// What a set of entries has in common, apart from their retention.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -122,6 +122,11 @@ impl LedgerReader {
         Ok(self.hide_unreadable_entries(self.0.index.look_up_keys(keys)?))
     }
 
+    /// See [`DiskIndex::prefetch_keys`].
+    pub fn prefetch_keys(&self, keys: &[TransferKey]) -> Result<()> {
+        self.0.index.prefetch_keys(keys)
+    }
+
     /// Like [`Self::look_up_transfers`], but returns `None` instead of doing I/O or failing.
     pub fn find_cached_entries(&self, keys: &[TransferKey]) -> Option<Vec<Option<IndexEntry>>> {
         Some(self.hide_unreadable_entries(self.0.index.find_cached_entries(keys)?))

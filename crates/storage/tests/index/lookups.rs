@@ -158,6 +158,23 @@ fn execution_reuses_an_earlier_lookup_across_flushes() {
 }
 
 #[test]
+fn execution_and_a_late_prefetch_read_each_key_once() {
+    let chain = build_large_chain(4, |_, number| build_key(0, number, None));
+    let [alone, concurrent] = [(); 2].map(|()| build_medium_index(1, &chain, 0));
+    let keys: Vec<_> = (0..10_000)
+        .map(|number| build_key(9, number, None))
+        .collect();
+    std::thread::scope(|scope| {
+        scope.spawn(|| concurrent.prefetch_keys(&keys).unwrap());
+        concurrent.find_entries(&keys).unwrap();
+    });
+    assert_eq!(
+        concurrent.get_statistics().read_count,
+        count_reads(&alone, keys.into_iter())
+    );
+}
+
+#[test]
 fn lookups_that_race_with_insertions_and_flushes_leave_no_stale_result() {
     let options = IndexOptions {
         filter_memory_bytes: 0,
