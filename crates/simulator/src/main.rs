@@ -10,8 +10,8 @@ use std::time::Instant;
 use anyhow::Context;
 use clap::Parser;
 use delmora_simulator::{
-    BenchmarkOptions, Scenario, SeedOptions, Summary, ValidatorSet, run_adversary, run_benchmark,
-    run_campaign, run_seed, run_soak,
+    BenchmarkOptions, Scenario, SeedOptions, Summary, SyncBenchmarkOptions, ValidatorSet,
+    run_adversary, run_benchmark, run_campaign, run_seed, run_soak, run_sync_benchmark,
 };
 
 /// Deterministic simulation of Delmora's protocol core.
@@ -55,6 +55,8 @@ enum Command {
     },
     /// Measure latency in the reference setting, with CPU and link costs.
     Bench(BenchmarkOptions),
+    /// Measure how validators catch up after a long outage or a lost disk.
+    BenchSync(SyncBenchmarkOptions),
     /// Add up the JSON summaries of several campaigns.
     Merge {
         #[arg(required = true)]
@@ -119,6 +121,11 @@ fn run_command(command: Command) -> anyhow::Result<Summary> {
         }
         Command::Bench(options) => {
             let report = run_benchmark(&options)?;
+            println!("{report}");
+            report.summary
+        }
+        Command::BenchSync(options) => {
+            let report = run_sync_benchmark(&options)?;
             println!("{report}");
             report.summary
         }

@@ -32,7 +32,7 @@ const MAX_DRAWN_VALIDATOR_COUNT: usize = 13;
 const DEFAULT_MEMBER_COUNT: usize = 4;
 
 /// Round trips between us-east, us-west, eu-west and ap-northeast.
-const REFERENCE_ROUND_TRIPS_MS: [[u64; 4]; 4] = [
+pub(crate) const REFERENCE_ROUND_TRIPS_MS: [[u64; 4]; 4] = [
     [1, 64, 70, 146],
     [64, 1, 120, 98],
     [70, 120, 1, 200],

@@ -19,6 +19,7 @@ use crate::node::{Node, Process};
 use crate::queue::{Queue, Task};
 use crate::signing_history::SigningHistory;
 use crate::submissions::Workload;
+use crate::summary::SyncTraffic;
 use crate::violation::require;
 use crate::{Fault, FaultId, LatencyLog, Misbehavior, Scenario, Summary, ValidatorSet, Verdict};
 
@@ -44,6 +45,7 @@ pub struct Simulation {
     pub(crate) workload: Workload,
     pub(crate) banks: Banks,
     pub(crate) meter: Meter,
+    pub(crate) sync_traffic: SyncTraffic,
     /// Excludes the events of running processes.
     pub(crate) summary: Summary,
 }
@@ -112,6 +114,7 @@ impl Simulation {
             banks: Banks::new(&scenario, &network.region_delays_ms),
             network,
             meter,
+            sync_traffic: SyncTraffic::default(),
             summary: Summary::default(),
             scenario,
             keyring,

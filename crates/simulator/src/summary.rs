@@ -193,3 +193,10 @@ impl fmt::Display for Summary {
         )
     }
 }
+
+/// The bytes of all sync replies, and those of the key lists' entries that were verified.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SyncTraffic {
+    pub served_bytes: u64,
+    pub loaded_key_bytes: u64,
+}

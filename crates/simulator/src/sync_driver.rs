@@ -15,6 +15,8 @@ use crate::{Simulation, Verdict, cost};
 
 /// A server drops a request that would wait longer than this for its budget.
 const MAX_HISTORY_QUEUE_MS: u64 = 2_000;
+/// An index update in a key list.
+const KEY_BYTES: u64 = 36;
 
 impl Simulation {
     fn list_gaps(&self, node: NodeIndex) -> Vec<Gap> {
@@ -57,6 +59,7 @@ impl Simulation {
             ),
         };
         let byte_count = borsh::object_length(&reply).expect("a reply is encodable") as u64;
+        self.sync_traffic.served_bytes += byte_count;
         let key_count = match &reply.payload {
             SyncPayload::KeyLists(lists) => {
                 lists.iter().map(|list| list.updates.len() as u64).sum()
@@ -125,6 +128,7 @@ impl Simulation {
             }
             Restoration::KeyLists { slots, updates } => {
                 self.check_key_lists(node, slots, updates)?;
+                self.sync_traffic.loaded_key_bytes += updates.len() as u64 * KEY_BYTES;
                 let cost_us = cost::get_index_load_us(updates.len() as u64);
                 delay_ms += self.nodes[node]
                     .processor
