@@ -161,9 +161,8 @@ pub struct Report {
     pub is_awaiting_floor: bool,
     pub signing_floor: Slot,
     pub finalized: Slot,
-    /// The slots whose index entries and whose blocks are not restored yet (R12).
+    /// The slots whose index entries are not restored yet (R12).
     pub missing_key_list_count: u64,
-    pub missing_block_count: u64,
     /// The calibrated clock minus the wall clock.
     pub clock_offset_ms: i64,
     pub is_quorum_reachable: bool,

@@ -123,7 +123,6 @@ impl Replica {
             signing_floor: self.rejoin.get_signing_floor(),
             finalized,
             missing_key_list_count: self.sync.gaps.missing_key_list_count,
-            missing_block_count: self.sync.gaps.missing_block_count,
             clock_offset_ms: context.get_clock_ms().wrapping_sub(context.now.wall_ms) as i64,
             is_quorum_reachable: context.peers.is_quorum_reachable(),
             peers,

@@ -28,7 +28,6 @@ pub use layout::SLOTS_PER_SEGMENT;
 use parking_lot::Mutex;
 pub use reader::ArchiveReader;
 pub(crate) use reader::Tier;
-use record::Record;
 pub use record::SlotSummary;
 use segment::Segment;
 pub use staging::StagedBatch;
@@ -85,10 +84,6 @@ impl Archive {
 
     pub fn read_block(&self, slot: Slot) -> Result<FinalizedBlock> {
         self.read_slot(slot, Segment::read_block)
-    }
-
-    pub fn read_record(&self, slot: Slot) -> Result<Record> {
-        self.read_slot(slot, Segment::read_record)
     }
 
     pub fn read_summary(&self, slot: Slot) -> Result<SlotSummary> {

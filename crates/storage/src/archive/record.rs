@@ -128,11 +128,7 @@ impl Record {
         pieces.concat()
     }
 
-    pub fn encode_certified_block(&self) -> Vec<u8> {
-        self.join_block(&[], &[&encode_value(&self.summary.certificate)])
-    }
-
-    pub fn encode_finalized_block(&self) -> Vec<u8> {
+    fn encode_finalized_block(&self) -> Vec<u8> {
         let SlotSummary {
             link,
             parent_chain_hash,

@@ -145,11 +145,6 @@ impl LedgerReader {
         Ok(answers)
     }
 
-    /// Returns what `slot` wrote to the index. It is derived from the block.
-    pub fn read_key_list(&self, slot: Slot) -> Result<Vec<IndexUpdate>> {
-        Ok(self.0.read_key_list(slot)?.1)
-    }
-
     /// See [`DiskIndex::list_missing_ranges`].
     pub fn list_missing_ranges(&self) -> Vec<RangeInclusive<Slot>> {
         self.0.index.list_missing_ranges()

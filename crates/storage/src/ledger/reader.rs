@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use delmora_types::{ChainLink, ChainState, FinalizedBlock, Gap, GapContent, Slot};
 
 use super::shared::Shared;
@@ -84,23 +83,6 @@ impl LedgerReader {
     /// Returns the link after `slot`, which may be 0.
     pub fn read_link(&self, slot: Slot) -> Result<ChainLink> {
         self.0.read_link(slot)
-    }
-
-    /// Returns the encoding of the slot's `CertifiedBlock`, without decoding or rehashing it.
-    pub fn read_certified_bytes(&self, slot: Slot) -> Result<Bytes> {
-        Ok(Bytes::from(match self.0.get_unsynced_block(slot)? {
-            Some(finalized) => borsh::to_vec(&(&finalized.block, &finalized.certificate))
-                .expect("sequence lengths fit in u32"),
-            None => self.0.archive.read_record(slot)?.encode_certified_block(),
-        }))
-    }
-
-    /// Returns the encoding of the slot's [`FinalizedBlock`], without decoding or rehashing it.
-    pub fn read_finalized_bytes(&self, slot: Slot) -> Result<Bytes> {
-        Ok(Bytes::from(match self.0.get_unsynced_block(slot)? {
-            Some(finalized) => finalized.encode(),
-            None => self.0.archive.read_record(slot)?.encode_finalized_block(),
-        }))
     }
 
     /// Stores those of `blocks` that are in a gap. The caller has verified their certificates and

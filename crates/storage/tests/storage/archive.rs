@@ -56,7 +56,6 @@ fn damaged_block_is_never_served_and_only_its_own_block_replaces_it() {
     let (machine, ledger) = prepare_ledger(30);
     let reader = ledger.get_reader();
     invert_byte(&machine.disk, &get_segment_path(9), 2 * TABLE_BYTES + 100);
-    assert_corrupt(reader.read_certified_bytes(Slot(9)), 9);
     assert_corrupt(reader.read_block(Slot(9)), 9);
     run_tasks(&ledger, 1);
     assert_eq!(list_block_gaps(&reader), [9..=9]);

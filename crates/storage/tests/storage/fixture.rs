@@ -170,11 +170,6 @@ impl Fixture {
                 *reader.read_block(slot).unwrap() == *expected,
                 "slot {slot}"
             );
-            let certified_bytes = borsh::to_vec(&self.get_certified_block(slot.0)).unwrap();
-            assert!(
-                reader.read_certified_bytes(slot).unwrap() == certified_bytes,
-                "slot {slot}"
-            );
             assert_eq!(reader.read_summary(slot).unwrap(), expected.into());
         }
         assert!(self.is_index_correct(reader).unwrap());

@@ -111,7 +111,7 @@ fn version_1_object_of_another_chain_is_never_served_and_is_replaced() {
     replace_chain_hashes(&object_path);
     let ledger = open_sample(&fixture, &config).unwrap();
     let reader = ledger.get_reader();
-    assert_corrupt(reader.read_finalized_bytes(Slot(10)), 10);
+    assert_corrupt(reader.read_block(Slot(10)), 10);
     run_tasks(&ledger, 1);
     assert_eq!(list_block_gaps(&reader), [1..=256]);
     reader.restore_blocks(&fixture.blocks).unwrap();

@@ -122,7 +122,7 @@ impl ModelChain {
             let expected = self.get_block(slot);
             if !gaps.iter().any(|gap| gap.contains(&slot)) {
                 assert!(
-                    reader.read_finalized_bytes(Slot(slot)).unwrap() == expected.encode(),
+                    *reader.read_block(Slot(slot)).unwrap() == *expected,
                     "slot {slot}"
                 );
             }

@@ -97,7 +97,6 @@ fn damaged_staged_batch_is_detected_and_repaired() {
     );
     let reader = ledger.get_reader();
     assert_corrupt(reader.read_block(Slot(2)), 2);
-    assert_corrupt(reader.read_certified_bytes(Slot(2)), 2);
     reader.restore_blocks(&fixture.blocks[1..2]).unwrap();
     fixture.check_reader(&reader);
 }

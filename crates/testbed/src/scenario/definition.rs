@@ -37,6 +37,7 @@ const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "asynchrony",
     "coin-views",
     "catch-up",
+    "empty-disk",
     "overload",
     "soak",
     "one-hour",

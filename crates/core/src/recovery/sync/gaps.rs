@@ -28,7 +28,6 @@ pub(crate) struct Gaps {
     is_restoring: bool,
     next_block_restoration_ms: u64,
     pub missing_key_list_count: u64,
-    pub missing_block_count: u64,
 }
 
 impl Gaps {
@@ -41,7 +40,6 @@ impl Gaps {
             is_restoring: false,
             next_block_restoration_ms: 0,
             missing_key_list_count: 0,
-            missing_block_count: 0,
         }
     }
 
@@ -61,9 +59,9 @@ impl Gaps {
         let (mut key_list_gaps, block_gaps): (Vec<Gap>, Vec<Gap>) = gaps
             .iter()
             .partition(|gap| gap.content == GapContent::KeyLists);
-        let count_slots = |gaps: &[Gap]| gaps.iter().map(|gap| gap.last.0 - gap.first.0 + 1).sum();
-        self.missing_key_list_count = count_slots(&key_list_gaps);
-        self.missing_block_count = count_slots(&block_gaps);
+        self.missing_key_list_count = (key_list_gaps.iter())
+            .map(|gap| gap.last.0 - gap.first.0 + 1)
+            .sum();
         let last_version_1_slot = context.genesis.get_last_version_1_slot();
         for gap in key_list_gaps
             .iter_mut()

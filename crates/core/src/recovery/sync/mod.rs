@@ -23,6 +23,9 @@ use crate::data::BlockStore;
 use crate::message::{SyncPayload, SyncReply};
 use crate::outbox::Outbox;
 
+/// Not the window `W`: if that is small, a distant validator may never come within it.
+const MAX_READY_LAG_SLOTS: u64 = 64;
+
 pub(crate) struct Synchronizer {
     pub range_sync: RangeSync,
     state_sync: StateSync,
@@ -43,10 +46,11 @@ impl Synchronizer {
         }
     }
 
-    /// Returns whether the index is incomplete, or `f + 1` peers are more than a window ahead.
+    /// Returns whether the index is incomplete, or `f + 1` peers are far ahead.
     pub fn is_catching_up(&self, context: &Context) -> bool {
         self.gaps.missing_key_list_count > 0
-            || context.peers.get_honest_finalized() > context.chain.get_window_end()
+            || context.peers.get_honest_finalized()
+                > context.chain.get_finalized() + MAX_READY_LAG_SLOTS
     }
 
     /// Returns the blocks that `reply` supplies to range sync.

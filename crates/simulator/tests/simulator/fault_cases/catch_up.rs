@@ -1,7 +1,10 @@
 //! Laggards return without harming the others or each other.
 
+use clap::Parser;
 use delmora_core::Event;
-use delmora_simulator::{Crash, Fault, LinkEffect, ValidatorSet, Verdict};
+use delmora_simulator::{
+    Crash, Fault, LinkEffect, SyncBenchmarkOptions, ValidatorSet, Verdict, run_sync_benchmark,
+};
 use delmora_types::ValidatorIndex;
 
 use crate::support::{
@@ -89,5 +92,64 @@ fn one_peers_backlog_arrives_ten_seconds_before_the_others() -> Verdict {
     simulation.end_fault(late_hold)?;
     simulation.wait_for_catch_up(laggard.into(), 10_000)?;
     simulation.wait_for_signing(laggard.into(), 5_000)?;
+    simulation.require_full_recovery()
+}
+
+#[test]
+fn returning_region_fetches_each_block_once_from_any_region() -> Verdict {
+    for laggards in [
+        "--laggard-count 3",
+        "--laggard-count 1 --misbehavior silent-history",
+    ] {
+        let arguments = format!("bench-sync --validators 16 --rate 3000 --outage-s 60 {laggards}");
+        let report = run_sync_benchmark(&SyncBenchmarkOptions::parse_from(arguments.split(' ')))?;
+        assert!(
+            15 * report.at_tip_ms <= 60_000 && report.copy_count <= 1.2,
+            "{laggards}: {report}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn one_way_cut_causes_about_one_request_for_each_block() -> Verdict {
+    let mut simulation = start_default_network()?;
+    let (from, to) = (simulation.get_all(), ValidatorIndex(0).into());
+    simulation.run_with_fault(
+        Fault::Link {
+            from,
+            to,
+            effect: LinkEffect::Hold,
+        },
+        60_000,
+    )?;
+    simulation.wait_for_catch_up(to, 4_000)?;
+    let request_count = simulation.get_event_count(Event::BlockRequested);
+    assert!(
+        10 * request_count <= 11 * simulation.get_tip().0,
+        "{request_count} requests"
+    );
+    simulation.require_full_recovery()
+}
+
+/// Range sync fetches one window per round trip, which here is about the chain's own rate.
+#[test]
+fn distant_validator_becomes_ready_despite_a_small_window() -> Verdict {
+    let mut scenario = create_scenario();
+    scenario.parameters.window = 2;
+    let mut simulation = start_network(scenario, 3_000)?;
+    let (laggard, delay) = (
+        ValidatorIndex(0),
+        LinkEffect::Delay {
+            percent: 100,
+            delay_ms: 250..=250,
+        },
+    );
+    simulation.start_fault(Fault::Partition(laggard.into(), delay))?;
+    simulation.run_with_fault(Fault::Crash(laggard.into(), Crash::Kill), 5_000)?;
+    simulation.run_until("the laggard is ready", 15_000, |simulation| {
+        simulation.get_report(laggard).unwrap().is_ready
+    })?;
+    assert!(simulation.get_lowest_finalized(laggard.into()) + 4 < simulation.get_tip());
     simulation.require_full_recovery()
 }

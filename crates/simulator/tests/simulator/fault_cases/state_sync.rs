@@ -115,7 +115,7 @@ fn running_validator_skips_a_long_partition_and_keeps_its_pending_transfers() ->
 }
 
 #[test]
-fn f_peers_that_stall_or_lie_do_not_prevent_recovery() -> Verdict {
+fn neighbours_that_stall_or_lie_do_not_prevent_recovery() -> Verdict {
     for misbehavior in [
         Misbehavior::SilentHistory,
         Misbehavior::SlowHistory,
