@@ -69,6 +69,14 @@ impl Router {
             && iter_collectors(context, members, slot).any(|peer| peer == context.own_index)
     }
 
+    /// Returns whether `peer` collects this validator's votes for `slot`, or gets its certificates.
+    pub fn is_vote_route(context: &Context, slot: Slot, peer: ValidatorIndex) -> bool {
+        let members = context.committee.get_region_members(peer);
+        context.config.vote_routing == VoteRouting::AllToAll
+            || iter_collectors(context, members, slot)
+                .any(|collector| collector == peer || collector == context.own_index)
+    }
+
     /// Returns the peers to which a collector passes certificates. If both collectors of a region are
     /// faulty, every round waits for an escalation, so after a late slot collectors serve all regions.
     pub fn get_certificate_recipients(context: &Context, slot: Slot) -> Vec<ValidatorIndex> {

@@ -73,6 +73,8 @@ pub(crate) struct Instance {
     pub slot: Slot,
     /// When this validator was first allowed to sign for the slot.
     opened_ms: Option<u64>,
+    /// When a view was last entered that kept no own message of the earlier ones.
+    state_replaced_ms: u64,
     view: View,
     /// The certificate by which `view` was entered.
     entry: Option<TimeoutCertificate>,

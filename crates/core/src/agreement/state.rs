@@ -13,15 +13,31 @@ impl Instance {
     /// R5: the slot became signable, by entering the window or at the end of a rejoin.
     pub(super) fn open_slot(&mut self, context: &Context, outbox: &mut Outbox) {
         self.opened_ms = Some(context.now.monotonic_ms);
-        if self.entry.is_some() || self.decision.is_some() || self.has_signed() {
+        if self.has_state() {
             for peer in context.get_all_validators() {
                 self.send_state(context, outbox, peer);
             }
         }
     }
 
-    fn has_signed(&self) -> bool {
-        self.current.own_proposal.is_some()
+    /// Returns whether one of `validators` proposes in the current view.
+    pub fn has_proposer_among(&self, context: &Context, validators: [ValidatorIndex; 2]) -> bool {
+        context
+            .chain
+            .get_leader(self.slot, self.view)
+            .is_none_or(|leader| validators.contains(&leader))
+    }
+
+    /// Returns whether some of the state may date from `time_ms` or earlier.
+    pub fn has_state_from(&self, time_ms: u64) -> bool {
+        self.state_replaced_ms <= time_ms
+    }
+
+    pub fn has_state(&self) -> bool {
+        self.entry.is_some()
+            || self.decision.is_some()
+            || !self.certificates.is_empty()
+            || self.current.own_proposal.is_some()
             || !self.own_votes.is_empty()
             || !self.own_timeouts.is_empty()
     }

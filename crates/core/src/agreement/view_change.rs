@@ -123,6 +123,9 @@ impl Instance {
             self.own_timeouts.clear();
         }
         let entered_ms = context.now.monotonic_ms;
+        if self.own_timeouts.is_empty() {
+            self.state_replaced_ms = entered_ms;
+        }
         mem::replace(
             &mut self.current,
             ViewState {

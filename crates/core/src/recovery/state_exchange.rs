@@ -1,12 +1,13 @@
 //! R5: state is sent again when a message is known to be lost, never on a timer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use delmora_types::{Slot, ValidatorIndex};
 
 use crate::agreement::Instance;
 use crate::context::Context;
 use crate::outbox::Outbox;
+use crate::routing::Router;
 use crate::timers::Timer;
 use crate::{Event, Message, Mutation, timing};
 
@@ -21,11 +22,20 @@ impl SlotRanges {
     }
 }
 
+struct DeferredState {
+    slots: BTreeSet<Slot>,
+    /// The time of the latest request.
+    requested_ms: u64,
+    due_ms: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct StateExchange {
     /// The slots whose state each peer must be sent.
     requested: SlotRanges,
     allowed_ms: BTreeMap<ValidatorIndex, u64>,
+    /// State that a peer needs only if collectors fail.
+    deferred: BTreeMap<ValidatorIndex, DeferredState>,
     /// Messages that were dropped because their slot was above the window.
     dropped: SlotRanges,
 }
@@ -79,26 +89,58 @@ impl StateExchange {
     }
 
     /// Sends the requested state. The rate limit defers a request and never drops it.
+    ///
+    /// After a partition, every pair of validators would exchange every open slot. So like a vote, state
+    /// first goes through collectors, and to other peers only if it is still current an escalation later.
     pub fn send_requested_state(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         instances: &BTreeMap<Slot, Instance>,
     ) {
-        let (now_ms, mut next_ms) = (context.now.monotonic_ms, u64::MAX);
+        let now_ms = context.now.monotonic_ms;
         self.requested.0.retain(|peer, (first, last)| {
             let allowed_ms = self.allowed_ms.entry(*peer).or_default();
             if *allowed_ms > now_ms {
-                next_ms = next_ms.min(*allowed_ms);
                 return true;
             }
-            let sent = instances
+            let mut message_count = 0;
+            for (slot, instance) in instances
                 .range(*first..=*last)
-                .map(|(_, instance)| instance.send_state(context, outbox, *peer));
-            *allowed_ms = now_ms + timing::get_state_interval_ms(sent.sum());
+                .filter(|(_, instance)| instance.has_state())
+            {
+                if instance.has_proposer_among(context, [context.own_index, *peer])
+                    || Router::is_vote_route(context, *slot, *peer)
+                {
+                    message_count += instance.send_state(context, outbox, *peer);
+                } else {
+                    let deferred = self.deferred.entry(*peer).or_insert_with(|| DeferredState {
+                        slots: BTreeSet::new(),
+                        requested_ms: now_ms,
+                        due_ms: now_ms + context.get_timing().get_escalation_delay_ms(),
+                    });
+                    deferred.slots.insert(*slot);
+                    deferred.requested_ms = now_ms;
+                }
+            }
+            *allowed_ms = now_ms + timing::get_state_interval_ms(message_count);
             false
         });
-        if next_ms < u64::MAX {
+        for (peer, deferred) in self
+            .deferred
+            .extract_if(.., |_, deferred| deferred.due_ms <= now_ms)
+        {
+            for instance in deferred.slots.iter().filter_map(|slot| instances.get(slot)) {
+                if instance.has_state_from(deferred.requested_ms) {
+                    instance.send_state(context, outbox, peer);
+                }
+            }
+        }
+        let allowed_ms = self.requested.0.keys().map(|peer| self.allowed_ms[peer]);
+        if let Some(next_ms) = allowed_ms
+            .chain(self.deferred.values().map(|deferred| deferred.due_ms))
+            .min()
+        {
             outbox.timers.set_timer(Timer::State, next_ms);
         }
     }

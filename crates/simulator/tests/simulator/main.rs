@@ -2,6 +2,7 @@
 
 mod backlog;
 mod fault_cases;
+mod leader_attacks;
 mod mutations;
 mod regressions;
 mod seeds;

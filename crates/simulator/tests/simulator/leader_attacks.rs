@@ -1,0 +1,96 @@
+//! Latency while `f` validators attack leaders, deadlines and collectors, and through outages.
+//! The network has `DELMORA_SIMULATOR_VALIDATORS` validators, or at least 22.
+
+use clap::Parser;
+use delmora_simulator::{BenchmarkOptions, BenchmarkReport, run_benchmark};
+
+use crate::support::create_scenario;
+
+/// Runs `simulate bench` with `arguments`, and requires that every transfer is finalized.
+fn measure_latency(arguments: &str) -> BenchmarkReport {
+    let validator_count = create_scenario().validator_count.max(22);
+    let command = format!(
+        "bench {arguments} --validators {validator_count} --rate {}",
+        150 * validator_count
+    );
+    let report = run_benchmark(&BenchmarkOptions::parse_from(command.split(' '))).unwrap();
+    assert_eq!(report.overall.unfinished_count, 0, "{command}\n{report}");
+    report
+}
+
+/// Requires `max_p99_ms` from 10 s after the attack starts, and no transfer over 10 s.
+fn check_attack(misbehaviors: &str, max_p99_ms: u64) {
+    for placement in ["spread", "regional"] {
+        let report = measure_latency(&format!(
+            "healthy --duration-s 14 --misbehaviors {misbehaviors} --placement {placement}"
+        ));
+        assert!(
+            report.settled.p99_ms <= max_p99_ms && report.overall.max_ms <= 10_000,
+            "{placement}\n{report}"
+        );
+    }
+}
+
+#[test]
+fn unavailable_blocks_cost_little_latency() {
+    check_attack("unavailable-block", 1_500);
+}
+
+#[test]
+fn empty_blocks_cost_little_latency() {
+    check_attack("empty-block", 1_500);
+}
+
+#[test]
+fn late_batches_cost_little_latency() {
+    check_attack("slow-leader", 1_500);
+}
+
+#[test]
+fn silent_leaders_that_time_out_all_others_cost_little_latency() {
+    check_attack("silent-leader,premature-timeouts", 1_500);
+}
+
+#[test]
+fn proposals_that_just_miss_a_quorum_cost_little_latency() {
+    check_attack("partial-leader,abstainer", 1_500);
+}
+
+#[test]
+fn silent_collectors_cause_no_lasting_escalations() {
+    check_attack("abstainer", 800);
+}
+
+#[test]
+fn delayed_echoes_do_not_lengthen_waits() {
+    check_attack("echo-delayer", 600);
+}
+
+#[test]
+fn timeouts_of_silent_validators_do_not_force_coin_views() {
+    let report = measure_latency("healthy --misbehaviors silent-after-timeouts");
+    let [fast_count, _, coin_count] = report.slot_counts;
+    assert!(
+        coin_count * 20 <= fast_count && report.settled.p99_ms <= 1_500,
+        "{report}"
+    );
+}
+
+#[test]
+fn the_onset_of_a_region_outage_is_short() {
+    let report = measure_latency("region-outage --duration-s 10");
+    assert!(
+        report.max_stall_ms <= 700 && report.overall.max_ms <= 1_300,
+        "{report}"
+    );
+}
+
+#[test]
+fn a_fallback_storm_clears_without_coin_views() {
+    let report = measure_latency("fallback-storm");
+    assert!(
+        report.first_block_ms.unwrap() <= 1_500 && report.backlog_cleared_ms.unwrap() <= 5_000,
+        "{report}"
+    );
+    assert_eq!(report.slot_counts[2], 0, "{report}");
+}
