@@ -78,6 +78,8 @@ const BACKLOG_ALLOWANCE_MS_PER_SLOT: u64 = 15;
 /// Failed leaders alone can make this many slots overdue, and then must not gain time by it.
 const MAX_STALLED_SLOTS: u64 = 8;
 const HALT_ALLOWANCE_MS_PER_SLOT: u64 = 50;
+/// A halt has ended once a slot is complete this soon after its start (L6).
+pub(crate) const RECOVERED_SLOT_DELAY_MS: u64 = 1_000;
 
 // The data path (D1-D4).
 

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use delmora_types::{CertifiedBlock, FailedLeaders, ValidatorIndex, View};
 
 use crate::order_statistics::select_nth_highest;
+use crate::timing;
 
 /// A block is compared with this many blocks on each side, so that a step in the load blames nobody.
 const NEIGHBOR_COUNT: usize = 4;
@@ -26,6 +27,8 @@ struct BlockSize {
 pub(crate) struct Suspects {
     leaders: FailedLeaders,
     recent_sizes: VecDeque<BlockSize>,
+    /// Slots are still late from a halt.
+    is_recovering: bool,
 }
 
 impl Suspects {
@@ -42,7 +45,13 @@ impl Suspects {
         max_faults: usize,
     ) {
         let CertifiedBlock { block, certificate } = certified;
-        if delay_ms > FailedLeaders::MAX_SLOT_DELAY_MS {
+        let max_delay_ms = if self.is_recovering {
+            timing::RECOVERED_SLOT_DELAY_MS
+        } else {
+            FailedLeaders::MAX_SLOT_DELAY_MS
+        };
+        self.is_recovering = delay_ms > max_delay_ms;
+        if self.is_recovering {
             return self.recent_sizes.clear();
         }
         let mut failed: Vec<_> = leaders

@@ -33,8 +33,13 @@ impl Behavior for DoubleVoter {
         let VoteKind::Prepare(proposer) = statement.kind else {
             return;
         };
-        self.supported
-            .retain(|supported| supported.slot > actor.tip);
+        while self
+            .supported
+            .first()
+            .is_some_and(|supported| supported.slot <= actor.tip)
+        {
+            self.supported.pop_first();
+        }
         if statement.slot <= actor.tip || !self.supported.insert(statement) {
             return;
         }

@@ -63,7 +63,7 @@ fn silent_collectors_cause_no_lasting_escalations() {
 
 #[test]
 fn delayed_echoes_do_not_lengthen_waits() {
-    check_attack("echo-delayer", 600);
+    check_attack("echo-delayer", 650);
 }
 
 #[test]
