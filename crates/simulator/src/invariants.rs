@@ -12,7 +12,8 @@ use crate::{Simulation, Verdict};
 
 /// S3 allows 2 s. The rest covers the error of the calibrated clock under asymmetric delays.
 const MAX_TIMESTAMP_LEAD_MS: u64 = 10_000;
-/// A footprint takes time linear in the pool, so under the banks' load one step in this many has one.
+/// A footprint takes time linear in the pool, so in a large network or under the banks' load one
+/// step in this many has one.
 const LOADED_FOOTPRINT_STEPS: u64 = 257;
 
 impl Simulation {
@@ -164,7 +165,7 @@ impl Simulation {
 
     /// R8. The limits depend on the window and the validator count, never on the run's length.
     pub(crate) fn check_footprint(&mut self, node: NodeIndex) -> Verdict {
-        let is_sampled = self.scenario.bank_load.is_none()
+        let is_sampled = (self.scenario.bank_load.is_none() && !self.scenario.shares_verification)
             || self
                 .summary
                 .step_count

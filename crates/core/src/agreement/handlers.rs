@@ -91,6 +91,7 @@ impl Instance {
             block_hash: proposal.manifest.get_block_hash(),
             timestamp_ms: header.timestamp_ms,
             is_locked: proposal.get_lock().is_some(),
+            is_prepared: self.has_voted(self.view, VoteKind::Prepare(sender)),
         };
         self.current.candidates.insert(sender, candidate);
         if context.committee.is_leader_view(self.view) && self.is_open(context) {

@@ -51,6 +51,7 @@ struct Candidate {
     block_hash: Hash,
     timestamp_ms: u64,
     is_locked: bool,
+    is_prepared: bool,
 }
 
 /// State that ends with its view.
@@ -64,6 +65,8 @@ struct ViewState {
     own_share: Option<CoinShare>,
     candidates: BTreeMap<ValidatorIndex, Candidate>,
     shares: ShareTally,
+    /// The size of [`Instance::certificates`] when C2 and C3 last ran.
+    handled_certificate_count: usize,
     /// Senders of messages that were dropped because their view is above this one (R5).
     dropped_senders: BTreeSet<ValidatorIndex>,
 }
@@ -156,8 +159,11 @@ impl Instance {
             // C1: every validator proposes.
             self.propose_block(context, store, outbox, schedule);
             self.prepare_candidates(context, store, outbox);
-            self.vote_for_locks(context, outbox);
-            self.release_coin_share(context, outbox);
+            if self.current.handled_certificate_count < self.certificates.len() {
+                self.current.handled_certificate_count = self.certificates.len();
+                self.vote_for_locks(context, outbox);
+                self.release_coin_share(context, outbox);
+            }
         }
     }
 

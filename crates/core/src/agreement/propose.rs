@@ -2,7 +2,7 @@
 
 use delmora_types::Manifest;
 
-use super::Instance;
+use super::{Candidate, Instance};
 use crate::agreement::Emission;
 use crate::chain::Schedule;
 use crate::context::Context;
@@ -139,7 +139,7 @@ impl Instance {
         }
         let candidates = self.current.candidates.iter();
         let unprepared: Vec<_> = candidates
-            .filter(|(proposer, _)| !self.has_voted(self.view, VoteKind::Prepare(**proposer)))
+            .filter(|(_, candidate)| !candidate.is_prepared)
             .map(|(proposer, candidate)| (*proposer, *candidate))
             .collect();
         let mut earliest_deferred_ms = None;
@@ -161,6 +161,13 @@ impl Instance {
                 if context.committee.is_leader_view(self.view) {
                     context.observe_slot_stage(outbox, Stage::SlotStartToPrepareVote, self.slot);
                 }
+                self.current.candidates.insert(
+                    proposer,
+                    Candidate {
+                        is_prepared: true,
+                        ..candidate
+                    },
+                );
                 self.cast_vote(
                     context,
                     outbox,

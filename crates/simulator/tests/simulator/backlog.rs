@@ -33,11 +33,15 @@ fn submit_backlog(simulation: &mut Simulation, origins: ValidatorSet) {
     }
 }
 
-/// Origins replace a batch once it is finalized, so a validator that is behind them may also hold
-/// those of the blocks that it has yet to finalize. They do not count.
+/// D7 limits the batches that are not in the chain. A pool also holds those of its last six finalized
+/// blocks (R8), and of later blocks that its peers have finalized.
 fn get_max_pool_bytes(simulation: &Simulation) -> usize {
     let get_pool_bytes = |validator: ValidatorIndex| {
-        let slots = simulation.get_lowest_finalized(validator.into()).0 + 1..;
+        let slots = simulation
+            .get_lowest_finalized(validator.into())
+            .saturating_sub(6)
+            .next()
+            .0..;
         let blocks = slots.map_while(|slot| simulation.get_block(Slot(slot)));
         let sizes: BTreeMap<_, _> = blocks
             .flat_map(|finalized| finalized.block.get_batches())

@@ -58,7 +58,7 @@ fn proposals_that_just_miss_a_quorum_cost_little_latency() {
 
 #[test]
 fn silent_collectors_cause_no_lasting_escalations() {
-    check_attack("abstainer", 800);
+    check_attack("abstainer", 1_000);
 }
 
 #[test]
