@@ -192,8 +192,9 @@ impl Wal {
         self.buffer.clear();
         self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
         // The new records carry `pruned_count`, so recovery no longer expects these segments.
-        self.segments
-            .retain(|segment| segment.end_index > self.pruned_count);
+        let is_pruned = |segment: &&Segment| segment.end_index <= self.pruned_count;
+        let pruned_segment_count = self.segments.iter().take_while(is_pruned).count();
+        self.segments.drain(..pruned_segment_count);
         Ok(())
     }
 
