@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use delmora_api::{Api, Backend, BackendError, Config, Limits, Server};
 use delmora_fuzz::fixtures::{NETWORK, VERIFIER, build_example_block, sign_checkpoint};
-use delmora_types::api::{Status, ValidatorState};
+use delmora_types::api::{StatementPage, StatementSlot, Status, ValidatorState};
 use delmora_types::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::{Builder, Runtime};
@@ -75,6 +75,36 @@ impl Backend for HaltedBackend {
     fn read_block(&self, slot: Slot) -> Result<Arc<FinalizedBlock>, BackendError> {
         assert_eq!(slot, BLOCK.link.slot, "read of an unpublished block");
         Ok(BLOCK.clone())
+    }
+
+    fn get_recent_state(&self, _: Slot) -> Option<Arc<ChainState>> {
+        None
+    }
+
+    fn get_statement_period(&self) -> u64 {
+        1
+    }
+
+    fn read_statement_head(
+        &self,
+        member: MemberId,
+        _: Slot,
+    ) -> Result<Option<(StatementHead, Vec<Sibling>)>, BackendError> {
+        Ok(self.get_chain_state().get_statements().build_proof(member))
+    }
+
+    fn read_statement_page(
+        &self,
+        member: MemberId,
+        _: Slot,
+        last_slot: Slot,
+    ) -> Result<StatementPage, BackendError> {
+        let block = self.read_block(last_slot)?;
+        let slot = StatementSlot::from_block(&block, &BodyLocation::list_all(&block), member);
+        Ok(StatementPage {
+            slots: Vec::from_iter(slot),
+            last_slot,
+        })
     }
 
     fn request_attestations(&self, _: Assertion) -> oneshot::Receiver<SignatureSet> {

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use delmora_types::api::{Health, Status};
+use delmora_types::api::{Health, StatementPage, Status};
 use delmora_types::{
     Assertion, ChainState, Checkpoint, FinalizedBlock, HistoryAnswer, HistoryQuery, IndexEntry,
-    SignatureSet, Slot, SlotSummary, Transfer, TransferKey,
+    MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, Transfer, TransferKey,
 };
 use tokio::sync::oneshot;
 
@@ -78,6 +78,29 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Reads a published block.
     fn read_block(&self, slot: Slot) -> Result<Arc<FinalizedBlock>, BackendError>;
+
+    /// Returns the state after `slot` if that is one of the last few executed.
+    fn get_recent_state(&self, slot: Slot) -> Option<Arc<ChainState>>;
+
+    /// The statement heads after each multiple of this slot count are stored.
+    fn get_statement_period(&self) -> u64;
+
+    /// Reads the stored head of `member` after a published `slot` of protocol version 2, and its
+    /// path. Returns `None` if the member joined later.
+    fn read_statement_head(
+        &self,
+        member: MemberId,
+        slot: Slot,
+    ) -> Result<Option<(StatementHead, Vec<Sibling>)>, BackendError>;
+
+    /// Reads the transfers of `member` in a prefix of the published slots `first..=last` of protocol
+    /// version 2. The page must not continue past a slot with a stored head of that member.
+    fn read_statement_page(
+        &self,
+        member: MemberId,
+        first: Slot,
+        last: Slot,
+    ) -> Result<StatementPage, BackendError>;
 
     /// Asks all validators to check and sign `assertion` (R9). The result has `f + 1` signatures.
     /// Its sender is dropped if they do not arrive within a few seconds.

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use delmora_types::api::BlockSummary;
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{FinalizedBlock, Slot, SlotSummary};
+use delmora_types::{BodyLocation, FinalizedBlock, Slot, SlotSummary};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -28,6 +28,8 @@ pub(crate) struct RecentBlock {
     pub block: Arc<FinalizedBlock>,
     /// By [`crate::format::Format`].
     pub encodings: [OnceLock<Bytes>; 2],
+    /// The applied transfers by member.
+    pub body_locations: OnceLock<Vec<BodyLocation>>,
 }
 
 /// A FIFO cache bounded in bytes. It always keeps its newest entry.
@@ -96,6 +98,7 @@ impl Chain {
         let recent = Arc::new(RecentBlock {
             block: block.clone(),
             encodings: Default::default(),
+            body_locations: OnceLock::new(),
         });
         self.recent_blocks.lock().insert_entry(&block, recent);
         // The summary and the slot change under one lock, so the status never precedes the block.
@@ -137,11 +140,11 @@ impl Chain {
     }
 
     /// Runs `read` on the threads of the store that holds `slot`.
-    async fn read_slot<T: Send + 'static>(
+    pub async fn read_slot<T: Send + 'static>(
         &self,
         caller: &Caller,
         slot: Slot,
-        read: fn(&dyn Backend, Slot) -> Result<T, BackendError>,
+        read: impl Fn(&dyn Backend, Slot) -> Result<T, BackendError> + Copy + Send + 'static,
     ) -> Result<T, ApiError> {
         // The slot can move to the cold store while the job waits.
         let backend = self.backend.clone();

@@ -21,6 +21,7 @@ mod proofs;
 mod routes;
 mod slot_proofs;
 mod state;
+mod statement_stream;
 mod tls;
 mod transfers;
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use delmora_types::api::{MAX_KEYS_PER_LOOKUP, Status};
-use delmora_types::{CertifiedBlock, Genesis, Slot, Transfer, ValidatorIndex};
+use delmora_types::api::{MAX_KEYS_PER_LOOKUP, StatementRange, Status};
+use delmora_types::{CertifiedBlock, Genesis, MemberId, Slot, Transfer, ValidatorIndex};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -14,7 +14,7 @@ use crate::signing::check_transfer;
 use crate::submitter::{Entry, SharedState, Submitter};
 use crate::{
     BlockFollower, ClientConfig, Error, Finality, Lookup, LookupKey, ProofVerifier, Resolution,
-    bulk_lookup, slots,
+    StatementFollower, bulk_lookup, slots,
 };
 
 /// Counters since the client was created.
@@ -200,6 +200,21 @@ impl Client {
     /// Follows the blocks from `first_slot` through `last_slot`, or without end.
     pub fn follow_blocks(&self, first_slot: Slot, last_slot: Option<Slot>) -> BlockFollower {
         BlockFollower::new(self.pool.clone(), first_slot, last_slot)
+    }
+
+    /// Follows the transfers that `member` sent or received from `first_slot` through `last_slot`, or without end.
+    pub fn follow_statement(
+        &self,
+        member: MemberId,
+        first_slot: Slot,
+        last_slot: Option<Slot>,
+    ) -> StatementFollower {
+        let range = StatementRange {
+            member,
+            from: first_slot.max(Slot(1)),
+            to: last_slot,
+        };
+        StatementFollower::new(self.pool.clone(), range)
     }
 
     /// Returns what one validator states about itself, unverified and without failover.

@@ -43,6 +43,12 @@ pub enum Error {
         /// The most recent failure.
         last_failure: String,
     },
+    /// The validators state that the member does not exist, or that the range precedes protocol version 2.
+    #[error("no such statement: {reason}")]
+    NoStatement {
+        /// The last validator's explanation, unverified.
+        reason: String,
+    },
     /// A certificate is invalid, or lacks a permission, at every endpoint. A transfer that was sent
     /// before that may still take effect.
     #[error("no validator is usable with these certificates (last failure: {last_failure})")]

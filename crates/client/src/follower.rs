@@ -4,27 +4,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::BytesMut;
 use delmora_types::api::BlockStreamItem;
 use delmora_types::{ChainStep, FinalizedBlock, Slot};
-use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use tokio::time::Instant;
 
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
-use crate::failover::timing::{REDUNDANT_PROOF_COST, REQUEST_TIMEOUT, get_transmission_time};
+use crate::failover::timing::{REDUNDANT_PROOF_COST, REQUEST_TIMEOUT};
+use crate::frame_stream::FrameStream;
 use crate::pool::Pool;
 use crate::{ChainEvidence, ChainVerifier, Error};
-
-struct Stream {
-    body: Incoming,
-    buffer: BytesMut,
-    /// The remaining time to wait on this stream. Only bytes and proofs replenish it, so a validator
-    /// that is silent, withholds proofs or is slower than the chain is replaced.
-    credit: Duration,
-}
 
 /// Yields verified blocks in slot order, with no gap or repeat. It buffers at most one window of blocks.
 pub struct BlockFollower {
@@ -34,7 +24,7 @@ pub struct BlockFollower {
     last_slot: Option<Slot>,
     /// The accepted blocks from `next_slot` on, proved or not.
     blocks: VecDeque<FinalizedBlock>,
-    stream: Option<(EndpointIndex, Stream)>,
+    stream: Option<(EndpointIndex, FrameStream)>,
     /// Consecutive streams that delivered blocks but no proof in time; each doubles the credit.
     slow_stream_count: u32,
 }
@@ -122,14 +112,7 @@ impl BlockFollower {
                 .await?;
                 &mut self
                     .stream
-                    .insert((
-                        endpoint,
-                        Stream {
-                            body,
-                            buffer: BytesMut::new(),
-                            credit: max_credit,
-                        },
-                    ))
+                    .insert((endpoint, FrameStream::new(body, max_credit)))
                     .1
             }
         };
@@ -161,31 +144,5 @@ impl BlockFollower {
         }
         stream.credit = stream.credit.min(max_credit);
         Ok(())
-    }
-}
-
-impl Stream {
-    async fn read_item(&mut self, max_frame_bytes: usize) -> Result<BlockStreamItem, RequestError> {
-        while !self.credit.is_zero() {
-            let started_at = Instant::now();
-            let item = BlockStreamItem::decode_next(&mut self.buffer, max_frame_bytes)
-                .map_err(RequestError::from_invalid)?;
-            if let Some(item) = item {
-                return Ok(item);
-            }
-            let Ok(frame) = tokio::time::timeout(self.credit, self.body.frame()).await else {
-                break;
-            };
-            let frame = frame
-                .ok_or_else(|| RequestError::from_transport("the block stream ended early"))?;
-            let data = frame
-                .map_err(RequestError::from_transport)?
-                .into_data()
-                .unwrap_or_default();
-            self.credit = (self.credit + get_transmission_time(data.len()))
-                .saturating_sub(started_at.elapsed());
-            self.buffer.extend_from_slice(&data);
-        }
-        Err(RequestError::Timeout(REQUEST_TIMEOUT))
     }
 }

@@ -37,6 +37,7 @@ mod devnet;
 mod error;
 pub mod failover;
 mod follower;
+mod frame_stream;
 mod lookup;
 #[cfg(feature = "mock")]
 pub mod mock;
@@ -45,6 +46,7 @@ mod proof_verifier;
 mod resolution;
 mod signing;
 mod slots;
+mod statement;
 mod submit_request;
 mod submitter;
 mod tls;
@@ -59,6 +61,7 @@ pub use lookup::{Lookup, LookupKey};
 pub use proof_verifier::ProofVerifier;
 pub use resolution::{Finality, Resolution};
 pub use signing::{get_default_validity_ms, sign_transfer};
+pub use statement::StatementFollower;
 
 /// Returns a new UUIDv7. Store it before submitting: a retry under a new id pays twice.
 pub fn generate_transfer_id() -> [u8; 16] {

@@ -3,6 +3,7 @@
 
 mod chain;
 mod server;
+mod statement;
 
 use std::sync::Arc;
 

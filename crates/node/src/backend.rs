@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use delmora_api::{Backend, BackendError};
-use delmora_types::api::{Health, PeerStatus, Status, ValidatorState};
+use delmora_types::api::{Health, PeerStatus, StatementPage, Status, ValidatorState};
 use delmora_types::{
     Assertion, ChainState, Checkpoint, FinalizedBlock, HistoryAnswer, HistoryQuery, IndexEntry,
-    SignatureSet, Slot, SlotSummary, Transfer, TransferKey,
+    MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, Transfer, TransferKey,
 };
 use parking_lot::RwLock;
 use prometheus_client::encoding::text;
@@ -118,6 +118,31 @@ impl Backend for RuntimeBackend {
 
     fn read_block(&self, slot: Slot) -> Result<Arc<FinalizedBlock>, BackendError> {
         Ok(self.state.reader.read_block(slot)?)
+    }
+
+    fn get_recent_state(&self, slot: Slot) -> Option<Arc<ChainState>> {
+        self.state.reader.get_recent_state(slot)
+    }
+
+    fn get_statement_period(&self) -> u64 {
+        self.state.reader.get_statement_period()
+    }
+
+    fn read_statement_head(
+        &self,
+        member: MemberId,
+        slot: Slot,
+    ) -> Result<Option<(StatementHead, Vec<Sibling>)>, BackendError> {
+        Ok(self.state.reader.read_statement_head(member, slot)?)
+    }
+
+    fn read_statement_page(
+        &self,
+        member: MemberId,
+        first: Slot,
+        last: Slot,
+    ) -> Result<StatementPage, BackendError> {
+        Ok(self.state.reader.read_statement_page(member, first, last)?)
     }
 
     fn request_attestations(&self, assertion: Assertion) -> oneshot::Receiver<SignatureSet> {

@@ -35,3 +35,9 @@ pub(crate) fn decode_seeded<T: BorshDeserialize>(bytes: &[u8], seed: u64) -> Opt
     }
     borsh::from_slice(encoding).ok()
 }
+
+/// Returns the size that the value at the start of `bytes` states, with its checksum and length.
+pub(crate) fn measure_checked(bytes: &[u8]) -> Option<usize> {
+    let prefix = bytes.first_chunk::<12>()?;
+    Some(prefix.len() + u32::from_be_bytes(*prefix.last_chunk()?) as usize)
+}

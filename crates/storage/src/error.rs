@@ -52,6 +52,9 @@ pub enum StorageError {
     /// The transfer index cannot answer until its missing entries are restored.
     #[error("the transfer index is restoring missing entries")]
     IndexUnavailable,
+    /// The statement index of this slot is damaged or missing. A background task rebuilds it.
+    #[error("the statement index of slot {slot} is not rebuilt yet")]
+    StatementsUnavailable { slot: Slot },
     /// The migration cannot read the database of a version 1 transfer index.
     #[error("transfer index of version 1: {0}")]
     Index(rusqlite::Error),

@@ -10,6 +10,7 @@ mod index;
 mod ledger;
 mod operation_tracker;
 mod parallel;
+mod statements;
 mod wal;
 mod worker;
 

@@ -5,6 +5,8 @@ mod request;
 mod result;
 mod result_encoding;
 mod seal_schedule;
+mod statement;
+mod statement_verifier;
 mod status;
 mod stream;
 mod verdict;
@@ -12,8 +14,12 @@ mod verdict;
 pub use request::{LookupRequest, MalformedTransfer, SubmitRequest};
 pub use result::{SubmitResponse, TransferResult, TransferStatus};
 pub use seal_schedule::SealSchedule;
+pub use statement::{
+    HeadProof, StatementFrame, StatementPage, StatementRange, StatementSlot, StatementStart,
+};
+pub use statement_verifier::{StatementPart, StatementVerifier};
 pub use status::{BlockSummary, Health, PeerStatus, Problem, SlotAtTime, Status, ValidatorState};
-pub use stream::BlockStreamItem;
+pub use stream::{BlockStreamItem, decode_frame, encode_frame};
 pub use verdict::{EvidenceVerifier, Verdict};
 
 /// The `Content-Type` of binary bodies. In `Accept`, it selects a binary response.

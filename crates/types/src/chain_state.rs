@@ -28,7 +28,8 @@ pub struct ChainSnapshot {
         serialize_with = "codec::write_list",
         deserialize_with = "codec::read_list"
     )]
-    heads: Vec<(MemberId, StatementHead)>,
+    /// The statement heads, in ascending order of member.
+    pub heads: Vec<(MemberId, StatementHead)>,
     leaders: LeaderSchedule,
     governance: Arc<GovernanceSnapshot>,
 }

@@ -75,6 +75,6 @@ pub use receipt::{InclusionProof, Receipt, ReceiptBuilder, ReceiptPaths};
 pub use signature_set::SignatureSet;
 pub use slot_proof::{ExecutionProof, SlotProof};
 pub use slot_summary::SlotSummary;
-pub use statement::{StatementHead, StatementStep, StatementTree};
-pub use transfer::{Transfer, TransferBody, TransferKey, TransferRef};
+pub use statement::{BodyLocation, StatementHead, StatementStep, StatementTree};
+pub use transfer::{EncodedBody, Transfer, TransferBody, TransferKey, TransferRef};
 pub use verifier::{Claim, GenesisVerifier, Verifier, find_invalid};

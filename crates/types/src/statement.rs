@@ -4,7 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::merkle::{MerkleTree, TreeKind};
-use crate::{Batch, Block, Hash, MemberId, MemberInfo, Outcome, Sibling, Slot, codec};
+use crate::{
+    Batch, Block, EncodedBody, FinalizedBlock, Hash, MemberId, MemberInfo, Outcome, Sibling, Slot,
+    codec,
+};
 
 /// A commitment to a member's whole statement through one slot.
 #[derive(
@@ -137,6 +140,12 @@ impl StatementTree {
         Some((self.heads[index].1, self.tree.build_path(index)))
     }
 
+    /// Returns what follows a path within subtree `index`. `roots` are those of consecutive groups
+    /// of heads, whose size is one power of two; the last may be smaller.
+    pub fn build_subtree_path(roots: Vec<Hash>, index: usize) -> Vec<Sibling> {
+        MerkleTree::new(TreeKind::Statements, roots).build_path(index)
+    }
+
     fn find_index(&self, member: MemberId) -> Option<usize> {
         self.heads.binary_search_by_key(&member, |head| head.0).ok()
     }
@@ -189,5 +198,64 @@ impl StatementTree {
             leaves.push((index, hash_leaf(leaf)));
         }
         self.tree.replace_leaves(leaves);
+    }
+}
+
+/// Where a block holds one transfer of a member's statement.
+#[derive(Clone, Copy, Debug)]
+pub struct BodyLocation {
+    /// The debtor or the creditor.
+    pub member: MemberId,
+    /// The batch's index in the block.
+    pub batch_index: u32,
+    /// The start of the body in the batch's bytes.
+    pub offset: u32,
+    /// The size of the body.
+    pub length: u32,
+}
+
+impl BodyLocation {
+    /// Locates each of [`StatementTree::list_entries`]. A slot of protocol version 1 has none.
+    pub fn list_all(finalized: &FinalizedBlock) -> Vec<Self> {
+        if finalized.execution.is_none() {
+            return Vec::new();
+        }
+        let mut bodies = Vec::with_capacity(finalized.outcomes.len());
+        for (batch_index, batch) in (0..).zip(finalized.block.get_batches()) {
+            bodies.extend(batch.iter().map(|transfer| {
+                let body = transfer.get_body();
+                let offset = body.as_ptr().addr() - batch.as_bytes().as_ptr().addr();
+                (batch_index, offset as u32, body.len() as u32)
+            }));
+        }
+        let locate_entry = |(member, index): (MemberId, u32)| {
+            let (batch_index, offset, length) = bodies[index as usize];
+            Self {
+                member,
+                batch_index,
+                offset,
+                length,
+            }
+        };
+        let entries = StatementTree::list_entries(&finalized.block, &finalized.outcomes);
+        entries.into_iter().map(locate_entry).collect()
+    }
+
+    /// Returns the bodies of `member`, without copying. `locations` are all those of `block`.
+    pub fn select_bodies(locations: &[Self], block: &Block, member: MemberId) -> Vec<EncodedBody> {
+        let start = locations.partition_point(|location| location.member < member);
+        let get_body = |location: &Self| {
+            let batch = &block.get_batches()[location.batch_index as usize];
+            let offset = location.offset as usize;
+            EncodedBody(
+                batch
+                    .as_bytes()
+                    .slice(offset..offset + location.length as usize),
+            )
+        };
+        (locations[start..].iter())
+            .take_while(|location| location.member == member)
+            .map(get_body)
+            .collect()
     }
 }

@@ -1,5 +1,6 @@
 //! Signed transfers: the wire encoding and a zero-copy view of it.
 
+mod encoded_body;
 mod json;
 
 use std::io::{self, Read, Write};
@@ -7,6 +8,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+pub use self::encoded_body::EncodedBody;
 use crate::error::ensure;
 use crate::{Error, Hash, MemberId, Result, SecretKey, Signature, build_signed_message, codec};
 
@@ -88,6 +90,20 @@ fn split_prefix<'a>(input: &mut &'a [u8], length: usize, field: &'static str) ->
 fn check_currency(currency: &[u8]) -> Result<()> {
     let is_code = currency.len() == 3 && currency.iter().all(u8::is_ascii_uppercase);
     ensure!(is_code, "currency", "expected 3 ASCII capital letters");
+    Ok(())
+}
+
+/// Validates one body at the front of `input` and advances `input` past it.
+#[inline]
+fn skip_body(input: &mut &[u8]) -> Result<()> {
+    let fixed_fields = split_prefix(input, TEXT_OFFSET, "transfer")?;
+    check_currency(&fixed_fields[CURRENCY_OFFSET..EXPIRY_OFFSET])?;
+    for field in &TEXT_FIELDS {
+        let content = field.read_content(input)?;
+        if !content.is_ascii() {
+            str::from_utf8(content).map_err(|error| Error::reject_field(field.name, error))?;
+        }
+    }
     Ok(())
 }
 
@@ -271,14 +287,7 @@ impl<'a> TransferRef<'a> {
     /// Validates one transfer at the front of `input` and advances `input` past it.
     pub fn decode_prefix(input: &mut &'a [u8]) -> Result<Self> {
         let start = *input;
-        let fixed_fields = split_prefix(input, TEXT_OFFSET, "transfer")?;
-        check_currency(&fixed_fields[CURRENCY_OFFSET..EXPIRY_OFFSET])?;
-        for field in &TEXT_FIELDS {
-            let content = field.read_content(input)?;
-            if !content.is_ascii() {
-                str::from_utf8(content).map_err(|error| Error::reject_field(field.name, error))?;
-            }
-        }
+        skip_body(input)?;
         split_prefix(input, SIGNATURE_BYTES, "signature")?;
         Ok(Self(&start[..start.len() - input.len()]))
     }

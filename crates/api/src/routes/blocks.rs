@@ -18,7 +18,7 @@ use crate::error::ApiError;
 use crate::format::Format;
 use crate::proofs::{CHECKPOINT_POLL_INTERVAL, load_proof};
 
-const JSON_LINES_CONTENT_TYPE: &str = "application/x-ndjson";
+pub(super) const JSON_LINES_CONTENT_TYPE: &str = "application/x-ndjson";
 const DEFAULT_PROOF_TIMEOUT_MS: u64 = 2000;
 const BLOCK_CHUNK_BYTES: usize = 32 << 10;
 const SUMMARY_CHUNK_BYTES: usize = 1 << 10;
@@ -81,7 +81,7 @@ pub(super) struct RangeParameters {
 }
 
 impl RangeParameters {
-    fn validate_range(self) -> Result<SlotRange, ApiError> {
+    pub fn validate_range(self) -> Result<SlotRange, ApiError> {
         let from = self.from.unwrap_or(1);
         if from == 0 {
             return Err(ApiError::invalid_field("from", "slots count from 1").with_limit(1));

@@ -8,6 +8,7 @@ mod lookup;
 mod openapi;
 mod request_body;
 mod response_body;
+mod statement;
 mod status_page;
 mod submit;
 
@@ -36,6 +37,7 @@ fn collect_endpoints() -> (Router<Arc<State>>, OpenApi) {
         (Member, routes!(submit::submit_transfers)),
         (MemberOrAuditor, routes!(lookup::get_transfer)),
         (MemberOrAuditor, routes!(lookup::look_up_transfers)),
+        (MemberOrAuditor, routes!(statement::stream_statement)),
         (Auditor, routes!(blocks::get_block)),
         (Auditor, routes!(blocks::stream_blocks)),
         (AuditorOrOperator, routes!(blocks::stream_summaries)),

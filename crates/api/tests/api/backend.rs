@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use delmora_api::{Backend, BackendError};
-use delmora_types::api::{PeerStatus, Status, ValidatorState};
+use delmora_types::api::{PeerStatus, StatementPage, StatementSlot, Status, ValidatorState};
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::{
-    Assertion, ChainState, Checkpoint, Claim, Coin, CoinShare, FinalizedBlock, GenesisVerifier,
-    Hash, HistoryAnswer, HistoryQuery, IndexEntry, MemoryLedger, Parameters, SignatureSet, Slot,
-    Transfer, TransferKey, TransferRef, ValidatorIndex, Verifier,
+    Assertion, BodyLocation, ChainState, Checkpoint, Claim, Coin, CoinShare, FinalizedBlock,
+    GenesisVerifier, Hash, HistoryAnswer, HistoryQuery, IndexEntry, MemberId, MemoryLedger,
+    Parameters, Sibling, SignatureSet, Slot, StatementHead, Transfer, TransferKey, TransferRef,
+    ValidatorIndex, Verifier,
 };
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -19,12 +20,15 @@ use tokio::sync::{RwLock, oneshot};
 pub const GENESIS_TIME_MS: u64 = 1_000_000;
 pub const SLOT_INTERVAL_MS: u64 = 250;
 pub const WINDOW: u64 = 4;
+pub const STATEMENT_PERIOD: u64 = 8;
 pub const REGIONS: [&str; 4] = ["us-east", "us-east", "eu-west", "<i>ap</i>"];
 pub const DEDUPLICATION_WINDOW_MS: u64 = 4_000_000;
 
 #[derive(Default)]
 pub struct Ledger {
     pub blocks: Vec<Arc<FinalizedBlock>>,
+    /// The state after each of `blocks`.
+    pub states: Vec<Arc<ChainState>>,
     pub is_history_missing: bool,
     pub history_query_count: usize,
     pub are_peers_silent: bool,
@@ -189,6 +193,52 @@ impl Backend for MemoryBackend {
             return Err("injected checksum mismatch".into());
         }
         Ok(ledger.blocks[slot.0 as usize - 1].clone())
+    }
+
+    fn get_recent_state(&self, slot: Slot) -> Option<Arc<ChainState>> {
+        let states = &self.ledger.lock().states;
+        states
+            .iter()
+            .rev()
+            .take(2)
+            .find(|state| state.get_link().slot == slot)
+            .cloned()
+    }
+
+    fn get_statement_period(&self) -> u64 {
+        STATEMENT_PERIOD
+    }
+
+    fn read_statement_head(
+        &self,
+        member: MemberId,
+        slot: Slot,
+    ) -> Result<Option<(StatementHead, Vec<Sibling>)>, BackendError> {
+        assert!(slot.0.is_multiple_of(STATEMENT_PERIOD));
+        Ok(self.ledger.lock().states[slot.0 as usize - 1]
+            .get_statements()
+            .build_proof(member))
+    }
+
+    fn read_statement_page(
+        &self,
+        member: MemberId,
+        first: Slot,
+        last: Slot,
+    ) -> Result<StatementPage, BackendError> {
+        let last_slot = last
+            .min(first + 2)
+            .min(Slot(first.0.next_multiple_of(STATEMENT_PERIOD)));
+        let mut slots = Vec::new();
+        for slot in first.0..=last_slot.0 {
+            let block = self.read_block(Slot(slot))?;
+            slots.extend(StatementSlot::from_block(
+                &block,
+                &BodyLocation::list_all(&block),
+                member,
+            ));
+        }
+        Ok(StatementPage { slots, last_slot })
     }
 
     fn get_seal_times_ms(&self) -> Vec<u64> {

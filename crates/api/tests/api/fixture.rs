@@ -166,6 +166,7 @@ impl Fixture {
             .publish_execution_certificate(self.network.certify_execution(&finalized));
         let finalized = Arc::new(finalized);
         ledger.blocks.push(finalized.clone());
+        ledger.states.push(self.backend.get_chain_state());
         finalized
     }
 

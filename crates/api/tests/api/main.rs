@@ -14,3 +14,4 @@ mod isolation;
 mod listener;
 mod malformed;
 mod results;
+mod statements;

@@ -78,6 +78,12 @@ pub(super) fn estimate_latency(previous: Duration, sample: Duration) -> Duration
 /// What a block stream forfeits for a proof that proves nothing new: more than its bytes earn.
 pub(crate) const REDUNDANT_PROOF_COST: Duration = Duration::from_millis(100);
 
+/// Returns how far a statement stream may lag after `timeout_count` streams have timed out. An idle
+/// stream has a proof about every second.
+pub(crate) fn get_statement_timeout(timeout_count: u32) -> Duration {
+    (REQUEST_TIMEOUT + Duration::from_secs(1)) * (1 << timeout_count.min(3))
+}
+
 /// Returns the timeout of the first attempt of a lookup. Each key may cost the validator a block read.
 pub(crate) fn get_lookup_timeout(key_count: usize) -> Duration {
     REQUEST_TIMEOUT + Duration::from_millis(10) * key_count as u32

@@ -10,8 +10,8 @@ use delmora_types::dealer::DealtNetwork;
 use delmora_types::{
     AbsenceCertificate, AbsenceClaim, Assertion, Batch, Block, CertifiedBlock, ChainLink,
     ChainProof, Checkpoint, CommitCertificate, FinalizedBlock, Manifest, MemoryLedger, Outcome,
-    ReceiptBuilder, Slot, Transfer, TransferKey, ValidatorIndex, View, build_attestation_message,
-    build_checkpoint_message, build_commit_message,
+    ReceiptBuilder, Slot, StatementTree, Transfer, TransferKey, ValidatorIndex, View,
+    build_attestation_message, build_checkpoint_message, build_commit_message,
 };
 use parking_lot::Mutex;
 
@@ -19,6 +19,8 @@ use parking_lot::Mutex;
 pub(super) struct State {
     pub is_halted: bool,
     blocks: Vec<FinalizedBlock>,
+    /// The heads after each of `blocks`.
+    pub statement_trees: Vec<StatementTree>,
     pending: Vec<Transfer>,
     ledger: Option<MemoryLedger>,
     /// The first result of each key, by whether that occurrence was applied.
@@ -73,6 +75,9 @@ impl Chain {
             .ledger
             .get_or_insert_with(|| MemoryLedger::new(genesis));
         let finalized = ledger.append_block(certified);
+        state
+            .statement_trees
+            .push(ledger.state.get_statements().clone());
         for (result, outcome) in build_results(&self.keys, &finalized)
             .into_iter()
             .zip(&finalized.outcomes)

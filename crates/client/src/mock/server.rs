@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use delmora_types::api::{
-    BlockStreamItem, LookupRequest, Status, SubmitResponse, TransferResult, TransferStatus,
-    ValidatorState,
+    BlockStreamItem, LookupRequest, StatementRange, Status, SubmitResponse, TransferResult,
+    TransferStatus, ValidatorState,
 };
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
-    AbsenceClaim, Batch, ChainStep, FinalizedBlock, GenesisVerifier, MemoryLedger, Outcome, Slot,
-    Transfer, ValidatorIndex, Verifier,
+    AbsenceClaim, Batch, ChainStep, FinalizedBlock, GenesisVerifier, MemberId, MemoryLedger,
+    Outcome, Slot, Transfer, ValidatorIndex, Verifier,
 };
 use futures_util::stream;
 use http::{Request, Response, StatusCode};
@@ -29,7 +29,7 @@ use super::chain::{Chain, build_results};
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-type Body = UnsyncBoxBody<Bytes, Infallible>;
+pub(super) type Body = UnsyncBoxBody<Bytes, Infallible>;
 
 /// How a mock validator answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,15 +56,21 @@ pub enum Behavior {
     ShortAbsences,
     /// Marks every transfer in the block stream with another outcome.
     FalseOutcomes,
-    /// Omits every third block from the stream.
+    /// Omits every third block from the stream, and its transfers from statements.
     OmittedBlocks,
+    /// Changes the amounts in statements.
+    FalseAmounts,
+    /// Replaces the transfers of statements by their steps.
+    WithheldEntries,
+    /// Sends statements without their proofs.
+    WithheldProofs,
     /// States an ever increasing finalized slot far beyond the chain.
     InflatedSlot,
 }
 
 pub(super) struct Validator {
     index: ValidatorIndex,
-    chain: Arc<Chain>,
+    pub chain: Arc<Chain>,
     pub behavior: Mutex<Behavior>,
     pub submission_counts: Mutex<(usize, usize)>,
     pub looked_up_key_count: Mutex<usize>,
@@ -144,6 +150,18 @@ impl Validator {
                 return Ok(Response::new(
                     self.stream_blocks(Slot(get_parameter("from").unwrap_or(1))),
                 ));
+            }
+            path if let Some(member) = path.strip_prefix("/v1/members/") => {
+                let member = member.trim_end_matches("/statement").parse();
+                let range = StatementRange {
+                    member: MemberId(member.expect("the client sends a member")),
+                    from: Slot(get_parameter("from").unwrap_or(1)),
+                    to: get_parameter("to").map(Slot),
+                };
+                match self.chain.keys.genesis.find_member(range.member) {
+                    Some(_) => return Ok(Response::new(self.stream_statement(range))),
+                    None => Err(StatusCode::NOT_FOUND),
+                }
             }
             path if let Some(slot) = path.strip_prefix("/v1/checkpoints/") => {
                 let timeout = Duration::from_millis(get_parameter("timeout_ms").unwrap_or(0));
@@ -327,6 +345,16 @@ impl Validator {
         claims.into_iter().map(look_up_claim).collect()
     }
 
+    pub async fn wait_for_block(&self, slot: Slot) -> (FinalizedBlock, Behavior) {
+        loop {
+            let behavior = self.wait_until_responsive().await;
+            match self.get_block(slot, behavior) {
+                Some(block) => return (block, behavior),
+                None => sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
     fn get_block(&self, slot: Slot, behavior: Behavior) -> Option<FinalizedBlock> {
         let mut block = self.chain.get_block(slot)?;
         match behavior {
@@ -364,13 +392,7 @@ impl Validator {
     fn stream_blocks(self: Arc<Self>, first_slot: Slot) -> Body {
         let encode_slot =
             async |(validator, slot): (Arc<Self>, Slot)| {
-                let (block, behavior) = loop {
-                    let behavior = validator.wait_until_responsive().await;
-                    match validator.get_block(slot, behavior) {
-                        Some(block) => break (block, behavior),
-                        None => sleep(POLL_INTERVAL).await,
-                    }
-                };
+                let (block, behavior) = validator.wait_for_block(slot).await;
                 let link = validator.chain.get_block(slot)?.link;
                 let is_omitted = behavior == Behavior::OmittedBlocks && slot.0.is_multiple_of(3);
                 let mut bytes = if is_omitted {

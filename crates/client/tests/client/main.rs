@@ -2,6 +2,7 @@
 
 mod failover;
 mod reads;
+mod statements;
 mod submissions;
 mod tls;
 

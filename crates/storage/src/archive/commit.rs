@@ -3,7 +3,7 @@
 use delmora_types::{ChainState, FinalizedBlock, Slot};
 
 use super::gaps::SlotRange;
-use super::{Archive, Files};
+use super::{Archive, BatchOffsets, Files};
 use crate::{Result, StorageError};
 
 pub(super) fn encode_state(state: &ChainState) -> Vec<u8> {
@@ -12,17 +12,25 @@ pub(super) fn encode_state(state: &ChainState) -> Vec<u8> {
 
 impl Archive {
     /// Atomically and durably adds the consecutive `blocks`, and `state`, which follows the last of
-    /// them. Slots between the archive's last one and `blocks` become a gap.
-    pub fn commit_blocks(&self, blocks: &[&FinalizedBlock], state: &ChainState) -> Result<()> {
+    /// them. Slots between the archive's last one and `blocks` become a gap. Returns the offsets of
+    /// each block's batches.
+    pub fn commit_blocks(
+        &self,
+        blocks: &[&FinalizedBlock],
+        state: &ChainState,
+    ) -> Result<Vec<BatchOffsets>> {
         let (mut files, layout) = (self.files.lock(), &self.reader.layout);
         let old_last_slot = self.get_last_slot();
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else {
-            return self.save_changes(&mut files);
+            return self.save_changes(&mut files).map(|()| Vec::new());
         };
+        let mut batch_offsets = Vec::new();
         for (number, blocks) in self.group_by_segment(blocks) {
-            let table = files
-                .segments
-                .write_blocks(&self.staging, number, blocks, true)?;
+            let (table, offsets) =
+                files
+                    .segments
+                    .write_blocks(&self.staging, number, blocks, true)?;
+            batch_offsets.extend(offsets);
             self.record_damage(
                 layout
                     .iter_slots(number, old_last_slot)
@@ -41,7 +49,7 @@ impl Archive {
                 .set_chain_hash(parent_slot, first.parent_chain_hash);
         })?;
         files.chain_state = chain_state;
-        Ok(())
+        Ok(batch_offsets)
     }
 
     /// Saves the catalog if its gaps or its last cold slot have changed.

@@ -153,7 +153,7 @@ impl Archive {
                 group_bytes = 0;
             }
         }
-        let table = write_group(group)?;
+        let (table, _) = write_group(group)?;
         // The copies are read back, because the file is about to replace their source.
         Ok(list_unreadable_slots(open_segment()?.as_ref(), slots)?
             .is_empty()

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The checksum is stored with the reference and not with the bytes, so stale or misdirected bytes
 /// fail it even if they are valid in themselves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Extent {
+pub(crate) struct Extent {
     pub offset: u64,
     pub length: u32,
     pub checksum: u64,

@@ -8,6 +8,7 @@ mod extent;
 mod gaps;
 mod layout;
 mod open;
+mod ranges;
 mod reader;
 mod record;
 mod scrub;
@@ -24,12 +25,15 @@ use std::collections::BTreeSet;
 
 use catalog::{Catalog, CatalogFiles};
 use delmora_types::{FinalizedBlock, Slot};
+pub(crate) use extent::Extent;
 pub use layout::SLOTS_PER_SEGMENT;
 use parking_lot::Mutex;
 pub use reader::ArchiveReader;
 pub(crate) use reader::Tier;
+pub(crate) use record::BatchOffsets;
 pub use record::SlotSummary;
 use segment::Segment;
+pub(crate) use segment::Source;
 pub use staging::StagedBatch;
 use staging::Staging;
 pub use status::{ScrubStatus, StorageStatus};
@@ -86,6 +90,14 @@ impl Archive {
         self.read_slot(slot, Segment::read_block)
     }
 
+    /// Like [`Self::read_block`], with the offsets of the batches in the copy that was read.
+    pub fn locate_block(&self, slot: Slot) -> Result<(FinalizedBlock, BatchOffsets)> {
+        self.read_slot(slot, |segment, slot| {
+            let record = segment.read_record(slot)?;
+            Ok(record.and_then(|record| Some((record.decode_block()?, record.batch_offsets))))
+        })
+    }
+
     pub fn read_summary(&self, slot: Slot) -> Result<SlotSummary> {
         self.read_slot(slot, Segment::read_summary)
     }
@@ -127,7 +139,7 @@ impl Archive {
         self.state.lock().catalog.last_slot
     }
 
-    fn is_in_gap(&self, slot: Slot) -> bool {
+    pub fn is_in_gap(&self, slot: Slot) -> bool {
         self.state.lock().catalog.gaps.find_range(slot).is_some()
     }
 

@@ -14,6 +14,11 @@ use super::table::TableEntry;
 /// Extents that are at most this far apart share one read.
 const MAX_READ_GAP_BYTES: u64 = 512 << 10;
 
+const LENGTH_BYTES: u64 = size_of::<u32>() as u64;
+
+/// The offset in the segment of the transfers of each batch of one block.
+pub(crate) type BatchOffsets = Vec<u64>;
+
 /// The encoding of one batch, or where to find it.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Part {
@@ -38,7 +43,7 @@ pub(super) fn append_record(
     buffer: &mut Vec<u8>,
     finalized: &FinalizedBlock,
     mut take_extent: impl FnMut(&Batch) -> Option<Extent>,
-) -> TableEntry {
+) -> (TableEntry, Body) {
     let build_part =
         |batch| take_extent(batch).map_or_else(|| Part::Inline(encode_value(batch)), Part::Staged);
     let body = Body {
@@ -55,37 +60,58 @@ pub(super) fn append_record(
             .collect(),
         execution: finalized.execution.clone(),
     };
-    TableEntry {
+    let entry = TableEntry {
         body: Extent::append_value(buffer, &body),
         summary: Extent::append_value(buffer, &SlotSummary::from(finalized)),
         version_1_link: None,
-    }
+    };
+    (entry, body)
+}
+
+/// Sorts `ranges` of start and end offsets, and joins those at most `max_gap_bytes` apart.
+pub(super) fn merge_ranges(mut ranges: Vec<(u64, u64)>, max_gap_bytes: u64) -> Vec<(u64, u64)> {
+    ranges.sort_unstable();
+    ranges.dedup_by(|(offset, end_offset), (_, merged_end_offset)| {
+        let is_near = offset.saturating_sub(*merged_end_offset) <= max_gap_bytes;
+        if is_near {
+            *merged_end_offset = (*merged_end_offset).max(*end_offset);
+        }
+        is_near
+    });
+    ranges
 }
 
 impl Body {
+    /// Locates the batches of a body that is stored at `body_offset`.
+    pub fn list_batch_offsets(&self, body_offset: u64) -> BatchOffsets {
+        let mut part_offset = body_offset + LENGTH_BYTES;
+        let locate_part = |part: &Part| {
+            part_offset += borsh::object_length(part).expect("sequence lengths fit in u32") as u64;
+            LENGTH_BYTES
+                + match part {
+                    Part::Inline(bytes) => part_offset - bytes.len() as u64,
+                    Part::Staged(extent) => extent.offset,
+                }
+        };
+        self.parts.iter().map(locate_part).collect()
+    }
+
     /// Returns the start and end offsets of the reads that cover all staged parts.
     pub fn merge_extents(&self) -> Vec<(u64, u64)> {
-        let mut ranges: Vec<_> = (self.parts.iter())
+        let ranges = (self.parts.iter())
             .filter_map(|part| match part {
                 Part::Staged(extent) => Some((extent.offset, extent.get_end_offset())),
                 Part::Inline(_) => None,
             })
             .collect();
-        ranges.sort_unstable();
-        ranges.dedup_by(|(offset, end_offset), (_, merged_end_offset)| {
-            let is_near = offset.saturating_sub(*merged_end_offset) <= MAX_READ_GAP_BYTES;
-            if is_near {
-                *merged_end_offset = (*merged_end_offset).max(*end_offset);
-            }
-            is_near
-        });
-        ranges
+        merge_ranges(ranges, MAX_READ_GAP_BYTES)
     }
 }
 
 /// A block whose pieces all have valid checksums.
 pub(crate) struct Record {
     pub summary: SlotSummary,
+    pub batch_offsets: BatchOffsets,
     batches: Vec<Bytes>,
     outcomes: Vec<u8>,
     execution: Option<ExecutionRecord>,
@@ -96,8 +122,10 @@ impl Record {
     pub(super) fn assemble(
         summary: SlotSummary,
         body: Body,
+        body_offset: u64,
         spans: &[(u64, Bytes)],
     ) -> Option<Self> {
+        let batch_offsets = body.list_batch_offsets(body_offset);
         let batches = body.parts.into_iter().map(|part| match part {
             Part::Inline(bytes) => Some(bytes.into()),
             Part::Staged(extent) => {
@@ -106,6 +134,7 @@ impl Record {
         });
         Some(Self {
             summary,
+            batch_offsets,
             batches: batches.collect::<Option<_>>()?,
             outcomes: body.outcomes,
             execution: body.execution,

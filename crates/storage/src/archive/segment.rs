@@ -12,13 +12,13 @@ use super::version_1;
 use crate::{ColdStore, Directory, File, OpenMode, Result};
 
 #[derive(Clone)]
-pub(super) enum Source {
+pub(crate) enum Source {
     Local(Arc<File>),
     Cold(ColdStore, String),
 }
 
 impl Source {
-    fn read_range(&self, offset: u64, end_offset: u64) -> Result<Bytes> {
+    pub fn read_range(&self, offset: u64, end_offset: u64) -> Result<Bytes> {
         let length = (end_offset - offset) as usize;
         match self {
             Self::Local(file) => file.read_at(offset, length),
@@ -26,7 +26,7 @@ impl Source {
         }
     }
 
-    pub fn read_table(
+    pub(super) fn read_table(
         &self,
         layout: &Layout,
         version: Version,
@@ -45,7 +45,7 @@ impl Source {
 /// A file or an object with a valid slot table.
 #[derive(Clone)]
 pub(super) struct Segment {
-    source: Source,
+    pub source: Source,
     stored: Arc<StoredTable>,
 }
 
@@ -122,7 +122,7 @@ impl Segment {
         for (offset, end_offset) in body.merge_extents() {
             spans.push((offset, self.source.read_range(offset, end_offset)?));
         }
-        Ok(Record::assemble(summary, body, &spans))
+        Ok(Record::assemble(summary, body, entry.body.offset, &spans))
     }
 
     pub fn read_block(&self, slot: Slot) -> Result<Option<FinalizedBlock>> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use delmora_types::FinalizedBlock;
 
 use super::layout::{Layout, Version};
-use super::record::append_record;
+use super::record::{BatchOffsets, append_record};
 use super::segment::Source;
 use super::staging::{SegmentEnd, Staging};
 use super::table::{SlotTable, StoredTable, get_table_bytes};
@@ -23,6 +23,7 @@ pub(super) struct SegmentWriter {
 /// Encoded records and the range of the file that is reserved for them.
 struct Allocation {
     records: Vec<u8>,
+    batch_offsets: Vec<BatchOffsets>,
     offset: u64,
     end_offset: u64,
 }
@@ -36,7 +37,8 @@ impl SegmentWriter {
     }
 
     /// Durably adds or replaces `blocks` in segment `number`, writes both copies of its table, and
-    /// returns that table. With `is_newest`, batches are staged in this segment from now on.
+    /// returns that table and the offsets of each block's batches.
+    /// With `is_newest`, batches are staged in this segment from now on.
     ///
     /// A power loss can leave entries of torn records. They have no effect, because the catalog does
     /// not count their slots yet.
@@ -46,7 +48,7 @@ impl SegmentWriter {
         number: u64,
         blocks: &[&FinalizedBlock],
         is_newest: bool,
-    ) -> Result<SlotTable> {
+    ) -> Result<(SlotTable, Vec<BatchOffsets>)> {
         let name = self.layout.format_name(Version::Two, number);
         let file = Arc::new(self.directory.open_file(&name)?);
         let (mut table, first_copy) = self.prepare_table(&file, number)?;
@@ -70,7 +72,7 @@ impl SegmentWriter {
         file.sync_data()?;
         // This copy stays unsynced, so the next commit overwrites it first.
         write_table(1 - first_copy)?;
-        Ok(table)
+        Ok((table, allocation.batch_offsets))
     }
 
     fn get_table_bytes(&self) -> u64 {
@@ -136,13 +138,14 @@ impl SegmentWriter {
             None if is_newest => newest.insert(file_end),
             None => &mut file_end,
         };
-        let mut records = Vec::new();
+        let (mut records, mut batch_offsets) = (Vec::new(), Vec::new());
         for block in blocks {
-            let mut entry = append_record(&mut records, block, |batch| {
+            let (mut entry, body) = append_record(&mut records, block, |batch| {
                 end.take_extent(&batch.get_digest())
             });
             entry.body.offset += end.end_offset;
             entry.summary.offset += end.end_offset;
+            batch_offsets.push(body.list_batch_offsets(entry.body.offset));
             table.entries.insert(block.link.slot, entry);
             end.file
                 .take_if(|_| block.link.slot == self.layout.get_last_slot(number));
@@ -151,6 +154,7 @@ impl SegmentWriter {
             offset: end.reserve_bytes(records.len()),
             end_offset: end.end_offset,
             records,
+            batch_offsets,
         })
     }
 }

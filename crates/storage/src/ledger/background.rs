@@ -20,7 +20,7 @@ pub enum BackgroundTask {
     ArchiveSync,
     /// Fills gaps from this validator's own files and cold store.
     ArchiveAdopt,
-    /// Moves segments to the cold store.
+    /// Moves segments and their statement index to the cold store.
     ArchiveEvict,
     LocalScrub,
     ColdScrub,
@@ -30,6 +30,10 @@ pub enum BackgroundTask {
     IndexRefill,
     /// Moves the index's history to the cold store.
     IndexHistory,
+    /// Writes the statement index of each new period.
+    StatementWrite,
+    /// Finds and rebuilds damaged or missing files of the statement index.
+    StatementRepair,
 }
 
 impl BackgroundTask {
@@ -37,7 +41,11 @@ impl BackgroundTask {
     pub fn get_interval(self, sync_interval: Duration) -> Duration {
         match self {
             Self::ArchiveSync | Self::IndexMaintain | Self::IndexRefill => sync_interval,
-            Self::ArchiveAdopt | Self::LocalScrub | Self::ColdScrub => 2 * sync_interval,
+            Self::ArchiveAdopt
+            | Self::LocalScrub
+            | Self::ColdScrub
+            | Self::StatementWrite
+            | Self::StatementRepair => 2 * sync_interval,
             Self::ArchiveEvict | Self::IndexHistory => 20 * sync_interval,
         }
     }
@@ -71,12 +79,21 @@ impl Shared {
             }
             // A start replays the slots after the flushed one, which must not wait for the cold store.
             BackgroundTask::ArchiveEvict => {
-                archive.evict_segments(self.index.get_flushed_slot())?
+                archive.evict_segments(self.index.get_flushed_slot())?;
+                self.statements.evict_files()?
             }
             BackgroundTask::LocalScrub => archive.scrub_tier(Tier::Local, scrub_bytes)?,
             BackgroundTask::ColdScrub => archive.scrub_tier(Tier::Cold, scrub_bytes)?,
             BackgroundTask::IndexMaintain => return self.maintain_index(),
             BackgroundTask::IndexRefill => return self.refill_index(),
+            BackgroundTask::StatementWrite => {
+                self.statements.write_periods(self.get_durable_slot())?
+            }
+            BackgroundTask::StatementRepair => {
+                return self
+                    .statements
+                    .repair_period(&self.genesis, self.get_durable_slot());
+            }
             BackgroundTask::IndexHistory => self.index.run_history_step()?,
         }
         Ok(false)

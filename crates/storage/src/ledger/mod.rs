@@ -6,6 +6,7 @@ mod index;
 mod reader;
 mod shared;
 mod stager;
+mod statements;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,6 +24,7 @@ pub use stager::BatchStager;
 
 use crate::archive::{Archive, SLOTS_PER_SEGMENT};
 use crate::data_directory::Identity;
+use crate::statements::StatementIndex;
 use crate::worker::Worker;
 use crate::{ColdStore, ColdStoreConfig, DataDirectory, IndexOptions, Result, StorageError};
 
@@ -101,11 +103,13 @@ impl Ledger {
         let root = data_directory.get_root();
         let (archive, state) =
             Archive::open(root, genesis, options.slots_per_segment, cold_store.clone())?;
+        let (archive, state) = (Arc::new(archive), Arc::new(state));
         let shared = Arc::new(Shared {
+            statements: StatementIndex::new(root, archive.clone(), state.clone()),
             index: open_index(data_directory, genesis, options.index, cold_store)?,
             commit_lock: Mutex::default(),
             tail: RwLock::new(Tail {
-                state: Arc::new(state),
+                state,
                 unsynced_blocks: VecDeque::new(),
             }),
             sync_error: Mutex::default(),
@@ -167,8 +171,10 @@ impl Ledger {
         let executed = self.execute_block(&certified.block)?;
         let finalized = Arc::new(executed.to_finalized(certified.certificate));
         (self.shared.index).insert_slot((&executed.state).into(), &executed.index_updates);
+        let state = Arc::new(executed.state);
+        self.shared.statements.add_state(state.clone());
         let mut tail = self.shared.tail.write();
-        tail.state = Arc::new(executed.state);
+        tail.state = state;
         tail.unsynced_blocks.push_back(finalized.clone());
         Ok(finalized)
     }
@@ -187,7 +193,9 @@ impl Ledger {
         let _guard = shared.commit_lock.lock();
         shared.archive.commit_blocks(&[tip], &state)?;
         shared.index.skip_to((&state).into());
-        shared.tail.write().state = Arc::new(state);
+        let state = Arc::new(state);
+        shared.statements.add_state(state.clone());
+        shared.tail.write().state = state;
         Ok(())
     }
 

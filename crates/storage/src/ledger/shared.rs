@@ -8,6 +8,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::archive::Archive;
 use crate::index::DiskIndex;
+use crate::statements::StatementIndex;
 use crate::{DataDirectory, LedgerOptions, Result, SlotSummary, StorageError};
 
 /// The end of the chain, in memory.
@@ -33,7 +34,8 @@ pub(super) struct Shared {
     pub commit_lock: Mutex<()>,
     pub tail: RwLock<Tail>,
     pub sync_error: Mutex<Option<String>>,
-    pub archive: Archive,
+    pub archive: Arc<Archive>,
+    pub statements: StatementIndex,
     pub options: LedgerOptions,
     pub genesis: Genesis,
     /// Last, so that the lock is released after the index has closed.
@@ -111,7 +113,9 @@ impl Shared {
         let blocks: Vec<_> = tail.unsynced_blocks.iter().map(Arc::as_ref).collect();
         let result = self.archive.commit_blocks(&blocks, &tail.state);
         *self.sync_error.lock() = result.as_ref().err().map(StorageError::to_string);
-        result?;
+        for (finalized, batch_offsets) in blocks.iter().zip(result?) {
+            self.statements.add_block(finalized, &batch_offsets);
+        }
         self.tail.write().unsynced_blocks.drain(..blocks.len());
         Ok(tail.state.get_link().slot)
     }

@@ -14,6 +14,7 @@ mod s3;
 mod samples;
 mod simulated;
 mod staging;
+mod statements;
 mod sync_sites;
 mod tarball;
 mod wal;

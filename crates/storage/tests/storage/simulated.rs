@@ -32,8 +32,8 @@ pub static OTHER_CHAIN: LazyLock<ModelChain> =
 /// A chain of protocol version 2, whose blocks each repeat one earlier transfer.
 pub struct ModelChain {
     pub genesis: Genesis,
-    blocks: Vec<FinalizedBlock>,
-    states: Vec<ChainState>,
+    pub blocks: Vec<FinalizedBlock>,
+    pub states: Vec<ChainState>,
 }
 
 impl ModelChain {

@@ -1,4 +1,4 @@
-//! Frames of the binary block stream.
+//! The framing of binary streams, and the frames of the block stream.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BytesMut};
@@ -24,30 +24,43 @@ impl BlockStreamItem {
 
     /// Returns the frame: a u32 length, then that many bytes of tag and payload.
     pub fn encode(&self) -> Vec<u8> {
-        const REASON: &str = "a block is smaller than 4 GiB";
-        let length = borsh::object_length(self).expect(REASON);
-        let mut frame = Vec::with_capacity(LENGTH_BYTES + length);
-        codec::write_length(length, &mut frame).expect(REASON);
-        self.serialize(&mut frame).expect(REASON);
-        frame
+        encode_frame(self)
     }
 
     /// Removes one frame from the front of `buffer`, or returns `None` if it is incomplete.
     pub fn decode_next(buffer: &mut BytesMut, max_frame_bytes: usize) -> Result<Option<Self>> {
-        let Some((prefix, rest)) = buffer.split_first_chunk() else {
-            return Ok(None);
-        };
-        let length = u32::from_be_bytes(*prefix) as usize;
-        ensure!(
-            length <= max_frame_bytes,
-            "frame",
-            "{length} bytes exceed the limit of {max_frame_bytes}"
-        );
-        let Some(payload) = rest.get(..length) else {
-            return Ok(None);
-        };
-        let item = codec::decode_value("frame", payload)?;
-        buffer.advance(LENGTH_BYTES + length);
-        Ok(Some(item))
+        decode_frame(buffer, max_frame_bytes)
     }
+}
+
+/// Returns a u32 length, then the encoding of `item`.
+pub fn encode_frame(item: &impl BorshSerialize) -> Vec<u8> {
+    const REASON: &str = "a frame is smaller than 4 GiB";
+    let length = borsh::object_length(item).expect(REASON);
+    let mut frame = Vec::with_capacity(LENGTH_BYTES + length);
+    codec::write_length(length, &mut frame).expect(REASON);
+    item.serialize(&mut frame).expect(REASON);
+    frame
+}
+
+/// Removes one frame from the front of `buffer`, or returns `None` if it is incomplete.
+pub fn decode_frame<T: BorshDeserialize>(
+    buffer: &mut BytesMut,
+    max_frame_bytes: usize,
+) -> Result<Option<T>> {
+    let Some((prefix, rest)) = buffer.split_first_chunk() else {
+        return Ok(None);
+    };
+    let length = u32::from_be_bytes(*prefix) as usize;
+    ensure!(
+        length <= max_frame_bytes,
+        "frame",
+        "{length} bytes exceed the limit of {max_frame_bytes}"
+    );
+    let Some(payload) = rest.get(..length) else {
+        return Ok(None);
+    };
+    let item = codec::decode_value("frame", payload)?;
+    buffer.advance(LENGTH_BYTES + length);
+    Ok(Some(item))
 }

@@ -3,10 +3,11 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use utoipa::openapi::{RefOr, Schema};
 use uuid::Uuid;
 
 use crate::error::ensure;
-use crate::{Error, MemberId, Result, Signature, Transfer, TransferBody, TransferRef};
+use crate::{EncodedBody, Error, MemberId, Result, Signature, Transfer, TransferBody, TransferRef};
 
 /// `id` and `signature` are parsed from strings after deserialization, so that errors name them.
 #[derive(Serialize, Deserialize, utoipa::ToSchema)]
@@ -26,11 +27,26 @@ struct TransferJson<'a, Id, SignatureText> {
     creditor_account: Cow<'a, str>,
     #[serde(default)]
     remittance: Cow<'a, str>,
-    #[schema(value_type = Signature)]
-    signature: SignatureText,
+    #[schema(value_type = Signature, required = true)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    signature: Option<SignatureText>,
 }
 
 crate::schema::delegate_schema!("Transfer", Transfer, TransferJson<'_, String, String>);
+
+impl utoipa::PartialSchema for EncodedBody {
+    fn schema() -> RefOr<Schema> {
+        let mut schema = <Transfer as utoipa::PartialSchema>::schema();
+        if let RefOr::T(Schema::Object(object)) = &mut schema {
+            object.description = Some("A transfer without its signature.".to_owned());
+            object.properties.retain(|name, _| name != "signature");
+            object.required.retain(|name| name != "signature");
+        }
+        schema
+    }
+}
+
+impl utoipa::ToSchema for EncodedBody {}
 
 fn parse_field<T: std::str::FromStr<Err: ToString>>(field: &'static str, text: &str) -> Result<T> {
     text.parse()
@@ -38,7 +54,7 @@ fn parse_field<T: std::str::FromStr<Err: ToString>>(field: &'static str, text: &
 }
 
 impl TransferJson<'_, String, String> {
-    fn into_transfer(self) -> Result<Transfer> {
+    fn into_transfer(self, signature: Signature) -> Result<Transfer> {
         let is_decimal = self.amount_minor.bytes().all(|byte| byte.is_ascii_digit());
         ensure!(
             is_decimal,
@@ -56,13 +72,13 @@ impl TransferJson<'_, String, String> {
             creditor_account: self.creditor_account.into_owned(),
             remittance: self.remittance.into_owned(),
         };
-        body.with_signature(parse_field::<Signature>("signature", &self.signature)?)
+        body.with_signature(signature)
     }
 }
 
-impl Serialize for TransferRef<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let json = TransferJson {
+impl TransferRef<'_> {
+    fn to_json(self, signature: Option<Signature>) -> impl Serialize {
+        TransferJson {
             debtor_member: self.get_debtor_member(),
             id: Uuid::from_bytes(self.get_id()),
             creditor_member: self.get_creditor_member(),
@@ -72,9 +88,31 @@ impl Serialize for TransferRef<'_> {
             debtor_account: self.get_debtor_account().into(),
             creditor_account: self.get_creditor_account().into(),
             remittance: self.get_remittance().into(),
-            signature: self.get_signature(),
-        };
-        json.serialize(serializer)
+            signature,
+        }
+    }
+}
+
+impl Serialize for TransferRef<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.to_json(Some(self.get_signature()))
+            .serialize(serializer)
+    }
+}
+
+impl Serialize for EncodedBody {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.to_unsigned_transfer()
+            .as_ref()
+            .to_json(None)
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for EncodedBody {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let transfer = TransferJson::deserialize(deserializer)?.into_transfer(Signature([0; 64]));
+        Ok(transfer.map_err(serde::de::Error::custom)?.as_ref().into())
     }
 }
 
@@ -86,9 +124,14 @@ impl Serialize for Transfer {
 
 impl<'de> Deserialize<'de> for Transfer {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        TransferJson::deserialize(deserializer)?
-            .into_transfer()
-            .map_err(serde::de::Error::custom)
+        let mut json = TransferJson::<String, String>::deserialize(deserializer)?;
+        let signature = json.signature.take();
+        parse_field(
+            "signature",
+            &signature.ok_or_else(|| serde::de::Error::missing_field("signature"))?,
+        )
+        .and_then(|signature| json.into_transfer(signature))
+        .map_err(serde::de::Error::custom)
     }
 }
 

@@ -1,0 +1,285 @@
+//! The producer of one statement response.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use delmora_types::api::{
+    HeadProof, StatementFrame, StatementPage, StatementRange, StatementSlot, StatementStart,
+    encode_frame,
+};
+use delmora_types::{BodyLocation, Sibling, Slot, StatementHead};
+use tokio::time::Instant;
+
+use crate::block_stream::encode_json_line;
+use crate::body_writer::BodyWriter;
+use crate::error::ApiError;
+use crate::format::Format;
+use crate::isolation::connection::Caller;
+use crate::isolation::memory::Priority;
+use crate::isolation::scheduler::WorkClass;
+use crate::slot_proofs::load_slot_proof;
+use crate::state::State;
+
+/// Holds a proof of 100 validators and a few transfers.
+pub(crate) const CHUNK_BYTES: usize = 8 << 10;
+/// After this time or this many bytes of bodies, the next slot with known heads gets a proof. The
+/// time is how long a follower without transfers stays uncertain.
+const PROOF_INTERVAL: Duration = Duration::from_millis(900);
+const PROOF_INTERVAL_BYTES: usize = 1 << 20;
+/// A page with more transfers is hashed or encoded on a blocking thread.
+const MAX_INLINE_TRANSFER_COUNT: usize = 128;
+
+pub(crate) struct StatementStream {
+    state: Arc<State>,
+    caller: Caller,
+    range: StatementRange,
+    format: Format,
+    /// The number of the last transfer that was read.
+    last_number: u64,
+    /// Encoded frames that are not written yet.
+    output: Vec<u8>,
+}
+
+fn append_frame(output: &mut Vec<u8>, format: Format, frame: &StatementFrame) {
+    output.extend_from_slice(&match format {
+        Format::Json => encode_json_line(frame),
+        Format::Binary => Bytes::from(encode_frame(frame)),
+    });
+}
+
+/// Returns the first slot of protocol version 2, if `range` has a statement.
+fn check_range(
+    state: &State,
+    StatementRange { member, from, .. }: StatementRange,
+) -> Result<Slot, ApiError> {
+    let chain_state = state.backend.get_chain_state();
+    let configuration = chain_state.get_governance().get_latest();
+    if configuration.find_member(member).is_none() {
+        return Err(ApiError::not_found(
+            "member",
+            format!("{member} is not a member of this network"),
+        ));
+    }
+    match configuration.get_last_version_1_slot().0.checked_add(1) {
+        Some(first_slot) if first_slot <= from.0 => Ok(Slot(first_slot)),
+        Some(first_slot) => {
+            let detail = format!(
+                "slot {from} ran protocol version 1; statements begin at slot {first_slot}"
+            );
+            Err(ApiError::not_found("from", detail).with_limit(first_slot))
+        }
+        None => Err(ApiError::not_found(
+            "from",
+            "this network runs protocol version 1, which has no statements".to_owned(),
+        )),
+    }
+}
+
+impl StatementStream {
+    /// Validates `range` and prepares the start frame. It waits for the slot that this frame proves.
+    pub async fn open(
+        state: Arc<State>,
+        caller: Caller,
+        range: StatementRange,
+        format: Format,
+    ) -> Result<Self, ApiError> {
+        let first_slot = check_range(&state, range)?;
+        let proof_slot = range.from.saturating_sub(1).max(first_slot);
+        state.chain.wait_for_slot(proof_slot).await;
+        let mut stream = Self {
+            state,
+            caller,
+            range,
+            format,
+            last_number: 0,
+            output: Vec::new(),
+        };
+        let start = StatementStart {
+            version: StatementStart::VERSION,
+            range,
+            head: stream.compute_start_head(first_slot).await?,
+            slot_proof: load_slot_proof(&stream.state, &stream.caller, proof_slot)
+                .await?
+                .value,
+        };
+        stream.last_number = start.head.count;
+        append_frame(&mut stream.output, format, &StatementFrame::Start(start));
+        Ok(stream)
+    }
+
+    /// Returns the head before the range, from the nearest known one. Statements begin at `first_slot`.
+    async fn compute_start_head(&self, first_slot: Slot) -> Result<StatementHead, ApiError> {
+        let last_slot = self.range.from.saturating_sub(1);
+        let recent = self.state.backend.get_recent_state(last_slot);
+        if let Some((head, _)) =
+            recent.and_then(|state| state.get_statements().build_proof(self.range.member))
+        {
+            return Ok(head);
+        }
+        let mut slot = Slot(last_slot.0 - last_slot.0 % self.state.backend.get_statement_period());
+        let mut head = StatementHead::EMPTY;
+        if slot < first_slot {
+            slot = first_slot.saturating_sub(1);
+        } else if let Some(stored) = self.load_head(slot).await? {
+            head = stored.0;
+        }
+        while slot < last_slot {
+            let page = self.load_page(slot.next(), last_slot).await?;
+            slot = page.last_slot;
+            let append_slots = move |slots: Vec<StatementSlot>| {
+                slots
+                    .iter()
+                    .fold(head, |head, slot| head.append_step(&slot.compute_step()))
+            };
+            head = self.process_page(page, append_slots).await?;
+        }
+        Ok(head)
+    }
+
+    /// Returns the member's head after the published `slot` and its path, if they are kept.
+    async fn load_head(
+        &self,
+        slot: Slot,
+    ) -> Result<Option<(StatementHead, Vec<Sibling>)>, ApiError> {
+        let (backend, member) = (&self.state.backend, self.range.member);
+        if let Some(state) = backend.get_recent_state(slot) {
+            return Ok(state.get_statements().build_proof(member));
+        }
+        if !slot.0.is_multiple_of(backend.get_statement_period()) {
+            return Ok(None);
+        }
+        let chain = &self.state.chain;
+        chain
+            .read_slot(&self.caller, slot, move |backend, slot| {
+                backend.read_statement_head(member, slot)
+            })
+            .await
+    }
+
+    /// Reads a prefix of the published slots `first..=last`. Followers share the sorting of a recent block.
+    async fn load_page(&self, first: Slot, last: Slot) -> Result<StatementPage, ApiError> {
+        let (chain, member) = (&self.state.chain, self.range.member);
+        let Some(recent) = chain.get_recent_block(first) else {
+            return chain
+                .read_slot(&self.caller, first, move |backend, first| {
+                    backend.read_statement_page(member, first, last)
+                })
+                .await;
+        };
+        let locations = recent
+            .body_locations
+            .get_or_init(|| BodyLocation::list_all(&recent.block));
+        let slot = StatementSlot::from_block(&recent.block, locations, member);
+        Ok(StatementPage {
+            slots: Vec::from_iter(slot),
+            last_slot: first,
+        })
+    }
+
+    async fn process_page<T: Send + 'static>(
+        &self,
+        StatementPage { slots, last_slot }: StatementPage,
+        job: impl FnOnce(Vec<StatementSlot>) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        if slots.iter().map(|slot| slot.transfers.len()).sum::<usize>() <= MAX_INLINE_TRANSFER_COUNT
+        {
+            return Ok(job(slots));
+        }
+        let reservation = self.caller.connection.memory.start_reservation();
+        reservation.add_bytes(
+            slots.iter().map(StatementSlot::count_bytes).sum(),
+            Priority::Admission,
+        )?;
+        let class = match last_slot == self.state.chain.get_finalized_slot() {
+            true => WorkClass::Tip,
+            false => WorkClass::Query,
+        };
+        self.caller.run_job(class, move || job(slots)).await
+    }
+
+    /// Writes the whole response. After the range it continues with steps, up to the next proof.
+    pub async fn write_frames(mut self, body: BodyWriter) -> Result<(), ApiError> {
+        let (state, caller, format) = (self.state.clone(), self.caller.clone(), self.format);
+        let (mut slot, to) = (
+            self.range.from.saturating_sub(1),
+            self.range.to.unwrap_or(Slot(u64::MAX)),
+        );
+        let (mut unproved_bytes, mut proved_at) = (0, Instant::now());
+        loop {
+            self.flush_output(&body).await?;
+            state.chain.wait_for_slot(slot.next()).await;
+            let finalized_slot = state.chain.get_finalized_slot();
+            let last_slot = if slot < to {
+                to.min(finalized_slot)
+            } else {
+                finalized_slot
+            };
+            let page = self.load_page(slot.next(), last_slot).await?;
+            slot = page.last_slot;
+            unproved_bytes += page
+                .slots
+                .iter()
+                .map(StatementSlot::count_bytes)
+                .sum::<usize>();
+            self.encode_page(page, slot <= to).await?;
+            let is_proof_due = slot >= to
+                || (unproved_bytes > 0 && slot == finalized_slot)
+                || unproved_bytes >= PROOF_INTERVAL_BYTES
+                || proved_at.elapsed() >= PROOF_INTERVAL;
+            if is_proof_due && let Some((_, path)) = self.load_head(slot).await? {
+                if self.output.len() >= CHUNK_BYTES {
+                    self.flush_output(&body).await?;
+                }
+                let slot_proof = load_slot_proof(&state, &caller, slot).await?.value;
+                append_frame(
+                    &mut self.output,
+                    format,
+                    &StatementFrame::Proof(HeadProof { path, slot_proof }),
+                );
+                if slot >= to {
+                    break;
+                }
+                (unproved_bytes, proved_at) = (0, Instant::now());
+            }
+        }
+        let end = StatementFrame::End(load_slot_proof(&state, &caller, to).await?.value);
+        append_frame(&mut self.output, format, &end);
+        self.flush_output(&body).await
+    }
+
+    /// Replaces the empty `output` by the frames of `page`.
+    async fn encode_page(
+        &mut self,
+        mut page: StatementPage,
+        is_in_range: bool,
+    ) -> Result<(), ApiError> {
+        for slot in &mut page.slots {
+            slot.first_number = self.last_number + 1;
+            self.last_number += slot.transfers.len() as u64;
+        }
+        let format = self.format;
+        let encode_slots = move |slots: Vec<StatementSlot>| {
+            let mut output = Vec::new();
+            for slot in slots {
+                let frame = match is_in_range {
+                    true => StatementFrame::Entries(slot),
+                    false => StatementFrame::Step(slot.compute_step()),
+                };
+                append_frame(&mut output, format, &frame);
+            }
+            output
+        };
+        self.output = self.process_page(page, encode_slots).await?;
+        Ok(())
+    }
+
+    async fn flush_output(&mut self, body: &BodyWriter) -> Result<(), ApiError> {
+        if !self.output.is_empty() {
+            let reservation = self.caller.connection.memory.start_reservation();
+            reservation.add_bytes(self.output.capacity(), Priority::Completion)?;
+            body.write_all(&std::mem::take(&mut self.output)).await;
+        }
+        Ok(())
+    }
+}

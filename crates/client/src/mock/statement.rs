@@ -1,0 +1,86 @@
+//! The statement stream of one mock validator, with a proof for every slot.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use delmora_types::api::{
+    HeadProof, StatementFrame, StatementRange, StatementSlot, StatementStart, encode_frame,
+};
+use delmora_types::{BodyLocation, Signature, Slot, StatementHead};
+use futures_util::{StreamExt, stream};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
+
+use super::server::{Behavior, Body, Validator};
+
+impl Validator {
+    pub fn stream_statement(self: Arc<Self>, range: StatementRange) -> Body {
+        let encode_slot = move |slot| {
+            let validator = self.clone();
+            async move {
+                let frames = validator.build_statement_frames(range, Slot(slot)).await;
+                Ok(Frame::data(Bytes::from_iter(
+                    frames.iter().flat_map(encode_frame),
+                )))
+            }
+        };
+        let slots = range.from.0..=range.to.map_or(u64::MAX, |to| to.0);
+        StreamBody::new(stream::iter(slots).then(encode_slot)).boxed_unsync()
+    }
+
+    async fn build_statement_frames(
+        &self,
+        range: StatementRange,
+        slot: Slot,
+    ) -> Vec<StatementFrame> {
+        let (block, behavior) = self.wait_for_block(slot).await;
+        let build_proof = |slot: Slot| {
+            let index = slot.0.checked_sub(1)? as usize;
+            self.chain.state.lock().statement_trees[index].build_proof(range.member)
+        };
+        let head =
+            build_proof(slot.saturating_sub(1)).map_or(StatementHead::EMPTY, |proof| proof.0);
+        let (slot_proof, mut frames) = (self.chain.keys.prove_slot(&block), Vec::new());
+        if slot == range.from {
+            let (previous, _) = self
+                .wait_for_block(slot.saturating_sub(1).max(Slot(1)))
+                .await;
+            let slot_proof = self.chain.keys.prove_slot(&previous);
+            frames.push(StatementFrame::Start(StatementStart {
+                version: StatementStart::VERSION,
+                range,
+                head,
+                slot_proof,
+            }));
+        }
+        if let Some(mut entries) =
+            StatementSlot::from_block(&block, &BodyLocation::list_all(&block), range.member)
+        {
+            entries.first_number = head.count + 1;
+            if behavior == Behavior::FalseAmounts {
+                let mut body = entries.transfers[0].to_body();
+                body.amount_minor += 1;
+                let transfer = body
+                    .with_signature(Signature([0; 64]))
+                    .expect("the body is valid");
+                entries.transfers[0] = transfer.as_ref().into();
+            }
+            match behavior {
+                Behavior::OmittedBlocks if slot.0.is_multiple_of(3) => {}
+                Behavior::WithheldEntries => {
+                    frames.push(StatementFrame::Step(entries.compute_step()))
+                }
+                _ => frames.push(StatementFrame::Entries(entries)),
+            }
+        }
+        if let Some((_, path)) = build_proof(slot).filter(|_| behavior != Behavior::WithheldProofs)
+        {
+            frames.push(StatementFrame::Proof(HeadProof {
+                path,
+                slot_proof: slot_proof.clone(),
+            }));
+        }
+        frames.extend((range.to == Some(slot)).then_some(StatementFrame::End(slot_proof)));
+        frames
+    }
+}

@@ -1,0 +1,92 @@
+use delmora_client::mock::Behavior;
+use delmora_types::{EncodedBody, Slot};
+use futures_util::future::join_all;
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_statement_resumes_elsewhere_without_a_gap_when_its_validator_starts_to_lie() {
+    let run_case = async |behavior| {
+        let network = MockNetwork::start(4).await;
+        let mut follower = start_client(&network).follow_statement(MemberId(1), Slot(1), None);
+        let (mut entries, mut expected) = (Vec::new(), Vec::new());
+        for number in 1..=12 {
+            let transfer = create_transfer(&network);
+            let body = EncodedBody::from(transfer.as_ref());
+            let slot = network.finalize_transfers(&[transfer]).await.link.slot;
+            expected.push((number, slot, vec![body]));
+            while entries.len() < expected.len() {
+                let part = follower.next_part().await.unwrap().unwrap();
+                entries.extend(
+                    part.iter_slots()
+                        .map(|slot| (slot.first_number, slot.slot, slot.transfers.clone())),
+                );
+            }
+            network.set_behavior(0, behavior);
+        }
+        assert_eq!(entries, expected, "{behavior:?}");
+    };
+    let faults = [
+        Behavior::Honest,
+        Behavior::Silent,
+        Behavior::CutOff(Slot(1)),
+    ];
+    join_all(
+        faults
+            .into_iter()
+            .chain(LIES.map(|lie| lie.0))
+            .map(run_case),
+    )
+    .await;
+}
+
+const LIES: [(Behavior, &str); 5] = [
+    (Behavior::OmittedBlocks, "omitted or altered"),
+    (Behavior::FalseAmounts, "omitted or altered"),
+    (Behavior::WithheldEntries, "withheld"),
+    (Behavior::WithheldProofs, "does not end"),
+    (Behavior::ShortCertificates, "signatures"),
+];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_liar_alone_completes_no_statement() {
+    let network = MockNetwork::start(4).await;
+    let mut last_slot = Slot(1);
+    while !last_slot.0.is_multiple_of(3) {
+        last_slot = network
+            .finalize_transfers(&[create_transfer(&network)])
+            .await
+            .link
+            .slot;
+    }
+    for (behavior, expected) in LIES {
+        network.set_behavior(0, behavior);
+        let client = start_client_with(&network, |config| {
+            config.endpoints.truncate(1);
+            config.read_timeout = Duration::ZERO;
+        });
+        let mut follower = client.follow_statement(MemberId(1), last_slot, Some(last_slot));
+        let error = follower.next_part().await.unwrap_err().to_string();
+        assert!(error.contains(expected), "{behavior:?}: {error}");
+    }
+}
+
+#[tokio::test]
+async fn a_bounded_statement_ends_and_an_unknown_member_has_none() {
+    let network = MockNetwork::start(4).await;
+    let client = start_client(&network);
+    let mut follower = client.follow_statement(MemberId(2), Slot(2), Some(Slot(2)));
+    assert_eq!(
+        follower.next_part().await.unwrap().unwrap().get_last_slot(),
+        Slot(2)
+    );
+    assert_eq!(follower.next_part().await, Ok(None));
+    let result = client
+        .follow_statement(MemberId(9), Slot(1), None)
+        .next_part()
+        .await;
+    assert!(
+        matches!(result, Err(Error::NoStatement { .. })),
+        "{result:?}"
+    );
+}

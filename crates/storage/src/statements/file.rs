@@ -1,0 +1,218 @@
+//! The file of one period: a header, pages of members, their runs, and the rest of the chain state.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use delmora_types::{
+    ChainSnapshot, ChainState, Genesis, Hash, MemberId, Sibling, Slot, StatementHead, StatementTree,
+};
+
+use super::locations::SlotLocations;
+use super::{Period, StatementIndex};
+use crate::archive::{Extent, Source, Tier};
+use crate::checksum::{decode_seeded, encode_seeded, measure_checked};
+use crate::{OpenMode, Result, StorageError};
+
+/// A power of two, so that the heads of a page are a subtree of `statements_root`.
+const MEMBERS_PER_PAGE: usize = 128;
+/// Holds the header of up to 17,000 members.
+const FIRST_READ_BYTES: u64 = 8 << 10;
+
+/// Extents are relative to its end.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Header {
+    /// Of each slot.
+    timestamps_ms: Vec<u64>,
+    pages: Vec<PageEntry>,
+    /// The [`ChainSnapshot`] without its heads. The next period is rebuilt from it.
+    snapshot: Extent,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct PageEntry {
+    first_member: MemberId,
+    root: Hash,
+    page: Extent,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Page {
+    heads: Vec<(MemberId, StatementHead)>,
+    /// The concatenated runs of each of those members.
+    runs: Vec<Extent>,
+}
+
+pub(super) fn format_name(period: Period) -> String {
+    format!("v1-{:012}.statements", period.first.0)
+}
+
+/// Returns the first slot of the file `name`.
+pub(super) fn parse_name(name: &str) -> Option<Slot> {
+    name.strip_prefix("v1-")?
+        .strip_suffix(".statements")?
+        .parse()
+        .ok()
+        .map(Slot)
+}
+
+fn encode_file(slots: &[Arc<SlotLocations>], state: &ChainState, seed: u64) -> Vec<u8> {
+    let (mut snapshot, mut content) = (state.to_snapshot(), Vec::new());
+    let append_page = |heads: &[(MemberId, StatementHead)]| {
+        let append_runs = |(member, _): &(MemberId, StatementHead)| {
+            let runs: Vec<_> = slots.iter().map(|slot| slot.get_run(*member)).collect();
+            Extent::append_value(&mut content, &runs.concat())
+        };
+        let page = Page {
+            heads: heads.to_vec(),
+            runs: heads.iter().map(append_runs).collect(),
+        };
+        PageEntry {
+            first_member: heads[0].0,
+            page: Extent::append_value(&mut content, &page),
+            root: StatementTree::new(page.heads).compute_root(),
+        }
+    };
+    let header = Header {
+        timestamps_ms: slots.iter().map(|slot| slot.timestamp_ms).collect(),
+        pages: std::mem::take(&mut snapshot.heads)
+            .chunks(MEMBERS_PER_PAGE)
+            .map(append_page)
+            .collect(),
+        snapshot: Extent::append_value(&mut content, &snapshot),
+    };
+    [encode_seeded(&header, seed), content].concat()
+}
+
+/// An open file or object. Damage is reported as [`StorageError::StatementsUnavailable`].
+pub(super) struct PeriodFile {
+    period: Period,
+    source: Source,
+    header: Header,
+    header_bytes: u64,
+}
+
+fn require_intact<T>(period: Period, value: Option<T>) -> Result<T> {
+    value.ok_or(StorageError::StatementsUnavailable { slot: period.first })
+}
+
+impl StatementIndex {
+    /// Replaces the local file of `period`, which ends with `state`. Each task has its own `temporary_name`.
+    pub(super) fn write_file(
+        &self,
+        period: Period,
+        slots: &[Arc<SlotLocations>],
+        state: &ChainState,
+        temporary_name: &str,
+    ) -> Result<()> {
+        let name = format_name(period);
+        let content = encode_file(slots, state, self.archive.reader.layout.compute_seed(&name));
+        let file = self.directory.create_file(temporary_name).or_else(|_| {
+            self.directory.create_durably()?;
+            self.directory.create_file(temporary_name)
+        })?;
+        file.write_at(0, &content)?;
+        self.directory.rename_file(temporary_name, &name)
+    }
+
+    pub(super) fn open_file(&self, period: Period) -> Result<PeriodFile> {
+        let (name, reader) = (format_name(period), &self.archive.reader);
+        let seed = reader.layout.compute_seed(&name);
+        let source = match self.directory.find_file(&name, OpenMode::Read)? {
+            Some(file) => Source::Local(Arc::new(file)),
+            None => {
+                let store = reader
+                    .cold_store
+                    .clone()
+                    .filter(|_| self.archive.get_tier(period.first) == Tier::Cold);
+                Source::Cold(require_intact(period, store)?, name)
+            }
+        };
+        let mut bytes = source.read_range(0, FIRST_READ_BYTES)?;
+        let header_bytes = require_intact(period, measure_checked(&bytes))? as u64;
+        // A damaged length must not cause a large allocation.
+        let member_count = self
+            .state
+            .lock()
+            .get_last_state()
+            .get_statements()
+            .get_heads()
+            .len();
+        if (FIRST_READ_BYTES..FIRST_READ_BYTES + member_count as u64).contains(&header_bytes) {
+            bytes = source.read_range(0, header_bytes)?;
+        }
+        let header = require_intact(period, decode_seeded(&bytes, seed))?;
+        Ok(PeriodFile {
+            period,
+            source,
+            header,
+            header_bytes,
+        })
+    }
+}
+
+impl PeriodFile {
+    pub fn get_timestamp_ms(&self, slot: Slot) -> u64 {
+        self.header.timestamps_ms[(slot.0 - self.period.first.0) as usize]
+    }
+
+    fn read_value<T: BorshDeserialize>(&self, extent: Extent) -> Result<T> {
+        let start = self.header_bytes;
+        let bytes = self
+            .source
+            .read_range(start + extent.offset, start + extent.get_end_offset())?;
+        let bytes = extent.select_bytes(extent.offset, &bytes);
+        require_intact(
+            self.period,
+            bytes.and_then(|bytes| borsh::from_slice(&bytes).ok()),
+        )
+    }
+
+    /// Returns the only page that can hold `member`, and its index.
+    fn read_page(&self, member: MemberId) -> Result<(Page, usize)> {
+        let pages = &self.header.pages;
+        let index = pages
+            .partition_point(|entry| entry.first_member <= member)
+            .saturating_sub(1);
+        Ok((self.read_value(pages[index].page)?, index))
+    }
+
+    /// Returns `None` if `member` joined after this period.
+    pub fn read_head(&self, member: MemberId) -> Result<Option<(StatementHead, Vec<Sibling>)>> {
+        let (page, index) = self.read_page(member)?;
+        let roots = self.header.pages.iter().map(|entry| entry.root).collect();
+        let proof = StatementTree::new(page.heads).build_proof(member);
+        Ok(proof.map(|(head, path)| {
+            (
+                head,
+                [path, StatementTree::build_subtree_path(roots, index)].concat(),
+            )
+        }))
+    }
+
+    /// Returns `None` if `member` joined after this period.
+    pub fn read_runs(&self, member: MemberId) -> Result<Option<Bytes>> {
+        let (page, _) = self.read_page(member)?;
+        match page.heads.binary_search_by_key(&member, |head| head.0) {
+            Ok(index) if page.heads[index].1.last_slot < self.period.first => {
+                Ok(Some(Bytes::new()))
+            }
+            Ok(index) => self.read_value(page.runs[index]).map(Some),
+            Err(_) => Ok(None),
+        }
+    }
+
+    /// Returns the state after this period.
+    pub fn read_state(&self, genesis: &Genesis) -> Result<ChainState> {
+        let mut snapshot: ChainSnapshot = self.read_value(self.header.snapshot)?;
+        for entry in &self.header.pages {
+            snapshot
+                .heads
+                .extend(self.read_value::<Page>(entry.page)?.heads);
+        }
+        require_intact(
+            self.period,
+            ChainState::from_snapshot(genesis, snapshot).ok(),
+        )
+    }
+}
