@@ -3,7 +3,7 @@
 use delmora_core::Event;
 use delmora_simulator::MessageClass::{CommitCertificate, Data, Proposal};
 use delmora_simulator::{
-    Crash, Fault, LinkEffect, Misbehavior, Scenario, Selector, ValidatorSet, Verdict,
+    Crash, Fault, LinkEffect, Misbehavior, Scenario, Selector, Simulation, ValidatorSet, Verdict,
 };
 use delmora_types::ValidatorIndex;
 
@@ -19,7 +19,7 @@ fn seals_a_batch_when_every_poll_misses_the_seal_margin() -> Verdict {
 /// are lost, so only sealing the same batch again completes the block.
 #[test]
 fn finalizes_a_block_whose_batch_it_sealed_again() -> Verdict {
-    let mut simulation = start_network(Scenario::new(1, 4), 0)?;
+    let mut simulation = Simulation::start(Scenario::new(1, 4))?;
     simulation.set_load_running(false);
     simulation.run_for(BOOT_MS)?;
     let (all, origin) = (simulation.get_all(), ValidatorIndex(0));
