@@ -35,3 +35,8 @@ result costs 2.9 ms. Single shares are checked only after a failure.
 | Batches and blocks have no count limit | 64 KiB a batch, 2,048 batches a block | A manifest of 18,000 digests from each of 33 faulty proposers in 64 slots would hold 1.2 GB. |
 | Not covered | Slots whose WAL records were pruned are never signed again | If the archive loses its tail after a prune, the finalized slot moves back into slots whose votes are gone. |
 | Not covered | A link reset also requests the peer's state | The dropped messages can include a state request. |
+
+## Read-only context
+
+One mutable `Context` with 20 fields let any component change any other. Now components read the context, write to the outbox, and receive the pool or the block store only if they use it.
+Borrowed views for each component were the alternative; they need a struct and a constructor for each, and hide the same fields. A campaign of 1,500 seeds printed the same counters before and after.

@@ -41,3 +41,9 @@ Two test problems, neither a bug in the core:
 | The progress timeout restarted with each resolved transfer | Weaker: it allowed 180 s per transfer instead of 180 s in all. The single timeout is back; in 66,000 seeds no backlog exceeded it |
 | The transfer timeout is extended while loaded blocks drain the backlog | The fixed timeout was wrong: four seeds finalized a window every 17 to 26 s and starved nothing. The extension was weaker than they need: one loaded block allowed 32 slots of 180 s each, and a chain on schedule could go on with one loaded block in 32. Now such a block allows 180 s in all, and no extension passes 180 slots. The four seeds pass |
 | The instance bound counts restored slots from the WAL instead of from signatures | As strict in steady state, where both equal the window. It is wider only after a restart, by slots that the same check had already admitted, and narrower after a lost WAL |
+
+## Seeds that took over 15 minutes
+
+Seeds 10061 and 10623 at 100 validators decide their slots in coin views, with 33 Byzantine validators and no local delay, so nearly every message is a step and an fsync of its own. A trace of 10623 showed steady progress, 107 slots in 15 minutes.
+Three costs grew with the run or the network: a WAL sync scanned all segments, of which 10061 has one for each kilobyte (27% of one profile); each message of a coin view rescanned all its candidates and certificates; and each step measured the whole pool.
+All three are removed. Both seeds now draw other misbehaviors, so their times are not comparable.
