@@ -58,6 +58,7 @@ fn create_policy<'a>(context: &'a Context, manifest: &'a Manifest) -> Policy<'a,
         tree: &manifest.tree,
         cutoff_ms: manifest.tip.next_start_ms,
         is_loading: manifest.has_live_gap(),
+        has_history: !manifest.history.items.is_empty(),
     }
 }
 

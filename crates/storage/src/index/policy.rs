@@ -35,6 +35,8 @@ pub(super) struct Policy<'a, T> {
     pub cutoff_ms: u64,
     /// No lookup can run, so only the merges that bound files are worth their writes.
     pub is_loading: bool,
+    /// Entries have begun to expire, so the size of the index is steady.
+    pub has_history: bool,
 }
 
 impl<T: AsRef<Descriptor> + Clone> Policy<'_, T> {
@@ -145,15 +147,26 @@ impl<T: AsRef<Descriptor> + Clone> Policy<'_, T> {
 
     /// Returns the longest prefix that is `merge_factor` times its largest table.
     fn select_similar_tables(&self, tables: &[T]) -> Option<Vec<T>> {
+        let IndexOptions {
+            merge_factor,
+            flush_entry_count,
+            table_entry_count,
+            ..
+        } = *self.options;
+        let mut max_weight = table_entry_count / 2;
+        if self.has_history || self.count_dead_entries(tables) > 0 {
+            // A table with most of a small index would double its disk use, and then die gradually.
+            max_weight = max_weight.min(
+                (count_entries(self.tree.iter_tables()) / 3)
+                    .max(2 * merge_factor * flush_entry_count),
+            );
+        }
         let (mut total_weight, mut selected) = (0, None);
         for (index, table) in tables.iter().enumerate() {
             // Rewriting a tiny table costs less than probing it for ever.
-            let weight = (table.as_ref().entry_count).max(self.options.flush_entry_count / 8);
+            let weight = (table.as_ref().entry_count).max(flush_entry_count / 8);
             total_weight += weight;
-            if index > 0
-                && (self.options.merge_factor * weight..=self.options.table_entry_count / 2)
-                    .contains(&total_weight)
-            {
+            if index > 0 && (merge_factor * weight..=max_weight).contains(&total_weight) {
                 selected = Some(&tables[..=index]);
             }
         }

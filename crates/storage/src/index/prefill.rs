@@ -48,6 +48,7 @@ fn plan_tables(context: &Context, entry_count: u64) -> Tree<Descriptor> {
                 tree: &tree,
                 cutoff_ms: 0,
                 is_loading: false,
+                has_history: false,
             };
             let Some(plan) = policy
                 .plan_small_merge(None)
