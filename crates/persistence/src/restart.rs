@@ -1,14 +1,18 @@
 //! Rebuilds the core from the archive and the WAL.
 
+use std::collections::HashSet;
 use std::io;
 use std::path::PathBuf;
 
 use delmora_core::{LogEntry, Now, Record, Replica, Restorer, Setup};
 use delmora_storage::{DataDirectory, Ledger, StorageError, Wal, WalError, WalOptions};
-use delmora_types::{Slot, Transfer};
+use delmora_types::{Slot, Transfer, TransferKey};
 
 use crate::GroupWriter;
 use crate::wal_payload::Payload;
+
+/// The index reads the entries of this many keys in parallel.
+const LOOKUP_GROUP_KEY_COUNT: usize = 4_096;
 
 /// Why a data directory cannot be recovered.
 #[derive(Debug, thiserror::Error)]
@@ -101,19 +105,27 @@ pub fn recover_replica(
         Err(error) => return Err(error.into()),
     };
     let mut restorer = Restorer::new(setup.clone(), &reader.get_state(), last_certificate, now);
-    let mut record_count = 0_u64;
+    let (mut record_count, mut submitted_keys) = (0_u64, Vec::new());
     let (wal, is_damaged) = recover_wal(directory, ledger, wal_options, |entry| {
         record_count += 1;
         observe_entry(&entry);
+        if let Record::Submitted(transfers) = &entry.record {
+            submitted_keys.extend(transfers.iter().map(|transfer| transfer.as_ref().get_key()));
+        }
         restorer.replay_record(entry.record);
     })?;
 
     // While the index has a gap every transfer counts as pending; R7 skips the repeats.
-    let is_pending = |transfer: &Transfer| {
-        !reader
-            .look_up_transfers(&[transfer.as_ref().get_key()])
-            .is_ok_and(|entries| entries[0].is_some())
-    };
+    let mut applied_keys = HashSet::<TransferKey>::new();
+    for keys in submitted_keys.chunks(LOOKUP_GROUP_KEY_COUNT) {
+        let entries = reader.look_up_transfers(keys).unwrap_or_default();
+        applied_keys.extend(
+            keys.iter()
+                .zip(entries)
+                .filter_map(|(key, entry)| entry.and(Some(key))),
+        );
+    }
+    let is_pending = |transfer: &Transfer| !applied_keys.contains(&transfer.as_ref().get_key());
     let (replica, pending_transfers) = restorer.finish(is_damaged, is_pending);
     tracing::info!(
         archived_slot = %reader.get_last_slot(),
