@@ -261,14 +261,15 @@ impl Cluster {
     }
 
     fn execute_block(&mut self, index: usize, block: CertifiedBlock) {
-        let link = self.nodes[index].ledger.append_block(block).link;
+        let finalized = self.nodes[index].ledger.append_block(block);
+        let link = finalized.link;
         let expected = *self
             .chain_hashes
             .entry(link.slot)
             .or_insert(link.chain_hash);
         assert_eq!(link.chain_hash, expected, "fork in slot {}", link.slot);
         self.inputs.extend([
-            (index, Input::Executed(link)),
+            (index, Input::Executed(finalized.into())),
             (index, Input::Archived(link.slot)),
         ]);
     }

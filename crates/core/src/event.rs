@@ -41,6 +41,7 @@ pub enum Event {
     StateSent,
     BatchSealed,
     BatchResent,
+    TransferDeferred,
     BatchMissedTarget,
     BatchRelayed,
     BatchRelayedByStandby,

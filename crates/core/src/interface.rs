@@ -53,7 +53,7 @@ pub enum Input {
     /// The result of an [`Action::CheckAssertion`]: the assertion's digest if it holds.
     AssertionChecked(Option<Hash>),
     /// The ledger executed the next [`Action::Finalize`].
-    Executed(ChainLink),
+    Executed(Arc<FinalizedBlock>),
     /// The archive is fsynced through this slot, which was reported `Executed` before.
     Archived(Slot),
     /// The ledger has durably performed the [`Action::InstallState`] with this state.

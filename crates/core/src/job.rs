@@ -1,10 +1,10 @@
 //! Cryptographic work that runs off the consensus thread.
 
 use delmora_types::{
-    Batch, Claim, Coin, CoinShare, Hash, Slot, ValidatorIndex, Verifier, View, find_invalid,
+    Batch, Coin, CoinShare, Hash, Slot, ValidatorIndex, Verifier, View, find_invalid,
 };
 
-use crate::message::{Envelope, build_coin_message};
+use crate::message::build_coin_message;
 
 /// A self-contained computation. The driver calls [`Job::compute_result`].
 #[derive(Debug)]
@@ -16,7 +16,8 @@ pub struct Job {
 #[derive(Debug)]
 pub(crate) enum Task {
     VerifyBatches {
-        batches: Vec<(Batch, Option<Envelope>)>,
+        /// One group for each origin.
+        groups: Vec<Vec<Batch>>,
         started_ms: u64,
         /// This validator is about to propose some of the batches.
         is_for_proposal: bool,
@@ -49,9 +50,8 @@ pub(crate) enum Completion {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct BatchVerdict {
     pub digest: Hash,
-    pub are_transfers_valid: bool,
-    /// The envelope's signature is valid, or there was no envelope.
-    pub is_origin_proven: bool,
+    /// `None` if it was not checked, because an earlier batch of its group is invalid.
+    pub is_valid: Option<bool>,
 }
 
 impl Job {
@@ -67,22 +67,20 @@ impl Job {
 
     /// Iterates over the batches to verify, which are within their senders' quotas.
     pub fn iter_batches(&self) -> impl Iterator<Item = &Batch> {
-        let batches = match &self.task {
-            Task::VerifyBatches { batches, .. } => &batches[..],
+        let groups = match &self.task {
+            Task::VerifyBatches { groups, .. } => &groups[..],
             _ => &[],
         };
-        batches.iter().map(|(batch, _)| batch)
+        groups.iter().flatten()
     }
 
     /// Performs the computation.
     pub fn compute_result(self, verifier: &dyn Verifier) -> JobResult {
         JobResult(match self.task {
             Task::VerifyBatches {
-                batches,
-                started_ms,
-                ..
+                groups, started_ms, ..
             } => Completion::BatchesVerified {
-                verdicts: verify_batches(&self.network_id, &batches, verifier),
+                verdicts: verify_groups(&groups, verifier),
                 started_ms,
             },
             Task::CombineCoin { slot, view, shares } => {
@@ -94,41 +92,36 @@ impl Job {
     }
 }
 
-/// Checks all signatures in one batch, and separates the causes only if that fails.
-fn verify_batches(
-    network_id: &Hash,
-    batches: &[(Batch, Option<Envelope>)],
-    verifier: &dyn Verifier,
-) -> Vec<BatchVerdict> {
-    let verify =
-        |batches: &[(Batch, Option<Envelope>)], with_envelopes: bool, with_transfers: bool| {
-            let envelopes: Vec<_> = batches
-                .iter()
-                .filter_map(|(batch, envelope)| {
-                    let envelope = envelope.as_ref().filter(|_| with_envelopes)?;
-                    Some((envelope, envelope.build_message(network_id, batch)))
-                })
-                .collect();
-            let claims: Vec<_> = envelopes
-                .iter()
-                .map(|(envelope, message)| Claim {
-                    signer: envelope.origin,
-                    message,
-                    signature: &envelope.signature,
-                })
-                .collect();
-            let selected = batches.iter().filter(|_| with_transfers);
-            let transfers: Vec<_> = selected.flat_map(|(batch, _)| batch.iter()).collect();
-            verifier.verify_batch(&claims, &transfers)
-        };
-    let failed = find_invalid(batches, |batches| verify(batches, true, true));
-    let build_verdict = |index: usize| {
-        let (batch, is_valid) = (&batches[index..=index], !failed.contains(&index));
-        BatchVerdict {
-            digest: batch[0].0.get_digest(),
-            are_transfers_valid: is_valid || verify(batch, false, true),
-            is_origin_proven: is_valid || verify(batch, true, false),
-        }
+/// Checks all signatures at once. If that fails, it finds only the first invalid batch of each group,
+/// which is enough to ban its origin.
+fn verify_groups(groups: &[Vec<Batch>], verifier: &dyn Verifier) -> Vec<BatchVerdict> {
+    let verify = |batches: &mut dyn Iterator<Item = &Batch>| {
+        verifier.verify_batch(&[], &batches.flat_map(Batch::iter).collect::<Vec<_>>())
     };
-    (0..batches.len()).map(build_verdict).collect()
+    let failed = find_invalid(groups, |groups| verify(&mut groups.iter().flatten()));
+    let mut verdicts = Vec::new();
+    for (group_index, group) in groups.iter().enumerate() {
+        // The batches before `valid_count` are valid, and one before `end` is not.
+        let (mut valid_count, mut end) = (
+            if failed.contains(&group_index) {
+                0
+            } else {
+                group.len()
+            },
+            group.len(),
+        );
+        while valid_count + 1 < end {
+            let middle = valid_count.midpoint(end);
+            if verify(&mut group[valid_count..middle].iter()) {
+                valid_count = middle;
+            } else {
+                end = middle;
+            }
+        }
+        verdicts.extend(group.iter().enumerate().map(|(index, batch)| BatchVerdict {
+            digest: batch.get_digest(),
+            is_valid: (index <= valid_count).then_some(index < valid_count),
+        }));
+    }
+    verdicts
 }

@@ -7,7 +7,6 @@
 
 mod agreement;
 mod attestations;
-mod budget;
 mod chain;
 mod checkpoints;
 mod clock;
@@ -37,7 +36,7 @@ pub use committee::Committee;
 pub use config::{BatchRouting, Config, Mutation, Setup, VoteRouting};
 pub use event::{Event, Stage};
 pub use fair_share::FairQueue;
-pub use ingress::{Ingress, Rejection, Verified};
+pub use ingress::{Ingress, Rejection, ReplyCredits, Verified};
 pub use interface::{
     Action, Footprint, Input, Now, Output, PeerReport, Report, Restoration, SyncId, VerifiedState,
 };

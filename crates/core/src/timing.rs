@@ -89,6 +89,8 @@ pub(crate) const MAX_CONFIRMATION_DELAY_MS: u64 = 100;
 const LINGER_MS: u64 = 5;
 /// A standby forwards a batch if the relay's copy has not arrived after this long.
 const STANDBY_WAIT_MS: u64 = 30;
+/// A relay forwards a repeated offer after this long, and then after twice as long each time.
+const FORWARD_BACKOFF_MS: u64 = 250;
 /// How long after the slot's start a proposer waits for late origins.
 pub(crate) const MAX_ARRIVAL_WAIT_MS: u64 = 30;
 /// How long after the view's beginning a proposer waits for the verification of what has arrived.
@@ -154,6 +156,19 @@ pub(crate) fn is_sync_reply_fast(latency_ms: u64, round_trip_ms: u64) -> bool {
 
 pub(crate) fn get_status_period_ms(validator_count: usize) -> u64 {
     (validator_count as u64 * STATUS_SPACING_MS).max(MIN_STATUS_PERIOD_MS)
+}
+
+/// D2: returns how long after forwarding an offer a relay ignores its repeats.
+pub(crate) fn get_forward_backoff_ms(earlier_forward_count: u32) -> u64 {
+    FORWARD_BACKOFF_MS << earlier_forward_count.min(16)
+}
+
+/// D3: returns how long after its slot's start the proposal of a correct leader arrives at the latest.
+pub(crate) fn get_proposal_delay_ms(leader_round_trip_ms: u64, delays: Delays) -> u64 {
+    leader_round_trip_ms / 2
+        + MAX_ARRIVAL_WAIT_MS
+        + MAX_VERIFICATION_WAIT_MS
+        + delays.get_message_allowance_ms()
 }
 
 /// Returns how long a missing `item` may take to arrive without a request.

@@ -154,6 +154,9 @@ impl ConsensusLoop {
                 self.state
                     .metrics
                     .count_sent_messages(&message, recipients.len());
+                self.state
+                    .reply_credits
+                    .record_message(&recipients, &message);
                 return Some(encode_message(recipients, &message));
             }
             Action::BanPeer {

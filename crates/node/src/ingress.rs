@@ -163,7 +163,11 @@ impl LaneWorker {
         };
         self.queue.remove_newest_while(peer, is_obsolete);
         let (_, byte_count) = describe_event(&event);
-        self.queue.push_item(peer, event, byte_count);
+        let charge_bytes = self
+            .state
+            .reply_credits
+            .take_charge_bytes(self.lane, peer, byte_count);
+        self.queue.push_item(peer, event, charge_bytes);
     }
 
     /// Queues `arrivals`, verifies the queue's next group in a single batch and passes it on.

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use delmora_core::{Event, Footprint, Replica, Report};
+use delmora_core::{Event, Footprint, Replica, ReplyCredits, Report};
 use delmora_storage::LedgerReader;
 use delmora_types::{ChainLink, Checkpoint, Genesis, Slot, ValidatorIndex};
 use parking_lot::Mutex;
@@ -59,6 +59,7 @@ pub(crate) struct SharedState {
     pub connections: Mutex<Vec<bool>>,
     /// Set once the network has started.
     pub network: OnceLock<delmora_network::Handle>,
+    pub reply_credits: ReplyCredits,
     pub wal_health: Arc<DiskHealth>,
     pub archive_health: DiskHealth,
     pub watchdog: Watchdog,
@@ -83,6 +84,7 @@ impl SharedState {
                 published_at: Instant::now(),
             }),
             checkpoint: Mutex::default(),
+            reply_credits: ReplyCredits::new(genesis.get_validator_count()),
             connections: Mutex::new(vec![false; genesis.get_validator_count()]),
             network: OnceLock::new(),
             wal_health: Arc::new(

@@ -157,7 +157,9 @@ impl Finalizer {
     }
 
     fn release_block(&mut self, finalized: Arc<FinalizedBlock>) {
-        self.progress.inputs.push(Input::Executed(finalized.link));
+        self.progress
+            .inputs
+            .push(Input::Executed(Arc::clone(&finalized)));
         self.progress.blocks.push(finalized);
     }
 }

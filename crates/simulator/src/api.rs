@@ -35,6 +35,15 @@ pub(crate) enum Condition {
     Proof(Slot),
 }
 
+impl Condition {
+    fn holds_at(&self, published: Slot) -> bool {
+        match self {
+            Self::Results { answers, .. } => !answers.contains(&Answer::Pending),
+            Self::Proof(slot) => *slot <= published,
+        }
+    }
+}
+
 pub(crate) struct OpenRequest {
     pub caller: Caller,
     pub condition: Condition,
@@ -97,8 +106,11 @@ impl Api {
     }
 
     pub fn add_request(&mut self, request: OpenRequest) {
+        let is_complete = request.condition.holds_at(self.published);
+        self.next_deadline_ms =
+            self.next_deadline_ms
+                .min(if is_complete { 0 } else { request.deadline_ms });
         self.open_requests.push(request);
-        self.next_deadline_ms = 0;
     }
 
     pub fn record_proof(&mut self, slot: Slot) {
@@ -143,11 +155,7 @@ impl Api {
         }
         let published = self.published;
         let ended = self.open_requests.extract_if(.., |request| {
-            request.deadline_ms <= now_ms
-                || match &request.condition {
-                    Condition::Results { answers, .. } => !answers.contains(&Answer::Pending),
-                    Condition::Proof(slot) => *slot <= published,
-                }
+            request.deadline_ms <= now_ms || request.condition.holds_at(published)
         });
         let build_response = |condition| match condition {
             Condition::Results {

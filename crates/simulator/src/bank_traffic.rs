@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use delmora_client::failover::timing::{POLL_TIMEOUT, PROOF_POLL_TIMEOUT};
-use delmora_client::failover::{Action, Failure, Request, Response};
+use delmora_client::failover::{Action, Failure, Request, Response, TransferId};
 use delmora_types::api::SealSchedule;
 use delmora_types::{Slot, ValidatorIndex};
 
@@ -40,11 +40,31 @@ impl Simulation {
             BankTask::GenerateTransfers => {
                 self.schedule_bank_task(1, BankTask::GenerateTransfers);
                 if let Some(load) = self.scenario.bank_load.filter(|_| self.workload.is_running) {
-                    for bank in self.banks.generate_transfers(load, &self.keyring, now_ms) {
+                    let transfers = self.banks.generate_transfers(load, &self.keyring, now_ms);
+                    for group in transfers.chunk_by(|left, right| left.0 == right.0) {
+                        let bank = group[0].0;
                         self.poll_bank(bank);
+                        if let Some(interval_ms) = load.resend_after_ms {
+                            for endpoint in 1..self.banks.banks[bank].endpoints.len() {
+                                let ids = group.iter().map(|(_, id)| *id).collect();
+                                self.schedule_bank_task(
+                                    endpoint as u64 * interval_ms,
+                                    BankTask::Resend {
+                                        bank,
+                                        ids,
+                                        endpoint,
+                                    },
+                                );
+                            }
+                        }
                     }
                 }
             }
+            BankTask::Resend {
+                bank,
+                ids,
+                endpoint,
+            } => self.resend_transfers(bank, &ids, endpoint),
             BankTask::FireTimer(bank) if self.banks.banks[bank].timer_ms == now_ms => {
                 self.banks.banks[bank].timer_ms = u64::MAX;
                 self.poll_bank(bank);
@@ -91,6 +111,23 @@ impl Simulation {
                     self.banks.log.record_receipt(index, now_ms);
                 }
                 self.poll_bank(caller.bank);
+            }
+        }
+    }
+
+    /// The bank awaits no response, and learns the results through its failover logic.
+    fn resend_transfers(&mut self, bank: usize, ids: &[TransferId], endpoint: usize) {
+        let bank = &self.banks.banks[bank];
+        let validator = bank.endpoints[endpoint];
+        let unresolved = ids.iter().filter_map(|id| bank.transfers.get(id));
+        let mut transfers = unresolved.map(|(transfer, _)| transfer.clone()).collect();
+        let is_ready = self
+            .get_process(validator)
+            .is_some_and(|process| process.replica.is_ready());
+        if is_ready && !self.is_paused(validator.to_usize()) {
+            self.banks.apis[validator.to_usize()].admit_transfers(&self.chain, &mut transfers);
+            if !transfers.is_empty() {
+                self.submit_transfers(validator, transfers);
             }
         }
     }

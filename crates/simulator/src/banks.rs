@@ -24,6 +24,12 @@ pub(crate) enum BankTask {
     /// Draws the arrivals of one millisecond.
     GenerateTransfers,
     FireTimer(usize),
+    /// Sends those of a bank's transfers that are unresolved to its validator with this index.
+    Resend {
+        bank: usize,
+        ids: Vec<TransferId>,
+        endpoint: usize,
+    },
     DeliverRequest(ValidatorIndex, Caller, ApiRequest),
     /// The CPU time for the admission of a request has passed.
     AdmitRequest(ValidatorIndex, Caller, ApiRequest),
@@ -114,13 +120,13 @@ impl Banks {
         }
     }
 
-    /// Queues the arrivals of the millisecond `now_ms`, and returns their banks.
+    /// Queues the arrivals of the millisecond `now_ms`, and returns them with their banks, in order of bank.
     pub fn generate_transfers(
         &mut self,
         load: BankLoad,
         keyring: &Keyring,
         now_ms: u64,
-    ) -> Vec<usize> {
+    ) -> Vec<(usize, TransferId)> {
         let arrivals = Poisson::new(load.transfers_per_second / 1_000.0)
             .expect("transfers_per_second is positive");
         let ranks =
@@ -129,9 +135,14 @@ impl Banks {
             .genesis
             .get_parameters()
             .get_deduplication_window_ms();
-        let mut indexes = Vec::new();
-        for _ in 0..self.random.sample(arrivals) as usize {
+        let (mut transfers, drawn_count) = (Vec::new(), self.random.sample(arrivals) as u64);
+        for index in 0..drawn_count + load.bulk_transfers_per_second / 1_000 {
             let [debtor, creditor] = [(); 2].map(|()| self.random.sample(ranks) as usize - 1);
+            let debtor = if index < drawn_count {
+                debtor
+            } else {
+                load.bank_count - 1
+            };
             let transfer = keyring.sign_transfer(&TransferBody {
                 debtor_member: MemberId(debtor as u32),
                 creditor_member: MemberId(creditor as u32),
@@ -148,10 +159,9 @@ impl Banks {
                 .add_transfer(Duration::from_millis(now_ms), load.transfer_bytes);
             bank.transfers
                 .insert(id, (transfer, self.log.add_transfer(debtor, now_ms)));
-            indexes.push(debtor);
+            transfers.push((debtor, id));
         }
-        indexes.sort_unstable();
-        indexes.dedup();
-        indexes
+        transfers.sort_by_key(|(bank, _)| *bank);
+        transfers
     }
 }

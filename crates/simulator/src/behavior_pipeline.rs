@@ -44,6 +44,7 @@ impl Simulation {
             let mut actor = Actor {
                 index,
                 peers,
+                honest_validators: self.scenario.get_honest_validators(),
                 committee: &self.committee,
                 signer: &*self.keyring.signers[index.to_usize()],
                 random: &mut self.random,

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
+use delmora_client::failover::{Counters, FailoverStrategy};
 use delmora_types::{Outcome, Slot, View};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -17,6 +18,7 @@ const WARMUP_MS: u64 = 4_000;
 /// Faults start after this much of the measurement.
 const HEALTHY_MS: u64 = 2_000;
 const DRAIN_TIMEOUT_MS: u64 = 10_000;
+const RESEND_AFTER_MS: u64 = 2_000;
 const SAMPLE_INTERVAL_MS: u64 = 100;
 /// A backlog has cleared when no transfer has waited longer than this.
 const MAX_CLEARED_AGE_MS: u64 = 2_000;
@@ -33,12 +35,25 @@ pub enum Benchmark {
     FallbackStorm,
     /// `f + 1` validators are cut off for the outage.
     Halt,
+    /// The same, and banks resend to their other validators after 2 and 4 s.
+    RetryStorm,
+    /// One more bank offers twice the chain's capacity to the largest bank's validator. The
+    /// latencies are those of the others.
+    Overload,
     /// A tenth of the validators are cut off for the outage.
     Laggards,
     /// us-east is cut off for the outage.
     RegionReturn,
     /// Coin views decide every slot.
     Asynchrony,
+}
+
+/// Which messages of the validators that are cut off are lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum CutDirection {
+    Both,
+    Inbound,
+    Outbound,
 }
 
 /// Which validators are Byzantine.
@@ -62,12 +77,21 @@ pub struct BenchmarkOptions {
     /// Transfers a second.
     #[arg(long, default_value_t = 15_000, value_parser = clap::value_parser!(u32).range(10..))]
     pub rate: u32,
+    #[arg(long, default_value_t = 2_000_000)]
+    pub max_block_bytes: usize,
+    #[arg(long, default_value_t = delmora_core::Config::default().seal_margin_ms)]
+    pub seal_margin_ms: u64,
     /// Seconds of load from the onset of the faults.
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(10..))]
     pub duration_s: u64,
     /// Seconds for which validators are cut off.
     #[arg(long, default_value_t = 10)]
     pub outage_s: u64,
+    #[arg(long, value_enum, default_value_t = CutDirection::Both)]
+    pub cut_direction: CutDirection,
+    /// Banks hedge late transfers instead of probing their validator after each seal.
+    #[arg(long)]
+    pub hedge: bool,
     /// What the Byzantine validators do from the start, separated by commas.
     #[arg(long, value_delimiter = ',')]
     pub misbehaviors: Vec<Misbehavior>,
@@ -88,6 +112,8 @@ pub struct BenchmarkReport {
     pub overall: Latency,
     /// Transfers from 2 s after the onset of the faults, or 10 s after that of misbehaviors.
     pub settled: Latency,
+    /// The same for the banks whose home validator is honest.
+    pub honest_home: Latency,
     /// The longest time between two blocks at a validator that is honest and never faulty.
     pub max_stall_ms: u64,
     /// The times from the end of the outage to the first new block, to the end of the backlog and
@@ -100,10 +126,15 @@ pub struct BenchmarkReport {
     pub peak_message_rate: u64,
     /// The mean CPU use of all honest validators together.
     pub core_count: f64,
+    /// The counters of each bank's client.
+    pub bank_counters: Vec<Counters>,
     /// The slots that were decided in view 0, in a backup view and in a coin view.
     pub slot_counts: [usize; 3],
     /// The share of the blocks' transfers that were not applied.
     pub repeated_share: f64,
+    /// The applied transfers as a share of the chain's capacity: while the backlog clears, or
+    /// without an outage from the onset.
+    pub goodput_share: f64,
     pub summary: Summary,
 }
 
@@ -116,15 +147,39 @@ fn select_by_region(scenario: &Scenario, count: usize) -> ValidatorSet {
         .collect()
 }
 
+/// Returns the transfers a second that full blocks hold.
+fn compute_capacity(scenario: &Scenario) -> u64 {
+    let block_count = scenario.parameters.max_block_bytes / BankLoad::default().transfer_bytes;
+    block_count as u64 * 1_000 / scenario.parameters.slot_interval_ms
+}
+
 impl BenchmarkOptions {
     pub fn create_scenario(&self) -> Scenario {
         let mut scenario = Scenario::new_reference(self.seed, self.validators.into());
+        scenario.parameters.max_block_bytes = self.max_block_bytes;
         let (frozen, cut) = self.select_faulty(&scenario);
+        let has_bulk_bank = self.benchmark == Benchmark::Overload;
         scenario.bank_load = Some(BankLoad {
+            bank_count: BankLoad::default().bank_count + usize::from(has_bulk_bank),
+            bulk_transfers_per_second: if has_bulk_bank {
+                2 * compute_capacity(&scenario)
+            } else {
+                0
+            },
+            resend_after_ms: (self.benchmark == Benchmark::RetryStorm).then_some(RESEND_AFTER_MS),
             transfers_per_second: self.rate.into(),
             failing_validators: frozen | cut,
+            strategy: if self.hedge {
+                FailoverStrategy::Hedge
+            } else {
+                FailoverStrategy::Probe
+            },
             ..BankLoad::default()
         });
+        scenario
+            .configs
+            .iter_mut()
+            .for_each(|config| config.seal_margin_ms = self.seal_margin_ms);
         scenario.is_traced = self.trace;
         if self.benchmark == Benchmark::Asynchrony {
             scenario.parameters.backup_views = 0;
@@ -160,11 +215,13 @@ impl BenchmarkOptions {
             .take(max_faults)
             .collect();
         match self.benchmark {
-            Benchmark::Healthy | Benchmark::Asynchrony => (none, none),
+            Benchmark::Healthy | Benchmark::Overload | Benchmark::Asynchrony => (none, none),
             Benchmark::RegionOutage => (us_east, none),
             Benchmark::MaxFaults => (select_by_region(scenario, max_faults), none),
             Benchmark::FallbackStorm => (us_east, scenario.get_region_validators(1)),
-            Benchmark::Halt => (none, select_by_region(scenario, max_faults + 1)),
+            Benchmark::Halt | Benchmark::RetryStorm => {
+                (none, select_by_region(scenario, max_faults + 1))
+            }
             Benchmark::Laggards => (none, (0..scenario.validator_count.div_ceil(10)).into()),
             Benchmark::RegionReturn => (none, us_east),
         }
@@ -219,6 +276,30 @@ impl Run {
             .unwrap_or(0)
     }
 
+    /// Covers the blocks that the first of `validators` published in `interval_ms`.
+    fn compute_goodput_share(&self, validators: ValidatorSet, interval_ms: Range<u64>) -> f64 {
+        let simulation = &self.simulation;
+        let publications = validators
+            .iter()
+            .take(1)
+            .flat_map(|validator| &simulation.banks.publications[validator.to_usize()]);
+        let (mut first, mut last) = (Slot(0), Slot(0));
+        for (time_ms, slot) in publications.take_while(|(time_ms, _)| *time_ms < interval_ms.end) {
+            last = *slot;
+            if *time_ms < interval_ms.start {
+                first = *slot;
+            }
+        }
+        let blocks = (first.0 + 1..=last.0).filter_map(|slot| simulation.get_block(Slot(slot)));
+        let outcomes = blocks.flat_map(|finalized| &finalized.outcomes);
+        let applied_count = outcomes
+            .filter(|outcome| **outcome == Outcome::Applied)
+            .count();
+        let capacity =
+            compute_capacity(&simulation.scenario) * (interval_ms.end - interval_ms.start) / 1_000;
+        applied_count as f64 / capacity.max(1) as f64
+    }
+
     fn get_max_stall_ms(&self, validators: ValidatorSet, start_ms: u64) -> u64 {
         let get_stall_ms = |validator: delmora_types::ValidatorIndex| {
             let publications = self.simulation.banks.publications[validator.to_usize()].iter();
@@ -255,7 +336,18 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Verdict<BenchmarkReport> {
     run.advance_until(onset_ms, |_| false)?;
     run.start_fault(frozen, Fault::Pause(frozen))?;
     let (mut first_block_ms, mut at_tip_ms) = (None, None);
-    let outage = run.start_fault(cut, Fault::Partition(cut, LinkEffect::Disconnect))?;
+    let others = run.simulation.scenario.get_validators() - cut;
+    let drop_messages = |from, to| Fault::Link {
+        from,
+        to,
+        effect: LinkEffect::Drop,
+    };
+    let fault = match options.cut_direction {
+        CutDirection::Both => Fault::Partition(cut, LinkEffect::Disconnect),
+        CutDirection::Inbound => drop_messages(others, cut),
+        CutDirection::Outbound => drop_messages(cut, others),
+    };
+    let outage = run.start_fault(cut, fault)?;
     if let Some(outage) = outage {
         run.advance_until(heal_ms, |_| false)?;
         run.simulation.end_fault(outage)?;
@@ -300,11 +392,18 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Verdict<BenchmarkReport> {
         .sum();
     let cleared_ms =
         outage.and_then(|_| latencies.find_backlog_end_ms(heal_ms, MAX_CLEARED_AGE_MS));
+    let is_regular = |bank| bank < BankLoad::default().bank_count;
+    let honest = simulation.scenario.get_honest_validators();
+    let has_honest_home = |bank: usize| {
+        is_regular(bank) && honest.contains(simulation.banks.banks[bank].endpoints[0])
+    };
+    let busy_ms = outage.map_or(onset_ms, |_| heal_ms)..cleared_ms.unwrap_or(end_ms);
     let [first_block_ms, backlog_cleared_ms, at_tip_ms] =
         [first_block_ms, cleared_ms, at_tip_ms].map(|time_ms| Some(time_ms? - heal_ms));
     Ok(BenchmarkReport {
-        overall: latencies.compute_latency(start_ms..end_ms),
-        settled: latencies.compute_latency(settled_ms..end_ms),
+        overall: latencies.compute_bank_latency(is_regular, start_ms..end_ms),
+        settled: latencies.compute_bank_latency(is_regular, settled_ms..end_ms),
+        honest_home: latencies.compute_bank_latency(has_honest_home, settled_ms..end_ms),
         max_stall_ms: run.get_max_stall_ms(live, WARMUP_MS),
         first_block_ms,
         backlog_cleared_ms,
@@ -312,8 +411,15 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Verdict<BenchmarkReport> {
         healthy_message_rate: run.get_peak_message_rate(onset_ms - 1_000..onset_ms),
         peak_message_rate: run.get_peak_message_rate(onset_ms..end_ms),
         core_count: busy_us as f64 / 1_000.0 / simulation.get_now_ms() as f64,
+        bank_counters: simulation
+            .banks
+            .banks
+            .iter()
+            .map(|bank| bank.failover.get_counters())
+            .collect(),
         slot_counts,
         repeated_share: repeated_count as f64 / transfer_count.max(1) as f64,
+        goodput_share: run.compute_goodput_share(live, busy_ms),
         summary: simulation.get_summary(),
     })
 }
@@ -323,6 +429,7 @@ impl fmt::Display for BenchmarkReport {
         let Self {
             overall,
             settled,
+            honest_home,
             max_stall_ms,
             healthy_message_rate,
             peak_message_rate,
@@ -332,7 +439,15 @@ impl fmt::Display for BenchmarkReport {
         } = self;
         writeln!(
             formatter,
-            "Overall: {overall}\nSettled: {settled}\nLongest stall: {max_stall_ms} ms"
+            "Overall: {overall}\nSettled: {settled}\nHonest home: {honest_home}\nLongest stall: {max_stall_ms} ms"
+        )?;
+        let sum_counter =
+            |get_count: fn(&Counters) -> u64| self.bank_counters.iter().map(get_count).sum::<u64>();
+        writeln!(
+            formatter,
+            "Banks: {} transfers resubmitted, {} probes",
+            sum_counter(|counters| counters.resubmitted_transfer_count),
+            sum_counter(|counters| counters.probe_count)
         )?;
         let times_ms = [self.first_block_ms, self.backlog_cleared_ms, self.at_tip_ms];
         let [first_block, cleared, at_tip] = times_ms
@@ -351,8 +466,9 @@ impl fmt::Display for BenchmarkReport {
         )?;
         write!(
             formatter,
-            "Cores: {core_count:.1}\nRepeated transfers: {:.1}%",
-            100.0 * self.repeated_share
+            "Cores: {core_count:.1}\nRepeated transfers: {:.1}%; goodput: {:.1}% of capacity",
+            100.0 * self.repeated_share,
+            100.0 * self.goodput_share
         )
     }
 }

@@ -145,7 +145,7 @@ impl Simulation {
                     self.handle_messages(node, now, &mut packets)?;
                     let process = self.get_running_process(node);
                     match &*input {
-                        Input::Executed(link) => process.executed = link.slot,
+                        Input::Executed(finalized) => process.executed = finalized.link.slot,
                         Input::StateInstalled(state) => process.executed = state.get_link().slot,
                         _ => {}
                     }
@@ -281,6 +281,8 @@ impl Simulation {
                 message,
             } => {
                 self.check_sent_message(node, &recipients, &message)?;
+                let limits = &self.get_running_process(node).peer_limits;
+                limits.reply_credits.record_message(&recipients, &message);
                 self.send_through_behaviors(node, &recipients, message);
             }
             Action::BanPeer {

@@ -30,7 +30,11 @@ impl Simulation {
                     }
                 },
             };
-            limits.queues[lane as usize].push_item(peer, arrival, byte_count as usize);
+            let charge_bytes =
+                limits
+                    .reply_credits
+                    .take_charge_bytes(lane, peer, byte_count as usize);
+            limits.queues[lane as usize].push_item(peer, arrival, charge_bytes);
         }
         for queue in &mut limits.queues {
             due.extend(iter::from_fn(|| queue.pop_item(monotonic_ms)));

@@ -40,15 +40,17 @@ impl LatencyLog {
 
     /// Covers the transfers that arrived in `scheduled_ms`.
     pub fn compute_latency(&self, scheduled_ms: Range<u64>) -> Latency {
-        self.compute_bank_latency(0..usize::MAX, scheduled_ms)
+        self.compute_bank_latency(|_| true, scheduled_ms)
     }
 
-    /// Covers only `banks`. Bank 0 is the largest.
-    pub fn compute_bank_latency(&self, banks: Range<usize>, scheduled_ms: Range<u64>) -> Latency {
+    /// Covers only the banks for which `is_covered` holds. Bank 0 is the largest.
+    pub fn compute_bank_latency(
+        &self,
+        is_covered: impl Fn(usize) -> bool,
+        scheduled_ms: Range<u64>,
+    ) -> Latency {
         let mut latencies_ms: Vec<_> = (self.0.iter())
-            .filter(|entry| {
-                banks.contains(&entry.bank) && scheduled_ms.contains(&entry.scheduled_ms)
-            })
+            .filter(|entry| is_covered(entry.bank) && scheduled_ms.contains(&entry.scheduled_ms))
             .map(|entry| {
                 entry
                     .finalized_ms
@@ -59,7 +61,7 @@ impl LatencyLog {
         let transfer_count = latencies_ms.len();
         assert!(
             transfer_count > 0,
-            "banks {banks:?} have no transfer in {scheduled_ms:?}"
+            "the covered banks have no transfer in {scheduled_ms:?}"
         );
         let get_percentile_ms =
             |percent: usize| latencies_ms[(transfer_count * percent).div_ceil(100) - 1];
@@ -122,7 +124,10 @@ mod tests {
             max_ms: u64::MAX,
         };
         assert_eq!(log.compute_latency(0..101), expected);
-        assert_eq!(log.compute_bank_latency(0..1, 0..101).max_ms, 99);
+        assert_eq!(
+            log.compute_bank_latency(|bank| bank == 0, 0..101).max_ms,
+            99
+        );
         assert_eq!(log.find_backlog_end_ms(10, 20), Some(18));
         assert_eq!(log.find_backlog_end_ms(50, 20), None);
     }

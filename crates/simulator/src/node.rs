@@ -3,7 +3,7 @@
 use std::mem;
 use std::rc::Rc;
 
-use delmora_core::{FairQueue, Ingress, Input, Lane, Replica};
+use delmora_core::{FairQueue, Ingress, Input, Lane, Replica, ReplyCredits};
 use delmora_persistence::{Finalizer, GroupWriter, WalGroup};
 use delmora_storage::{Ledger, MemoryFileSystem};
 use delmora_types::{Genesis, Slot, ValidatorIndex};
@@ -83,6 +83,7 @@ pub(crate) struct Process {
 pub(crate) struct PeerLimits {
     /// By lane. They stand for the receive windows, the sockets and the senders' queues.
     pub queues: [FairQueue<Arrival>; Lane::ALL.len()],
+    pub reply_credits: ReplyCredits,
     /// On the virtual clock.
     pub ban_end_ms: Vec<u64>,
 }
@@ -91,6 +92,7 @@ impl PeerLimits {
     pub fn new(genesis: &Genesis) -> Self {
         Self {
             queues: Lane::ALL.map(|lane| lane.create_queue(genesis)),
+            reply_credits: ReplyCredits::new(genesis.get_validator_count()),
             ban_end_ms: vec![0; genesis.get_validator_count()],
         }
     }

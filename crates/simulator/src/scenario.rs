@@ -47,6 +47,11 @@ pub struct BankLoad {
     /// Bank `i` has a share proportional to `(i + 1)` to the power of minus this.
     pub zipf_exponent: f64,
     pub transfer_bytes: usize,
+    /// The last bank sends this many transfers a second on top of its share.
+    pub bulk_transfers_per_second: u64,
+    /// A bank also sends an unresolved transfer to its second validator after this time, and to
+    /// its third after twice this time.
+    pub resend_after_ms: Option<u64>,
     pub strategy: FailoverStrategy,
     /// Validators that will fail, and so are no bank's validator in another region.
     pub failing_validators: ValidatorSet,
@@ -59,6 +64,8 @@ impl Default for BankLoad {
             bank_count: 200,
             zipf_exponent: 1.2,
             transfer_bytes: 200,
+            bulk_transfers_per_second: 0,
+            resend_after_ms: None,
             strategy: FailoverStrategy::default(),
             failing_validators: ValidatorSet::default(),
         }

@@ -48,6 +48,11 @@ impl Simulation {
         self.keyring.sign_transfer(&body)
     }
 
+    /// Signs `body` with its debtor's key.
+    pub fn sign_transfer(&self, body: &TransferBody) -> Transfer {
+        self.keyring.sign_transfer(body)
+    }
+
     fn draw_transfer(&mut self) -> Transfer {
         let recent_body = self
             .workload

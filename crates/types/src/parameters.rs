@@ -62,6 +62,11 @@ impl Parameters {
         (self.deduplication_window_ms).unwrap_or(Self::DEFAULT_DEDUPLICATION_WINDOW_MS)
     }
 
+    /// Returns the rate of full blocks.
+    pub fn get_capacity_bytes_per_second(&self) -> usize {
+        self.max_block_bytes * 1_000 / self.slot_interval_ms as usize
+    }
+
     /// Returns the bytes of the parameters that `network_id` covers.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();

@@ -1,15 +1,29 @@
-//! How much an origin may seal (D7). Every validator receives, verifies and logs each sealed batch,
-//! so a backlog must wait at its origin. See `journal/origin-flow-control.md`.
+//! How much an origin may seal, and its peers accept (D7). Every validator receives, verifies and
+//! logs each sealed batch, so a backlog must wait at its origin. See `journal/origin-flow-control.md`.
 
-use delmora_types::Block;
+use delmora_types::ValidatorIndex;
 
 use super::Pool;
 use crate::context::Context;
 
-/// The unfinalized batches of all origins may fill this many blocks, and half of the overdue ones.
-const SHARED_LIMIT_BLOCKS: usize = 6;
+/// The unfinalized batches of all origins may fill this many blocks, and three eighths of the
+/// overdue ones, which is what the reference load puts into them.
+const SHARED_LIMIT_BLOCKS: usize = 4;
 /// Slow start begins at this fraction of a block, and doubles with each slot interval.
 const SLOW_START_SHIFT: u64 = 6;
+
+fn get_shared_limit_bytes(context: &Context) -> usize {
+    let limit_blocks = SHARED_LIMIT_BLOCKS + context.get_overdue_slot_count() as usize * 3 / 8;
+    limit_blocks * context.get_parameters().max_block_bytes
+}
+
+/// Returns whether the pool takes another batch of `origin`. It allows more than an origin seals,
+/// because the two finalize at different moments.
+pub(super) fn has_room(context: &Context, pool: &Pool, origin: ValidatorIndex) -> bool {
+    let accounts = &pool.accounts;
+    accounts.get(origin).usage_bytes < accounts.quota_bytes
+        && accounts.is_below_share(origin, get_shared_limit_bytes(context), 2)
+}
 
 pub(super) struct FlowControl {
     /// When the validator started or last reached its share.
@@ -36,36 +50,20 @@ impl FlowControl {
         limit_bytes.min(self.congestion_limit_bytes.unwrap_or(usize::MAX))
     }
 
-    /// Returns whether an origin with `sealed_bytes` in unfinalized batches has reached its share.
-    fn has_reached_share(context: &Context, pool: &Pool, sealed_bytes: usize) -> bool {
-        let limit_blocks = SHARED_LIMIT_BLOCKS + context.get_overdue_slot_count() as usize / 2;
-        let limit_bytes = limit_blocks * context.get_parameters().max_block_bytes;
-        pool.sum_capped_usage(sealed_bytes) >= limit_bytes
-    }
-
-    /// Admits another batch after `sealed_bytes` in unfinalized ones, and returns whether it did.
-    /// A refusal at the origin's share restarts slow start.
-    pub fn try_admit_batch(&mut self, context: &Context, pool: &Pool, sealed_bytes: usize) -> bool {
-        if Self::has_reached_share(context, pool, sealed_bytes) {
+    /// Returns whether this validator may seal another batch. Reaching its share restarts slow start.
+    pub fn try_admit_batch(&mut self, context: &Context, pool: &Pool) -> bool {
+        let accounts = &pool.accounts;
+        if !accounts.is_below_share(context.own_index, get_shared_limit_bytes(context), 1) {
             self.slow_start_ms = context.now.monotonic_ms;
             return false;
         }
-        // Peers refuse what exceeds the quota, and they finalize at other moments, so leave a margin.
-        sealed_bytes < pool.get_quota_bytes() * 3 / 4
+        accounts.get(context.own_index).usage_bytes < accounts.quota_bytes * 3 / 4
     }
 
-    /// While blocks are full, allows a little more than `block` took from this origin, less half of
-    /// what it left. A short backlog keeps the wait short for the other members of this origin.
-    pub fn record_block(
-        &mut self,
-        context: &Context,
-        block: &Block,
-        included_bytes: usize,
-        backlog_bytes: usize,
-    ) {
-        let max_block_bytes = context.get_parameters().max_block_bytes;
-        let is_full = block.get_byte_size() >= max_block_bytes / 10 * 9 && backlog_bytes > 0;
-        self.congestion_limit_bytes =
-            is_full.then(|| (included_bytes * 5 / 4).saturating_sub(backlog_bytes / 2));
+    /// While blocks are full, allows a little more than the last one took from this origin, less half
+    /// of what it left.
+    pub fn record_block(&mut self, is_full: bool, included_bytes: usize, backlog_bytes: usize) {
+        self.congestion_limit_bytes = (is_full && backlog_bytes > 0)
+            .then(|| (included_bytes * 5 / 4).saturating_sub(backlog_bytes / 2));
     }
 }

@@ -1,11 +1,17 @@
-//! The data path (D1-D4): from a submitted transfer to a block that is whole and on disk.
+//! The data path (D1-D4, D7, D10, D11): from a submitted transfer to a block that is whole and on disk.
 
+mod accounts;
 mod arrivals;
+mod backlog;
 mod block_store;
+mod copies;
+mod deferred;
 mod flow_control;
+mod misses;
 mod origin;
 mod pool;
 mod relay;
+mod seal_clock;
 mod selection;
 mod verification;
 
@@ -14,6 +20,7 @@ pub(crate) use self::block_store::BlockStore;
 pub(crate) use self::origin::Origin;
 pub(crate) use self::pool::Pool;
 pub(crate) use self::relay::Relay;
+pub(crate) use self::seal_clock::get_seal_ms;
 pub(crate) use self::selection::select_batches;
 pub(crate) use self::verification::Verification;
 use crate::Setup;

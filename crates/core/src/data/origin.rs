@@ -1,88 +1,72 @@
-//! This validator's own transfers (D1): queued by member, sealed just in time for a slot's
-//! proposer, and kept until a finalized block holds them.
+//! This validator's own transfers (D1, D10): sealed just in time for a slot's proposer unless
+//! another origin's copy can still succeed, and kept until a finalized block decides them.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
 
-use delmora_types::{Batch, Block, Header, MemberId, Slot, Transfer, ValidatorIndex};
+use delmora_types::{Batch, FinalizedBlock, Header, Outcome, Slot, Transfer, ValidatorIndex};
 
+use super::Pool;
+use super::backlog::{Backlog, Queued};
+use super::copies::{is_decisive, iter_body_ids};
+use super::deferred::Deferred;
 use super::flow_control::FlowControl;
-use super::pool::{OFFER_LIFETIME_SLOTS, Pool, get_charge_bytes};
-use super::relay::disseminate_batch;
+use super::misses::Misses;
+use super::pool::iter_batch_outcomes;
+use super::relay::disseminate_offer;
+use super::seal_clock::SealClock;
 use crate::context::Context;
+use crate::message::{BatchOffer, Envelope, Route};
 use crate::outbox::Outbox;
 use crate::timers::Timer;
 use crate::{Event, Record, Stage};
 
 /// A batch of this size is sealed at once, which spreads a busy origin's traffic over the slot.
 const FULL_BATCH_BYTES: usize = 32 * 1_024;
-/// A batch is sent again after this many blocks with enough free bytes left it out.
-const MAX_MISS_COUNT: u32 = 3;
-
-struct Queued {
-    transfer: Transfer,
-    submitted_ms: u64,
-    retained_through: Slot,
-}
+/// An origin uses other relays for this many slots after a resend.
+const ALTERNATE_RELAY_SLOTS: u64 = 64;
+/// An origin that is further behind sends nothing, since the blocks that it lacks may hold its transfers.
+const MAX_LAG_SLOTS: u64 = 8;
+/// Transfers are sealed in random order for this many slots after another origin sealed one of them.
+const CONTENTION_SLOTS: u64 = 16;
 
 struct Sealed {
-    batch: Batch,
-    target: Slot,
-    miss_count: u32,
-    retained_through: Slot,
+    offer: BatchOffer,
+    /// Its transfers that no block has decided.
+    transfers: Vec<Queued>,
+    misses: Misses,
 }
 
 pub(crate) struct Origin {
-    queues: BTreeMap<MemberId, VecDeque<Queued>>,
-    queued_bytes: usize,
-    /// The member that was served last.
-    last_member: MemberId,
+    backlog: Backlog,
+    deferred: Deferred,
+    /// Oldest first.
     sealed: Vec<Sealed>,
-    /// The slot that is being sealed for, and the bytes sent for it so far.
-    target: Slot,
-    target_bytes: usize,
-    /// The target for which a seal is scheduled, or slot 0.
-    scheduled_target: Slot,
-    last_seal_ms: u64,
+    clock: SealClock,
     flow_control: FlowControl,
+    /// Origins with equal backlogs would otherwise seal the same transfers at the same moment.
+    contention_end: Slot,
+    /// The finalized slot at the latest resend. The usual relays may be why the batch was lost.
+    resent_at: Option<Slot>,
 }
 
-/// Returns the last monotonic time at which a batch reaches `proposer` before `slot` starts.
-fn get_last_send_ms(
-    context: &Context,
-    slot: Slot,
-    proposer: Option<ValidatorIndex>,
-) -> Option<u64> {
-    let round_trip_ms = match proposer {
-        Some(proposer) => context.peers.get_round_trip_ms(proposer),
-        None => context.peers.get_delays().quorum_round_trip_ms,
-    };
-    let start_ms = context.to_monotonic_ms(context.chain.get_schedule(slot)?.start_ms);
-    Some(start_ms.saturating_sub(round_trip_ms / 2))
+fn get_batch_bytes(context: &Context) -> usize {
+    FULL_BATCH_BYTES.min((context.get_parameters().max_block_bytes - Header::BYTE_SIZE) / 4)
 }
 
 impl Origin {
-    pub fn new(now_ms: u64) -> Self {
+    pub fn new(context: &Context) -> Self {
         Self {
-            queues: BTreeMap::new(),
-            queued_bytes: 0,
-            last_member: MemberId::default(),
+            backlog: Backlog::new(
+                context.get_parameters().max_block_bytes / 4,
+                context.own_index.0.into(),
+            ),
+            deferred: Deferred::default(),
             sealed: Vec::new(),
-            target: Slot(0),
-            target_bytes: 0,
-            scheduled_target: Slot(0),
-            last_seal_ms: 0,
-            flow_control: FlowControl::new(now_ms),
+            clock: SealClock::default(),
+            flow_control: FlowControl::new(context.now.monotonic_ms),
+            contention_end: Slot(0),
+            resent_at: None,
         }
-    }
-
-    /// Returns the monotonic time at which the last batch for `slot` is sealed.
-    pub fn get_seal_ms(
-        context: &Context,
-        slot: Slot,
-        proposer: Option<ValidatorIndex>,
-    ) -> Option<u64> {
-        let last_send_ms = get_last_send_ms(context, slot, proposer)?;
-        Some(last_send_ms.saturating_sub(context.config.seal_margin_ms))
     }
 
     /// Logs and queues verified transfers.
@@ -92,30 +76,22 @@ impl Origin {
         outbox: &mut Outbox,
         transfers: Vec<Transfer>,
     ) {
-        let (submitted_ms, retained_through) =
-            (context.now.monotonic_ms, context.get_retention_slot());
         for transfer in &transfers {
-            self.queued_bytes += transfer.as_ref().as_bytes().len();
-            let queued = Queued {
-                transfer: transfer.clone(),
-                submitted_ms,
-                retained_through,
-            };
-            self.queues
-                .entry(transfer.as_ref().get_debtor_member())
-                .or_default()
-                .push_back(queued);
+            self.backlog
+                .push_transfer(Queued::new(context, transfer.clone()), false);
         }
-        outbox.log_record(retained_through, Record::Submitted(transfers));
+        outbox.log_record(context.get_retention_slot(), Record::Submitted(transfers));
     }
 
     pub fn get_pending_bytes(&self) -> usize {
-        self.queued_bytes
-            + self
-                .sealed
-                .iter()
-                .map(|sealed| sealed.batch.get_byte_size())
-                .sum::<usize>()
+        let batch_sizes = self
+            .sealed
+            .iter()
+            .map(|sealed| sealed.offer.batch.get_byte_size());
+        self.backlog.get_byte_count(false)
+            + self.backlog.get_byte_count(true)
+            + self.deferred.byte_count
+            + batch_sizes.sum::<usize>()
     }
 
     /// Seals and sends what is due. `get_proposer` names a slot's expected proposer, if it has one.
@@ -126,299 +102,296 @@ impl Origin {
         outbox: &mut Outbox,
         get_proposer: impl Fn(&Context, Slot) -> Option<ValidatorIndex>,
     ) {
-        let is_resend_due = |sealed: &Sealed| sealed.miss_count >= MAX_MISS_COUNT;
-        if self.queued_bytes == 0 && !self.sealed.iter().any(is_resend_due) {
+        let is_idle = self.backlog.is_empty()
+            && !self
+                .sealed
+                .iter()
+                .any(|sealed| sealed.misses.is_exhausted());
+        if is_idle
+            || context.chain.get_finalized() + MAX_LAG_SLOTS < context.peers.get_honest_finalized()
+        {
+            self.clock.is_seal_scheduled = false;
             return;
         }
-        let seal_ms = self.update_target(context, &get_proposer);
-        let proposer = get_proposer(context, self.target);
+        let seal_ms = self
+            .clock
+            .update_target(context, |slot| get_proposer(context, slot));
+        let proposer = get_proposer(context, self.clock.target);
+        let mut offers = Vec::new();
         for sealed in self
             .sealed
             .iter_mut()
-            .filter(|sealed| is_resend_due(sealed))
+            .filter(|sealed| sealed.misses.is_exhausted())
         {
             outbox.count_event(Event::BatchResent);
-            (sealed.target, sealed.miss_count) = (self.target, 0);
-            Self::send_batch(
-                context,
-                pool,
-                outbox,
-                sealed,
-                proposer,
-                &mut self.target_bytes,
-                false,
-            );
+            self.resent_at = Some(context.chain.delivered);
+            sealed.misses = Misses::since_now(context);
+            offers.push(sealed.offer.clone());
         }
-        let max_block_bytes = context.get_parameters().max_block_bytes;
-        let batch_bytes = FULL_BATCH_BYTES.min((max_block_bytes - Header::BYTE_SIZE) / 4);
+        let mut sent_bytes = self.clock.sealed_bytes.iter().sum();
         let limit_bytes = self.flow_control.get_target_limit_bytes(context);
-        while self.queued_bytes > batch_bytes
-            && self.target_bytes < limit_bytes
-            && self.try_admit_batch(context, pool)
-        {
-            self.seal_batch(context, pool, outbox, batch_bytes, proposer, false);
+        for is_bulk in [false, true] {
+            // Bulk transfers get what the others leave of the limit.
+            while self.backlog.get_byte_count(is_bulk) > get_batch_bytes(context)
+                && self.clock.sealed_bytes[..=usize::from(is_bulk)]
+                    .iter()
+                    .sum::<usize>()
+                    < limit_bytes
+                && self.flow_control.try_admit_batch(context, pool)
+            {
+                offers.extend(self.seal_batch(context, pool, outbox, is_bulk));
+            }
         }
-        self.scheduled_target = if self.queued_bytes > 0 {
-            self.target
-        } else {
-            Slot(0)
-        };
-        if self.queued_bytes > 0
+        self.clock.is_seal_scheduled = !self.backlog.is_empty();
+        if self.clock.is_seal_scheduled
             && outbox
                 .timers
                 .poll_deadline(Timer::Seal, seal_ms, context.now)
                 .is_ready()
         {
-            self.scheduled_target = Slot(0);
-            // This batch ignores the limit: members take turns, so it holds the small members' transfers.
-            if self.try_admit_batch(context, pool) {
-                self.seal_batch(context, pool, outbox, batch_bytes, proposer, true);
+            // These batches ignore the limit, so that every member progresses.
+            for is_bulk in [false, true] {
+                if self.backlog.get_byte_count(is_bulk) > 0
+                    && self.flow_control.try_admit_batch(context, pool)
+                {
+                    let offer = self.seal_batch(context, pool, outbox, is_bulk);
+                    offers.extend(offer.map(|offer| BatchOffer {
+                        is_closing: true,
+                        ..offer
+                    }));
+                }
             }
-            self.last_seal_ms = context.now.monotonic_ms;
-            self.set_target(
-                self.target
-                    .next()
-                    .min(context.chain.get_window_end().next()),
-            );
-            self.target_bytes = 0;
-            if self.queued_bytes > 0 {
+            self.clock.close_target(context);
+            if !self.backlog.is_empty() {
                 outbox
                     .timers
                     .set_timer(Timer::Seal, context.now.monotonic_ms + 1);
             }
         }
-    }
-
-    fn try_admit_batch(&mut self, context: &Context, pool: &Pool) -> bool {
-        let charged_bytes: usize = self
-            .sealed
-            .iter()
-            .map(|sealed| get_charge_bytes(&sealed.batch))
-            .sum();
-        self.flow_control
-            .try_admit_batch(context, pool, charged_bytes)
-    }
-
-    fn set_target(&mut self, target: Slot) {
-        if target > self.target {
-            (self.target, self.target_bytes) = (target, 0);
+        self.resent_at
+            .take_if(|slot| *slot + ALTERNATE_RELAY_SLOTS < context.chain.delivered);
+        let relay_offset = self.resent_at.map_or(0, |slot| slot.0);
+        for offer in offers {
+            disseminate_offer(context, outbox, &offer, proposer, sent_bytes, relay_offset);
+            sent_bytes += offer.batch.get_byte_size();
         }
     }
 
-    /// Moves the target to the first slot that a batch can still reach, and returns when to seal for it.
-    fn update_target(
+    /// Takes one batch's worth of transfers from the members in turn, and defers those that must wait.
+    fn take_transfers(
         &mut self,
         context: &Context,
-        get_proposer: impl Fn(&Context, Slot) -> Option<ValidatorIndex>,
-    ) -> u64 {
-        let finalized = (context.chain.delivered).max(context.peers.get_honest_finalized());
-        self.set_target(finalized.next());
-        // If this clock lags the proposers', every target can be finalized before its seal time.
-        if (Slot(1)..=finalized).contains(&self.scheduled_target) {
-            return context.now.monotonic_ms;
-        }
-        while let Some(last_send_ms) =
-            get_last_send_ms(context, self.target, get_proposer(context, self.target))
+        pool: &Pool,
+        outbox: &mut Outbox,
+        is_bulk: bool,
+    ) -> Vec<Queued> {
+        let (mut transfers, mut free_bytes) = (Vec::new(), get_batch_bytes(context));
+        while let Some(mut queued) = self
+            .backlog
+            .pop_transfer(is_bulk, context.chain.delivered < self.contention_end)
         {
-            // A scheduled seal happens even if its poll is late, or late polls would starve the queue.
-            if last_send_ms > context.now.monotonic_ms || self.target == self.scheduled_target {
-                return last_send_ms.saturating_sub(context.config.seal_margin_ms);
+            let (outcome, byte_count) = (
+                pool.copies.get_outcome(&queued.id),
+                queued.transfer.as_bytes().len(),
+            );
+            if outcome == Some(Outcome::Applied) {
+                continue;
             }
-            self.set_target(self.target.next());
+            // A skipped body was submitted again to prove its outcome, which needs another block.
+            if outcome.is_some() || !queued.valid_ms.contains(&context.get_clock_ms()) {
+                self.deferred.insert_transfer(self.clock.target, queued);
+            } else if pool.copies.contains_body(&queued.id)
+                && !mem::replace(&mut queued.has_waited, true)
+            {
+                outbox.count_event(Event::TransferDeferred);
+                self.contention_end = context.chain.delivered + CONTENTION_SLOTS;
+                self.deferred.insert_transfer(self.clock.target, queued);
+            } else if byte_count <= free_bytes || transfers.is_empty() {
+                free_bytes = free_bytes.saturating_sub(byte_count);
+                transfers.push(queued);
+            } else {
+                self.backlog.return_transfer(queued, is_bulk);
+                break;
+            }
         }
-        // Every slot of the window is overdue, so the next one starts as soon as it enters.
-        self.last_seal_ms + context.get_parameters().slot_interval_ms
+        transfers
     }
 
-    /// Seals up to `batch_bytes`, and at least one transfer, taking members in turn.
+    /// Returns the offer to send, unless all transfers were deferred.
     fn seal_batch(
         &mut self,
         context: &Context,
         pool: &mut Pool,
         outbox: &mut Outbox,
-        batch_bytes: usize,
-        proposer: Option<ValidatorIndex>,
-        is_closing: bool,
-    ) {
-        let (mut transfers, mut byte_count) = (Vec::new(), 0);
-        let (mut oldest_ms, mut retained_through) = (u64::MAX, Slot(u64::MAX));
-        while let Some(member) = self.get_next_member() {
-            let queue = self
-                .queues
-                .get_mut(&member)
-                .expect("the member has a queue");
-            let get_size = |queued: &Queued| queued.transfer.as_ref().as_bytes().len();
-            let Some(queued) = queue.pop_front_if(|queued| {
-                byte_count == 0 || byte_count + get_size(queued) <= batch_bytes
-            }) else {
-                break;
-            };
-            if queue.is_empty() {
-                self.queues.remove(&member);
-            }
-            self.last_member = member;
-            byte_count += get_size(&queued);
-            oldest_ms = oldest_ms.min(queued.submitted_ms);
-            retained_through = retained_through.min(queued.retained_through);
-            transfers.push(queued.transfer);
-        }
-        self.queued_bytes -= byte_count;
-        let batch = Batch::from_transfers(&transfers).expect("a batch takes at least one transfer");
-        if pool.is_finalized(&batch.get_digest()) {
-            return;
-        }
+        is_bulk: bool,
+    ) -> Option<BatchOffer> {
+        let (transfers, target) = (
+            self.take_transfers(context, pool, outbox, is_bulk),
+            self.clock.target,
+        );
+        let oldest_ms = transfers.iter().map(|queued| queued.submitted_ms).min()?;
+        let contents: Vec<_> = transfers
+            .iter()
+            .map(|queued| queued.transfer.clone())
+            .collect();
+        let batch = Batch::from_transfers(&contents).expect("the batch has a transfer");
         outbox.count_event(Event::BatchSealed);
         outbox.observe_stage(Stage::BatchWait, context.now.monotonic_ms - oldest_ms);
-        if let Some(schedule) = context.chain.get_schedule(self.target) {
+        if let Some(schedule) = context.chain.get_schedule(target) {
             outbox.observe_stage(
                 Stage::SealToSlotStart,
                 schedule.start_ms.saturating_sub(context.get_clock_ms()),
             );
         }
-        let sealed = Sealed {
-            batch,
-            target: self.target,
-            miss_count: 0,
-            retained_through,
-        };
-        Self::send_batch(
-            context,
-            pool,
-            outbox,
-            &sealed,
-            proposer,
-            &mut self.target_bytes,
-            is_closing,
+        self.clock.sealed_bytes[usize::from(is_bulk)] += batch.get_byte_size();
+        let envelope = Envelope::sign(
+            &*context.signer,
+            &context.network_id,
+            context.own_index,
+            target,
+            is_bulk,
+            &batch,
         );
-        self.sealed.push(sealed);
-    }
-
-    fn get_next_member(&self) -> Option<MemberId> {
-        let mut later = self
-            .queues
-            .range(self.last_member..)
-            .skip_while(|(member, _)| **member == self.last_member);
-        later
-            .next()
-            .or(self.queues.first_key_value())
-            .map(|(member, _)| *member)
-    }
-
-    fn send_batch(
-        context: &Context,
-        pool: &mut Pool,
-        outbox: &mut Outbox,
-        sealed: &Sealed,
-        proposer: Option<ValidatorIndex>,
-        target_bytes: &mut usize,
-        is_closing: bool,
-    ) {
-        let Sealed { batch, target, .. } = sealed;
-        let retain_through = context.get_retention_slot().max(*target);
-        pool.insert_valid(context.own_index, batch, retain_through);
-        pool.set_target(&batch.get_digest(), *target);
+        let retain_through = context.get_retention_slot().max(target);
+        pool.insert_valid(&batch, retain_through);
+        pool.insert_offer(envelope, &batch, context.chain.delivered, 0);
         // After a restart, a block may be waiting for the batch that was just sealed again.
         outbox
             .dirty_slots
             .extend(pool.iter_pinning_slots(&batch.get_digest()));
         outbox.log_batch(retain_through, batch.clone());
-        disseminate_batch(
-            context,
-            outbox,
+        let offer = BatchOffer {
+            route: Route::Final,
+            is_closing: false,
+            envelope,
             batch,
-            *target,
-            proposer,
-            *target_bytes,
-            is_closing,
-        );
-        *target_bytes += batch.get_byte_size();
+        };
+        self.sealed.push(Sealed {
+            offer: offer.clone(),
+            transfers,
+            misses: Misses::default(),
+        });
+        Some(offer)
     }
 
-    /// Removes the batches that `block` holds, and counts a miss for those that it should have held.
-    pub fn handle_finalized_block(
+    /// Forgets the transfers that `finalized` decides. Call it after [`Pool::record_outcomes`].
+    pub fn handle_outcomes(&mut self, context: &Context, pool: &Pool, finalized: &FinalizedBlock) {
+        let (mut included_bytes, mut applied_count) = (0, 0);
+        for (batch, outcomes) in iter_batch_outcomes(finalized) {
+            for (id, outcome) in iter_body_ids(batch).zip(outcomes) {
+                applied_count += usize::from(*outcome == Outcome::Applied);
+                if is_decisive(*outcome)
+                    && self
+                        .backlog
+                        .remove_transfer(&id)
+                        .or(self.deferred.remove_transfer(&id))
+                        .is_some()
+                {
+                    self.contention_end = context.chain.delivered + CONTENTION_SLOTS;
+                }
+            }
+            for sealed in self
+                .sealed
+                .iter_mut()
+                .filter(|sealed| sealed.offer.batch == *batch)
+            {
+                included_bytes += batch.get_byte_size();
+                sealed
+                    .transfers
+                    .retain(|queued| pool.copies.get_outcome(&queued.id).is_none());
+                if !outcomes.iter().copied().all(is_decisive) {
+                    sealed
+                        .transfers
+                        .iter_mut()
+                        .for_each(|queued| queued.restrict_to_deadline(context));
+                }
+            }
+        }
+        let (block, mut backlog_bytes) = (&finalized.block, 0);
+        for sealed in &mut self.sealed {
+            let BatchOffer {
+                envelope, batch, ..
+            } = &sealed.offer;
+            if !pool.get_repeats(&batch.get_digest()).is_empty() {
+                self.contention_end = context.chain.delivered + CONTENTION_SLOTS;
+                sealed
+                    .transfers
+                    .retain(|queued| pool.copies.get_outcome(&queued.id).is_none());
+            }
+            if envelope.target <= finalized.link.slot && !sealed.transfers.is_empty() {
+                backlog_bytes += batch.get_byte_size();
+                // A full block that serves this origin shows that its batches arrive.
+                if block.get_byte_size() + batch.get_byte_size()
+                    <= context.get_parameters().max_block_bytes
+                    || included_bytes == 0
+                {
+                    sealed.misses.count_block(context, block.get_header());
+                } else {
+                    sealed.misses = Misses::since_now(context);
+                }
+            }
+        }
+        let applied_bytes = block.get_byte_size() * applied_count / finalized.outcomes.len().max(1);
+        let is_full = applied_bytes >= context.get_parameters().max_block_bytes / 10 * 9;
+        self.flow_control
+            .record_block(is_full, included_bytes, backlog_bytes);
+    }
+
+    /// Queues again the transfers whose batch the pool no longer offers, or whose wait has ended.
+    pub fn requeue_transfers(
         &mut self,
         context: &Context,
+        pool: &mut Pool,
         outbox: &mut Outbox,
-        block: &Block,
+        finalized: &FinalizedBlock,
     ) {
-        let (slot, max_block_bytes) = (
-            block.get_header().slot,
-            context.get_parameters().max_block_bytes,
-        );
-        let is_behind = slot + 2 < context.peers.get_honest_finalized();
-        let (mut included_bytes, mut backlog_bytes) = (0, 0);
+        let (block, slot) = (&finalized.block, finalized.link.slot);
+        let has_room = block.get_byte_size() + get_batch_bytes(context)
+            <= context.get_parameters().max_block_bytes;
+        let mut transfers = self
+            .deferred
+            .take_due_transfers(context, block.get_header(), has_room);
         self.sealed.retain_mut(|sealed| {
-            let byte_size = sealed.batch.get_byte_size();
-            if block
-                .get_manifest()
-                .get_digests()
-                .contains(&sealed.batch.get_digest())
-            {
-                included_bytes += byte_size;
-                return false;
+            let is_offered = pool
+                .find_live_offer(&sealed.offer.batch.get_digest(), context.own_index)
+                .is_some();
+            if !is_offered {
+                transfers.append(&mut sealed.transfers);
+            } else if sealed.offer.envelope.target == slot {
+                outbox.count_event(Event::BatchMissedTarget);
             }
-            if sealed.target <= slot {
-                backlog_bytes += byte_size;
-                if sealed.target == slot {
-                    outbox.count_event(Event::BatchMissedTarget);
-                }
-                if is_behind && slot < sealed.target + OFFER_LIFETIME_SLOTS {
-                    // A later block that this validator has yet to finalize may hold the batch.
-                } else if sealed.target + OFFER_LIFETIME_SLOTS / 2 <= slot {
-                    sealed.miss_count = MAX_MISS_COUNT;
-                } else if block.get_byte_size() + byte_size <= max_block_bytes {
-                    sealed.miss_count += 1;
-                }
-            }
-            true
+            is_offered
         });
-        self.flow_control
-            .record_block(context, block, included_bytes, backlog_bytes);
+        let next_start_ms = context
+            .chain
+            .get_schedule(slot.next())
+            .map_or(0, |schedule| schedule.start_ms);
+        for queued in transfers
+            .into_iter()
+            .rev()
+            .filter(|queued| *queued.valid_ms.end() >= next_start_ms)
+        {
+            self.backlog.push_transfer(queued, true);
+        }
     }
 
     /// Logs again the pending transfers whose records a prune through `slot` may delete.
     pub fn renew_records(&mut self, context: &Context, outbox: &mut Outbox, slot: Slot) {
         let (retain_through, mut transfers) = (context.get_retention_slot(), Vec::new());
-        for sealed in self
-            .sealed
+        let mut renew_record = |queued: &mut Queued| {
+            if queued.retained_through <= slot {
+                queued.retained_through = retain_through;
+                transfers.push(queued.transfer.clone());
+            }
+        };
+        self.sealed
             .iter_mut()
-            .filter(|sealed| sealed.retained_through <= slot)
-        {
-            sealed.retained_through = retain_through;
-            transfers.extend(sealed.batch.iter().map(|transfer| transfer.to_transfer()));
-        }
-        for queued in self
-            .queues
-            .values_mut()
-            .flatten()
-            .filter(|queued| queued.retained_through <= slot)
-        {
-            queued.retained_through = retain_through;
-            transfers.push(queued.transfer.clone());
-        }
+            .flat_map(|sealed| &mut sealed.transfers)
+            .for_each(&mut renew_record);
+        self.deferred.visit_transfers(&mut renew_record);
+        self.backlog.visit_transfers(renew_record);
         if !transfers.is_empty() {
             outbox.log_record(retain_through, Record::Submitted(transfers));
         }
-    }
-
-    /// Drops queued transfers that `block` holds. After a restart the queue has transfers that were
-    /// sealed before it.
-    pub fn drop_queued_duplicates(&mut self, block: &Block) {
-        if self.queued_bytes == 0 {
-            return;
-        }
-        let own = block
-            .iter_transfers()
-            .filter(|transfer| self.queues.contains_key(&transfer.get_debtor_member()));
-        let finalized: BTreeSet<_> = own.map(|transfer| transfer.as_bytes()).collect();
-        self.queues.retain(|_, queue| {
-            queue.retain(|queued| {
-                let bytes = queued.transfer.as_ref().as_bytes();
-                let is_finalized = finalized.contains(bytes);
-                self.queued_bytes -= if is_finalized { bytes.len() } else { 0 };
-                !is_finalized
-            });
-            !queue.is_empty()
-        });
     }
 }

@@ -1,18 +1,23 @@
-//! The batch pool (D4, R3): batches by digest, with quotas, pins and expiry.
+//! The batch pool (D4, R3): batches by digest, with their charges, pins and expiry.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+mod offers;
+mod outcomes;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use delmora_types::{Batch, Genesis, Hash, Slot, ValidatorIndex};
+use foldhash::HashMap;
 
-use crate::job::BatchVerdict;
-use crate::message::Envelope;
+use self::offers::Offer;
+pub(super) use self::offers::{OFFER_LIFETIME_SLOTS, Proposable};
+pub(super) use self::outcomes::iter_batch_outcomes;
+use super::accounts::Accounts;
+use super::copies::{CopyIndex, HolderId};
 
-/// An unpinned batch is dropped this many slots after its target.
-pub(super) const OFFER_LIFETIME_SLOTS: u64 = 16;
 /// Charged per batch on top of its bytes, so that a quota also bounds the entry count.
 const ENTRY_OVERHEAD_BYTES: usize = 512;
 
-pub(super) fn get_charge_bytes(batch: &Batch) -> usize {
+fn get_charge_bytes(batch: &Batch) -> usize {
     batch.get_byte_size() + ENTRY_OVERHEAD_BYTES
 }
 
@@ -46,39 +51,62 @@ pub(super) struct Demand {
 #[derive(Default)]
 struct Entry {
     content: Content,
-    /// An envelope that is not verified yet. Until it is, the deliverer pays for the batch.
-    envelope: Option<Envelope>,
-    charge: Option<(ValidatorIndex, usize)>,
-    /// The first slot that may propose the batch. `None` if it was never offered.
-    target: Option<Slot>,
-    arrival_index: u64,
-    /// The target under which a relay of this region forwarded the batch.
-    relayed_target: Option<Slot>,
+    /// Present while the batch's transfers count as copies (D10).
+    holder: Option<HolderId>,
+    /// At most one for each origin.
+    offers: Vec<Offer>,
+    /// The proposer that pays for a fetched batch, and the amount.
+    fetch_charge: Option<(ValidatorIndex, usize)>,
     /// The quota owners of all demands for the batch while it is missing, in ascending order.
     quota_owners: Vec<ValidatorIndex>,
     is_urgent: bool,
     /// The number of blocks in each slot that contain the batch.
     pins: BTreeMap<Slot, u32>,
     logged_through: Slot,
-    is_finalized: bool,
-    expires: Slot,
+    /// The batch, or too much of it, is finalized. It is neither offered nor proposed again, and is
+    /// remembered until this slot.
+    retired_until: Option<Slot>,
 }
 
-/// A verified batch that no finalized block contains.
-pub(super) struct Proposable {
-    pub digest: Hash,
-    pub owner: ValidatorIndex,
-    pub target: Slot,
-    pub arrival_index: u64,
-    pub byte_size: usize,
+impl Entry {
+    fn remove_from_index(&mut self, copies: &mut CopyIndex) {
+        if let Some((holder, batch)) = self.holder.take().zip(self.content.get_batch()) {
+            copies.remove_batch(holder, batch);
+        }
+    }
+
+    fn set_content(&mut self, copies: &mut CopyIndex, content: Content) {
+        match (self.content.get_batch(), content.get_batch()) {
+            (None, Some(batch)) => self.holder = Some(copies.insert_batch(batch)),
+            (Some(_), None) => self.remove_from_index(copies),
+            _ => {}
+        }
+        self.content = content;
+    }
+
+    /// Removes the offers that expire by `slot`.
+    fn remove_offers(&mut self, accounts: &mut Accounts, slot: Slot) {
+        for offer in self.offers.extract_if(.., |offer| offer.expires <= slot) {
+            accounts.get_mut(offer.envelope.origin).usage_bytes -= offer.charge_bytes;
+        }
+    }
+
+    fn remove_fetch_charge(&mut self, fetched_bytes: &mut [usize]) {
+        if let Some((owner, byte_count)) = self.fetch_charge.take() {
+            fetched_bytes[owner.to_usize()] -= byte_count;
+        }
+    }
 }
 
 pub(crate) struct Pool {
     /// No output depends on its iteration order.
     entries: HashMap<Hash, Entry>,
-    usage_bytes: Vec<usize>,
-    quota_bytes: usize,
-    arrival_count: u64,
+    pub(super) copies: CopyIndex,
+    pub(super) accounts: Accounts,
+    /// The charges for the batches that were fetched for each proposer.
+    fetched_bytes: Vec<usize>,
+    /// Through this slot, a halt may be why a transfer expired or a batch was lost.
+    halt_aftermath_end: Slot,
     /// Unverified batches that no job holds, with the time by which a job should start.
     pub(super) verification_queue: BTreeMap<Hash, u64>,
     /// Offered batches that are unverified, in a job or not, by target.
@@ -93,56 +121,17 @@ pub(crate) struct Pool {
 
 impl Pool {
     pub fn new(genesis: &Genesis) -> Self {
-        let validator_count = genesis.get_validator_count();
-        // The quotas of f validators stay under about 270 blocks in a large network.
-        let quota_blocks = (800 / validator_count).clamp(3, 8);
-        Self::with_quota(
-            validator_count,
-            quota_blocks * genesis.get_parameters().max_block_bytes,
-        )
-    }
-
-    fn with_quota(validator_count: usize, quota_bytes: usize) -> Self {
         Self {
-            entries: HashMap::new(),
-            usage_bytes: vec![0; validator_count],
-            quota_bytes,
-            arrival_count: 0,
+            entries: HashMap::default(),
+            copies: CopyIndex::default(),
+            accounts: Accounts::new(genesis),
+            fetched_bytes: vec![0; genesis.get_validator_count()],
+            halt_aftermath_end: Slot(0),
             verification_queue: BTreeMap::new(),
             unverified_targets: BTreeSet::new(),
             waiting_slots: BTreeSet::new(),
             queued_transfer_count: 0,
             generation: 0,
-        }
-    }
-
-    pub(super) fn get_quota_bytes(&self) -> usize {
-        self.quota_bytes
-    }
-
-    fn has_capacity(&self, owner: ValidatorIndex) -> bool {
-        self.usage_bytes[owner.to_usize()] < self.quota_bytes
-    }
-
-    /// Returns the usage of all validators, counting at most `cap_bytes` of each. An origin that stops
-    /// when this sum at its own usage reaches a limit gets a max-min fair share of that limit.
-    pub(super) fn sum_capped_usage(&self, cap_bytes: usize) -> usize {
-        self.usage_bytes
-            .iter()
-            .map(|usage_bytes| cap_bytes.min(*usage_bytes))
-            .sum()
-    }
-
-    fn set_charge(
-        usage_bytes: &mut [usize],
-        entry: &mut Entry,
-        charge: Option<(ValidatorIndex, usize)>,
-    ) {
-        if let Some((owner, byte_count)) = std::mem::replace(&mut entry.charge, charge) {
-            usage_bytes[owner.to_usize()] -= byte_count;
-        }
-        if let Some((owner, byte_count)) = charge {
-            usage_bytes[owner.to_usize()] += byte_count;
         }
     }
 
@@ -162,9 +151,10 @@ impl Pool {
     pub fn get_quota_owner(&self, digest: &Hash) -> Option<ValidatorIndex> {
         let entry = (self.entries.get(digest))
             .filter(|entry| matches!(entry.content, Content::Missing) && !entry.pins.is_empty())?;
+        let get_fetched_bytes = |owner: &ValidatorIndex| self.fetched_bytes[owner.to_usize()];
         (entry.quota_owners.iter().copied())
-            .min_by_key(|quota_owner| self.usage_bytes[quota_owner.to_usize()])
-            .filter(|quota_owner| entry.is_urgent || self.has_capacity(*quota_owner))
+            .min_by_key(get_fetched_bytes)
+            .filter(|owner| entry.is_urgent || get_fetched_bytes(owner) < self.accounts.quota_bytes)
     }
 
     /// Returns one of the validators that proposed a missing batch, and so should hold it.
@@ -173,78 +163,31 @@ impl Pool {
         Some(quota_owners[offset.checked_rem(quota_owners.len())?])
     }
 
-    /// Returns whether a recently finalized block holds the batch.
-    pub(super) fn is_finalized(&self, digest: &Hash) -> bool {
-        self.entries
-            .get(digest)
-            .is_some_and(|entry| entry.is_finalized)
-    }
-
-    fn set_content(
-        &mut self,
-        owner: ValidatorIndex,
-        batch: &Batch,
-        content: Content,
-    ) -> &mut Entry {
-        self.arrival_count += 1;
+    fn set_content(&mut self, digest: Hash, content: Content) -> &mut Entry {
         self.generation += 1;
-        let entry = self.entries.entry(batch.get_digest()).or_default();
-        (entry.content, entry.arrival_index) = (content, self.arrival_count);
-        Self::set_charge(
-            &mut self.usage_bytes,
-            entry,
-            Some((owner, get_charge_bytes(batch))),
-        );
+        let entry = self.entries.entry(digest).or_default();
+        entry.set_content(&mut self.copies, content);
         entry
     }
 
     /// Adds a batch that a block needs, if it may be fetched.
-    pub fn insert_fetched(&mut self, batch: &Batch) -> bool {
-        let Some(quota_owner) = self.get_quota_owner(&batch.get_digest()) else {
-            return false;
-        };
-        self.set_content(quota_owner, batch, Content::Unverified(batch.clone()));
-        self.verification_queue.insert(batch.get_digest(), 0);
-        true
-    }
-
-    /// Adds a batch that `sender` pushed, and returns whether the pool now holds it for proposals.
-    pub(super) fn insert_offered(
-        &mut self,
-        sender: ValidatorIndex,
-        envelope: Envelope,
-        batch: &Batch,
-        verify_by_ms: u64,
-    ) -> bool {
-        let digest = batch.get_digest();
-        let is_finalized = self.is_finalized(&digest);
-        if matches!(self.get_content(&digest), Content::Missing) {
-            if is_finalized || !self.has_capacity(sender) {
-                self.insert_fetched(batch);
-                return false;
-            }
-            let entry = self.set_content(sender, batch, Content::Unverified(batch.clone()));
-            entry.envelope = Some(envelope).filter(|envelope| envelope.origin != sender);
-            let verify_by_ms = if entry.pins.is_empty() {
-                verify_by_ms
-            } else {
-                0
-            };
-            self.verification_queue.insert(digest, verify_by_ms);
-            self.queued_transfer_count += batch.get_transfer_count();
-            self.unverified_targets.insert((envelope.target, digest));
+    pub fn insert_fetched(&mut self, batch: &Batch) {
+        let (digest, charge_bytes) = (batch.get_digest(), get_charge_bytes(batch));
+        if let Some(owner) = self.get_quota_owner(&digest) {
+            self.fetched_bytes[owner.to_usize()] += charge_bytes;
+            let entry = self.set_content(digest, Content::Unverified(batch.clone()));
+            entry.fetch_charge = Some((owner, charge_bytes));
+            self.verification_queue.insert(digest, 0);
         }
-        self.set_target(&digest, envelope.target);
-        !is_finalized && self.get_batch(&digest).is_some()
     }
 
     /// Adds a batch whose signatures are already checked: an own batch, or one from the WAL.
-    pub fn insert_valid(&mut self, owner: ValidatorIndex, batch: &Batch, logged_through: Slot) {
-        let entry = self.set_content(owner, batch, Content::Valid(batch.clone()));
+    pub fn insert_valid(&mut self, batch: &Batch, logged_through: Slot) {
+        let entry = self.set_content(batch.get_digest(), Content::Valid(batch.clone()));
         entry.logged_through = entry.logged_through.max(logged_through);
     }
 
-    /// Returns the slots that have a block with this batch.
+    /// Returns the slots that have a block with this batch, in ascending order.
     pub(super) fn iter_pinning_slots(&self, digest: &Hash) -> impl Iterator<Item = Slot> + use<'_> {
         self.entries
             .get(digest)
@@ -252,37 +195,32 @@ impl Pool {
             .flat_map(|entry| entry.pins.keys().copied())
     }
 
-    /// A repeated offer can only make a batch eligible sooner and keep it longer.
-    pub(super) fn set_target(&mut self, digest: &Hash, target: Slot) {
-        if let Some(entry) = self.entries.get_mut(digest) {
-            entry.target = Some(entry.target.map_or(target, |previous| previous.min(target)));
-            entry.expires = entry.expires.max(target + OFFER_LIFETIME_SLOTS);
-        }
-    }
-
-    pub(super) fn mark_relayed(&mut self, digest: &Hash, target: Slot) {
-        if let Some(entry) = self.entries.get_mut(digest) {
-            entry.relayed_target = Some(target);
-        }
-    }
-
-    pub(super) fn is_relayed(&self, digest: &Hash, target: Slot) -> bool {
-        self.entries
-            .get(digest)
-            .is_some_and(|entry| entry.relayed_target == Some(target))
-    }
-
-    /// Removes a batch from the verification queue and returns what a job needs.
-    pub(super) fn take_unverified(&mut self, digest: &Hash) -> Option<(Batch, Option<Envelope>)> {
+    /// Removes a batch from the verification queue, and returns it with the validator that answers
+    /// for it. A batch that neither a block nor an unbanned origin needs is dropped instead.
+    pub(super) fn take_unverified(
+        &mut self,
+        digest: &Hash,
+        is_banned: impl Fn(ValidatorIndex) -> bool,
+    ) -> Option<(ValidatorIndex, Batch)> {
         self.verification_queue.remove(digest);
-        match self.entries.get(digest)? {
-            Entry {
-                content: Content::Unverified(batch),
-                envelope,
-                ..
-            } => Some((batch.clone(), *envelope)),
-            _ => None,
+        let entry = self.entries.get_mut(digest)?;
+        let Content::Unverified(batch) = &entry.content else {
+            return None;
+        };
+        let is_pinned = !entry.pins.is_empty();
+        let mut origins = entry.offers.iter().map(|offer| offer.envelope.origin);
+        let origin = origins.find(|origin| is_pinned || !is_banned(*origin));
+        if origin.is_some() || is_pinned {
+            let proposer = entry.fetch_charge.map(|(owner, _)| owner);
+            return Some((origin.or(proposer).unwrap_or_default(), batch.clone()));
         }
+        entry.set_content(&mut self.copies, Content::Missing);
+        entry.remove_fetch_charge(&mut self.fetched_bytes);
+        for offer in &entry.offers {
+            self.unverified_targets
+                .remove(&(offer.envelope.target, *digest));
+        }
+        None
     }
 
     /// Returns the highest target of the unverified batches, or slot 0.
@@ -310,62 +248,33 @@ impl Pool {
         is_waiting
     }
 
-    /// Applies a job's verdicts and returns the slots that wait for them. An invalid batch stays
-    /// charged until it expires, which bounds the verification that one sender can cause.
-    pub(super) fn apply_verdicts(&mut self, verdicts: &[BatchVerdict]) -> BTreeSet<Slot> {
-        let mut slots = std::mem::take(&mut self.waiting_slots);
-        self.generation += 1;
-        for verdict in verdicts {
-            let Some(entry) = self.entries.get_mut(&verdict.digest) else {
-                continue;
-            };
-            let Content::Unverified(batch) = &entry.content else {
-                continue;
-            };
-            let (batch, envelope) = (batch.clone(), entry.envelope.take());
-            slots.extend(entry.pins.keys());
-            entry.content = if verdict.are_transfers_valid {
-                Content::Valid(batch.clone())
-            } else {
-                Content::Invalid
-            };
-            let Some(Envelope { origin, .. }) = envelope.filter(|_| verdict.is_origin_proven)
-            else {
-                continue;
-            };
-            let is_kept =
-                self.usage_bytes[origin.to_usize()] < self.quota_bytes || !entry.pins.is_empty();
-            Self::set_charge(
-                &mut self.usage_bytes,
-                entry,
-                is_kept.then(|| (origin, get_charge_bytes(&batch))),
-            );
-            if !is_kept {
-                entry.content = Content::Missing;
+    /// Applies a job's verdict. An invalid batch stays charged until its offers expire.
+    pub(super) fn apply_verdict(&mut self, digest: Hash, is_valid: Option<bool>) {
+        if let Content::Unverified(batch) = self.get_content(&digest) {
+            match is_valid {
+                Some(true) => _ = self.set_content(digest, Content::Valid(batch.clone())),
+                Some(false) => _ = self.set_content(digest, Content::Invalid),
+                None => _ = self.verification_queue.insert(digest, 0),
             }
         }
-        let is_unverified = |digest| {
-            matches!(
-                self.entries.get(&digest),
-                Some(Entry {
-                    content: Content::Unverified(_),
-                    ..
-                })
-            )
-        };
-        self.unverified_targets
-            .retain(|(_, digest)| is_unverified(*digest));
-        slots
+    }
+
+    /// Returns the slots whose proposers wait for the verdicts that were just applied.
+    pub(super) fn finish_verdicts(&mut self) -> BTreeSet<Slot> {
+        self.prune_unverified_targets();
+        std::mem::take(&mut self.waiting_slots)
+    }
+
+    fn prune_unverified_targets(&mut self) {
+        self.unverified_targets.retain(|(_, digest)| {
+            (self.entries.get(digest))
+                .is_some_and(|entry| matches!(entry.content, Content::Unverified(_)))
+        });
     }
 
     pub(super) fn pin_batch(&mut self, digest: Hash, slot: Slot) {
-        *self
-            .entries
-            .entry(digest)
-            .or_default()
-            .pins
-            .entry(slot)
-            .or_default() += 1;
+        let entry = self.entries.entry(digest).or_default();
+        *entry.pins.entry(slot).or_default() += 1;
         self.verification_queue
             .entry(digest)
             .and_modify(|deadline_ms| *deadline_ms = 0);
@@ -379,8 +288,9 @@ impl Pool {
         if *count == 0 {
             entry.pins.remove(&slot);
         }
-        if entry.pins.is_empty() && matches!(entry.content, Content::Missing) && !entry.is_finalized
-        {
+        let is_unused =
+            entry.pins.is_empty() && entry.offers.is_empty() && entry.retired_until.is_none();
+        if is_unused && matches!(entry.content, Content::Missing) {
             self.entries.remove(digest);
         }
     }
@@ -394,7 +304,7 @@ impl Pool {
     }
 
     /// Returns a valid batch if the WAL does not retain it through `needed_through`, and records
-    /// that the caller logs it through the returned slot: `retain_through`, or its target or last
+    /// that the caller logs it through the returned slot: `retain_through`, or its last
     /// pinning slot if later.
     pub(super) fn take_unlogged(
         &mut self,
@@ -409,51 +319,24 @@ impl Pool {
         let Content::Valid(batch) = &entry.content else {
             return None;
         };
-        let last_slot = entry.pins.keys().next_back().copied().max(entry.target);
+        let last_slot = entry.pins.keys().next_back().copied();
         entry.logged_through = retain_through.max(last_slot.unwrap_or_default());
         Some((batch.clone(), entry.logged_through))
-    }
-
-    pub(super) fn iter_proposable(&self) -> impl Iterator<Item = Proposable> + '_ {
-        self.entries
-            .iter()
-            .filter(|(_, entry)| !entry.is_finalized)
-            .filter_map(|(digest, entry)| {
-                let Content::Valid(batch) = &entry.content else {
-                    return None;
-                };
-                Some(Proposable {
-                    digest: *digest,
-                    owner: entry.charge?.0,
-                    target: entry.target?,
-                    arrival_index: entry.arrival_index,
-                    byte_size: batch.get_byte_size(),
-                })
-            })
-    }
-
-    /// Remembers that `slot` finalized the batch, so that a late copy is not proposed again.
-    pub fn mark_finalized(&mut self, digest: Hash, slot: Slot) {
-        let entry = self.entries.entry(digest).or_default();
-        entry.is_finalized = true;
-        entry.expires = slot + 2 * OFFER_LIFETIME_SLOTS;
-        Self::set_charge(&mut self.usage_bytes, entry, None);
     }
 
     pub fn remove_expired(&mut self, finalized: Slot) {
         self.generation += 1;
         self.entries.retain(|_, entry| {
-            if !entry.pins.is_empty() {
+            entry.remove_offers(&mut self.accounts, finalized);
+            if !entry.pins.is_empty() || !entry.offers.is_empty() {
                 return true;
             }
-            let is_kept = entry.expires > finalized;
-            if entry.is_finalized || !is_kept {
-                entry.content = Content::Missing;
-                Self::set_charge(&mut self.usage_bytes, entry, None);
-            }
-            is_kept
+            entry.set_content(&mut self.copies, Content::Missing);
+            entry.remove_fetch_charge(&mut self.fetched_bytes);
+            entry.retired_until > Some(finalized)
         });
-        self.entries.shrink_to_fit();
+        self.entries.shrink_to(2 * self.entries.len());
+        self.prune_unverified_targets();
     }
 
     pub fn get_entry_count(&self) -> usize {
@@ -471,11 +354,17 @@ impl Pool {
 
 #[cfg(test)]
 mod tests {
+    use delmora_types::Parameters;
+    use delmora_types::dealer::deal_network;
+
     use super::*;
 
     #[test]
     fn a_batch_is_fetched_while_any_of_its_proposers_has_quota() {
-        let (mut pool, digest) = (Pool::with_quota(4, 1_000), Hash([1; 32]));
+        let validators = [0, 1, 2, 3].map(|index| ("region", format!("validator-{index}:7000")));
+        let network = deal_network(1, Parameters::new(0), &validators, 1).unwrap();
+        let (mut pool, digest) = (Pool::new(&network.genesis), Hash([1; 32]));
+        pool.accounts.quota_bytes = 1_000;
         pool.pin_batch(digest, Slot(1));
         let build_demand = |index, is_urgent| Demand {
             quota_owner: ValidatorIndex(index),
@@ -483,9 +372,9 @@ mod tests {
         };
         pool.add_demand(&digest, build_demand(1, false));
         pool.add_demand(&digest, build_demand(2, false));
-        pool.usage_bytes = vec![0, 999, 1_000, 0];
+        pool.fetched_bytes = vec![0, 999, 1_000, 0];
         assert_eq!(pool.get_quota_owner(&digest), Some(ValidatorIndex(1)));
-        pool.usage_bytes[1] = 1_001;
+        pool.fetched_bytes[1] = 1_001;
         assert_eq!(pool.get_quota_owner(&digest), None);
         pool.add_demand(&digest, build_demand(1, true));
         assert_eq!(pool.get_quota_owner(&digest), Some(ValidatorIndex(2)));

@@ -3,16 +3,17 @@
 
 use std::collections::VecDeque;
 
-use delmora_types::{Batch, Slot, ValidatorIndex};
+use delmora_types::ValidatorIndex;
 
-use super::pool::{OFFER_LIFETIME_SLOTS, get_charge_bytes};
+use super::flow_control::has_room;
+use super::pool::OFFER_LIFETIME_SLOTS;
 use super::{DataStore, Pool, Verification};
-use crate::budget::Budgets;
 use crate::context::Context;
-use crate::message::{BatchOffer, Envelope, Route};
+use crate::fair_share::{FairQueue, FairShare};
+use crate::message::{BatchOffer, Route};
 use crate::outbox::Outbox;
 use crate::timers::Timer;
-use crate::{BatchRouting, Event, Message};
+use crate::{BatchRouting, Event, Message, timing};
 
 /// The origins of one region seal at the same moment and share this many relays in each region.
 const RELAYS_PER_ORIGIN_REGION: usize = 3;
@@ -23,33 +24,31 @@ const MIN_DIRECT_BYTES: usize = 4_096;
 const BYTES_PER_RELAY: usize = 96 * 1_024;
 /// Relays change this rarely so that their connections keep a large congestion window.
 const ROTATION_SLOTS: u64 = 64;
+/// An origin that is ahead of this validator seals for at most this many slots above its window.
+const MAX_TARGET_LEAD_SLOTS: u64 = 16;
+/// A relay sends at most this many times the chain's capacity: half of a 1 Gbit/s link by default.
+const EGRESS_CHAIN_CAPACITIES: usize = 8;
+const MIN_EGRESS_BYTES_PER_SECOND: usize = 16 << 20;
 
 pub(crate) struct Relay {
-    lingering: Vec<BatchOffer>,
+    /// The offers to forward, by origin. The pool's limits bound it.
+    queue: FairQueue<BatchOffer>,
     flush_ms: u64,
+    /// The offers for which this validator is the standby, with their arrival times.
     standby: VecDeque<(u64, BatchOffer)>,
-    budgets: Budgets,
 }
 
-/// Sends an own batch. `sent_bytes` were sent before it for the same target.
-pub(super) fn disseminate_batch(
+/// Sends an own batch. `sent_bytes` were sent before it in the same slot interval, and
+/// `relay_offset` selects other relays than those that its region shares.
+pub(super) fn disseminate_offer(
     context: &Context,
     outbox: &mut Outbox,
-    batch: &Batch,
-    target: Slot,
+    offer: &BatchOffer,
     proposer: Option<ValidatorIndex>,
     sent_bytes: usize,
-    is_closing: bool,
+    relay_offset: u64,
 ) {
-    let origin = context.own_index;
-    let mut envelope = Envelope {
-        origin,
-        target,
-        signature: delmora_types::Signature([0; 64]),
-    };
-    envelope.signature = context
-        .signer
-        .sign(&envelope.build_message(&context.network_id, batch));
+    let (origin, target, batch) = (context.own_index, offer.envelope.target, &offer.batch);
     let (mut relays, mut standbys) = (Vec::new(), Vec::new());
     let finals = match context.config.batch_routing {
         BatchRouting::Direct => context.get_all_peers(),
@@ -59,7 +58,7 @@ pub(super) fn disseminate_batch(
             let group = region * RELAYS_PER_ORIGIN_REGION + index % RELAYS_PER_ORIGIN_REGION;
             for members in context.committee.get_regions() {
                 let offset = group * members.len() / group_count + sent_bytes / BYTES_PER_RELAY * 3;
-                let offset = offset as u64 + target.0 / ROTATION_SLOTS;
+                let offset = offset as u64 + relay_offset + target.0 / ROTATION_SLOTS;
                 let [relay, standby] = context.peers.select_usable_pair(members, offset);
                 relays.extend(relay);
                 standbys.extend(standby.filter(|standby| context.peers.is_responsive(*standby)));
@@ -87,22 +86,25 @@ pub(super) fn disseminate_batch(
             recipients,
             Message::BatchOffer(BatchOffer {
                 route,
-                is_closing,
-                envelope,
-                batch: batch.clone(),
+                ..offer.clone()
             }),
         );
     }
 }
 
 impl Relay {
-    pub fn new(validator_count: usize, pool: &Pool) -> Self {
-        let budgets = Budgets::new(validator_count, 2 * pool.get_quota_bytes());
+    pub fn new(context: &Context) -> Self {
+        let validator_count = context.genesis.get_validator_count();
+        let capacity = context.get_parameters().get_capacity_bytes_per_second();
+        let egress = (EGRESS_CHAIN_CAPACITIES * capacity).max(MIN_EGRESS_BYTES_PER_SECOND);
+        let bytes_per_second = egress / context.get_region_peers().len().max(1);
         Self {
-            lingering: Vec::new(),
+            queue: FairQueue::new(
+                FairShare::new(validator_count, validator_count, bytes_per_second),
+                0,
+            ),
             flush_ms: 0,
             standby: VecDeque::new(),
-            budgets,
         }
     }
 
@@ -111,93 +113,125 @@ impl Relay {
         context: &Context,
         store: &mut DataStore,
         outbox: &mut Outbox,
-        sender: ValidatorIndex,
         offer: BatchOffer,
     ) {
-        let (digest, target, now_ms) = (
+        let (envelope, digest, now_ms) = (
+            offer.envelope,
             offer.batch.get_digest(),
-            offer.envelope.target,
             context.now.monotonic_ms,
         );
-        let is_timely = !outbox.bans.is_banned(offer.envelope.origin, now_ms)
-            && target + OFFER_LIFETIME_SLOTS > context.chain.delivered
-            && target <= context.chain.get_window_end() + OFFER_LIFETIME_SLOTS;
-        let verify_by_ms = Verification::get_deadline_ms(context, target);
-        if !is_timely {
+        if offer.route == Route::Reply {
+            store.pool.record_reply(context, &offer);
+        }
+        let is_timely = envelope.target + OFFER_LIFETIME_SLOTS > context.chain.delivered
+            && envelope.target <= context.chain.get_window_end() + MAX_TARGET_LEAD_SLOTS;
+        if is_timely
+            && !outbox.bans.is_banned(envelope.origin, now_ms)
+            && has_room(context, &store.pool, envelope.origin)
+        {
+            let verify_by_ms = Verification::get_deadline_ms(context, envelope.target);
+            store.pool.insert_offer(
+                envelope,
+                &offer.batch,
+                context.chain.delivered,
+                verify_by_ms,
+            );
+        } else {
             store.pool.insert_fetched(&offer.batch);
         }
-        if !is_timely
-            || !store
-                .pool
-                .insert_offered(sender, offer.envelope, &offer.batch, verify_by_ms)
-        {
+        let Some(state) = store.pool.find_live_offer(&digest, envelope.origin) else {
             return outbox.count_event(Event::BatchRefused);
-        }
+        };
         store.arrivals.record_offer(&offer);
         match offer.route {
-            Route::Final => store.pool.mark_relayed(&digest, target),
-            _ if !self
-                .budgets
-                .try_spend(sender, get_charge_bytes(&offer.batch), now_ms) =>
-            {
-                outbox.count_event(Event::BatchRefused);
-            }
-            Route::Relay => {
-                if self.lingering.is_empty() {
-                    self.flush_ms = now_ms + context.get_timing().get_linger_ms();
-                }
-                self.lingering.push(offer);
-            }
-            Route::Standby => {
-                let wait_ms = context.get_timing().get_standby_wait_ms();
-                self.standby.push_back((now_ms + wait_ms, offer));
-            }
+            Route::Reply => {}
+            Route::Final => state.relayed_ms = Some(now_ms),
+            Route::Relay => self.enqueue_offer(
+                context,
+                &mut store.pool,
+                offer,
+                context.get_timing().get_linger_ms(),
+            ),
+            Route::Standby => self.standby.push_back((now_ms, offer)),
         }
     }
 
-    pub fn forward_due_offers(&mut self, context: &Context, pool: &Pool, outbox: &mut Outbox) {
-        let now_ms = context.now.monotonic_ms;
-        let mut due = Vec::new();
-        if self.flush_ms <= now_ms {
-            due.extend(
-                self.lingering
-                    .drain(..)
-                    .map(|offer| (offer, Event::BatchRelayed)),
-            );
+    /// An origin repeats an offer that was lost. Each repeat is forwarded only after a longer pause.
+    fn enqueue_offer(
+        &mut self,
+        context: &Context,
+        pool: &mut Pool,
+        offer: BatchOffer,
+        linger_ms: u64,
+    ) {
+        let (now_ms, origin) = (context.now.monotonic_ms, offer.envelope.origin);
+        if let Some(state) = pool.find_live_offer(&offer.batch.get_digest(), origin)
+            && state.next_forward_ms <= now_ms
+        {
+            state.next_forward_ms = now_ms + timing::get_forward_backoff_ms(state.forward_count);
+            state.forward_count += 1;
+            if self.queue.is_empty() {
+                self.flush_ms = now_ms + linger_ms;
+            }
+            let byte_count = offer.batch.get_byte_size();
+            self.queue.push_item(origin, offer, byte_count);
         }
-        self.standby.retain(|(_, offer)| {
-            let digest = offer.batch.get_digest();
-            !pool.is_relayed(&digest, offer.envelope.target) && !pool.is_finalized(&digest)
+    }
+
+    pub fn forward_due_offers(&mut self, context: &Context, pool: &mut Pool, outbox: &mut Outbox) {
+        let (now_ms, mut standby_ms) = (context.now.monotonic_ms, None);
+        while let Some((arrived_ms, offer)) = self.standby.pop_front() {
+            let state = pool.find_live_offer(&offer.batch.get_digest(), offer.envelope.origin);
+            let recent_from_ms = arrived_ms.saturating_sub(timing::get_forward_backoff_ms(0));
+            if state.is_none_or(|state| state.relayed_ms >= Some(recent_from_ms)) {
+                continue;
+            }
+            let deadline_ms = arrived_ms + context.get_timing().get_standby_wait_ms();
+            if deadline_ms > now_ms {
+                standby_ms = Some(deadline_ms);
+                self.standby.push_front((arrived_ms, offer));
+                break;
+            }
+            self.enqueue_offer(context, pool, offer, 0);
+        }
+        while self.flush_ms <= now_ms
+            && let Some(offer) = self.queue.pop_item(now_ms)
+        {
+            if pool
+                .find_live_offer(&offer.batch.get_digest(), offer.envelope.origin)
+                .is_some()
+            {
+                forward_offer(context, outbox, offer);
+            }
+        }
+        let flush_ms = self.queue.get_retry_ms().map(|retry_ms| {
+            if self.flush_ms > now_ms {
+                self.flush_ms
+            } else {
+                retry_ms
+            }
         });
-        while let Some((_, offer)) = self
-            .standby
-            .pop_front_if(|(deadline_ms, _)| *deadline_ms <= now_ms)
-        {
-            due.push((offer, Event::BatchRelayedByStandby));
-        }
-        for (offer, event) in due {
-            let mut recipients = context.get_region_peers();
-            recipients
-                .retain(|peer| *peer != offer.envelope.origin && context.peers.is_usable(*peer));
-            let proposer = context.select_responsive_leader(offer.envelope.target);
-            recipients.sort_by_key(|peer| Some(*peer) != proposer);
-            outbox.count_event(event);
-            outbox.send_message(
-                recipients,
-                Message::BatchOffer(BatchOffer {
-                    route: Route::Final,
-                    ..offer
-                }),
-            );
-        }
-        let linger_ms = (!self.lingering.is_empty()).then_some(self.flush_ms);
-        match linger_ms
-            .into_iter()
-            .chain(self.standby.front().map(|(deadline_ms, _)| *deadline_ms))
-            .min()
-        {
+        match flush_ms.into_iter().chain(standby_ms).min() {
             Some(deadline_ms) => outbox.timers.set_timer(Timer::Relay, deadline_ms),
             None => outbox.timers.cancel_timer(Timer::Relay),
         }
     }
+}
+
+fn forward_offer(context: &Context, outbox: &mut Outbox, offer: BatchOffer) {
+    let mut recipients = context.get_region_peers();
+    recipients.retain(|peer| *peer != offer.envelope.origin && context.peers.is_usable(*peer));
+    let proposer = context.select_responsive_leader(offer.envelope.target);
+    recipients.sort_by_key(|peer| Some(*peer) != proposer);
+    outbox.count_event(match offer.route {
+        Route::Standby => Event::BatchRelayedByStandby,
+        _ => Event::BatchRelayed,
+    });
+    outbox.send_message(
+        recipients,
+        Message::BatchOffer(BatchOffer {
+            route: Route::Final,
+            ..offer
+        }),
+    );
 }

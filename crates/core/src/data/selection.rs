@@ -1,58 +1,79 @@
-//! Which batches a fresh block takes (D3).
+//! Which batches a fresh block takes (D3, D11). See `journal/batch-selection.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 
-use delmora_types::{Hash, Header, Slot};
+use delmora_types::{Batch, Hash, Header, Slot};
+use foldhash::HashSet;
 
-use super::DataStore;
-use super::pool::OFFER_LIFETIME_SLOTS;
+use super::accounts::Accounts;
+use super::copies::{BodyId, is_repetitive};
+use super::misses::is_chain_timely;
+use super::pool::Proposable;
+use super::{DataStore, Pool};
 use crate::chain::iter_slots;
 use crate::context::Context;
 use crate::message::MAX_BLOCK_BATCHES;
+use crate::timing;
+
+/// Wasteful origins together fill at most this fraction of a block.
+const WASTEFUL_FRACTION: usize = 8;
+/// A proposer repeats the batches of late proposals only if there are at most this many.
+const MAX_LATE_PROPOSAL_COUNT: usize = 2;
+
+/// A batch that is still pending this many slots after its target is *overdue*.
+const OVERDUE_SLOTS: u64 = 16;
+
+/// A block that is being filled.
+struct Draft<'a> {
+    pool: &'a Pool,
+    max_block_bytes: usize,
+    digests: Vec<Hash>,
+    free_bytes: usize,
+    wasteful_bytes: usize,
+    /// The pool's accounts after the known blocks and the batches taken so far.
+    accounts: Accounts,
+    /// What those blocks and batches hold. Only bodies with several copies are listed.
+    covered_digests: HashSet<Hash>,
+    covered_bodies: HashSet<BodyId>,
+}
 
 /// A batch belongs to the first slot from its target on whose block is not yet known. Concurrent
-/// proposers therefore take disjoint batches without talking to each other. Waiting for that slot
-/// costs nothing, because no later slot is delivered before it.
+/// proposers therefore take disjoint batches without talking to each other.
 pub(crate) fn select_batches(context: &Context, store: &DataStore, slot: Slot) -> Vec<Hash> {
-    let mut taken: BTreeSet<&Hash> = BTreeSet::new();
-    let mut unknown_slot = None;
-    for other in iter_slots(context.chain.delivered.next()..=context.chain.get_window_end()) {
+    let (mut draft, mut unknown_slots) = (Draft::new(context, &store.pool), Vec::new());
+    // A proposal for a slot that has not started would otherwise reserve batches for a whole window.
+    let has_started =
+        |other: &Slot| *other <= slot || get_start_ms(context, *other) <= context.get_clock_ms();
+    for other in iter_slots(context.chain.get_window()).take_while(has_started) {
         match store.blocks.get_expected(other) {
-            Some(manifest) if other != slot => taken.extend(manifest.get_digests()),
-            None if other < slot => unknown_slot = Some(other),
+            Some(manifest) if other != slot => draft.add_known_block(manifest.get_digests()),
+            None if other < slot && other > context.chain.delivered => unknown_slots.push(other),
             _ => {}
         }
     }
+    let mut offers: Vec<_> = store
+        .pool
+        .iter_proposable()
+        .filter(|offer| offer.envelope.target <= slot)
+        .collect();
     // If some earlier slot is always unknown, a batch that missed its target belongs to no slot.
-    let window = context.get_parameters().window;
-    let is_overdue = |target: Slot| target + OFFER_LIFETIME_SLOTS <= context.chain.delivered;
-    let mut batches: Vec<_> = (store.pool.iter_proposable())
-        .filter(|batch| {
-            batch.target <= slot
-                && (Some(batch.target) > unknown_slot
-                    || (is_overdue(batch.target) && is_assigned(&batch.digest, slot, window)))
-                && !taken.contains(&batch.digest)
-        })
-        .collect();
-
-    // Origins take turns by bytes, and each origin's oldest batch goes first.
-    batches.sort_unstable_by_key(|batch| (batch.target, batch.arrival_index));
-    let mut origin_bytes = BTreeMap::new();
-    let mut turns: Vec<_> = (batches.iter().enumerate())
-        .map(|(index, batch)| {
-            let byte_count: &mut usize = origin_bytes.entry(batch.owner).or_default();
-            *byte_count += batch.byte_size;
-            (*byte_count, index)
-        })
-        .collect();
-    turns.sort_unstable();
-
-    let mut free_bytes = context.get_parameters().max_block_bytes - Header::BYTE_SIZE;
-    let fitting = turns.into_iter().filter_map(|(_, index)| {
-        free_bytes = free_bytes.checked_sub(batches[index].byte_size)?;
-        Some(batches[index].digest)
-    });
-    fitting.take(MAX_BLOCK_BATCHES).collect()
+    let is_own = |Proposable {
+                      envelope, batch, ..
+                  }: &mut Proposable<'_>| {
+        Some(&envelope.target) > unknown_slots.last()
+            || (envelope.target + OVERDUE_SLOTS <= context.chain.delivered
+                && is_assigned(&batch.get_digest(), slot, context.get_parameters().window))
+    };
+    draft.add_offers(offers.extract_if(.., is_own).collect());
+    // A late proposer may be faulty, and must not hold back the batches that have missed their target.
+    if unknown_slots.len() <= MAX_LATE_PROPOSAL_COUNT && is_chain_timely(context) {
+        offers.retain(|offer| !unknown_slots.contains(&offer.envelope.target));
+        unknown_slots.retain(|other| !is_proposal_late(context, *other, slot));
+        offers.retain(|offer| Some(&offer.envelope.target) > unknown_slots.last());
+        draft.add_offers(offers);
+    }
+    draft.digests
 }
 
 /// Returns whether `slot` may take the overdue batch `digest`. Each batch has one slot in a window's
@@ -63,8 +84,143 @@ fn is_assigned(digest: &Hash, slot: Slot, window: u64) -> bool {
     u64::from(u16::from_be_bytes([random[0], random[1]])) % window == slot.0 % window
 }
 
+fn get_start_ms(context: &Context, slot: Slot) -> u64 {
+    context
+        .chain
+        .get_schedule(slot)
+        .map_or(u64::MAX, |schedule| schedule.start_ms)
+}
+
+/// Returns whether a correct leader's proposal for `earlier` arrives before `slot` starts.
+fn is_proposal_late(context: &Context, earlier: Slot, slot: Slot) -> bool {
+    context
+        .select_responsive_leader(earlier)
+        .is_none_or(|leader| {
+            let delay_ms = timing::get_proposal_delay_ms(
+                context.peers.get_round_trip_ms(leader),
+                context.peers.get_delays(),
+            );
+            get_start_ms(context, earlier) + delay_ms <= get_start_ms(context, slot)
+        })
+}
+
+impl<'a> Draft<'a> {
+    fn new(context: &Context, pool: &'a Pool) -> Self {
+        let max_block_bytes = context.get_parameters().max_block_bytes;
+        Self {
+            pool,
+            max_block_bytes,
+            digests: Vec::new(),
+            free_bytes: max_block_bytes - Header::BYTE_SIZE,
+            wasteful_bytes: 0,
+            accounts: pool.accounts.clone(),
+            covered_digests: HashSet::default(),
+            covered_bodies: HashSet::default(),
+        }
+    }
+
+    fn cover_batch(&mut self, digest: Hash) {
+        self.covered_digests.insert(digest);
+        self.covered_bodies.extend(self.pool.get_repeats(&digest));
+        // Tiny batches would otherwise use up `MAX_BLOCK_BATCHES`.
+        let byte_count = self
+            .pool
+            .get_batch(&digest)
+            .map_or(0, Batch::get_byte_size)
+            .max(self.max_block_bytes / MAX_BLOCK_BATCHES);
+        for offer in self.pool.iter_offers(&digest) {
+            self.accounts.get_mut(offer.envelope.origin).surplus_bytes += byte_count;
+        }
+    }
+
+    fn add_known_block(&mut self, digests: &[Hash]) {
+        digests.iter().for_each(|digest| self.cover_batch(*digest));
+        self.accounts.close_block();
+    }
+
+    /// Origins take turns by bytes, each until its next batch does not fit. Batches that repeat
+    /// too many transfers get what is left.
+    fn add_offers(&mut self, mut offers: Vec<Proposable<'_>>) {
+        offers.sort_by_cached_key(
+            |Proposable {
+                 envelope, batch, ..
+             }| {
+                (
+                    envelope.is_bulk,
+                    envelope.target,
+                    batch.get_digest(),
+                    envelope.origin,
+                )
+            },
+        );
+        let mut stacks = BTreeMap::<_, Vec<_>>::new();
+        for (index, offer) in offers.iter().enumerate().rev() {
+            stacks.entry(offer.envelope.origin).or_default().push(index);
+        }
+        let rank_offer = |accounts: &Accounts, index: usize| {
+            let origin = offers[index].envelope.origin;
+            Reverse((
+                accounts.is_wasteful(origin),
+                accounts.get(origin).surplus_bytes,
+                index,
+            ))
+        };
+        let mut turns: BinaryHeap<_> = stacks
+            .values_mut()
+            .filter_map(Vec::pop)
+            .map(|index| rank_offer(&self.accounts, index))
+            .collect();
+        let mut repetitive = Vec::new();
+        while let Some(Reverse((_, _, index))) = turns.pop() {
+            let offer = &offers[index];
+            if is_repetitive(offer.batch, self.count_repeats(offer)) {
+                repetitive.push(offer);
+            } else if !self.try_take_offer(offer) {
+                continue;
+            }
+            let next_index = stacks.get_mut(&offer.envelope.origin).and_then(Vec::pop);
+            turns.extend(next_index.map(|index| rank_offer(&self.accounts, index)));
+        }
+        for offer in repetitive {
+            if self.count_repeats(offer) < offer.batch.get_transfer_count() {
+                self.try_take_offer(offer);
+            }
+        }
+    }
+
+    /// Counts the transfers of `offer` that are decided or covered.
+    fn count_repeats(&self, offer: &Proposable<'_>) -> usize {
+        if self.covered_digests.contains(&offer.batch.get_digest()) {
+            return offer.batch.get_transfer_count();
+        }
+        let is_repeat = |id: &&BodyId| {
+            self.covered_bodies.contains(*id) || self.pool.copies.get_outcome(id).is_some()
+        };
+        offer.repeats.iter().filter(is_repeat).count()
+    }
+
+    fn try_take_offer(&mut self, offer: &Proposable<'_>) -> bool {
+        let (is_wasteful, byte_count) = (
+            self.accounts.is_wasteful(offer.envelope.origin),
+            offer.batch.get_byte_size(),
+        );
+        let has_room = byte_count <= self.free_bytes
+            && self.digests.len() < MAX_BLOCK_BATCHES
+            && (!is_wasteful || self.wasteful_bytes < self.max_block_bytes / WASTEFUL_FRACTION);
+        if has_room {
+            self.digests.push(offer.batch.get_digest());
+            self.free_bytes -= byte_count;
+            self.wasteful_bytes += if is_wasteful { byte_count } else { 0 };
+            self.cover_batch(offer.batch.get_digest());
+        }
+        has_room
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     #[test]

@@ -1,6 +1,8 @@
 //! Schedules signature checks of received batches (D4). Large jobs cost less per signature, so a
 //! batch waits until enough have gathered or until just before its slot's proposal is due.
 
+use std::collections::BTreeMap;
+
 use delmora_types::Slot;
 
 use super::{DataStore, Pool};
@@ -8,7 +10,7 @@ use crate::context::Context;
 use crate::job::{BatchVerdict, Task};
 use crate::outbox::Outbox;
 use crate::timers::Timer;
-use crate::{Event, Stage, timing};
+use crate::{Event, Rejection, Stage, timing};
 
 const MAX_RUNNING_JOBS: usize = 2;
 /// A job stops growing at this many transfers, so that it cannot hold up an urgent one for long.
@@ -77,25 +79,34 @@ impl Verification {
     }
 
     fn start_job(&mut self, context: &Context, store: &mut DataStore, outbox: &mut Outbox) {
-        let queue = store.pool.verification_queue.iter();
-        let mut queue: Vec<_> = queue
-            .map(|(digest, deadline_ms)| (*deadline_ms, *digest))
+        let pool = &store.pool;
+        // Blocks are finalized in order, so on a saturated machine the earliest goes first.
+        let get_slot = |digest| {
+            pool.iter_pinning_slots(digest)
+                .next()
+                .unwrap_or(Slot(u64::MAX))
+        };
+        let mut queue: Vec<_> = pool
+            .verification_queue
+            .iter()
+            .map(|(digest, deadline_ms)| (*deadline_ms, get_slot(digest), *digest))
             .collect();
         queue.sort_unstable();
         store.pool.queued_transfer_count = 0;
         // When a block is waiting, batches that are not yet due would only delay it.
         let is_urgent = queue[0].0 == 0;
         let now_ms = context.now.monotonic_ms;
-        let (mut batches, mut transfer_count) = (Vec::new(), 0);
-        for (deadline_ms, digest) in queue {
+        let (mut batches, mut transfer_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        for (deadline_ms, _, digest) in queue {
             if transfer_count >= MAX_JOB_TRANSFERS
                 || (is_urgent && deadline_ms > now_ms + timing::MIN_VERIFICATION_DELAY_MS)
             {
                 break;
             }
-            if let Some((batch, envelope)) = store.pool.take_unverified(&digest) {
+            let is_banned = |origin| outbox.bans.is_banned(origin, now_ms);
+            if let Some((source, batch)) = store.pool.take_unverified(&digest, is_banned) {
                 transfer_count += batch.get_transfer_count();
-                batches.push((batch, envelope));
+                batches.entry(source).or_default().push(batch);
             }
         }
         if !batches.is_empty() {
@@ -104,7 +115,7 @@ impl Verification {
             context.start_job(
                 outbox,
                 Task::VerifyBatches {
-                    batches,
+                    groups: batches.into_values().collect(),
                     started_ms: now_ms,
                     is_for_proposal: is_about_to_propose(context, store),
                 },
@@ -122,12 +133,24 @@ impl Verification {
     ) {
         self.running_job_count -= 1;
         outbox.observe_stage(Stage::Verification, context.now.monotonic_ms - started_ms);
-        let waiting_slots = pool.apply_verdicts(verdicts);
-        outbox.dirty_slots.extend(waiting_slots);
-        let (retain_through, mut logged_bytes) = (context.get_retention_slot(), 0);
+        // In a halt, batches are sealed for slots that are further ahead.
+        let retain_through = context.get_retention_slot() + context.get_overdue_slot_count();
+        let mut logged_bytes = 0;
         for verdict in verdicts {
-            if !verdict.are_transfers_valid {
+            pool.apply_verdict(verdict.digest, verdict.is_valid);
+            outbox
+                .dirty_slots
+                .extend(pool.iter_pinning_slots(&verdict.digest));
+            if verdict.is_valid == Some(false) {
                 outbox.count_event(Event::BatchInvalid);
+                // An origin verifies what it seals, whereas a relay checks only the envelope.
+                for offer in pool.iter_offers(&verdict.digest) {
+                    outbox.ban_peer(
+                        offer.envelope.origin,
+                        Rejection::InvalidSignature,
+                        context.now.monotonic_ms,
+                    );
+                }
             }
             if let Some((batch, retain_through)) = pool.take_unlogged(
                 &verdict.digest,
@@ -138,6 +161,7 @@ impl Verification {
                 outbox.log_batch(retain_through, batch);
             }
         }
+        outbox.dirty_slots.extend(pool.finish_verdicts());
         if logged_bytes >= EARLY_SYNC_BYTES {
             outbox.require_sync();
         }

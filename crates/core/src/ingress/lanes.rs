@@ -1,7 +1,10 @@
 //! Decoding and scheduling on each lane (D8). A message is charged by its size before it is
 //! decoded: its signatures, hashes and lookups all grow with that size, whatever its type.
 
-use delmora_types::Genesis;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
+
+use delmora_types::{Genesis, ValidatorIndex};
 use strum::EnumCount;
 
 use super::Rejection;
@@ -14,17 +17,46 @@ const CONSENSUS_OVERHEAD_BYTES: usize = 512;
 /// One relay may deliver all that the chain holds, while another peer answers requests.
 const BATCH_CHAIN_CAPACITIES: usize = 2;
 const MIN_BATCH_BYTES_PER_SECOND: usize = 4 << 20;
-/// A 1 Gbit/s link.
-const SYNC_BYTES_PER_SECOND: usize = 128 << 20;
+/// A requested reply is charged only the overhead, so this admits 2,000 of those.
+const SYNC_BYTES_PER_SECOND: usize = 8 << 20;
 /// One signature costs as much as receiving and hashing this many bytes.
 const SIGNATURE_OVERHEAD_BYTES: usize = 4 << 10;
+
+/// The unanswered sync requests to each peer. The thread that sends shares it with those that receive.
+pub struct ReplyCredits(Vec<AtomicU8>);
+
+impl ReplyCredits {
+    pub fn new(validator_count: usize) -> Self {
+        Self((0..validator_count).map(|_| AtomicU8::new(0)).collect())
+    }
+
+    /// Call before sending `message`.
+    pub fn record_message(&self, recipients: &[ValidatorIndex], message: &Message) {
+        if let Message::SyncRequest(_) = message {
+            for peer in recipients {
+                self.0[peer.to_usize()].update(Relaxed, Relaxed, |count| count.saturating_add(1));
+            }
+        }
+    }
+
+    /// Returns what `peer` is charged for a message of `byte_count` bytes, and uses up a credit if
+    /// one applies.
+    pub fn take_charge_bytes(&self, lane: Lane, peer: ValidatorIndex, byte_count: usize) -> usize {
+        let take_credit =
+            || self.0[peer.to_usize()].try_update(Relaxed, Relaxed, |count| count.checked_sub(1));
+        if lane == Lane::Sync && take_credit().is_ok() {
+            0
+        } else {
+            byte_count
+        }
+    }
+}
 
 impl Lane {
     /// Returns the queue for this lane's received messages. The `f` heaviest peers share a fixed
     /// rate beyond the usage of the next, so a load that an honest peer shares is never limited.
     pub fn create_queue<T>(self, genesis: &Genesis) -> FairQueue<T> {
-        let parameters = genesis.get_parameters();
-        let capacity = parameters.max_block_bytes * 1_000 / parameters.slot_interval_ms as usize;
+        let capacity = genesis.get_parameters().get_capacity_bytes_per_second();
         let (bytes_per_second, overhead_bytes) = match self {
             Self::Consensus => (CONSENSUS_BYTES_PER_SECOND, CONSENSUS_OVERHEAD_BYTES),
             Self::Batch => (
@@ -59,7 +91,10 @@ impl Lane {
 
 #[cfg(test)]
 mod tests {
+    use delmora_types::Slot;
+
     use super::*;
+    use crate::message::{SyncContent, SyncRequest};
 
     #[test]
     fn accepts_only_complete_message_on_its_own_lane() {
@@ -81,6 +116,28 @@ mod tests {
                 Err(Rejection::Malformed(_))
             ));
         }
+    }
+
+    #[test]
+    fn each_sync_request_exempts_one_reply_of_its_recipient() {
+        let (credits, [asked, other]) = (ReplyCredits::new(2), [0, 1].map(ValidatorIndex));
+        let request = SyncRequest {
+            id: 0,
+            content: SyncContent::State,
+            last: Slot(1),
+            slot_count: 1,
+        };
+        credits.record_message(&[asked], &Message::SyncRequest(request));
+        let arrivals = [
+            (Lane::Batch, asked),
+            (Lane::Sync, other),
+            (Lane::Sync, asked),
+            (Lane::Sync, asked),
+        ];
+        assert_eq!(
+            arrivals.map(|(lane, peer)| credits.take_charge_bytes(lane, peer, 9)),
+            [9, 9, 0, 9]
+        );
     }
 
     #[test]

@@ -14,6 +14,7 @@ use delmora_types::{Claim, Hash, Slot, ValidatorIndex, Verifier, find_invalid};
 
 pub(crate) use self::bans::Bans;
 use self::cache::SignatureCache;
+pub use self::lanes::ReplyCredits;
 use self::validation::{PendingChecks, Validator};
 use crate::{Committee, Config, Message, Setup};
 

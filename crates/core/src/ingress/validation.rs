@@ -446,7 +446,6 @@ impl<'a> Validator<'a> {
     }
 
     /// A relay verifies the envelope before it forwards, so a forged one is its deliverer's fault.
-    /// Other recipients verify it later, together with the batch's transfers.
     fn check_offer(&mut self, sender: ValidatorIndex, offer: &BatchOffer) -> Outcome {
         let BatchOffer {
             route,
@@ -457,16 +456,13 @@ impl<'a> Validator<'a> {
         check_batch(batch)?;
         self.check_index(envelope.origin)?;
         require_condition(envelope.target <= MAX_SLOT, "slot is out of range")?;
-        if *route == Route::Final {
-            return Ok(());
-        }
         require_condition(
-            envelope.origin == sender,
+            matches!(route, Route::Final | Route::Reply) || envelope.origin == sender,
             "only the origin may ask for relaying",
         )?;
         self.require_signature(
             envelope.build_message(&self.network_id, batch),
-            sender,
+            envelope.origin,
             &envelope.signature,
         )
     }

@@ -1,7 +1,7 @@
 //! Messages that move batches and blocks.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use delmora_types::{Batch, Hash, Signature, Slot, ValidatorIndex, build_signed_message};
+use delmora_types::{Batch, Hash, Signature, Signer, Slot, ValidatorIndex, build_signed_message};
 
 /// Largest batch that validators exchange.
 pub const MAX_BATCH_BYTES: usize = 65_536;
@@ -14,6 +14,8 @@ pub const MAX_BLOCK_BATCHES: usize = 2_048;
 pub struct Envelope {
     pub origin: ValidatorIndex,
     pub target: Slot,
+    /// The batch holds a member's backlog, and goes after the origin's other batches (D11).
+    pub is_bulk: bool,
     pub signature: Signature,
 }
 
@@ -26,6 +28,8 @@ pub enum Route {
     Relay,
     /// Forward it to the region unless the relay's copy arrives soon.
     Standby,
+    /// Nothing. It answers a request.
+    Reply,
 }
 
 /// A batch on its way from its origin to every pool.
@@ -50,12 +54,35 @@ pub enum Item {
 }
 
 impl Envelope {
+    pub fn sign(
+        signer: &dyn Signer,
+        network_id: &Hash,
+        origin: ValidatorIndex,
+        target: Slot,
+        is_bulk: bool,
+        batch: &Batch,
+    ) -> Self {
+        let mut envelope = Self {
+            origin,
+            target,
+            is_bulk,
+            signature: Signature([0; 64]),
+        };
+        envelope.signature = signer.sign(&envelope.build_message(network_id, batch));
+        envelope
+    }
+
     /// Returns the bytes that the origin signs.
     pub fn build_message(&self, network_id: &Hash, batch: &Batch) -> Vec<u8> {
         let target = self.target.0.to_be_bytes();
         build_signed_message(
-            "delmora/v1/batch",
-            &[&network_id.0, &target, &batch.get_digest().0],
+            "delmora/v2/batch",
+            &[
+                &network_id.0,
+                &target,
+                &[self.is_bulk.into()],
+                &batch.get_digest().0,
+            ],
         )
     }
 }

@@ -2,9 +2,9 @@
 
 use delmora_types::{Slot, ValidatorIndex};
 
-use crate::budget::Budgets;
 use crate::context::Context;
 use crate::data::DataStore;
+use crate::fair_share::FairShare;
 use crate::message::Item;
 use crate::outbox::Outbox;
 use crate::{Event, Message};
@@ -12,19 +12,26 @@ use crate::{Event, Message};
 /// Each peer may pull this many blocks' worth of live data per second.
 const BUDGET_BLOCKS_PER_SECOND: usize = 8;
 const MIN_BUDGET_BYTES_PER_SECOND: usize = 1 << 20;
+/// All peers together get this many budgets.
+const SHARED_BUDGET_COUNT: usize = 4;
+/// Charged for each reply on top of its bytes.
+const REPLY_OVERHEAD_BYTES: usize = 1_024;
 
 pub(crate) struct Server {
-    budgets: Budgets,
+    peer_bytes_per_second: usize,
+    share: FairShare,
 }
 
 impl Server {
     pub fn new(context: &Context) -> Self {
         let rate = BUDGET_BLOCKS_PER_SECOND * context.get_parameters().max_block_bytes;
+        let (rate, peer_count) = (
+            rate.max(MIN_BUDGET_BYTES_PER_SECOND),
+            context.genesis.get_validator_count(),
+        );
         Self {
-            budgets: Budgets::new(
-                context.genesis.get_validator_count(),
-                rate.max(MIN_BUDGET_BYTES_PER_SECOND),
-            ),
+            peer_bytes_per_second: rate,
+            share: FairShare::new(peer_count, peer_count, SHARED_BUDGET_COUNT * rate),
         }
     }
 
@@ -36,11 +43,13 @@ impl Server {
         peer: ValidatorIndex,
         reply: Message,
     ) {
-        let byte_count = borsh::object_length(&reply).expect("counting bytes cannot fail");
-        if self
-            .budgets
-            .try_spend(peer, byte_count, context.now.monotonic_ms)
+        self.share.decay_usage(context.now.monotonic_ms);
+        if self.share.get_usage_bytes(peer) < self.peer_bytes_per_second
+            && self.share.has_budget(peer)
         {
+            let byte_count = borsh::object_length(&reply).expect("counting bytes cannot fail");
+            self.share
+                .charge_bytes(peer, byte_count + REPLY_OVERHEAD_BYTES);
             outbox.send_message(vec![peer], reply);
         } else {
             outbox.count_event(Event::RequestRefused);
@@ -68,7 +77,7 @@ impl Server {
                     .get_manifest(slot, &block_hash)
                     .cloned()
                     .map(Message::Manifest),
-                Item::Batch(digest) => store.pool.get_batch(&digest).cloned().map(Message::Batch),
+                Item::Batch(digest) => store.pool.build_reply(&digest),
             };
             match reply {
                 Some(reply) => self.send_reply(context, outbox, peer, reply),

@@ -1,6 +1,6 @@
 //! From a commit certificate to a finalized, archived slot (R1, R2, R8).
 
-use delmora_types::{CertifiedBlock, ChainLink, ChainState, CommitCertificate, Slot, View};
+use delmora_types::{CertifiedBlock, ChainState, CommitCertificate, FinalizedBlock, Slot, View};
 
 use super::Replica;
 use crate::agreement::Instance;
@@ -115,11 +115,6 @@ impl Replica {
             for digest in certified.block.get_manifest().get_digests() {
                 self.store.pool.mark_finalized(*digest, slot);
             }
-            self.origin
-                .handle_finalized_block(context, &mut self.outbox, &certified.block);
-            if !self.rejoin.is_ready {
-                self.origin.drop_queued_duplicates(&certified.block);
-            }
             self.outbox.emit_after_sync(Action::Finalize {
                 block: certified,
                 is_logged,
@@ -140,12 +135,19 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_executed(&mut self, link: ChainLink) {
+    pub(super) fn handle_executed(&mut self, finalized: &FinalizedBlock) {
+        let link = finalized.link;
         let context = &mut self.context;
         context.observe_slot_stage(&mut self.outbox, Stage::SlotStartToFinalized, link.slot);
         context.chain.append(&context.genesis, link);
         self.execution_votes
             .handle_executed(context, &mut self.outbox, link);
+        let pool = &mut self.store.pool;
+        pool.record_outcomes(context, finalized);
+        self.origin.handle_outcomes(context, pool, finalized);
+        pool.retire_overtaken_batches(link.slot);
+        self.origin
+            .requeue_transfers(context, pool, &mut self.outbox, finalized);
         self.advance_window(self.context.chain.get_window_end());
     }
 

@@ -86,7 +86,7 @@ impl Replica {
                 self.attestations
                     .finish_check(context, &mut self.outbox, confirmed_digest)
             }
-            Input::Executed(link) => self.handle_executed(link),
+            Input::Executed(finalized) => self.handle_executed(&finalized),
             Input::Archived(slot) => self.handle_archived(slot),
             Input::StateInstalled(state) => self.handle_installed_state(&state),
             Input::GapsListed(gaps) => self.sync.gaps.handle_gaps(context, &gaps),
@@ -122,9 +122,9 @@ impl Replica {
             }
             Message::BatchOffer(offer) => {
                 self.relay
-                    .handle_offer(context, &mut self.store, &mut self.outbox, sender, offer)
+                    .handle_offer(context, &mut self.store, &mut self.outbox, offer)
             }
-            Message::Batch(batch) => _ = self.store.pool.insert_fetched(&batch),
+            Message::Batch(batch) => self.store.pool.insert_fetched(&batch),
             Message::Manifest(manifest) => self.accept_fetched_manifest(&manifest),
             Message::Request { slot, items } => self.server.handle_request(
                 context,

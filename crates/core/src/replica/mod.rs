@@ -15,7 +15,7 @@ use crate::attestations::Attestations;
 use crate::chain::iter_slots;
 use crate::checkpoints::Checkpoints;
 use crate::context::Context;
-use crate::data::{DataStore, Origin, Relay, Verification};
+use crate::data::{DataStore, Origin, Relay, Verification, get_seal_ms};
 use crate::execution_votes::ExecutionVotes;
 use crate::message::{Vote, VoteKind};
 use crate::outbox::Outbox;
@@ -134,7 +134,7 @@ impl Replica {
         let (context, now) = (&self.context, self.context.now);
         iter_slots(context.chain.get_window()).filter_map(move |slot| {
             let proposer = get_expected_proposer(&self.instances, context, slot);
-            let seal_ms = Origin::get_seal_ms(context, slot, proposer)?;
+            let seal_ms = get_seal_ms(context, slot, proposer)?;
             Some(now.wall_ms + seal_ms.checked_sub(now.monotonic_ms)?)
         })
     }
@@ -208,7 +208,7 @@ impl Replica {
         }
         let context = &self.context;
         self.relay
-            .forward_due_offers(context, &self.store.pool, &mut self.outbox);
+            .forward_due_offers(context, &mut self.store.pool, &mut self.outbox);
         self.verification
             .start_jobs(context, &mut self.store, &mut self.outbox);
         send_due_requests(context, &mut self.store, &mut self.outbox);

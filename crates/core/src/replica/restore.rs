@@ -40,8 +40,8 @@ impl Restorer {
         let replica = Replica {
             instances: BTreeMap::new(),
             router: Router::default(),
-            origin: Origin::new(now.monotonic_ms),
-            relay: Relay::new(context.genesis.get_validator_count(), &store.pool),
+            origin: Origin::new(&context),
+            relay: Relay::new(&context),
             verification: Verification::default(),
             server: Server::new(&context),
             sync: Synchronizer::new(&context, nonce),
@@ -87,9 +87,7 @@ impl Restorer {
             Record::Batch(batch, retain_through)
                 if retain_through > context.chain.get_finalized() =>
             {
-                store
-                    .pool
-                    .insert_valid(context.own_index, &batch, retain_through);
+                store.pool.insert_valid(&batch, retain_through);
             }
             Record::Manifest(manifest)
                 if manifest.get_header().slot > context.chain.get_finalized() =>

@@ -5,6 +5,7 @@ mod client_limits;
 mod cold_store;
 mod deployment;
 mod devnet;
+mod flood;
 mod full_disk;
 mod host_faults;
 mod local_network;

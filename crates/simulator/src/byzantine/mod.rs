@@ -3,6 +3,7 @@
 
 mod bad_coin_share;
 mod bad_relay;
+mod batch_copier;
 mod double_voter;
 mod echo_delayer;
 mod equivocator;
@@ -12,9 +13,12 @@ mod false_status;
 mod flooder;
 mod garbler;
 mod invalid_block;
+mod junk_origin;
 mod lock_forger;
+mod offer_omitter;
 mod omitter;
 mod premature_timeouts;
+mod proposal_hider;
 mod slow_history;
 mod stale_lock;
 mod useless_block;
@@ -34,6 +38,9 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use strum::VariantArray;
 
+use self::batch_copier::BatchCopier;
+use self::junk_origin::{Junk, JunkOrigin};
+use self::offer_omitter::OfferOmitter;
 use self::omitter::Omitter;
 use self::premature_timeouts::PrematureTimeouts;
 use self::useless_block::{Contents, UselessBlock};
@@ -98,6 +105,22 @@ pub enum Misbehavior {
     Flooder,
     /// Changes random bytes of its encoded messages.
     Garbler,
+    /// Withholds its proposals from the leaders of the next two slots.
+    ProposalHider,
+    /// Repeats honest offers with a lower target.
+    TargetRewriter,
+    /// Offers half of each honest batch as its own, a slot earlier.
+    BatchCopier,
+    /// Offers transfers that are already finalized.
+    Replayer,
+    /// Offers forged transfers.
+    BatchForger,
+    /// Asks one relay to forward the same batches many times.
+    RelayRepeater,
+    /// Forwards nothing as a relay or standby.
+    SilentRelay,
+    /// Sends its batches only to their target's leader.
+    LeaderOnlyOrigin,
 }
 
 impl Misbehavior {
@@ -163,6 +186,14 @@ impl Misbehavior {
             Self::SilentHistory => Box::new(slow_history::SilentHistory),
             Self::SlowHistory => Box::new(slow_history::SlowHistory::default()),
             Self::Flooder => Box::new(flooder::Flooder::default()),
+            Self::ProposalHider => Box::new(proposal_hider::ProposalHider),
+            Self::TargetRewriter => Box::new(BatchCopier::LowerTarget),
+            Self::BatchCopier => Box::new(BatchCopier::Half),
+            Self::Replayer => Box::new(JunkOrigin::new(Junk::Replays)),
+            Self::BatchForger => Box::new(JunkOrigin::new(Junk::Forgeries)),
+            Self::RelayRepeater => Box::new(JunkOrigin::new(Junk::RelayRepeats)),
+            Self::SilentRelay => Box::new(OfferOmitter::Forwarded),
+            Self::LeaderOnlyOrigin => Box::new(OfferOmitter::Own),
             Self::Garbler => Box::new(garbler::Garbler),
         })
     }
@@ -195,6 +226,7 @@ pub(crate) trait Behavior {
 pub(crate) struct Actor<'a> {
     pub index: ValidatorIndex,
     pub peers: ValidatorSet,
+    pub honest_validators: ValidatorSet,
     pub committee: &'a Committee,
     pub signer: &'a dyn Signer,
     pub random: &'a mut SmallRng,
@@ -273,14 +305,14 @@ impl Actor<'_> {
     }
 
     fn sign_offer(&self, route: Route, target: Slot, batch: Batch) -> Message {
-        let mut envelope = Envelope {
-            origin: self.index,
+        let envelope = Envelope::sign(
+            self.signer,
+            &self.get_network_id(),
+            self.index,
             target,
-            signature: Signature([0; 64]),
-        };
-        envelope.signature = self
-            .signer
-            .sign(&envelope.build_message(&self.get_network_id(), &batch));
+            false,
+            &batch,
+        );
         Message::BatchOffer(BatchOffer {
             is_closing: true,
             route,

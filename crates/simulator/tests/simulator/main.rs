@@ -1,6 +1,7 @@
 //! Tests that run the core in the simulator. All times are virtual, so none depends on the machine.
 
 mod backlog;
+mod data_path;
 mod fault_cases;
 mod leader_attacks;
 mod mutations;

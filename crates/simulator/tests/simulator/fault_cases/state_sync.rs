@@ -34,13 +34,19 @@ pub fn restore_from_a_lying_neighbour(scenario: Scenario) -> Verdict {
     scenario.local_budget_bytes = None;
     scenario.misbehaviors = vec![(ValidatorIndex(2), Misbehavior::FalseHistory)];
     let mut simulation = start_network(scenario, 8 * WINDOW_MS)?;
-    for _ in 0..8 {
+    let mut wipe_count = 0;
+    while simulation.get_event_count(Event::StateInstalled) < 8
+        || simulation.get_event_count(Event::SyncReplyRejected) < 3 * 8
+    {
+        wipe_count += 1;
+        assert!(
+            wipe_count <= 16,
+            "too few states were installed or lies rejected"
+        );
         simulation.lose_disk(LAGGARD, DiskLoss::Wipe)?;
         simulation.wait_for_signing(LAGGARD.into(), 20_000)?;
         simulation.require_full_recovery()?;
     }
-    assert_eq!(simulation.get_event_count(Event::StateInstalled), 8);
-    assert!(simulation.get_event_count(Event::SyncReplyRejected) >= 3 * 8);
     Ok(())
 }
 

@@ -1,0 +1,102 @@
+//! What each origin holds in the pool (D4), and what its batches have done with block space (D11).
+
+use delmora_types::{Genesis, ValidatorIndex};
+
+use crate::fair_share::is_below_share;
+use crate::message::MAX_BATCH_BYTES;
+
+/// The time constants with which applied and wasted bytes decay.
+const APPLIED_DECAY_SLOTS: usize = 8;
+const WASTED_DECAY_SLOTS: usize = 1_024;
+/// This many applied bytes make up for a wasted one.
+const APPLIED_BYTES_PER_WASTED: usize = 3;
+/// An origin is *wasteful* while its wasted bytes exceed this fraction of a block.
+const TOLERATED_FRACTION: usize = 32;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Account {
+    /// The charges for its batches in the pool.
+    pub usage_bytes: usize,
+    /// The recent block bytes of its transfers that took effect.
+    applied_bytes: usize,
+    /// What it has yet to make up for, at most a block: transfers that it should have known would
+    /// not take effect, and batches that had to be fetched.
+    wasted_bytes: usize,
+    /// The block bytes that it got lately beyond an equal share.
+    pub surplus_bytes: usize,
+}
+
+#[derive(Clone)]
+pub(super) struct Accounts {
+    accounts: Vec<Account>,
+    max_block_bytes: usize,
+    /// Limit on one account's `usage_bytes`.
+    pub quota_bytes: usize,
+}
+
+impl Accounts {
+    pub fn new(genesis: &Genesis) -> Self {
+        let validator_count = genesis.get_validator_count();
+        let max_block_bytes = genesis.get_parameters().max_block_bytes;
+        Self {
+            accounts: vec![Account::default(); validator_count],
+            max_block_bytes,
+            // The quotas of f validators stay under about 270 blocks in a large network.
+            quota_bytes: (800 / validator_count).clamp(3, 8) * max_block_bytes,
+        }
+    }
+
+    pub fn get(&self, origin: ValidatorIndex) -> &Account {
+        &self.accounts[origin.to_usize()]
+    }
+
+    pub fn get_mut(&mut self, origin: ValidatorIndex) -> &mut Account {
+        &mut self.accounts[origin.to_usize()]
+    }
+
+    pub fn record_bytes(
+        &mut self,
+        origin: ValidatorIndex,
+        applied_bytes: usize,
+        wasted_bytes: usize,
+    ) {
+        let account = &mut self.accounts[origin.to_usize()];
+        account.applied_bytes += applied_bytes;
+        account.wasted_bytes = (account.wasted_bytes + wasted_bytes)
+            .saturating_sub(applied_bytes / APPLIED_BYTES_PER_WASTED)
+            .min(self.max_block_bytes);
+    }
+
+    pub fn is_wasteful(&self, origin: ValidatorIndex) -> bool {
+        self.get(origin).wasted_bytes > self.max_block_bytes / TOLERATED_FRACTION
+    }
+
+    /// Returns whether `origin` is below its max-min fair share of `factor * limit_bytes`. What an
+    /// origin needs for its recent throughput is free, so that others cannot slow it by filling the pool.
+    pub fn is_below_share(
+        &self,
+        origin: ValidatorIndex,
+        limit_bytes: usize,
+        factor: usize,
+    ) -> bool {
+        let get_excess = |account: &Account| {
+            account
+                .usage_bytes
+                .saturating_sub(factor * account.applied_bytes / 2)
+        };
+        let excesses = self.accounts.iter().map(get_excess);
+        is_below_share(get_excess(self.get(origin)), excesses, factor * limit_bytes)
+    }
+
+    /// Call after adding a block's bytes. A surplus only evens out the sizes of batches, so it is
+    /// limited to that of one.
+    pub fn close_block(&mut self) {
+        let equal_share_bytes = self.max_block_bytes / self.accounts.len();
+        for account in &mut self.accounts {
+            account.surplus_bytes =
+                (account.surplus_bytes.saturating_sub(equal_share_bytes)).min(MAX_BATCH_BYTES);
+            account.applied_bytes -= account.applied_bytes.div_ceil(APPLIED_DECAY_SLOTS);
+            account.wasted_bytes -= account.wasted_bytes.div_ceil(WASTED_DECAY_SLOTS);
+        }
+    }
+}

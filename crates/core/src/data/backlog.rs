@@ -1,0 +1,186 @@
+//! The own transfers that are accepted and not sealed (D1, D10).
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+
+use delmora_types::{MemberId, Slot, Transfer};
+use foldhash::HashMap;
+
+use super::copies::{BodyId, to_body_id};
+use crate::context::Context;
+
+pub(super) struct Queued {
+    pub id: BodyId,
+    pub transfer: Transfer,
+    pub submitted_ms: u64,
+    pub retained_through: Slot,
+    /// No block with a timestamp outside this range applies it.
+    pub valid_ms: RangeInclusive<u64>,
+    /// It has waited for another origin's copy, which it does only once.
+    pub has_waited: bool,
+}
+
+impl Queued {
+    pub fn new(context: &Context, transfer: Transfer) -> Self {
+        let expires_at_ms = transfer.as_ref().get_expires_at_ms();
+        Self {
+            id: to_body_id(&transfer.as_ref().compute_body_hash()),
+            transfer,
+            submitted_ms: context.now.monotonic_ms,
+            retained_through: context.get_retention_slot(),
+            valid_ms: 0..=if expires_at_ms == 0 {
+                u64::MAX
+            } else {
+                expires_at_ms
+            },
+            has_waited: false,
+        }
+    }
+
+    /// Applies the deadline of R7, once a block has skipped the transfer as early or expired.
+    pub fn restrict_to_deadline(&mut self, context: &Context) {
+        let window_ms = context.get_parameters().get_deduplication_window_ms();
+        let deadline_ms = self
+            .transfer
+            .as_ref()
+            .get_deadline_ms(window_ms)
+            .unwrap_or(0);
+        self.valid_ms = deadline_ms.saturating_sub(window_ms)..=deadline_ms;
+        self.has_waited = true;
+    }
+
+    fn get_member_and_size(&self) -> (MemberId, usize) {
+        let transfer = self.transfer.as_ref();
+        (transfer.get_debtor_member(), transfer.as_bytes().len())
+    }
+}
+
+#[derive(Default)]
+struct MemberQueue {
+    /// Oldest first. It keeps the ids of removed transfers until their turn.
+    ids: VecDeque<BodyId>,
+    byte_count: usize,
+}
+
+/// The members that have bulk transfers queued, or the others.
+#[derive(Default)]
+struct Class {
+    members: BTreeSet<MemberId>,
+    byte_count: usize,
+    /// The turn is that of the first member from this one on.
+    next_member: MemberId,
+}
+
+pub(super) struct Backlog {
+    /// No output depends on its iteration order.
+    transfers: HashMap<BodyId, Queued>,
+    queues: BTreeMap<MemberId, MemberQueue>,
+    /// The transfers of a member with more queued bytes than this are *bulk*.
+    bulk_threshold_bytes: usize,
+    /// Indexed by whether they are bulk.
+    classes: [Class; 2],
+    random_state: u64,
+}
+
+impl Backlog {
+    pub fn new(bulk_threshold_bytes: usize, seed: u64) -> Self {
+        Self {
+            transfers: HashMap::default(),
+            queues: BTreeMap::new(),
+            bulk_threshold_bytes,
+            classes: Default::default(),
+            random_state: seed,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.transfers.is_empty()
+    }
+
+    pub fn get_byte_count(&self, is_bulk: bool) -> usize {
+        self.classes[usize::from(is_bulk)].byte_count
+    }
+
+    /// Moves `member` to the class of its new size.
+    fn resize_queue(&mut self, member: MemberId, change_bytes: isize) {
+        let queue = self.queues.entry(member).or_default();
+        let (old_bytes, new_bytes) = (
+            queue.byte_count,
+            queue.byte_count.strict_add_signed(change_bytes),
+        );
+        queue.byte_count = new_bytes;
+        let [old_class, new_class] = [old_bytes, new_bytes]
+            .map(|byte_count| usize::from(byte_count > self.bulk_threshold_bytes));
+        self.classes[old_class].byte_count -= old_bytes;
+        self.classes[new_class].byte_count += new_bytes;
+        if new_bytes == 0 || old_class != new_class {
+            self.classes[old_class].members.remove(&member);
+        }
+        if new_bytes == 0 {
+            self.queues.remove(&member);
+        } else {
+            self.classes[new_class].members.insert(member);
+        }
+    }
+
+    /// Queues a transfer, unless its body is queued. An old one goes before the member's others.
+    pub fn push_transfer(&mut self, queued: Queued, is_old: bool) {
+        if self.transfers.contains_key(&queued.id) {
+            return;
+        }
+        let (member, byte_count) = queued.get_member_and_size();
+        let ids = &mut self.queues.entry(member).or_default().ids;
+        ids.insert(if is_old { 0 } else { ids.len() }, queued.id);
+        self.resize_queue(member, byte_count.cast_signed());
+        self.transfers.insert(queued.id, queued);
+    }
+
+    pub fn remove_transfer(&mut self, id: &BodyId) -> Option<Queued> {
+        let queued = self.transfers.remove(id)?;
+        let (member, byte_count) = queued.get_member_and_size();
+        self.resize_queue(member, -byte_count.cast_signed());
+        Some(queued)
+    }
+
+    /// Removes a transfer of the member whose turn it is: its oldest, or one at random.
+    pub fn pop_transfer(&mut self, is_bulk: bool, is_random: bool) -> Option<Queued> {
+        let class = &mut self.classes[usize::from(is_bulk)];
+        let member = *class
+            .members
+            .range(class.next_member..)
+            .next()
+            .or(class.members.first())?;
+        class.next_member = MemberId(member.0.wrapping_add(1));
+        let ids = &mut self.queues.get_mut(&member)?.ids;
+        loop {
+            if is_random {
+                // Knuth's linear congruential generator, of which the high bits are the best.
+                self.random_state = self
+                    .random_state
+                    .wrapping_mul(6_364_136_223_846_793_005)
+                    .wrapping_add(1);
+                ids.swap(0, (self.random_state >> 32) as usize % ids.len());
+            }
+            let id = ids
+                .pop_front()
+                .expect("a member's bytes are those of queued ids");
+            if self.transfers.contains_key(&id) {
+                return self.remove_transfer(&id);
+            }
+        }
+    }
+
+    /// Undoes [`Backlog::pop_transfer`].
+    pub fn return_transfer(&mut self, queued: Queued, is_bulk: bool) {
+        (self.classes[usize::from(is_bulk)].next_member, _) = queued.get_member_and_size();
+        self.push_transfer(queued, true);
+    }
+
+    /// Visits each member's transfers in queue order, and releases spare memory.
+    pub fn visit_transfers(&mut self, mut visit: impl FnMut(&mut Queued)) {
+        self.transfers.shrink_to(2 * self.transfers.len());
+        for id in self.queues.values().flat_map(|queue| &queue.ids) {
+            self.transfers.get_mut(id).into_iter().for_each(&mut visit);
+        }
+    }
+}

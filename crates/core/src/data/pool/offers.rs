@@ -1,0 +1,143 @@
+//! The origins' offers of the pool's batches. Each is charged to its own origin and has its own
+//! target, so that no origin can affect another's by offering the same batch.
+
+use delmora_types::{Batch, Hash, Slot, ValidatorIndex};
+
+use super::{Content, Pool, get_charge_bytes};
+use crate::Message;
+use crate::data::copies::{BodyId, is_repetitive};
+use crate::message::{BatchOffer, Envelope, Route};
+
+/// An offer lasts this many slots after its target or its arrival. It exceeds the time in which
+/// full blocks empty the pool (D7).
+pub(in crate::data) const OFFER_LIFETIME_SLOTS: u64 = 64;
+
+pub(in crate::data) struct Offer {
+    pub envelope: Envelope,
+    pub(super) charge_bytes: usize,
+    pub(super) expires: Slot,
+    /// The pool had much of the batch's content before this offer.
+    pub(super) is_copy: bool,
+    /// When a relay of this region last forwarded it.
+    pub relayed_ms: Option<u64>,
+    /// How often this validator has forwarded it, and when it may again.
+    pub forward_count: u32,
+    pub next_forward_ms: u64,
+}
+
+/// An offer of a verified batch that no finalized block contains.
+pub(in crate::data) struct Proposable<'a> {
+    pub envelope: &'a Envelope,
+    pub batch: &'a Batch,
+    /// Its transfers that have another copy.
+    pub repeats: &'a [BodyId],
+}
+
+impl Pool {
+    pub(in crate::data) fn iter_offers(
+        &self,
+        digest: &Hash,
+    ) -> impl Iterator<Item = &Offer> + use<'_> {
+        self.entries
+            .get(digest)
+            .into_iter()
+            .flat_map(|entry| &entry.offers)
+    }
+
+    /// Returns the offer of `origin`, unless its batch is retired, invalid or dropped.
+    pub(in crate::data) fn find_live_offer(
+        &mut self,
+        digest: &Hash,
+        origin: ValidatorIndex,
+    ) -> Option<&mut Offer> {
+        let entry = self.entries.get_mut(digest)?;
+        let is_live = entry.retired_until.is_none() && entry.content.get_batch().is_some();
+        (entry.offers.iter_mut()).find(|offer| is_live && offer.envelope.origin == origin)
+    }
+
+    /// Adds an offer unless its batch is retired or its origin has offered it already.
+    pub(in crate::data) fn insert_offer(
+        &mut self,
+        envelope: Envelope,
+        batch: &Batch,
+        delivered: Slot,
+        verify_by_ms: u64,
+    ) {
+        let digest = batch.get_digest();
+        let entry = self.entries.entry(digest).or_default();
+        if entry.retired_until.is_some()
+            || entry
+                .offers
+                .iter()
+                .any(|offer| offer.envelope.origin == envelope.origin)
+        {
+            return self.insert_fetched(batch);
+        }
+        if matches!(entry.content, Content::Missing) {
+            entry.set_content(&mut self.copies, Content::Unverified(batch.clone()));
+            self.generation += 1;
+            let verify_by_ms = if entry.pins.is_empty() {
+                verify_by_ms
+            } else {
+                0
+            };
+            self.verification_queue.insert(digest, verify_by_ms);
+            self.queued_transfer_count += batch.get_transfer_count();
+            self.unverified_targets.insert((envelope.target, digest));
+        }
+        let (repeat_count, charge_bytes) = (
+            self.copies.get_repeats(entry.holder).len(),
+            get_charge_bytes(batch),
+        );
+        self.accounts.get_mut(envelope.origin).usage_bytes += charge_bytes;
+        entry.offers.reserve_exact(1);
+        entry.offers.push(Offer {
+            envelope,
+            charge_bytes,
+            expires: envelope.target.max(delivered) + OFFER_LIFETIME_SLOTS,
+            is_copy: !entry.offers.is_empty() || is_repetitive(batch, repeat_count),
+            relayed_ms: None,
+            forward_count: 0,
+            next_forward_ms: 0,
+        });
+    }
+
+    /// Answers a request for a batch. With the envelope, the requester can hold the origin to
+    /// account for a batch that it sent only to the proposer (D11).
+    pub fn build_reply(&self, digest: &Hash) -> Option<Message> {
+        let batch = self.get_batch(digest)?.clone();
+        Some(match self.iter_offers(digest).next() {
+            Some(&Offer { envelope, .. }) => Message::BatchOffer(BatchOffer {
+                route: Route::Reply,
+                is_closing: false,
+                envelope,
+                batch,
+            }),
+            None => Message::Batch(batch),
+        })
+    }
+
+    /// Returns the transfers of this batch that have another copy.
+    pub(in crate::data) fn get_repeats(&self, digest: &Hash) -> &[BodyId] {
+        self.copies
+            .get_repeats(self.entries.get(digest).and_then(|entry| entry.holder))
+    }
+
+    pub(in crate::data) fn iter_proposable(&self) -> impl Iterator<Item = Proposable<'_>> {
+        let batches = self
+            .entries
+            .values()
+            .filter_map(|entry| match &entry.content {
+                Content::Valid(batch) if entry.retired_until.is_none() => Some((entry, batch)),
+                _ => None,
+            });
+        batches.flat_map(|(entry, batch)| {
+            let repeats = self.copies.get_repeats(entry.holder);
+            entry.offers.iter().map(move |offer| Proposable {
+                envelope: &offer.envelope,
+                batch,
+                repeats,
+            })
+        })
+    }
+}

@@ -1,0 +1,40 @@
+//! Sends offers to fewer peers than it should.
+
+use delmora_core::Message;
+use delmora_core::message::Route;
+
+use super::{Actor, Behavior};
+use crate::ValidatorSet;
+
+pub(super) enum OfferOmitter {
+    /// Forwards nothing as a relay or standby.
+    Forwarded,
+    /// Sends own batches only to the leader of their target, from which all others must fetch them.
+    Own,
+}
+
+impl Behavior for OfferOmitter {
+    fn rewrite_message(
+        &mut self,
+        actor: &mut Actor<'_>,
+        recipients: ValidatorSet,
+        message: Message,
+    ) {
+        match (&self, message) {
+            (Self::Forwarded, Message::BatchOffer(offer))
+                if offer.envelope.origin != actor.index => {}
+            (Self::Own, Message::BatchOffer(mut offer))
+                if offer.envelope.origin == actor.index && offer.route != Route::Reply =>
+            {
+                let leader = actor
+                    .leaders
+                    .get_leaders(offer.envelope.target)
+                    .first()
+                    .copied();
+                offer.route = Route::Final;
+                actor.send(leader.into_iter().collect(), Message::BatchOffer(offer));
+            }
+            (_, message) => actor.send(recipients, message),
+        }
+    }
+}
