@@ -205,6 +205,10 @@ impl Backlog {
         transfers
     }
 
+    pub fn get_transfer_waiting_since(&self, id: TransferId) -> Option<Time> {
+        self.entries.get(&id)?.waiting_since
+    }
+
     pub fn send_submission(
         &mut self,
         endpoint: EndpointIndex,

@@ -141,6 +141,7 @@ impl Failover {
         let (now, endpoint) = (self.outbox.now, submission.endpoint);
         let (mut resolved, mut unresolved, mut declined) = (Vec::new(), Vec::new(), Vec::new());
         let (mut receipt_slot, mut overloaded_count) = (None, 0);
+        let mut waiting_since = now;
         for (index, &id) in submission.transfers.iter().enumerate() {
             let answer = answers.get(index).copied().unwrap_or(Answer::Pending);
             if let Answer::Finalized(slot) = answer {
@@ -150,6 +151,8 @@ impl Failover {
             match answer {
                 _ if !self.backlog.is_unresolved(&submission, id) => {}
                 Answer::Finalized(_) | Answer::Refused => {
+                    waiting_since = waiting_since
+                        .min(self.backlog.get_transfer_waiting_since(id).unwrap_or(now));
                     self.backlog.resolve_transfer(id);
                     resolved.push((index, id));
                 }
@@ -170,8 +173,7 @@ impl Failover {
                         .update_times(submission.due_at, &seal_schedule);
                 }
                 if !resolved.is_empty() && !is_hedged {
-                    self.selector
-                        .record_resolution(now, submission.waiting_since);
+                    self.selector.record_resolution(now, waiting_since);
                 }
                 if overloaded_count > 0 {
                     self.backlog.shrink_window();

@@ -200,7 +200,7 @@ impl Selector {
         self.detect_silence(demand.open_bytes, outbox);
         self.detect_stall(waiting_since, outbox);
         self.detect_lag(outbox.now, is_late);
-        self.detect_overdue_transfer(waiting_since.filter(|_| is_late), outbox);
+        self.detect_overdue_transfer(waiting_since.filter(|_| is_late), demand.open_bytes, outbox);
         let Some((symptom, replacement)) = self.poll_searches(demand.open_bytes, outbox) else {
             return false;
         };
@@ -350,12 +350,22 @@ impl Selector {
         self.update_search(now, Symptom::Lagging, is_lagging, Some(required_slot));
     }
 
-    fn detect_overdue_transfer(&mut self, late_since: Option<Time>, outbox: &mut Outbox) {
+    fn detect_overdue_transfer(
+        &mut self,
+        late_since: Option<Time>,
+        open_bytes: usize,
+        outbox: &mut Outbox,
+    ) {
         let is_established = outbox.now >= self.route.started_at + self.timing.get_late_threshold();
         if late_since.is_none() && is_established {
             self.halt_duration = Duration::ZERO;
         }
-        let timeout = self.timing.get_overdue_timeout(self.halt_duration);
+        let timeout = if self.latency > self.timing.get_late_threshold() {
+            self.timing
+                .get_slow_validator_timeout(self.halt_duration, open_bytes)
+        } else {
+            self.timing.get_overdue_timeout(self.halt_duration)
+        };
         let is_overdue = late_since.is_some_and(|since| outbox.poll_timer(since + timeout));
         self.update_search(outbox.now, Symptom::Overdue, is_overdue, None);
     }

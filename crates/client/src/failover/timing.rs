@@ -144,6 +144,16 @@ impl Timing {
         28 * self.slot_interval + 2 * halt_duration
     }
 
+    /// The same while the validator's other results are late too. The bank's own `open_bytes` get at
+    /// least 3 MB a second of block space.
+    pub fn get_slow_validator_timeout(
+        self,
+        halt_duration: Duration,
+        open_bytes: usize,
+    ) -> Duration {
+        8 * self.slot_interval + Duration::from_micros(open_bytes as u64 / 3) + 2 * halt_duration
+    }
+
     /// Returns how long the active validator can still cancel a failover, after a standby took
     /// `search_time` to answer a probe. A long search means that the client's own link was down.
     pub fn get_probe_grace_period(self, search_time: Duration) -> Duration {
