@@ -37,6 +37,11 @@ impl Misses {
         }
     }
 
+    /// Ends the wait, because the cause of a miss is known.
+    pub fn exhaust_count(&mut self) {
+        self.count = MAX_MISS_COUNT;
+    }
+
     pub fn is_exhausted(&self) -> bool {
         self.count >= MAX_MISS_COUNT
     }

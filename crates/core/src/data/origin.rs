@@ -34,6 +34,7 @@ struct Sealed {
     /// Its transfers that no block has decided.
     transfers: Vec<Queued>,
     misses: Misses,
+    sent_ms: u64,
 }
 
 pub(crate) struct Origin {
@@ -126,6 +127,7 @@ impl Origin {
             outbox.count_event(Event::BatchResent);
             self.resent_at = Some(context.chain.delivered);
             sealed.misses = Misses::since_now(context);
+            sealed.sent_ms = context.now.monotonic_ms;
             offers.push(sealed.offer.clone());
         }
         let mut sent_bytes = self.clock.sealed_bytes.iter().sum();
@@ -270,6 +272,7 @@ impl Origin {
             offer: offer.clone(),
             transfers,
             misses: Misses::default(),
+            sent_ms: context.now.monotonic_ms,
         });
         Some(offer)
     }
@@ -307,6 +310,10 @@ impl Origin {
                 }
             }
         }
+        let validators = context.committee.iter_validators();
+        let reset_ms = validators
+            .map(|peer| context.peers.get_reset_ms(peer))
+            .max();
         let (block, mut backlog_bytes) = (&finalized.block, 0);
         for sealed in &mut self.sealed {
             let BatchOffer {
@@ -320,13 +327,15 @@ impl Origin {
             }
             if envelope.target <= finalized.link.slot && !sealed.transfers.is_empty() {
                 backlog_bytes += batch.get_byte_size();
-                // A full block that serves this origin shows that its batches arrive.
-                if block.get_byte_size() + batch.get_byte_size()
+                if Some(sealed.sent_ms) < reset_ms {
+                    sealed.misses.exhaust_count();
+                } else if block.get_byte_size() + batch.get_byte_size()
                     <= context.get_parameters().max_block_bytes
                     || included_bytes == 0
                 {
                     sealed.misses.count_block(context, block.get_header());
                 } else {
+                    // A full block that serves this origin shows that its batches arrive.
                     sealed.misses = Misses::since_now(context);
                 }
             }
