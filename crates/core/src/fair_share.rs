@@ -8,6 +8,8 @@ use delmora_types::ValidatorIndex;
 const DECAY_TIME_MS: u64 = 1_000;
 /// Usage decays in steps of at least this time.
 const DECAY_STEP_MS: u64 = 10;
+/// The number of items that an empty queue keeps allocated.
+const IDLE_CAPACITY: usize = 4;
 
 /// Returns whether a party that uses `own_usage` is below its max-min fair share of `limit`.
 /// `usages` has one item per party, its own included. A party that uses nothing always is.
@@ -124,6 +126,7 @@ impl<T> FairQueue<T> {
         let queue = &mut self.queues[peer.to_usize()];
         let (item, charge_bytes) = queue.pop_front().expect("a waiting peer has an item");
         if queue.is_empty() {
+            queue.shrink_to(IDLE_CAPACITY);
             self.waiting_peers.swap_remove(index);
         }
         self.share.charge_bytes(peer, charge_bytes);

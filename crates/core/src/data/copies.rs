@@ -24,7 +24,7 @@ pub(super) fn is_decisive(outcome: Outcome) -> bool {
 
 /// Returns whether `repeat_count` of the transfers of `batch` are too many to spend space on.
 pub(super) fn is_repetitive(batch: &Batch, repeat_count: usize) -> bool {
-    repeat_count * 4 > batch.get_transfer_count()
+    repeat_count * 8 > batch.get_transfer_count()
 }
 
 /// Names one batch of the index.
@@ -77,9 +77,12 @@ impl CopyIndex {
                 self.bodies.remove(&id);
             }
         }
-        if self.bodies.capacity() > 8 * self.bodies.len() {
-            self.bodies.shrink_to(2 * self.bodies.len());
-        }
+    }
+
+    /// Keeps room for about one more block.
+    pub fn release_spare_memory(&mut self) {
+        self.bodies.shrink_to(self.bodies.len() * 5 / 4);
+        self.repeats.shrink_to_fit();
     }
 
     /// Records the outcomes of a block's batch. `holder` is that batch, if it is indexed.

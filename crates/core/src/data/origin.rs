@@ -371,6 +371,7 @@ impl Origin {
             }
             is_offered
         });
+        self.sealed.shrink_to_fit();
         let next_start_ms = context
             .chain
             .get_schedule(slot.next())

@@ -335,7 +335,8 @@ impl Pool {
             entry.remove_fetch_charge(&mut self.fetched_bytes);
             entry.retired_until > Some(finalized)
         });
-        self.entries.shrink_to(2 * self.entries.len());
+        self.entries.shrink_to_fit();
+        self.copies.release_spare_memory();
         self.prune_unverified_targets();
     }
 

@@ -194,6 +194,7 @@ impl Relay {
             }
             self.enqueue_offer(context, pool, offer, 0);
         }
+        self.standby.shrink_to(4 * self.standby.len());
         while self.flush_ms <= now_ms
             && let Some(offer) = self.queue.pop_item(now_ms)
         {
