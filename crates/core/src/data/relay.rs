@@ -126,7 +126,7 @@ impl Relay {
         let is_timely = envelope.target + OFFER_LIFETIME_SLOTS > context.chain.delivered
             && envelope.target <= context.chain.get_window_end() + MAX_TARGET_LEAD_SLOTS;
         if is_timely
-            && !outbox.bans.is_banned(envelope.origin, now_ms)
+            && !outbox.bans.are_batches_refused(envelope.origin, now_ms)
             && has_room(context, &store.pool, envelope.origin)
         {
             let verify_by_ms = Verification::get_deadline_ms(context, envelope.target);

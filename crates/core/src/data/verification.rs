@@ -103,7 +103,7 @@ impl Verification {
             {
                 break;
             }
-            let is_banned = |origin| outbox.bans.is_banned(origin, now_ms);
+            let is_banned = |origin| outbox.bans.are_batches_refused(origin, now_ms);
             if let Some((source, batch)) = store.pool.take_unverified(&digest, is_banned) {
                 transfer_count += batch.get_transfer_count();
                 batches.entry(source).or_default().push(batch);
@@ -150,6 +150,7 @@ impl Verification {
                         Rejection::InvalidSignature,
                         context.now.monotonic_ms,
                     );
+                    outbox.bans.refuse_batches(offer.envelope.origin);
                 }
             }
             if let Some((batch, retain_through)) = pool.take_unlogged(

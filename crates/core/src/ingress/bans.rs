@@ -14,6 +14,8 @@ const BAN_MEMORY_MS: u64 = 3_600_000;
 struct Ban {
     end_ms: u64,
     duration_ms: u64,
+    /// Until this time its batches are refused, also from relays.
+    batches_end_ms: u64,
 }
 
 /// The latest ban of each validator.
@@ -21,8 +23,18 @@ struct Ban {
 pub(crate) struct Bans(BTreeMap<ValidatorIndex, Ban>);
 
 impl Bans {
-    pub fn is_banned(&self, peer: ValidatorIndex, now_ms: u64) -> bool {
-        self.0.get(&peer).is_some_and(|ban| now_ms < ban.end_ms)
+    pub fn are_batches_refused(&self, peer: ValidatorIndex, now_ms: u64) -> bool {
+        self.0
+            .get(&peer)
+            .is_some_and(|ban| now_ms < ban.batches_end_ms)
+    }
+
+    /// Extends the current ban to the batches of `origin`. A ban for another cause leaves them
+    /// alone, since other validators still propose them.
+    pub fn refuse_batches(&mut self, origin: ValidatorIndex) {
+        self.0
+            .entry(origin)
+            .and_modify(|ban| ban.batches_end_ms = ban.end_ms);
     }
 
     /// Bans `peer` for twice as long as last time and returns that duration, unless it is banned.
@@ -47,9 +59,14 @@ mod tests {
             assert_eq!(bans.start_ban(peer, now_ms), Some(expected_s * 1_000));
             now_ms += expected_s * 1_000;
             assert_eq!(bans.start_ban(peer, now_ms - 1), None);
-            assert!(bans.is_banned(peer, now_ms - 1) && !bans.is_banned(peer, now_ms));
+            assert!(!bans.are_batches_refused(peer, now_ms - 1));
+            bans.refuse_batches(peer);
+            assert!(
+                bans.are_batches_refused(peer, now_ms - 1)
+                    && !bans.are_batches_refused(peer, now_ms)
+            );
         }
-        assert!(!bans.is_banned(ValidatorIndex(0), 0));
+        assert!(!bans.are_batches_refused(ValidatorIndex(0), 0));
         assert_eq!(bans.start_ban(peer, now_ms + BAN_MEMORY_MS), Some(2_000));
     }
 }

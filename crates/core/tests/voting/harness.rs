@@ -219,7 +219,7 @@ impl Harness {
                         inputs.push_back(Input::JobDone(job.compute_result(&create_verifier())))
                     }
                     Action::Finalize { block, .. } => {
-                        inputs.push_back(Input::Executed(self.ledger.append_block(block).link))
+                        inputs.push_back(Input::Executed(self.ledger.append_block(block).into()))
                     }
                     _ => {}
                 }
