@@ -1,6 +1,7 @@
 //! The files of a small network whose validators a test starts by itself.
 
 use std::fs::{self, File};
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -26,7 +27,9 @@ impl LocalNetwork {
     /// `validator_count` is at most 4.
     pub fn create(validator_count: u16, parameters: Parameters, has_cold_store: bool) -> Self {
         let (root, first_port) = (create_test_directory(), find_free_ports());
-        let get_address = |offset| format!("127.0.0.1:{}", first_port + offset);
+        // Its own address keeps a concurrent test that drew the same ports from taking them.
+        let ip = Ipv4Addr::new(127, rand::random_range(64..128), rand::random(), 1);
+        let get_address = |offset| format!("{ip}:{}", first_port + offset);
         let locations: Vec<_> = (0..validator_count)
             .map(|index| ("region", get_address(index)))
             .collect();
@@ -103,5 +106,14 @@ impl Host {
         let metrics = fetch_response(&self.api_address, "/metrics").unwrap();
         let value = metrics.lines().find_map(|line| line.strip_prefix(series));
         value.unwrap().trim().parse::<f64>().unwrap() as u64
+    }
+}
+
+impl Drop for LocalNetwork {
+    fn drop(&mut self) {
+        for host in self.hosts.iter().filter(|_| std::thread::panicking()) {
+            let log = fs::read_to_string(host.directory.join("log"));
+            eprintln!("log of {}:\n{}", host.api_address, log.unwrap_or_default());
+        }
     }
 }

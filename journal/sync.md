@@ -1,0 +1,57 @@
+# Sync and state sync
+
+## Problems
+
+On 100 machines a returning region hardly caught up: range sync preferred holders in its own region, and there was one. It remembered no failure, so silent
+neighbours wedged it. After a one-way cut it fetched each block about seven times; by reading, that is because every peer answered a request for an archived
+item with the whole block. An empty disk replayed from slot 1, and a damaged slot took a second to repair.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| How to verify the index | Copy a peer's tables and compare digests; per-slot key lists under the chain hash | Key lists. Tables differ between validators, and a list is verified on arrival, whoever sent it |
+| Direction | Forwards, after fetching all chain steps; backwards from one trusted hash | Backwards. It needs no first pass, and an empty disk, an old backup, a damaged index and the scrub all become one case: a gap. Storage keeps the gaps, so a crash needs no further state |
+| Trust in that hash | A checkpoint; `f + 1` equal replies | Replies. Links are authenticated, and peers can answer for any old slot |
+| Entries that outlive one window | Fetch two windows; commit to each list's highest retention | The commitment, 8 bytes a slot. The second window then costs about 250 bytes a slot |
+| Version 1 entries | `f + 1` equal digests of ranges; whole blocks | Blocks: over five times the bytes of a fixed prefix, but no digest that peers must compute over all of it |
+| Serving blocks | Stored bytes; decoding them first | Decoding, so that the node and the simulator share one function. It costs about 2 ms a block (estimated) on a thread with low priority |
+| Choice of peer | Region first; at random; lowest expected latency | Latency times open requests. A busy or slow peer loses requests without a timeout |
+
+Runs of updates share their slot and retention on the wire: 36 bytes an id instead of 52 (calculated).
+
+## Simulator
+
+`simulate bench-sync`, at 15,000 transfers a second with CPU and 1 Gbit/s link costs, one run each. It does not model TCP slow start or disk reads.
+
+| Case | Result |
+|---|---|
+| 100 validators; 24 of us-east return after 300 s, five with empty disks | At the tip in 13.5 s (22x real time), 1.00 copies; p99 655 ms before and 659 ms meanwhile |
+| 16; ap-northeast returns after 120 s | 4.9 s (24x), 1.02 copies |
+| 16; one empty disk in ap-northeast, window of 1,200 s | 644 MB of ids at 110 MB/s |
+| The same, and its four nearest peers drop, delay or shorten half of their replies | 83 MB/s, 15 timeouts |
+| The same with a window of 330 s | 176 MB at 43 MB/s, 17 timeouts |
+| 16; one empty disk in us-east, window of 330 s; with four silent neighbours | 97 MB/s; 59 MB/s |
+
+Finding the bad peers costs about 2 s at either size, and they are tried again after ten minutes. For ten validators cut off for 2 s (`simulate bench laggards`,
+three seeds) the redesign changed nothing: 323 to 385 ms to the tip before, and 326 to 380 ms after.
+
+## Processes on one machine
+
+With the link proxy's delays, on 32 shared cores.
+
+| Case | Load average | Result |
+|---|---|---|
+| `empty-disk`: 4 validators, 146 MB of ids | About 25 | At the tip 4.1 s after the restart. The ids took 3.2 s, 46 MB/s; three peers' budgets allow 96 |
+| 7 validators, 146 MB of ids, no link limit, two runs | 17 to 22 | About 2.2 s, 66 MB/s with the ramp-up; 1.9 s of CPU; peak RSS 315 MB |
+| `laggards`, 12 validators | About 35 | At the tip in 395 ms |
+| `region-return`, 12 validators, 82 s behind, two runs | 17 to 24 | 0.99 copies. The empty disk: 21x. The intact ones: 11x and 14x |
+
+The intact validators synced as fast as the empty one, but started 1.6 and 3.0 s later, because recovery looked up each transfer of the WAL with a read of its own.
+With grouped lookups they start 0.3 and 0.5 s later. That run used a debug build at a load average of 44, and all three reached only 11x to 12x.
+
+## What failed
+
+- Readiness first required being within one window of the peers. With `window = 2` and long round trips, range sync follows the chain a constant six slots behind, and the
+  validator never became ready. The bound is now 64 slots.
+- In the simulator's small chains range sync usually won the race against state sync, and no random seed installed a state. A third of the seeds now set `max_replayed_slots = 0`.
