@@ -31,7 +31,13 @@ def test_each_status_and_the_receipt_verifies_offline(devnet):
         )
         results = client.submit_transfers([original, conflicting, expired, SignedTransfer(expired.body, bytes(64))])
         lookups = client.look_up_transfers(0, [transfer_id, devnet.sign_transfer().decode_body().id])
-    assert [result.status for result in results] == [Status.FINALIZED, Status.CONFLICT, Status.EXPIRED, Status.REJECTED]
+    assert [result.status for result in results] == [
+        Status.FINALIZED,
+        Status.CONFLICT,
+        Status.EXPIRED,
+        Status.INDETERMINATE,
+    ]
+    assert "not by the current key of debtor_member 0" in results[3].reason
     assert [(result.status, result.transfer) for result in lookups] == [
         (Status.FINALIZED, original),
         (Status.UNKNOWN, None),

@@ -20,7 +20,7 @@ def fetch_answer(devnet, transfer):
     def accept_proved(_item, _endpoint, answer):
         return answer if answer.receipt or answer.absence else None
 
-    pool = Pool(devnet.urls[:1], None, 60)
+    pool = Pool(devnet.genesis, devnet.urls[:1], None, 60)
     return resolve_items(pool, "/v1/transfers?timeout_ms=1000", [transfer.body + transfer.signature], accept_proved)[0]
 
 

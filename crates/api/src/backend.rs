@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use delmora_types::api::{Health, StatementPage, Status};
+use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
     Assertion, ChainState, Checkpoint, FinalizedBlock, HistoryAnswer, HistoryQuery, IndexEntry,
     MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, Transfer, TransferKey,
@@ -105,6 +106,12 @@ pub trait Backend: Send + Sync + 'static {
     /// Asks all validators to check and sign `assertion` (R9). The result has `f + 1` signatures.
     /// Its sender is dropped if they do not arrive within a few seconds.
     fn request_attestations(&self, assertion: Assertion) -> oneshot::Receiver<SignatureSet>;
+
+    /// Returns up to `max_count` proofs, from that of configuration `after + 1` on. A proof is listed
+    /// before the block of its `header` is published.
+    fn list_configuration_proofs(&self, _after: u64, _max_count: usize) -> Vec<ConfigurationProof> {
+        Vec::new()
+    }
 
     /// Returns the checkpoint with the highest slot (R7).
     fn get_latest_checkpoint(&self) -> Option<Checkpoint>;

@@ -24,7 +24,7 @@ pub fn record_batch(network: &Network, batch_id: &str, rows: &[Row]) -> Result<(
     let directory = network.state_directory.join("batches");
     let lowest_debtor = rows.iter().map(|row| row.get_key().debtor_member.0).min();
     let name = Hash::compute(&[
-        &network.genesis.get_network_id().0,
+        &network.get_configuration().get_network_id().0,
         &lowest_debtor.unwrap_or_default().to_be_bytes(),
         batch_id.as_bytes(),
     ]);

@@ -9,6 +9,7 @@ use delmora_types::{FinalizedBlock, Header, Outcome, Slot, TransferRef};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use crate::carried_proofs::LineEncoder;
 use crate::input::Column;
 use crate::network::Network;
 use crate::output::{OutputKind, escape_cell};
@@ -110,13 +111,15 @@ pub async fn export_blocks(
     if format == ExportFormat::Csv {
         write_csv_header(&mut writer)?;
     }
-    let mut buffer = Vec::new();
+    let (mut encoder, mut buffer) = (LineEncoder::default(), Vec::new());
     while let Some(block) =
         tokio::select! { biased; _ = &mut stop => None, block = reader.read_block() => block? }
     {
         buffer.clear();
         match format {
-            ExportFormat::JsonLines => append_json_line(&block, &mut buffer)?,
+            ExportFormat::JsonLines => {
+                encoder.append_line(&block, &network.verifier, &mut buffer)?
+            }
             ExportFormat::Csv if range.contains_timestamp(&block) => {
                 let applied = block.iter_outcomes().filter_map(|(transfer, outcome)| {
                     (outcome == Outcome::Applied).then_some(transfer)
@@ -135,23 +138,18 @@ pub async fn export_blocks(
         (format, coverage.slots, reader.build_evidence())
     {
         buffer.clear();
-        append_json_line(
+        encoder.append_line(
             &Trailer {
                 export_version: EXPORT_VERSION,
                 evidence,
             },
+            &network.verifier,
             &mut buffer,
         )?;
         writer.write_all(&buffer)?;
     }
     writer.flush()?;
     Ok(coverage)
-}
-
-fn append_json_line(value: &impl Serialize, buffer: &mut Vec<u8>) -> Result<()> {
-    serde_json::to_writer(&mut *buffer, value)?;
-    buffer.push(b'\n');
-    Ok(())
 }
 
 pub(crate) fn write_csv_header(mut writer: impl Write) -> Result<()> {

@@ -13,7 +13,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use delmora_client::LookupKey;
-use delmora_types::{Genesis, MemberId, Parameters, Transfer, TransferKey, TransferRef};
+use delmora_types::{Configuration, MemberId, Parameters, Transfer, TransferKey, TransferRef};
 
 pub use self::column::Column;
 pub use self::date::compute_expiry_ms;
@@ -103,20 +103,28 @@ pub struct TransferFile {
 
 impl TransferFile {
     /// Reads `path`: JSON Lines if it starts with `{`, otherwise CSV.
-    pub fn read(path: &Path, genesis: &Genesis, options: &InputOptions) -> Result<Self> {
+    pub fn read(
+        path: &Path,
+        configuration: &Configuration,
+        options: &InputOptions,
+    ) -> Result<Self> {
         let read_file = || {
             let byte_count = path.metadata()?.len();
             ensure!(
                 byte_count <= MAX_FILE_BYTES,
                 "{byte_count} bytes exceed the limit of {MAX_FILE_BYTES}; split the file"
             );
-            Self::parse(&std::fs::read(path)?, genesis, options)
+            Self::parse(&std::fs::read(path)?, configuration, options)
         };
         read_file().with_context(|| path.display().to_string())
     }
 
     /// Parses the contents of a file. See [`Self::read`].
-    pub fn parse(bytes: &[u8], genesis: &Genesis, options: &InputOptions) -> Result<Self> {
+    pub fn parse(
+        bytes: &[u8],
+        configuration: &Configuration,
+        options: &InputOptions,
+    ) -> Result<Self> {
         ensure!(
             !bytes.starts_with(b"PK\x03\x04"),
             "this is a workbook or ZIP archive; save the sheet as CSV UTF-8"
@@ -150,7 +158,7 @@ impl TransferFile {
             !text.trim_start().starts_with('['),
             "this is a JSON array; expected JSON Lines, with one object on each line"
         );
-        let file = RowCollector::collect_rows(genesis, options, |collector| {
+        let file = RowCollector::collect_rows(configuration, options, |collector| {
             if text.trim_start().starts_with('{') {
                 json_lines::read_rows(&text, collector);
                 return Ok(());
@@ -172,10 +180,10 @@ impl TransferFile {
     /// Validates one transfer that is given as column values, such as command line arguments.
     pub fn from_fields(
         fields: &[(Column, &str)],
-        genesis: &Genesis,
+        configuration: &Configuration,
         options: &InputOptions,
     ) -> Result<Self> {
-        RowCollector::collect_rows(genesis, options, |collector| {
+        RowCollector::collect_rows(configuration, options, |collector| {
             collector
                 .add_fields(1, fields.iter().copied())
                 .map_err(|error| anyhow!(error))

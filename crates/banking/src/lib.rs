@@ -2,6 +2,7 @@
 
 pub mod amount;
 pub mod batch_record;
+mod carried_proofs;
 mod comparison;
 pub mod export;
 pub mod input;

@@ -6,13 +6,23 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use delmora_client::{Client, ClientConfig, Devnet, Endpoint, ProofVerifier, TlsConfig};
-use delmora_types::{Genesis, MemberId, MemberKey, SecretKey};
+use delmora_types::{Configuration, Genesis, MemberId, MemberKey};
 use serde::Deserialize;
+
+/// The state directory of a devnet, and of a user without a home directory.
+pub const LOCAL_STATE_DIRECTORY: &str = "client-state";
+
+/// Returns the default of `state_directory`.
+pub fn get_default_state_directory() -> PathBuf {
+    dirs::state_dir().map_or(LOCAL_STATE_DIRECTORY.into(), |directory| {
+        directory.join("delmora")
+    })
+}
 
 /// A network as one user sees it.
 pub struct Network {
-    /// The trusted genesis.
-    pub genesis: Genesis,
+    /// The trusted genesis, and the configurations that are proved so far.
+    pub verifier: Arc<ProofVerifier>,
     /// The client's settings.
     pub client_config: ClientConfig,
     /// The available signing keys. The first belongs to the default member.
@@ -39,11 +49,12 @@ impl Network {
             endpoints,
             members,
         } = Devnet::load(directory)?;
+        let state_directory = directory.join(LOCAL_STATE_DIRECTORY);
         Ok(Self {
-            genesis,
+            verifier: ProofVerifier::open(genesis, &state_directory)?.into(),
             client_config: ClientConfig::new(endpoints),
             member_keys: members,
-            state_directory: directory.join("client-state"),
+            state_directory,
         })
     }
 
@@ -68,15 +79,6 @@ impl Network {
         let load_key =
             |relative| MemberKey::load(resolve_path("key_file", relative)?).context("key_file");
         let member_key = file.key_file.map(load_key).transpose()?;
-        if let Some(MemberKey { id, secret_key }) = &member_key {
-            let public_key = genesis
-                .find_member_index(*id)
-                .map(|index| genesis.get_members()[index].public_key);
-            ensure!(
-                public_key == Some(secret_key.get_public_key()),
-                "key_file is not the key of member {id} in genesis_file"
-            );
-        }
         let resolve_tls = |tls: TlsConfig| {
             anyhow::Ok(TlsConfig {
                 ca_file: resolve_path("tls.ca_file", tls.ca_file)?,
@@ -85,18 +87,19 @@ impl Network {
             })
         };
         let tls = file.tls.map(resolve_tls).transpose()?;
-        let state_directory = file
-            .state_directory
-            .or_else(|| Some(dirs::state_dir()?.join("delmora")))
-            .unwrap_or_else(|| "client-state".into());
+        let state_directory = resolve_path(
+            "state_directory",
+            file.state_directory
+                .unwrap_or_else(get_default_state_directory),
+        )?;
         Ok(Self {
-            genesis,
+            verifier: ProofVerifier::open(genesis, &state_directory)?.into(),
             client_config: ClientConfig {
                 tls,
                 ..ClientConfig::new(file.endpoints)
             },
             member_keys: member_key.into_iter().collect(),
-            state_directory: resolve_path("state_directory", state_directory)?,
+            state_directory,
         })
     }
 
@@ -113,12 +116,15 @@ impl Network {
         self.member_keys.first().map(|key| key.id)
     }
 
-    /// Returns the signing key of `member`, if it is available.
-    pub fn find_secret_key(&self, member: MemberId) -> Option<&SecretKey> {
-        self.member_keys
-            .iter()
-            .find(|key| key.id == member)
-            .map(|key| &key.secret_key)
+    /// Returns the signing key of `member`, or fails if it is not available.
+    pub fn find_member_key(&self, member: MemberId) -> Result<&MemberKey> {
+        let key = self.member_keys.iter().find(|key| key.id == member);
+        key.with_context(|| format!("no key_file for member {member} is configured"))
+    }
+
+    /// Returns the latest proved configuration.
+    pub fn get_configuration(&self) -> Configuration {
+        self.verifier.get_configuration()
     }
 
     /// Starts a client on the current tokio runtime.
@@ -127,9 +133,6 @@ impl Network {
     }
 
     pub(crate) fn start_client_with(&self, config: ClientConfig) -> Result<Client> {
-        Ok(Client::new(
-            config,
-            Arc::new(ProofVerifier::new(self.genesis.clone())),
-        )?)
+        Ok(Client::new(config, self.verifier.clone())?)
     }
 }

@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use delmora_client::ProofVerifier;
+use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
     CommitCertificate, Hash, Header, InclusionProof, OutcomeProof, Receipt, Sibling, Signature,
     SlotProof, Transfer,
@@ -16,11 +18,12 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use crate::carried_proofs::{LineEncoder, MAX_CARRIED_BYTES};
 use crate::input::Row;
 use crate::output::{BUFFER_BYTES, read_prefix, sync_parent_directory};
 
 /// A receipt with the signatures of 1,024 validators has under 400 kB.
-const MAX_LINE_BYTES: usize = 1 << 20;
+const MAX_LINE_BYTES: usize = (1 << 20) + MAX_CARRIED_BYTES;
 const LINE_PREFIX: &[u8] = b"{\"version\":";
 const VERSION: u32 = 2;
 
@@ -30,6 +33,9 @@ struct ReceiptLine<R> {
     version: u32,
     transfer: Transfer,
     receipt: R,
+    /// [`LineEncoder`] writes this field.
+    #[serde(default, skip_serializing)]
+    configuration_proofs: Vec<ConfigurationProof>,
 }
 
 /// A receipt of either version, with the fields that a slot's receipts share left as text.
@@ -160,11 +166,13 @@ pub(crate) struct ReceiptAppender {
     writer: BufWriter<File>,
     path: PathBuf,
     stored_body_hashes: HashSet<Hash>,
+    verifier: Arc<ProofVerifier>,
+    encoder: LineEncoder,
 }
 
 impl ReceiptAppender {
     /// Creates `path` with mode 0600, or opens it if it is a receipts file.
-    pub fn open(path: &Path) -> Result<Self> {
+    pub fn open(path: &Path, verifier: Arc<ProofVerifier>) -> Result<Self> {
         let mut file = File::options()
             .read(true)
             .append(true)
@@ -173,6 +181,8 @@ impl ReceiptAppender {
             .open(path)?;
         ensure!(file.metadata()?.is_file(), "it is not a regular file");
         file.lock()?;
+        // Concatenated files repeat proofs.
+        let mut proof_slots = HashSet::new();
         let (mut stored_body_hashes, mut is_terminated) = (HashSet::new(), true);
         for item in iter_receipt_lines(&file) {
             let (number, line) = item?;
@@ -188,6 +198,12 @@ impl ReceiptAppender {
                     if stored.version == VERSION {
                         stored_body_hashes.insert(stored.transfer.as_ref().compute_body_hash());
                     }
+                    proof_slots.extend(
+                        stored
+                            .configuration_proofs
+                            .iter()
+                            .map(|proof| proof.header.slot),
+                    );
                     is_terminated = line.ends_with(b"\n");
                 }
             }
@@ -199,6 +215,10 @@ impl ReceiptAppender {
             writer: BufWriter::with_capacity(BUFFER_BYTES, file),
             path: path.to_owned(),
             stored_body_hashes,
+            verifier,
+            encoder: LineEncoder {
+                proof_count: proof_slots.len() as u64,
+            },
         })
     }
 
@@ -209,12 +229,15 @@ impl ReceiptAppender {
         {
             return Ok(());
         }
-        let mut line = serde_json::to_vec(&ReceiptLine {
+        let value = ReceiptLine {
             version: VERSION,
             transfer,
             receipt,
-        })?;
-        line.push(b'\n');
+            configuration_proofs: Vec::new(),
+        };
+        let mut line = Vec::new();
+        self.encoder
+            .append_line(&value, &self.verifier, &mut line)?;
         self.writer
             .write_all(&line)
             .with_context(|| format!("cannot write {}", self.path.display()))

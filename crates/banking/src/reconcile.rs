@@ -152,7 +152,7 @@ pub async fn reconcile_range(
                 comparison.add_transfer(
                     block.block.get_header(),
                     transfer,
-                    network.genesis.get_parameters(),
+                    network.get_configuration().get_parameters(),
                 )?;
             }
         }

@@ -11,6 +11,7 @@ use indicatif::ProgressBar;
 use uuid::Uuid;
 
 use crate::amount::describe_amount;
+use crate::network::Network;
 use crate::output::{OutputFile, OutputKind, create_progress_bar, escape_cell};
 use crate::receipt_file::ReceiptAppender;
 
@@ -230,9 +231,9 @@ pub struct ResultWriter {
 
 impl ResultWriter {
     /// Opens the result files for `row_count` rows.
-    pub fn create(paths: &ResultPaths, row_count: usize) -> Result<Self> {
+    pub fn create(network: &Network, paths: &ResultPaths, row_count: usize) -> Result<Self> {
         let open_receipts = |path: &Path| {
-            let appender = ReceiptAppender::open(path)
+            let appender = ReceiptAppender::open(path, network.verifier.clone())
                 .with_context(|| format!("--receipts {}", path.display()))?;
             let results_path = paths
                 .results

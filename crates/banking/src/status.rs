@@ -36,7 +36,12 @@ pub async fn look_up_rows(
     let write_lookup = |index: usize, lookup| {
         let row = &rows[index];
         let result = convert_lookup(lookup, keys[index], |transfer, finality| {
-            compare_payment(row, transfer, finality, network.genesis.get_parameters())
+            compare_payment(
+                row,
+                transfer,
+                finality,
+                network.get_configuration().get_parameters(),
+            )
         });
         writer.write_result(row.line, &row.reference, keys[index].key, result)
     };

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use delmora_client::{Client, ClientConfig, Error, Finality, LookupKey, Resolution, sign_transfer};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{MemberId, Parameters, Receipt, SecretKey, Slot, Transfer};
@@ -51,7 +51,7 @@ pub fn compute_totals(rows: &[Row]) -> Totals {
     totals
 }
 
-/// Returns the key of every debtor in `rows`, or names the first row whose key is not available.
+/// Returns the key of every debtor in `rows`, or names the first row whose key is not available or not valid.
 pub fn collect_secret_keys(
     network: &Network,
     rows: &[Row],
@@ -60,16 +60,29 @@ pub fn collect_secret_keys(
     for row in rows {
         let member = row.unsigned.as_ref().get_debtor_member();
         if let std::collections::hash_map::Entry::Vacant(entry) = keys.entry(member) {
-            let key = network.find_secret_key(member).with_context(|| {
-                format!(
-                    "line {}: debtor_member: no key_file for member {member} is configured",
-                    row.line
-                )
-            })?;
+            let key = find_valid_key(network, member)
+                .with_context(|| format!("line {}: debtor_member", row.line))?;
             entry.insert(key.clone());
         }
     }
     Ok(keys)
+}
+
+/// A transfer that is signed with another key would be neither paid nor refused until its deadline.
+fn find_valid_key(network: &Network, member: MemberId) -> Result<&SecretKey> {
+    let (secret_key, configuration) = (
+        &network.find_member_key(member)?.secret_key,
+        network.get_configuration(),
+    );
+    let cause = match configuration.find_member(member) {
+        Some(info) if info.is_suspended => format!("member {member} is suspended"),
+        Some(info) if info.public_key == secret_key.get_public_key() => return Ok(secret_key),
+        _ => format!("key_file is not the key of member {member}"),
+    };
+    bail!(
+        "{cause} in configuration {}. Nothing was sent; `delmora transfer status` shows what earlier runs paid",
+        configuration.get_number()
+    )
 }
 
 /// Submits `rows` and waits for their outcomes. After a timeout, the remaining rows are not sent.
@@ -137,7 +150,8 @@ async fn select_payable_rows<'a>(
     rows: &'a [Row],
     writer: &mut ResultWriter,
 ) -> Result<Vec<&'a Row>> {
-    let (now_ms, parameters) = (get_unix_time_ms(), client.get_genesis().get_parameters());
+    let configuration = client.get_configuration();
+    let (now_ms, parameters) = (get_unix_time_ms(), configuration.get_parameters());
     let (early_rows, mut rows): (Vec<_>, _) =
         rows.iter().partition(|row| row.date_ms > Some(now_ms));
     for row in early_rows {
@@ -166,7 +180,8 @@ async fn skip_paid_rows<'a>(
     get_key: fn(&Row) -> LookupKey,
     writer: &mut ResultWriter,
 ) -> Result<Vec<&'a Row>> {
-    let parameters = client.get_genesis().get_parameters();
+    let configuration = client.get_configuration();
+    let parameters = configuration.get_parameters();
     let keys: Vec<_> = rows.iter().copied().map(get_key).collect();
     let mut resent_indices = Vec::new();
     let report_row = |index: usize, transfer: Transfer, finality: Finality| {
@@ -202,13 +217,13 @@ async fn submit_chunk(
     rows: &[&Row],
     start_slot: Slot,
 ) -> Result<Vec<RowResult>> {
-    let (genesis, keys) = (client.get_genesis().clone(), keys.clone());
+    let (configuration, keys) = (client.get_configuration(), keys.clone());
     let unsigned: Vec<_> = rows.iter().map(|row| row.unsigned.clone()).collect();
     let sign_row = move |unsigned: Transfer| {
         let unsigned = unsigned.as_ref();
         sign_transfer(
             unsigned.to_body(),
-            &genesis,
+            &configuration,
             &keys[&unsigned.get_debtor_member()],
         )
     };
@@ -221,7 +236,8 @@ async fn submit_chunk(
         .into_iter()
         .map(|signed| signed.map(start_submission))
         .collect();
-    let parameters = client.get_genesis().get_parameters();
+    let configuration = client.get_configuration();
+    let parameters = configuration.get_parameters();
     let mut results = Vec::with_capacity(rows.len());
     for (row, submission) in rows.iter().zip(submissions) {
         let mut result = match submission {
@@ -259,7 +275,9 @@ fn convert_resolution(
                 .get_deadline_ms(parameters.get_deduplication_window_ms());
             build_expired_result(deadline_ms.unwrap_or_default())
         }
-        Ok(Resolution::Rejected { reason }) => RowResult::new(RowStatus::Rejected, reason),
+        Err(error @ Error::Rejected { .. }) => {
+            RowResult::new(RowStatus::Indeterminate, error.to_string())
+        }
         Err(Error::Indeterminate { reason }) => RowResult::new(RowStatus::Indeterminate, reason),
         Err(error) => RowResult::new(RowStatus::Pending, error.to_string()),
     }

@@ -44,14 +44,12 @@ pub struct AuditOptions {
 
 /// Recomputes the outcomes from slot 1 (R7) and checks every transfer's signature (S2).
 struct Replay {
-    signatures: GenesisVerifier,
     ledger: MemoryLedger,
 }
 
 impl Replay {
     fn new(genesis: &Genesis) -> Self {
         Self {
-            signatures: GenesisVerifier::new(genesis),
             ledger: MemoryLedger::new(genesis),
         }
     }
@@ -63,7 +61,8 @@ impl Replay {
         );
         let transfers: Vec<_> = block.block.iter_transfers().collect();
         ensure!(
-            self.signatures.verify_batch(&[], &transfers),
+            GenesisVerifier::new(self.ledger.state.get_configuration())
+                .verify_batch(&[], &transfers),
             "a transfer has an invalid signature or an unknown member"
         );
         let certified = CertifiedBlock {
@@ -85,6 +84,7 @@ impl Replay {
 struct Audit<'a> {
     path: &'a Path,
     source: Source,
+    verifier: &'a ProofVerifier,
     chain: ChainVerifier,
     /// The verified block that has not been compared with the other sources yet.
     current: Option<FinalizedBlock>,
@@ -94,11 +94,11 @@ struct Audit<'a> {
 impl<'a> Audit<'a> {
     fn open(
         path: &'a Path,
-        verifier: &Arc<ProofVerifier>,
+        verifier: &'a Arc<ProofVerifier>,
         cold_store: Option<&ColdStoreConfig>,
     ) -> Result<Self> {
         let mut source = Source::open(path, verifier.get_genesis(), cold_store)?;
-        let item = source.read_item()?;
+        let item = source.read_item(verifier)?;
         let first_slot = match (&source, &item) {
             (Source::Export { .. }, Some(Item::Block(block))) => block.link.slot,
             _ => Slot(1),
@@ -111,6 +111,7 @@ impl<'a> Audit<'a> {
         let mut audit = Self {
             path,
             source,
+            verifier,
             chain: ChainVerifier::new(verifier.clone(), first_slot),
             current: None,
             report,
@@ -120,7 +121,7 @@ impl<'a> Audit<'a> {
     }
 
     fn advance(&mut self) -> Result<()> {
-        let item = self.source.read_item()?;
+        let item = self.source.read_item(self.verifier)?;
         self.accept_item(item)
     }
 
@@ -145,7 +146,7 @@ impl<'a> Audit<'a> {
                 );
                 self.chain.verify_evidence(&trailer.evidence)?;
                 ensure!(
-                    self.source.read_item()?.is_none(),
+                    self.source.read_item(self.verifier)?.is_none(),
                     "data follows the trailer"
                 );
                 self.report.proved_slot = last_slot;
@@ -159,10 +160,10 @@ impl<'a> Audit<'a> {
     }
 }
 
-/// Verifies data directories and JSON Lines exports against `genesis`, and requires that they agree in
+/// Verifies data directories and JSON Lines exports, and requires that they agree in
 /// every slot that they share.
 pub fn audit_chains(
-    genesis: &Genesis,
+    verifier: &Arc<ProofVerifier>,
     paths: &[PathBuf],
     options: &AuditOptions,
 ) -> Result<Vec<AuditReport>> {
@@ -171,13 +172,11 @@ pub fn audit_chains(
         local_budget_bytes: u64::MAX,
         options: Default::default(),
     });
-    let verifier = Arc::new(ProofVerifier::new(genesis.clone()));
     let audits = paths.iter().map(|path| {
-        Audit::open(path, &verifier, cold_store.as_ref())
-            .with_context(|| path.display().to_string())
+        Audit::open(path, verifier, cold_store.as_ref()).with_context(|| path.display().to_string())
     });
     let mut audits = audits.collect::<Result<Vec<_>>>()?;
-    let mut replay = options.replay.then(|| Replay::new(genesis));
+    let mut replay = options.replay.then(|| Replay::new(verifier.get_genesis()));
     let progress = create_progress_bar(
         audits
             .iter()

@@ -67,6 +67,33 @@ impl ValidatorEntry {
     }
 }
 
+pub(crate) fn check_location(region: &str, address: &str) -> Result<()> {
+    check_printable("region", region)?;
+    check_address(address)
+}
+
+/// The text is printed to other operators' terminals.
+fn check_printable(field: &'static str, text: &str) -> Result<()> {
+    if !text.bytes().all(|byte| byte.is_ascii_graphic()) {
+        let reason = format!("expected printable ASCII without spaces, found {text:?}");
+        return Err(Error::reject_field(field, reason));
+    }
+    Ok(())
+}
+
+/// Requires that `address` is a printable `host:port`.
+pub fn check_address(address: &str) -> Result<()> {
+    check_printable("address", address)?;
+    let is_host_and_port = address.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty() && !host.contains('/') && port.parse::<std::num::NonZeroU16>().is_ok()
+    });
+    if !is_host_and_port {
+        let reason = format!("expected host:port, found {address:?}");
+        return Err(Error::reject_field("address", reason));
+    }
+    Ok(())
+}
+
 impl Signed<ValidatorEntry> {
     pub(crate) fn validate_entry(&self) -> Result<()> {
         let ValidatorEntry {
@@ -77,20 +104,7 @@ impl Signed<ValidatorEntry> {
         } = &self.content;
         self.verify(public_key)?;
         validate_participants(&[self.content.get_identity()], &[])?;
-        // Both strings are printed to other operators' terminals.
-        for (field, text) in [("region", region), ("address", address)] {
-            if !text.bytes().all(|byte| byte.is_ascii_graphic()) {
-                let reason = format!("expected printable ASCII without spaces, found {text:?}");
-                return Err(Error::reject_field(field, reason));
-            }
-        }
-        let is_host_and_port = address.rsplit_once(':').is_some_and(|(host, port)| {
-            !host.is_empty() && !host.contains('/') && port.parse::<std::num::NonZeroU16>().is_ok()
-        });
-        if !is_host_and_port {
-            let reason = format!("expected host:port, found {address:?}");
-            return Err(Error::reject_field("address", reason));
-        }
+        check_location(region, address)?;
         encryption_key.decode_point().map(drop)
     }
 }

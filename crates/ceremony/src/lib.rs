@@ -3,7 +3,10 @@
 //!
 //! The coin key is the sum of one Feldman sharing per validator. Every validator must accept every
 //! dealing, so the ceremony stops at the first invalid one and names its dealer.
+//!
+//! Later changes of the configuration are agreed in the same way, with a [`Proposal`].
 
+mod change;
 mod dealing;
 mod encryption;
 mod entry;
@@ -15,7 +18,8 @@ mod steps;
 #[cfg(test)]
 mod tests;
 
-pub use entry::CeremonyKey;
+pub use change::{Proposal, describe_change, describe_location};
+pub use entry::{CeremonyKey, check_address};
 pub use error::{Error, Result};
 pub use exchange::Exchange;
 pub use roster::Roster;

@@ -70,7 +70,7 @@ impl ChainVerifier {
                 format_args!("expected {expected}, found {}", block.parent_chain_hash),
             ));
         }
-        block.verify(self.verifier.get_genesis(), &self.verifier.signatures)?;
+        self.verifier.verify_block(block)?;
         let anchored_slot = header
             .slot
             .saturating_sub(self.verifier.get_genesis().get_parameters().window);
@@ -84,8 +84,7 @@ impl ChainVerifier {
 
     /// Accepts a proof of an accepted slot. A proof of an already proved slot changes nothing.
     pub fn accept_proof(&mut self, proof: &ChainProof) -> Result<()> {
-        let (slot, chain_hash) =
-            proof.verify(self.verifier.get_genesis(), &self.verifier.signatures)?;
+        let (slot, chain_hash) = self.verifier.get_history().verify_chain_proof(proof)?;
         self.prove_slot(slot, chain_hash, || proof.clone())
     }
 
@@ -99,9 +98,10 @@ impl ChainVerifier {
             .steps
             .iter()
             .fold(last_hash, |parent, step| step.compute_chain_hash(&parent));
-        let (proved_slot, proved_hash) = evidence
-            .proof
-            .verify(self.verifier.get_genesis(), &self.verifier.signatures)?;
+        let (proved_slot, proved_hash) = self
+            .verifier
+            .get_history()
+            .verify_chain_proof(&evidence.proof)?;
         if (slot, chain_hash) != (proved_slot, proved_hash) {
             let reason = format!(
                 "it proves chain hash {proved_hash} at slot {proved_slot}, but the blocks yield {chain_hash} at slot {slot}"

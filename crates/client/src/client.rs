@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use delmora_types::api::{MAX_KEYS_PER_LOOKUP, StatementRange, Status};
-use delmora_types::{CertifiedBlock, Genesis, MemberId, Slot, Transfer, ValidatorIndex};
+use delmora_types::{
+    CertifiedBlock, Configuration, Genesis, MemberId, Slot, Transfer, ValidatorIndex,
+};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -37,7 +39,7 @@ pub struct Statistics {
 /// Its background tasks end when the last clone is dropped and every transfer is resolved.
 #[derive(Clone)]
 pub struct Client {
-    pool: Arc<Pool>,
+    pub(crate) pool: Arc<Pool>,
     shared: Arc<SharedState>,
     /// Bounded in bytes by `pending_bytes`.
     submissions: mpsc::UnboundedSender<Entry>,
@@ -70,6 +72,16 @@ impl Client {
     /// Returns the genesis that every answer is verified against.
     pub fn get_genesis(&self) -> &Genesis {
         self.pool.verifier.get_genesis()
+    }
+
+    /// Returns the latest configuration that is proved so far. Responses advance it.
+    pub fn get_configuration(&self) -> Configuration {
+        self.pool.verifier.get_configuration()
+    }
+
+    /// Asks several validators for later configurations, and returns the latest that any proves.
+    pub async fn fetch_configuration(&self) -> Result<Configuration, Error> {
+        self.pool.fetch_configuration().await
     }
 
     /// Waits, for at most `read_timeout`, until the active validator is ready, and returns it.
@@ -105,7 +117,7 @@ impl Client {
         transfer: Transfer,
         callback: impl FnOnce(Result<Resolution, Error>) + Send + 'static,
     ) {
-        if let Err(error) = check_transfer(&transfer, self.get_genesis()) {
+        if let Err(error) = check_transfer(&transfer, &self.get_configuration()) {
             return callback(Err(error));
         }
         let byte_size = transfer.as_bytes().len();

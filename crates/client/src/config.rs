@@ -13,7 +13,7 @@ use crate::failover::FailoverStrategy;
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Endpoint {
-    /// The validator's index in genesis, which determines its region.
+    /// The validator's index, which determines its region.
     pub validator: ValidatorIndex,
     /// The base URL, such as `https://validator-7.example:8000`.
     pub url: String,

@@ -13,6 +13,7 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream};
@@ -130,6 +131,17 @@ impl Connection {
             .await?;
         serde_json::from_slice(&read_body(response.into_body()).await?)
             .map_err(RequestError::from_invalid)
+    }
+
+    pub async fn post_json(
+        &self,
+        path: &str,
+        value: &(impl Serialize + Sync),
+    ) -> Result<(), RequestError> {
+        let body = serde_json::to_vec(value).map_err(RequestError::from_transport)?;
+        self.send_request(Method::POST, path, JSON_CONTENT_TYPE, body.into())
+            .await
+            .map(drop)
     }
 
     pub async fn get_binary(&self, path: &str) -> Result<Bytes, RequestError> {

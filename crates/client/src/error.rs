@@ -28,6 +28,18 @@ pub enum Error {
         /// The first validator's explanation, unverified.
         reason: String,
     },
+    /// The latest configuration does not admit the transfer. That is not definite, because another
+    /// configuration may. After its deadline, a lookup proves whether it took effect.
+    #[error(
+        "refused for now: {reason}; until a lookup proves its expiry, retry only under the same id"
+    )]
+    Rejected {
+        /// The client's own failed check.
+        reason: String,
+    },
+    /// A change, suspension or new address was not accepted, or is not in force.
+    #[error("{0}")]
+    RecordRefused(String),
     /// The transfer was neither signed nor sent.
     #[error("not sent: {0}")]
     InvalidTransfer(String),

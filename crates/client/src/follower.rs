@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use delmora_types::api::BlockStreamItem;
-use delmora_types::{ChainStep, FinalizedBlock, Slot};
+use delmora_types::{ChainStep, FinalizedBlock, Parameters, Slot};
 use tokio::time::Instant;
 
 use crate::connection::apply_timeout;
@@ -59,6 +59,7 @@ impl BlockFollower {
         let mut failure_count = 0;
         while self.chain.get_proved_slot() < self.next_slot {
             let endpoint = self.get_endpoint();
+            let known_number = self.pool.verifier.get_configuration().get_number();
             let Err(error) = self.receive_item(endpoint).await else {
                 continue;
             };
@@ -67,6 +68,13 @@ impl BlockFollower {
             self.stream = None;
             self.blocks.clear();
             self.chain.discard_unproved();
+            if self
+                .pool
+                .explain_failure(endpoint, &error, known_number)
+                .await
+            {
+                continue;
+            }
             self.pool
                 .fail_over_reads(endpoint, &error, failure_count)
                 .await;
@@ -96,6 +104,7 @@ impl BlockFollower {
     }
 
     async fn receive_item(&mut self, endpoint: EndpointIndex) -> Result<(), RequestError> {
+        self.pool.update_if_outdated(endpoint).await?;
         let max_credit = REQUEST_TIMEOUT * (1 << self.slow_stream_count.min(5));
         let stream = match &mut self.stream {
             Some((_, stream)) => stream,
@@ -118,7 +127,7 @@ impl BlockFollower {
         };
         let parameters = self.pool.verifier.get_genesis().get_parameters();
         match stream
-            .read_item(2 * parameters.max_block_bytes + (1 << 20))
+            .read_item(2 * Parameters::MAX_BLOCK_BYTES + (1 << 20))
             .await?
         {
             BlockStreamItem::Block(block) => {

@@ -1,6 +1,6 @@
 //! The client SDK of the Delmora Settlement Network.
 //!
-//! Every permanent answer is verified against genesis, so a lying or silent validator can delay a
+//! Every permanent answer is verified from the genesis, so a lying or silent validator can delay a
 //! client but cannot mislead it.
 //!
 //! ```no_run
@@ -32,16 +32,19 @@ mod bulk_lookup;
 mod chain;
 mod client;
 mod config;
+mod configuration;
 mod connection;
 mod devnet;
 mod error;
 pub mod failover;
 mod follower;
 mod frame_stream;
+mod governance;
 mod lookup;
 #[cfg(feature = "mock")]
 pub mod mock;
 mod pool;
+mod proof_store;
 mod proof_verifier;
 mod resolution;
 mod signing;
@@ -57,6 +60,7 @@ pub use config::{ClientConfig, Endpoint, TlsConfig};
 pub use devnet::{Devnet, fetch_genesis};
 pub use error::Error;
 pub use follower::BlockFollower;
+pub use governance::Activation;
 pub use lookup::{Lookup, LookupKey};
 pub use proof_verifier::ProofVerifier;
 pub use resolution::{Finality, Resolution};

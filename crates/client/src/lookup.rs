@@ -99,7 +99,7 @@ pub(crate) async fn look_up_keys(pool: &Pool, keys: &[LookupKey]) -> Result<Vec<
         .filter(|&index| !lookups[index].is_proved())
         .collect();
     let open_keys: Vec<_> = open_indices.iter().map(|&index| keys[index]).collect();
-    let mut missing_count = pool.verifier.get_genesis().get_max_faults();
+    let mut missing_count = pool.verifier.get_configuration().get_max_faults();
     let ask_endpoint = async |endpoint| {
         (
             endpoint,
@@ -154,21 +154,35 @@ async fn request_lookups(
     endpoint: EndpointIndex,
     keys: &[LookupKey],
 ) -> Result<Vec<Lookup>, RequestError> {
-    let results = keys
-        .iter()
-        .zip(request_results(pool, endpoint, keys, true).await?);
-    results
+    let mut results = request_results(pool, endpoint, keys, true).await?;
+    let verify_signatures = || {
+        for (key, result) in keys.iter().zip(&mut results) {
+            if let Some(receipt) = &mut result.receipt {
+                pool.verifier.accept_slot_proof(receipt)?;
+            }
+            // Without the expiry, the certificate may be about another body than the caller's.
+            result.absence.take_if(|_| key.expires_at_ms.is_none());
+            if let Some(absence) = &result.absence {
+                pool.verifier.verify_absence(&(*key).into(), absence)?;
+            }
+        }
+        Ok(())
+    };
+    pool.verify_response(endpoint, verify_signatures).await?;
+    keys.iter()
+        .zip(results)
         .map(|(key, result)| verify_lookup(pool, endpoint, *key, result))
         .collect()
 }
 
+/// The signatures in `result` are already verified.
 fn verify_lookup(
     pool: &Pool,
     endpoint: EndpointIndex,
     key: LookupKey,
     result: TransferResult,
 ) -> Result<Lookup, RequestError> {
-    if let (Some(transfer), Some(mut receipt)) = (result.transfer, result.receipt) {
+    if let (Some(transfer), Some(receipt)) = (result.transfer, result.receipt) {
         if transfer.as_ref().get_key() != key.key
             || transfer.as_ref().get_signature() != receipt.proof.signature
         {
@@ -176,20 +190,13 @@ fn verify_lookup(
                 "the transfer's key or signature is not the expected one",
             ));
         }
-        pool.verifier
-            .accept_slot_proof(&mut receipt)
-            .map_err(RequestError::from_invalid)?;
         receipt
             .verify_inclusion(transfer.as_ref())
             .map_err(RequestError::from_invalid)?;
         let finality = Box::new(Finality::new(pool.connections[endpoint].validator, receipt));
         return Ok(Lookup::Finalized { transfer, finality });
     }
-    // Without the expiry, the certificate may be about another body than the caller's.
-    if let Some(absence) = result.absence.filter(|_| key.expires_at_ms.is_some()) {
-        pool.verifier
-            .verify_absence(&key.into(), &absence)
-            .map_err(RequestError::from_invalid)?;
+    if result.absence.is_some() {
         return Ok(Lookup::Expired);
     }
     match result.status {

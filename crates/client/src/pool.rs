@@ -5,21 +5,30 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
 use crate::connection::{Connection, apply_timeout};
 use crate::error::RequestError;
-use crate::failover::timing::{get_read_avoidance_period, get_read_retry_delay, get_read_timeout};
+use crate::failover::timing::{
+    REQUEST_TIMEOUT, get_read_avoidance_period, get_read_retry_delay, get_read_timeout,
+};
 use crate::failover::{EndpointIndex, Failure, HOME};
 use crate::tls::TlsClient;
 use crate::{ClientConfig, Error, ProofVerifier};
+
+/// How many validators [`Pool::read_from_several`] asks, and how many answers end its wait.
+const ASKED_COUNT: usize = 5;
+const ANSWER_COUNT: usize = 3;
 
 pub(crate) struct Pool {
     pub connections: Vec<Connection>,
     pub verifier: Arc<ProofVerifier>,
     pub read_timeout: Duration,
+    regions: Vec<String>,
     /// Per endpoint, the end of the period in which other endpoints are preferred.
     avoided_until: Mutex<Vec<Instant>>,
     read_endpoint: AtomicUsize,
@@ -34,14 +43,9 @@ impl Pool {
                 "endpoints is empty; at least one validator is required".into(),
             ));
         }
-        let validator_count = verifier.get_genesis().get_validator_count();
+
         let mut validators = HashSet::new();
         for validator in config.endpoints.iter().map(|endpoint| endpoint.validator) {
-            if validator.to_usize() >= validator_count {
-                return Err(Error::Config(format!(
-                    "validator {validator} is not in genesis, which has {validator_count} validators"
-                )));
-            }
             if !validators.insert(validator) {
                 return Err(Error::Config(format!(
                     "validator {validator} is listed twice in endpoints"
@@ -53,7 +57,20 @@ impl Pool {
             .endpoints
             .iter()
             .map(|endpoint| Connection::new(endpoint, config.source_ip, tls.as_ref()));
+        // A validator that is not known yet, or retired, is taken to share its region with no other.
+        let configuration = verifier.get_configuration();
+        let find_region = |validator| {
+            configuration.find_validator(validator).map_or_else(
+                || format!("validator {validator}"),
+                |info| info.region.clone(),
+            )
+        };
         Ok(Self {
+            regions: config
+                .endpoints
+                .iter()
+                .map(|endpoint| find_region(endpoint.validator))
+                .collect(),
             connections: connections.collect::<Result<_, _>>()?,
             verifier,
             read_timeout: config.read_timeout,
@@ -64,9 +81,7 @@ impl Pool {
     }
 
     pub fn get_region(&self, endpoint: EndpointIndex) -> &str {
-        &self.verifier.get_genesis().get_validators()
-            [self.connections[endpoint].validator.to_usize()]
-        .region
+        &self.regions[endpoint]
     }
 
     /// Returns every endpoint but `excluded`, in random order with the regions interleaved and avoided endpoints last.
@@ -188,6 +203,51 @@ impl Pool {
         if error.classify_failure() != Failure::Unauthorized {
             sleep(get_read_retry_delay(failure_count)).await;
         }
+    }
+
+    /// Runs `read` on several validators at once, and returns the first answers: at least one.
+    pub async fn read_from_several<T, F>(
+        &self,
+        read: impl Fn(EndpointIndex) -> F,
+    ) -> Result<Vec<T>, Error>
+    where
+        F: Future<Output = Result<T, RequestError>>,
+    {
+        let read = &read;
+        let read_round = |first: EndpointIndex| async move {
+            let mut requests = FuturesUnordered::new();
+            for endpoint in std::iter::once(first)
+                .chain(self.list_alternatives(first))
+                .take(ASKED_COUNT)
+            {
+                requests.push(async move {
+                    (
+                        endpoint,
+                        apply_timeout(REQUEST_TIMEOUT, read(endpoint)).await,
+                    )
+                });
+            }
+            let (mut answers, mut first_error) =
+                (Vec::new(), RequestError::Timeout(REQUEST_TIMEOUT));
+            while answers.len() < ANSWER_COUNT
+                && let Some((endpoint, result)) = requests.next().await
+            {
+                match result {
+                    Ok(answer) => answers.push(answer),
+                    Err(error) if endpoint == first => first_error = error,
+                    Err(_) => {}
+                }
+            }
+            if answers.is_empty() {
+                Err(first_error)
+            } else {
+                Ok(answers)
+            }
+        };
+        Ok(self
+            .read_with_failover(2 * REQUEST_TIMEOUT, read_round)
+            .await?
+            .1)
     }
 
     /// Runs `read` on one validator after another until it succeeds or `read_timeout` passes.

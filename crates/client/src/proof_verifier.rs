@@ -1,20 +1,30 @@
-//! Offline verification of receipts against genesis.
+//! Offline verification against the genesis and the configurations that follow from it (G6).
 
+use std::path::Path;
 use std::sync::Arc;
 
 use delmora_types::api::{EvidenceVerifier, TransferResult, Verdict};
+use delmora_types::governance::{ConfigurationHistory, ConfigurationProof};
 use delmora_types::{
-    AbsenceCertificate, AbsenceClaim, Genesis, GenesisVerifier, Hash, Parameters, Receipt, Result,
-    SlotProof, Transfer, Verifier,
+    AbsenceCertificate, AbsenceClaim, Configuration, FinalizedBlock, Genesis, Hash, Parameters,
+    Receipt, Result, Slot, SlotCommitment, SlotProof, Transfer, Verifier,
 };
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+
+use crate::proof_store::ProofStore;
 
 const CACHED_SLOT_COUNT: u64 = 1024;
 
-/// Verifies proofs against one genesis. Clients that share it check each slot's signatures once.
+/// Verifies proofs of one network. Clients that share it check each slot's signatures once, and
+/// add the configurations that they learn.
 pub struct ProofVerifier {
     genesis: Genesis,
-    pub(crate) signatures: GenesisVerifier,
+    history: RwLock<Arc<ConfigurationHistory>>,
+    /// The proofs of `history`. It stays locked while one is added.
+    proofs: Mutex<Vec<ConfigurationProof>>,
+    store: Option<ProofStore>,
+    /// The lowest and highest verified slot that commit to a configuration after the latest known.
+    outdated_slots: Mutex<Option<(Slot, Slot)>>,
     /// Verified proofs by slot modulo the length. An entry stays locked during its verification,
     /// so concurrent responses for one slot wait for one check.
     slot_proofs: Vec<Mutex<Option<Arc<SlotProof>>>>,
@@ -23,14 +33,107 @@ pub struct ProofVerifier {
 }
 
 impl ProofVerifier {
-    /// Returns a verifier that trusts `genesis` and nothing else.
+    /// Returns a verifier that trusts `genesis` and nothing else, and stores nothing. See [`Self::open`].
     pub fn new(genesis: Genesis) -> Self {
         Self {
-            signatures: GenesisVerifier::new(&genesis),
+            history: RwLock::new(Arc::new(ConfigurationHistory::new(&genesis))),
+            proofs: Mutex::default(),
+            store: None,
+            outdated_slots: Mutex::default(),
             genesis,
             slot_proofs: (0..CACHED_SLOT_COUNT).map(|_| Mutex::default()).collect(),
             absence_digest: Mutex::default(),
         }
+    }
+
+    /// Like [`Self::new`], but continues from the configurations in `state_directory`, where clients
+    /// store later ones. After a restart, retired validators then cannot pose as the current ones.
+    pub fn open(genesis: Genesis, state_directory: &Path) -> Result<Self> {
+        let store = ProofStore::new(state_directory, genesis.get_network_id());
+        let verifier = Self::new(genesis);
+        verifier
+            .add_proofs(&store.load_proofs()?)
+            .map_err(|error| store.build_error(error))?;
+        Ok(Self {
+            store: Some(store),
+            ..verifier
+        })
+    }
+
+    /// Verifies and adds consecutive `proofs`. Those that are not later than the known ones are skipped.
+    pub fn add_proofs(&self, proofs: &[ConfigurationProof]) -> Result<()> {
+        let mut known = self.proofs.lock();
+        for proof in proofs {
+            if known
+                .last()
+                .is_none_or(|last| last.header.slot < proof.header.slot)
+            {
+                Arc::make_mut(&mut self.history.write()).append_proof(proof)?;
+                known.push(proof.clone());
+                *self.outdated_slots.lock() = None;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the proofs of the configurations after number `after`. Keep them with saved receipts.
+    pub fn list_proofs(&self, after: u64) -> Vec<ConfigurationProof> {
+        self.proofs
+            .lock()
+            .get(after as usize..)
+            .unwrap_or_default()
+            .to_vec()
+    }
+
+    pub(crate) fn store_proofs(&self) -> Result<()> {
+        self.store
+            .iter()
+            .try_for_each(|store| store.store_proofs(&self.list_proofs(0)))
+    }
+
+    /// Returns the validator sets that are proved so far.
+    pub fn get_history(&self) -> Arc<ConfigurationHistory> {
+        self.history.read().clone()
+    }
+
+    /// Returns the latest proved configuration.
+    pub fn get_configuration(&self) -> Configuration {
+        self.history.read().get_latest().clone()
+    }
+
+    /// Returns whether verified slots show that a later configuration has its proof by now.
+    pub(crate) fn is_outdated(&self) -> bool {
+        let window = self.genesis.get_parameters().window;
+        self.outdated_slots
+            .lock()
+            .is_some_and(|(first, last)| first + window <= last)
+    }
+
+    fn record_commitment(&self, slot: Slot, commitment: Option<&SlotCommitment>) {
+        let history = self.history.read();
+        let latest = history.get_latest();
+        if slot >= latest.get_first_slot()
+            && commitment.is_some_and(|commitment| {
+                commitment.summary.configuration_hash != latest.get_hash()
+            })
+        {
+            let mut slots = self.outdated_slots.lock();
+            let (first, last) = slots.unwrap_or((slot, slot));
+            *slots = Some((first.min(slot), last.max(slot)));
+        }
+    }
+
+    /// See [`FinalizedBlock::verify`].
+    pub fn verify_block(&self, block: &FinalizedBlock) -> Result<()> {
+        self.get_history().verify_block(block)?;
+        self.record_commitment(block.link.slot, block.get_commitment().as_ref());
+        Ok(())
+    }
+
+    fn verify_signatures(&self, proof: &SlotProof) -> Result<()> {
+        self.get_history().verify_slot_proof(proof)?;
+        self.record_commitment(proof.header.slot, proof.get_commitment());
+        Ok(())
     }
 
     /// Returns the trusted genesis.
@@ -56,7 +159,7 @@ impl ProofVerifier {
                 receipt.slot_proof = proof.clone();
             }
             _ => {
-                receipt.slot_proof.verify(&self.genesis, &self.signatures)?;
+                self.verify_signatures(receipt)?;
                 *cached = Some(receipt.slot_proof.clone());
             }
         }
@@ -79,31 +182,33 @@ impl ProofVerifier {
         self.slot_proofs[(proof.header.slot.0 % CACHED_SLOT_COUNT) as usize].lock()
     }
 
-    /// Returns why no valid block can hold `transfer` (S2), or `None` if one can.
+    /// Returns why the latest proved configuration does not admit `transfer` (S2), or `None` if it does.
     pub(crate) fn find_rejection_reason(&self, transfer: &Transfer) -> Option<String> {
-        let transfer = transfer.as_ref();
-        for (field, member) in [
-            ("debtor_member", transfer.get_debtor_member()),
-            ("creditor_member", transfer.get_creditor_member()),
-        ] {
-            if self.genesis.find_member_index(member).is_none() {
-                return Some(format!("{field} {member} is not in genesis"));
-            }
-        }
-        let is_signed = self.signatures.verify_batch(&[], &[transfer]);
-        (!is_signed).then(|| {
-            format!(
-                "signature is not valid for debtor_member {} on network {}",
-                transfer.get_debtor_member(),
-                self.genesis.get_network_id()
-            )
-        })
+        let (transfer, history) = (transfer.as_ref(), self.get_history());
+        let verifier = history.get_verifier(Slot(u64::MAX));
+        let configuration = verifier.get_configuration();
+        let (debtor, creditor) = (transfer.get_debtor_member(), transfer.get_creditor_member());
+        let cause = match (
+            configuration.find_member(debtor),
+            configuration.find_member(creditor),
+        ) {
+            (None, _) => format!("debtor_member {debtor} does not exist"),
+            (_, None) => format!("creditor_member {creditor} does not exist"),
+            (Some(info), _) if info.is_suspended => format!("debtor_member {debtor} is suspended"),
+            _ if verifier.verify_batch(&[], &[transfer]) => return None,
+            _ => format!("the signature is not by the key of debtor_member {debtor}"),
+        };
+        Some(format!(
+            "{cause} in configuration {} of network {}",
+            configuration.get_number(),
+            configuration.get_network_id()
+        ))
     }
 }
 
 impl EvidenceVerifier for ProofVerifier {
-    fn get_parameters(&self) -> &Parameters {
-        self.genesis.get_parameters()
+    fn get_parameters(&self) -> Parameters {
+        self.history.read().get_parameters()
     }
 
     fn verify_slot_proof(&self, proof: &SlotProof) -> Result<()> {
@@ -112,7 +217,7 @@ impl EvidenceVerifier for ProofVerifier {
             .as_deref()
             .is_some_and(|cached| std::ptr::eq(cached, proof) || cached == proof)
         {
-            proof.verify(&self.genesis, &self.signatures)?;
+            self.verify_signatures(proof)?;
             *cached = Some(Arc::new(proof.clone()));
         }
         Ok(())
@@ -121,7 +226,7 @@ impl EvidenceVerifier for ProofVerifier {
     fn verify_absence(&self, claim: &AbsenceClaim, certificate: &AbsenceCertificate) -> Result<()> {
         let digest = Some(certificate.compute_digest(claim));
         if *self.absence_digest.lock() != digest {
-            certificate.verify(claim, &self.genesis, &self.signatures)?;
+            self.get_history().verify_absence(claim, certificate)?;
             *self.absence_digest.lock() = digest;
         }
         Ok(())

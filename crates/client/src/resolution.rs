@@ -42,9 +42,4 @@ pub enum Resolution {
     Conflict,
     /// The signatures of f+1 validators prove that its deadline passed before it took effect.
     Expired,
-    /// The client's own check shows that these signed bytes can never take effect.
-    Rejected {
-        /// The failed check.
-        reason: String,
-    },
 }

@@ -39,14 +39,21 @@ pub fn sign_transfer(
 }
 
 /// Fails for a signed transfer that must not reach any validator.
-pub(crate) fn check_transfer(transfer: &Transfer, genesis: &Configuration) -> Result<(), Error> {
+pub(crate) fn check_transfer(
+    transfer: &Transfer,
+    configuration: &Configuration,
+) -> Result<(), Error> {
     let transfer = transfer.as_ref();
     check_currency_code(transfer.get_currency()).map_err(build_error)?;
     // Protocol version 1 applied transfers with any expiry, and their repeats still get a receipt.
-    if genesis.get_protocol_version() == 1 {
+    if configuration.get_protocol_version() == 1 {
         return Ok(());
     }
-    check_deadline(transfer.get_key(), transfer.get_expires_at_ms(), genesis)
+    check_deadline(
+        transfer.get_key(),
+        transfer.get_expires_at_ms(),
+        configuration,
+    )
 }
 
 /// A validator could keep a transfer that is not valid yet, and have it applied once it is.

@@ -1,20 +1,13 @@
 //! Verified reads of single slots: blocks, chain proofs and the tip.
 
 use delmora_types::{CertifiedBlock, ChainProof, FinalizedBlock, Slot};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use http::StatusCode;
 
 use crate::Error;
-use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
-use crate::failover::timing::{PROOF_POLL_TIMEOUT, REQUEST_TIMEOUT};
+use crate::failover::timing::PROOF_POLL_TIMEOUT;
 use crate::pool::Pool;
-
-/// How many validators are asked for the finalized slot, and how many proofs end the wait.
-const TIP_PROBE_COUNT: usize = 5;
-const TIP_ANSWER_COUNT: usize = 3;
 
 /// Fetches a block and verifies its certificate. The outcomes are dropped, because nothing here proves them.
 pub(crate) async fn request_block(
@@ -32,9 +25,8 @@ pub(crate) async fn request_block(
             finalized.link.slot
         )));
     }
-    finalized
-        .verify(pool.verifier.get_genesis(), &pool.verifier.signatures)
-        .map_err(RequestError::from_invalid)?;
+    pool.verify_response(endpoint, || pool.verifier.verify_block(&finalized))
+        .await?;
     Ok(CertifiedBlock {
         block: finalized.block,
         certificate: finalized.certificate,
@@ -71,9 +63,11 @@ async fn request_chain_proof(
         }) => return Ok(None),
         result => result?,
     };
-    let (proved_slot, _) = proof
-        .verify(pool.verifier.get_genesis(), &pool.verifier.signatures)
-        .map_err(RequestError::from_invalid)?;
+    let (proved_slot, _) = pool
+        .verify_response(endpoint, || {
+            pool.verifier.get_history().verify_chain_proof(&proof)
+        })
+        .await?;
     if proved_slot < slot {
         return Err(RequestError::Invalid(format!(
             "expected a proof of slot {slot} or later, found slot {proved_slot}"
@@ -84,7 +78,7 @@ async fn request_chain_proof(
 
 /// Returns the highest slot that one of the first validators to answer claims and proves.
 pub(crate) async fn find_finalized_slot(pool: &Pool) -> Result<Slot, Error> {
-    let prove_claim = async |endpoint: EndpointIndex| {
+    let prove_claim = |endpoint: EndpointIndex| async move {
         let slot = pool.connections[endpoint].get_finalized_slot().await?;
         // The tip's certified header is served at once as an anchor; its checkpoint takes another slot.
         let anchored_slot =
@@ -100,31 +94,6 @@ pub(crate) async fn find_finalized_slot(pool: &Pool) -> Result<Slot, Error> {
             RequestError::Transport(format!("no proof of its finalized slot {slot}"))
         })
     };
-    let read_tip = async |first: EndpointIndex| {
-        let endpoints = std::iter::once(first)
-            .chain(pool.list_alternatives(first))
-            .take(TIP_PROBE_COUNT);
-        let ask_endpoint = async |endpoint| {
-            (
-                endpoint,
-                apply_timeout(REQUEST_TIMEOUT, prove_claim(endpoint)).await,
-            )
-        };
-        let mut requests: FuturesUnordered<_> = endpoints.map(ask_endpoint).collect();
-        let (mut slots, mut first_error) = (Vec::new(), RequestError::Timeout(REQUEST_TIMEOUT));
-        while slots.len() < TIP_ANSWER_COUNT
-            && let Some((endpoint, result)) = requests.next().await
-        {
-            match result {
-                Ok(slot) => slots.push(slot),
-                Err(error) if endpoint == first => first_error = error,
-                Err(_) => {}
-            }
-        }
-        slots.into_iter().max().ok_or(first_error)
-    };
-    Ok(pool
-        .read_with_failover(2 * REQUEST_TIMEOUT, read_tip)
-        .await?
-        .1)
+    let slots = pool.read_from_several(prove_claim).await?;
+    Ok(slots.into_iter().max().unwrap_or_default())
 }

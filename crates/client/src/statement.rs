@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use delmora_types::Parameters;
 use delmora_types::api::{
     EvidenceVerifier, StatementFrame, StatementPart, StatementRange, StatementVerifier,
 };
@@ -52,12 +53,20 @@ impl StatementFollower {
         loop {
             let endpoint = (self.stream.as_ref())
                 .map_or_else(|| self.pool.get_read_endpoint(), |stream| stream.0);
+            let known_number = self.pool.verifier.get_configuration().get_number();
             let error = match self.receive_part(endpoint).await {
                 Ok(part) => return Ok(Some(part)),
                 Err(error) => error,
             };
             self.stream = None;
             self.verifier.restart_stream();
+            if self
+                .pool
+                .explain_failure(endpoint, &error, known_number)
+                .await
+            {
+                continue;
+            }
             self.timeout_count += u32::from(matches!(error, RequestError::Timeout(_)));
             if let RequestError::Http {
                 status: StatusCode::NOT_FOUND,
@@ -65,7 +74,7 @@ impl StatementFollower {
             } = &error
             {
                 refusing_endpoints.insert(endpoint);
-                let max_faults = self.pool.verifier.get_genesis().get_max_faults();
+                let max_faults = self.pool.verifier.get_configuration().get_max_faults();
                 if refusing_endpoints.len() == self.pool.connections.len().min(max_faults + 1) {
                     return Err(Error::NoStatement {
                         reason: detail.escape_debug().to_string(),
@@ -85,6 +94,7 @@ impl StatementFollower {
         endpoint: EndpointIndex,
     ) -> Result<StatementPart, RequestError> {
         let StatementRange { member, from, to } = self.verifier.get_remaining_range();
+        self.pool.update_if_outdated(endpoint).await?;
         let timeout = get_statement_timeout(self.timeout_count);
         let (_, stream) = match &mut self.stream {
             Some(stream) => stream,
@@ -102,7 +112,7 @@ impl StatementFollower {
         loop {
             let parameters = proof_verifier.get_parameters();
             let frame: StatementFrame = stream
-                .read_item(parameters.max_block_bytes + (1 << 20))
+                .read_item(Parameters::MAX_BLOCK_BYTES + (1 << 20))
                 .await?;
             let part = self
                 .verifier

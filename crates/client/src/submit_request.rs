@@ -56,13 +56,13 @@ pub(crate) async fn send_transfers(
             // The schedule is only a hint, so an unreadable one counts as absent.
             let header = response.headers().get(SealSchedule::HEADER_NAME);
             seal_schedule = header.and_then(|value| value.to_str().ok()?.parse().ok());
-            let results = request
-                .transfers
-                .iter()
-                .zip(decode_results(response.body(), transfer_count)?);
-            results
-                .map(|(transfer, result)| verify_result(pool, endpoint, transfer, result))
-                .collect::<Result<_, _>>()?
+            let mut results = decode_results(response.body(), transfer_count)?;
+            let verdicts = verify_results(pool, endpoint, &request.transfers, &mut results).await?;
+            (request.transfers.iter().zip(results).zip(verdicts))
+                .map(|((transfer, result), verdict)| {
+                    convert_result(pool, endpoint, transfer, result, verdict)
+                })
+                .collect()
         }
         Err(RequestError::Http {
             status: StatusCode::TOO_MANY_REQUESTS,
@@ -114,17 +114,42 @@ pub(crate) fn decode_results(
     Ok(results)
 }
 
-/// Derives the answer from the proofs in `result`. Its status counts only where they prove nothing.
-fn verify_result(
+/// Returns what each of `results` proves.
+async fn verify_results(
+    pool: &Pool,
+    endpoint: EndpointIndex,
+    transfers: &[Transfer],
+    results: &mut [TransferResult],
+) -> Result<Vec<Option<Verdict>>, RequestError> {
+    let verify = |results: &mut [TransferResult]| -> delmora_types::Result<Vec<_>> {
+        (transfers.iter().zip(results))
+            .map(|(transfer, result)| pool.verifier.accept_result(transfer, result))
+            .collect()
+    };
+    let verdicts = pool.verify_response(endpoint, || verify(results)).await?;
+    let is_declined = |(verdict, result): (&Option<Verdict>, &TransferResult)| {
+        verdict.is_none()
+            && !matches!(
+                result.status,
+                TransferStatus::Pending | TransferStatus::Overloaded
+            )
+    };
+    if !verdicts.iter().zip(&*results).any(is_declined) {
+        return Ok(verdicts);
+    }
+    // A later configuration may explain the refusal, or have the window that completes a proof.
+    pool.update_configuration(endpoint).await?;
+    verify(results).map_err(RequestError::from_invalid)
+}
+
+/// Derives the answer from the proved `verdict`. The status counts only without one.
+fn convert_result(
     pool: &Pool,
     endpoint: EndpointIndex,
     transfer: &Transfer,
-    mut result: TransferResult,
-) -> Result<VerifiedResult, RequestError> {
-    let verdict = pool
-        .verifier
-        .accept_result(transfer, &mut result)
-        .map_err(RequestError::from_invalid)?;
+    result: TransferResult,
+    verdict: Option<Verdict>,
+) -> VerifiedResult {
     let resolution = match (verdict, result.receipt, result.status) {
         (Some(Verdict::Finalized), Some(receipt), _) => {
             let is_other_body =
@@ -136,20 +161,17 @@ fn verify_result(
         }
         (Some(Verdict::Conflict), ..) => Resolution::Conflict,
         (Some(Verdict::Expired), ..) => Resolution::Expired,
-        (.., TransferStatus::Pending) => return Ok(VerifiedResult::Pending),
-        (.., TransferStatus::Overloaded) => return Ok(VerifiedResult::Overloaded),
-        (.., status) => match pool.verifier.find_rejection_reason(transfer) {
-            Some(reason) => Resolution::Rejected { reason },
-            None => {
-                let detail = result
-                    .reason
-                    .map(|reason| format!(": {reason:?}"))
-                    .unwrap_or_default();
-                return Ok(VerifiedResult::Declined {
-                    reason: format!("unproved status {status:?}{detail}"),
-                });
-            }
-        },
+        (.., TransferStatus::Pending) => return VerifiedResult::Pending,
+        (.., TransferStatus::Overloaded) => return VerifiedResult::Overloaded,
+        (.., status) => {
+            let detail = result
+                .reason
+                .map(|reason| format!(": {reason:?}"))
+                .unwrap_or_default();
+            return VerifiedResult::Declined {
+                reason: format!("unproved status {status:?}{detail}"),
+            };
+        }
     };
-    Ok(VerifiedResult::Resolved(resolution))
+    VerifiedResult::Resolved(resolution)
 }

@@ -181,8 +181,15 @@ impl Submitter {
                             .pool
                             .describe_last_failure(self.entries[&id].submitted_at),
                     },
-                    AbandonReason::Declined => Error::Indeterminate {
-                        reason: self.decline_reasons.remove(&id).unwrap_or_default(),
+                    AbandonReason::Declined => match self
+                        .pool
+                        .verifier
+                        .find_rejection_reason(&self.entries[&id].transfer)
+                    {
+                        Some(reason) => Error::Rejected { reason },
+                        None => Error::Indeterminate {
+                            reason: self.decline_reasons.remove(&id).unwrap_or_default(),
+                        },
                     },
                     AbandonReason::Unauthorized => Error::Unauthorized {
                         last_failure: self.pool.describe_last_failure(self.origin),

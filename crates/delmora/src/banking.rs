@@ -7,19 +7,21 @@ pub mod verify;
 
 use std::fmt::{Debug, Display};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use delmora_banking::amount::DecimalSeparator;
 use delmora_banking::input::InputOptions;
-use delmora_banking::network::Network;
+use delmora_banking::network::{LOCAL_STATE_DIRECTORY, Network, get_default_state_directory};
 use delmora_banking::range::{Range, TimeMs};
+use delmora_client::ProofVerifier;
 use delmora_types::{Genesis, MemberId, Slot};
 
 #[derive(Args)]
 #[command(next_help_heading = "Network")]
-struct NetworkArguments {
+pub struct NetworkArguments {
     /// The directory of a running `delmora devnet`.
     #[arg(
         long,
@@ -37,16 +39,14 @@ struct NetworkArguments {
 }
 
 impl NetworkArguments {
-    /// Unlike [`Self::load_network`], this also works on a stopped devnet.
-    fn load_genesis(&self) -> Result<Genesis> {
-        match &self.config {
-            Some(path) => Ok(Network::from_config_file(path)?.genesis),
-            None => Genesis::load(self.devnet.join("genesis.json"))
-                .context("pass --genesis FILE, --devnet DIR or --config FILE"),
-        }
+    /// Like [`Self::load_network`], with the configuration that the validators prove now.
+    pub fn load_current_network(&self) -> Result<Network> {
+        let network = self.load_network()?;
+        update_configuration(&network)?;
+        Ok(network)
     }
 
-    fn load_network(&self) -> Result<Network> {
+    pub fn load_network(&self) -> Result<Network> {
         let mut network = match &self.config {
             Some(path) => Network::from_config_file(path)?,
             None if self.devnet.exists() => Network::from_devnet(&self.devnet)?,
@@ -57,6 +57,38 @@ impl NetworkArguments {
         };
         network.set_timeout(Duration::from_secs(self.timeout.into()));
         Ok(network)
+    }
+}
+
+fn update_configuration(network: &Network) -> Result<()> {
+    let fetch = async { Ok(network.start_client()?.fetch_configuration().await?) };
+    run_until_interrupt(fetch, "interrupted").map(drop)
+}
+
+/// For commands with an argument group `offline`.
+#[derive(Args)]
+pub struct OfflineArguments {
+    /// The trusted genesis [default: that of --config or --devnet].
+    #[arg(long, value_name = "FILE", requires = "offline", conflicts_with_all = ["config", "devnet"])]
+    genesis: Option<PathBuf>,
+    #[command(flatten)]
+    pub network: NetworkArguments,
+}
+
+impl OfflineArguments {
+    /// Returns the genesis with the stored configurations. It also works on a stopped devnet.
+    pub fn load_verifier(&self) -> Result<Arc<ProofVerifier>> {
+        let devnet = &self.network.devnet;
+        let (genesis, state_directory) = match (&self.genesis, &self.network.config) {
+            (Some(path), _) => (Genesis::load(path)?, get_default_state_directory()),
+            (None, Some(path)) => return Ok(Network::from_config_file(path)?.verifier),
+            (None, None) => (
+                Genesis::load(devnet.join("genesis.json"))
+                    .context("pass --genesis FILE, --devnet DIR or --config FILE")?,
+                devnet.join(LOCAL_STATE_DIRECTORY),
+            ),
+        };
+        Ok(ProofVerifier::open(genesis, &state_directory)?.into())
     }
 }
 
@@ -134,7 +166,7 @@ impl RangeArguments {
 }
 
 /// Runs `work` on a new runtime. SIGINT drops it, which removes incomplete output files, and fails with `interrupt_message`.
-fn run_until_interrupt<T>(
+pub fn run_until_interrupt<T>(
     work: impl Future<Output = Result<T>>,
     interrupt_message: impl Display + Debug + Send + Sync + 'static,
 ) -> Result<T> {

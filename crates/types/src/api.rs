@@ -1,6 +1,7 @@
 //! Request and response bodies of the HTTP API, shared by the server and the client.
 //! `docs/api.md` specifies the JSON and binary encodings.
 
+mod governance;
 mod request;
 mod result;
 mod result_encoding;
@@ -11,6 +12,7 @@ mod status;
 mod stream;
 mod verdict;
 
+pub use governance::{ChangeStatus, ConfigurationProofPage, KeyGeneration, RecordRequest};
 pub use request::{LookupRequest, MalformedTransfer, SubmitRequest};
 pub use result::{SubmitResponse, TransferResult, TransferStatus};
 pub use seal_schedule::SealSchedule;

@@ -253,6 +253,23 @@ impl Configuration {
         )
     }
 
+    /// Returns the validator with `public_key`, or an error that names it.
+    pub fn get_validator_by_key(&self, public_key: PublicKey) -> Result<&ValidatorInfo> {
+        let validator = self
+            .get_validators()
+            .iter()
+            .find(|validator| validator.public_key == public_key);
+        validator.ok_or_else(|| {
+            crate::Error::reject_field(
+                "public_key",
+                format_args!(
+                    "{public_key} is not a validator of configuration {}",
+                    self.get_number()
+                ),
+            )
+        })
+    }
+
     /// Returns the member with `id`.
     pub fn find_member(&self, id: MemberId) -> Option<&MemberInfo> {
         Some(&self.get_members()[self.find_member_index(id)?])

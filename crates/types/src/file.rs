@@ -84,6 +84,7 @@ pub fn create_json(path: &Path, value: &impl Serialize, mode: FileMode) -> Resul
 fn attach_path(path: &Path, error: io::Error) -> Error {
     Error::File {
         path: path.to_owned(),
-        reason: error.to_string(),
+        // A parse error quotes field names of the file, which must not control a terminal.
+        reason: error.to_string().replace(char::is_control, "\u{fffd}"),
     }
 }

@@ -74,6 +74,19 @@ impl ValidatorKeys {
     }
 }
 
+impl SecretKey {
+    /// Reads only the `secret_key` of a key file of any kind. Fails if every user may read it.
+    pub fn load(path: &Path) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct KeyFile {
+            secret_key: SecretKey,
+        }
+        let file: KeyFile = load_json(path)?;
+        crate::file::check_secret_mode(path)?;
+        Ok(file.secret_key)
+    }
+}
+
 impl Signer for ValidatorKeys {
     fn sign(&self, message: &[u8]) -> Signature {
         self.secret_key.sign(message)

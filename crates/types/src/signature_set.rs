@@ -64,7 +64,7 @@ impl SignatureSet {
         ensure!(
             verifier.verify_batch(&claims, &[]),
             "signatures",
-            "a signature does not verify or its signer is not in the genesis"
+            "a signature does not verify or its signer is not in the known configuration"
         );
         Ok(())
     }

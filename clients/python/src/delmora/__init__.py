@@ -3,9 +3,11 @@
 from .block import Block
 from .client import Client
 from .codec import VerificationError
+from .configuration import Configuration
 from .deadline import compute_expiry_ms
 from .execution import Outcome
 from .genesis import Genesis
+from .history import load_configurations
 from .network import Network
 from .pool import AccessError, UnavailableError
 from .receipt import Receipt
@@ -18,6 +20,7 @@ __all__ = [
     "AccessError",
     "Block",
     "Client",
+    "Configuration",
     "Genesis",
     "Network",
     "Outcome",
@@ -31,6 +34,7 @@ __all__ = [
     "compute_expiry_ms",
     "derive_transfer_id",
     "generate_transfer_id",
+    "load_configurations",
     "read_receipts",
     "write_receipts",
 ]

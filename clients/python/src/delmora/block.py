@@ -5,7 +5,7 @@ from typing import Self
 
 from .certificate import Header, read_certificate, verify_certificate
 from .codec import Reader, compute_hash, require
-from .execution import SUMMARY_SIZE, Outcome, compute_chain_hash, encode_step_result
+from .execution import CONFIGURATION_HASH, SUMMARY_SIZE, Outcome, compute_chain_hash, encode_step_result
 from .genesis import Genesis
 from .merkle import (
     BATCH_TAG,
@@ -17,6 +17,8 @@ from .merkle import (
     hash_transfer_leaf,
 )
 from .transfer import SignedTransfer
+
+RECORD_PREFIX, RECORD_TAG = bytes(35), b"\x0b"
 
 
 def compute_digest(batch: list[SignedTransfer]) -> bytes:
@@ -32,12 +34,15 @@ def compute_outcomes_root(batches: list[list[SignedTransfer]], digests: list[byt
     return compute_root(leaves, OUTCOME_TAG)
 
 
-def read_batch(reader: Reader) -> list[SignedTransfer]:
+def read_batch(reader: Reader) -> tuple[bytes, list[SignedTransfer]]:
+    """Return the digest and the transfers. A batch that holds a governance record has none."""
     batch = Reader(reader.read_prefixed())
+    if batch.data.startswith(RECORD_PREFIX):
+        return compute_hash(RECORD_TAG + batch.data.removeprefix(RECORD_PREFIX)), []
     transfers = [SignedTransfer.read(batch)]
     while not batch.is_finished():
         transfers.append(SignedTransfer.read(batch))
-    return transfers
+    return compute_digest(transfers), transfers
 
 
 @dataclass(frozen=True)
@@ -58,13 +63,14 @@ class Block:
         window_start, parent_chain_hash = reader.read_bytes(8), reader.read_bytes(32)
         certificate, header = read_certificate(reader), Header.read(reader)
         verify_certificate(genesis, header, certificate)
-        batches, outcomes = reader.read_list(read_batch), reader.read_prefixed()
-        digests = [compute_digest(batch) for batch in batches]
+        contents, outcomes = reader.read_list(read_batch), reader.read_prefixed()
+        digests, batches = [digest for digest, _ in contents], [batch for _, batch in contents]
         batches_root = compute_root([hash_batch_leaf(digest) for digest in digests], BATCH_TAG)
         require(slot == header.slot and batches_root == header.batches_root, "batches do not match")
         if reader.read_byte():
             summary = reader.read_bytes(SUMMARY_SIZE)
             require(summary.startswith(compute_outcomes_root(batches, digests, outcomes)), "outcomes do not match")
+            genesis.record_commitment(slot, summary[CONFIGURATION_HASH])
             result = encode_step_result(summary)
         else:
             result = b"\0" + compute_hash(outcomes)

@@ -4,7 +4,8 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import Self
 
-from .codec import Reader, compute_domain_hash, encode_text, is_signature_valid, require
+from .codec import Reader, SignerError, compute_domain_hash, encode_text, is_signature_valid, require
+from .configuration import ValidatorSet
 from .genesis import Genesis
 
 
@@ -49,15 +50,20 @@ def read_chain_proof(reader: Reader) -> bytes:
     return Header.read(reader).encoding + read_certificate(reader) if tag else read_signed_statement(reader, 40)
 
 
-def verify_signed_statement(genesis: Genesis, domain: str, data: bytes, statement_size: int, threshold: int) -> None:
-    reader = Reader(data)
-    message = encode_text(domain) + genesis.network_id + reader.read_bytes(statement_size)
+def verify_signed_statement(
+    signers: ValidatorSet, domain: str, data: bytes, statement_size: int, *, needs_quorum: bool = False
+) -> None:
+    """Require the signatures of f + 1 validators, or of a quorum."""
+    reader, threshold = Reader(data), signers.quorum if needs_quorum else signers.max_faults + 1
+    message = encode_text(domain) + signers.network_id + reader.read_bytes(statement_size)
     bitmap = int.from_bytes(reader.read_prefixed(), "little")
-    require(bitmap.bit_length() <= len(genesis.validator_keys), "a signer is not in the genesis")
-    require(bitmap.bit_count() >= threshold, f"{bitmap.bit_count()} signatures are fewer than {threshold}")
-    for index, key in enumerate(genesis.validator_keys):
-        if bitmap >> index & 1:
-            require(is_signature_valid(key, message, reader.read_bytes(64)), f"signature of {index} is invalid")
+    keys = {index: key for index, key in signers.keys.items() if bitmap & 1 << index}
+    require(len(keys) == bitmap.bit_count(), "a signer is not in the known configuration", SignerError)
+    require(len(keys) >= threshold, f"{len(keys)} signatures are fewer than {threshold}", SignerError)
+    for index, key in keys.items():
+        require(
+            is_signature_valid(key, message, reader.read_bytes(64)), f"signature of {index} is invalid", SignerError
+        )
 
 
 @lru_cache(maxsize=1024)
@@ -65,7 +71,7 @@ def verify_certificate(genesis: Genesis, header: Header, certificate: bytes) -> 
     """Raise unless `certificate` commits `header`. Only successes are cached."""
     is_match = certificate[:8] == header.encoding[:8] and certificate[12:44] == header.compute_block_hash()
     require(is_match, f"the certificate is not for the header of slot {header.slot}")
-    verify_signed_statement(genesis, "delmora/v1/commit", certificate, 44, genesis.quorum)
+    verify_signed_statement(genesis.get_signers(header.slot), "delmora/v1/commit", certificate, 44, needs_quorum=True)
 
 
 def verify_chain_proof(genesis: Genesis, reader: Reader) -> tuple[int, bytes]:
@@ -75,5 +81,6 @@ def verify_chain_proof(genesis: Genesis, reader: Reader) -> tuple[int, bytes]:
         verify_certificate(genesis, header, read_certificate(reader))
         return max(header.slot - genesis.window, 0), header.anchor
     checkpoint = read_signed_statement(reader, 40)
-    verify_signed_statement(genesis, "delmora/v1/checkpoint", checkpoint, 40, genesis.max_faults + 1)
-    return int.from_bytes(checkpoint[:8]), checkpoint[8:40]
+    slot = int.from_bytes(checkpoint[:8])
+    verify_signed_statement(genesis.get_signers(slot), "delmora/v1/checkpoint", checkpoint, 40)
+    return slot, checkpoint[8:40]

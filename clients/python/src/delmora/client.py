@@ -11,9 +11,11 @@ from uuid import UUID
 
 from . import follower
 from .block import Block
+from .configuration import Configuration
 from .deadline import check_deadline
 from .failover import MAX_POLL_COUNT, resolve_items
 from .genesis import Genesis
+from .history import store_proofs
 from .pool import Pool, UnavailableError
 from .response import Answer, Status
 from .transfer import SignedTransfer
@@ -47,7 +49,7 @@ class Client:
     def __init__(
         self, genesis: Genesis, urls: Sequence[str], *, tls: ssl.SSLContext | None = None, timeout_s: float = 60
     ) -> None:
-        self._genesis, self._pool = genesis, Pool(urls, tls, timeout_s)
+        self._genesis, self._pool = genesis, Pool(genesis, urls, tls, timeout_s)
 
     def __enter__(self) -> Self:
         return self
@@ -59,10 +61,10 @@ class Client:
         self._pool.close()
 
     def submit_transfers(self, transfers: Iterable[SignedTransfer]) -> list[Result]:
-        """Wait until each transfer is proved FINALIZED, CONFLICT, EXPIRED or REJECTED, or is INDETERMINATE."""
+        """Wait until each transfer is proved FINALIZED, CONFLICT or EXPIRED, or is INDETERMINATE."""
         transfers = list(transfers)
         # Version 1 allowed any expiry, so such a transfer may already have taken effect.
-        if self._genesis.version > 1:
+        if self._genesis.configuration.protocol_version > 1:
             deadlines_ms = (transfer.get_deadline_ms(self._genesis) or 0 for transfer in transfers)
             check_deadline(self._genesis, max(deadlines_ms, default=0))
         try:
@@ -97,9 +99,15 @@ class Client:
         results = dict(zip(ordered, map_chunks(look_up_chunk, ordered, LOOKUP_THREAD_COUNT), strict=True))
         return [results[query] for query in queries]
 
+    def fetch_configuration(self) -> Configuration:
+        """Ask three validators for later configurations, and return the latest that any proves."""
+        follower.find_highest(self._pool, self._pool.update_configuration)
+        store_proofs(self._genesis)
+        return self._genesis.configuration
+
     def get_finalized_slot(self) -> int:
         """Return a recent slot that a certificate proves: the highest among three validators."""
-        return follower.find_finalized_slot(self._pool, self._genesis)
+        return follower.find_highest(self._pool, partial(follower.fetch_certified_tip, self._pool, self._genesis))
 
     def follow_blocks(self, from_slot: int = 1, to_slot: int | None = None) -> Iterator[Block]:
         """Yield each block through `to_slot` once, in slot order, after a chain proof confirms it.
@@ -125,10 +133,9 @@ class Client:
                 if result.receipt and result.receipt.header.slot > pool.receipt_slots[endpoint]:
                     pool.preferred_endpoint, pool.receipt_slots[endpoint] = endpoint, result.receipt.header.slot
                 return result
-            if answer.status == Status.REJECTED and (defect := transfers[item].find_defect(self._genesis)):
-                return Result(Status.REJECTED, reason=defect)
             if answer.status in (Status.REJECTED, Status.INDETERMINATE):
-                claims[item][endpoint] = Result(Status.INDETERMINATE, reason=answer.reason)
+                reason = transfers[item].find_defect(self._genesis) or answer.reason
+                claims[item][endpoint] = Result(Status.INDETERMINATE, reason=reason)
                 return self._tally_claims(claims[item])
             return None
 

@@ -7,15 +7,21 @@ from typing import TypeVar
 from ed25519_zebra import ed_verify
 
 T = TypeVar("T")
+# What reading an untrusted JSON document can raise.
+JSON_ERRORS = (ValueError, LookupError, TypeError, AttributeError, OverflowError, RecursionError)
 
 
 class VerificationError(ValueError):
     """Data is malformed, or its proof does not verify."""
 
 
-def require(condition: bool, reason: str) -> None:
+class SignerError(VerificationError):
+    """Signatures are not those of the known validators, which a later configuration may explain."""
+
+
+def require(condition: bool, reason: str, error_type: type[VerificationError] = VerificationError) -> None:
     if not condition:
-        raise VerificationError(reason)
+        raise error_type(reason)
 
 
 def compute_hash(data: bytes) -> bytes:

@@ -1,5 +1,6 @@
 """What a slot's execution commits to, and the proofs of it."""
 
+from contextlib import suppress
 from enum import IntEnum
 from functools import lru_cache
 
@@ -26,6 +27,7 @@ SUMMARY_FIELDS = {
 SUMMARY_SIZE = sum(SUMMARY_FIELDS.values())
 # The parent chain hash and window start precede the summary.
 COMMITMENT_SIZE = 40 + SUMMARY_SIZE
+CONFIGURATION_HASH = slice(104, 136)
 CHAIN_STEP_SIZE = 73
 CHAIN_DOMAINS = ("delmora/v1/chain", "delmora/v2/chain")
 
@@ -56,6 +58,12 @@ def compute_chain_hash(parent_chain_hash: bytes, step: bytes) -> bytes:
     return compute_domain_hash(CHAIN_DOMAINS[step[40]], parent_chain_hash + step[:40] + step[41:])
 
 
+def compute_committed_hash(commitment: bytes, block_hash: bytes) -> tuple[bytes, bytes]:
+    """Return the chain hash of the slot with `commitment` and `block_hash`, and its summary."""
+    parent_chain_hash, window_start, summary = commitment[:32], commitment[32:40], commitment[40:]
+    return compute_chain_hash(parent_chain_hash, block_hash + window_start + encode_step_result(summary)), summary
+
+
 def read_execution_proof(reader: Reader) -> bytes:
     start = reader.offset
     match reader.read_byte():
@@ -73,9 +81,15 @@ def read_execution_proof(reader: Reader) -> bytes:
 
 
 @lru_cache(maxsize=1024)
-def verify_attestations(genesis: Genesis, domain: str, assertion: bytes, signatures: bytes) -> None:
+def verify_attestations(genesis: Genesis, domain: str, assertion: bytes, signatures: bytes, time_ms: int) -> None:
+    """An attestation does not name its set, which may be any that had a slot after `time_ms`."""
     data = compute_domain_hash(domain, assertion) + signatures
-    verify_signed_statement(genesis, "delmora/v2/attestation", data, 32, genesis.max_faults + 1)
+    *earlier_sets, latest_set = genesis.list_attesters(time_ms)
+    for signers in earlier_sets:
+        with suppress(VerificationError):
+            verify_signed_statement(signers, "delmora/v2/attestation", data, 32)
+            return
+    verify_signed_statement(latest_set, "delmora/v2/attestation", data, 32)
 
 
 @lru_cache(maxsize=1024)
@@ -85,18 +99,19 @@ def verify_slot_proof(genesis: Genesis, header: Header, certificate: bytes, exec
     reader, slot, block_hash = Reader(execution_proof), header.encoding[:8], header.compute_block_hash()
     proof_type = reader.read_byte()
     if proof_type == ProofType.ATTESTATION:
+        require(genesis.configuration.is_version_1_slot(header.slot), "the slot did not run protocol version 1")
         outcomes_root = reader.read_bytes(32)
-        verify_attestations(genesis, "delmora/v2/outcomes", slot + outcomes_root, read_signed_statement(reader, 0))
+        verify_attestations(genesis, "delmora/v2/outcomes", slot + outcomes_root, read_signed_statement(reader, 0), 0)
         return outcomes_root
-    parent_chain_hash, window_start, summary = map(reader.read_bytes, (32, 8, SUMMARY_SIZE))
-    chain_hash = compute_chain_hash(parent_chain_hash, block_hash + window_start + encode_step_result(summary))
+    chain_hash, summary = compute_committed_hash(reader.read_bytes(COMMITMENT_SIZE), block_hash)
     if proof_type == ProofType.VOTES:
         votes = slot + block_hash + chain_hash + read_signed_statement(reader, 0)
-        verify_signed_statement(genesis, "delmora/v2/execution", votes, 72, genesis.max_faults + 1)
-        return summary
-    step_count = reader.read_integer(4)
-    for _ in range(step_count):
-        chain_hash = compute_chain_hash(chain_hash, reader.read_bytes(CHAIN_STEP_SIZE))
-    is_linked = verify_chain_proof(genesis, reader) == (header.slot + step_count, chain_hash)
-    require(is_linked, f"the chain proof does not cover slot {header.slot}")
+        verify_signed_statement(genesis.get_signers(header.slot), "delmora/v2/execution", votes, 72)
+    else:
+        step_count = reader.read_integer(4)
+        for _ in range(step_count):
+            chain_hash = compute_chain_hash(chain_hash, reader.read_bytes(CHAIN_STEP_SIZE))
+        is_linked = verify_chain_proof(genesis, reader) == (header.slot + step_count, chain_hash)
+        require(is_linked, f"the chain proof does not cover slot {header.slot}")
+    genesis.record_commitment(header.slot, summary[CONFIGURATION_HASH])
     return summary

@@ -31,12 +31,17 @@ def resolve_items(
     while unresolved := [item for item in range(len(items)) if item not in results]:
         failures.check_timeout()
         poll_count, previous_slot = poll_count + 1, pool.receipt_slots[endpoint]
+        known_number = pool.genesis.configuration.number
         try:
             body = b"".join(items[item] for item in unresolved)
-            answers = decode_answers(pool.fetch_body(endpoint, path, body), len(unresolved))
+            response = pool.fetch_body(endpoint, path, body)
+            answers = decode_answers(response, len(unresolved), pool.genesis.configuration_proofs)
+            if any(answer.status == Status.REJECTED for answer in answers):
+                pool.update_configuration(endpoint)
             for item, answer in zip(unresolved, answers, strict=True):
                 if (result := judge_answer(item, endpoint, answer)) is not None:
                     results[item] = result
+            pool.update_if_outdated(endpoint)
             open_answers = [answer for item, answer in zip(unresolved, answers, strict=True) if item not in results]
             if not open_answers:
                 break
@@ -46,6 +51,8 @@ def resolve_items(
             if poll_count < max_poll_count and pool.receipt_slots[endpoint] > previous_slot:
                 continue
         except VALIDATOR_ERRORS as error:
+            if pool.explain_failure(endpoint, error, known_number):
+                continue
             failures.record_failure(endpoint, error)
         endpoint, poll_count = pool.get_next_endpoint(endpoint), 0
         if endpoint == first_endpoint:

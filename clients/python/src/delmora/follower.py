@@ -2,13 +2,13 @@
 
 import json
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from .block import Block
 from .certificate import verify_chain_proof
-from .codec import Reader, VerificationError, require
+from .codec import JSON_ERRORS, Reader, VerificationError, require
 from .genesis import Genesis
 from .json_form import CHAIN_PROOF
 from .pool import (
@@ -88,6 +88,7 @@ def follow_blocks(pool: Pool, genesis: Genesis, from_slot: int, to_slot: int | N
         # Each round of failures doubles the credit, which admits a slow link.
         doubling_count = min(failure_count // len(pool.urls), MAX_CREDIT_DOUBLING_COUNT)
         max_credit_s = (SILENCE_TIMEOUT_S + genesis.slot_interval_ms / 1000) * 2**doubling_count
+        known_number = genesis.configuration.number
         try:
             with pool.open_stream(endpoint, path) as chunks:
                 for block in BlockStream(genesis, chunks, max_credit_s).read_blocks(from_slot):
@@ -96,7 +97,10 @@ def follow_blocks(pool: Pool, genesis: Genesis, from_slot: int, to_slot: int | N
                         pool.preferred_endpoint = endpoint
                         return
                     from_slot, failure_count, failures = from_slot + 1, 0, FailureLog(pool)
+                    pool.update_if_outdated(endpoint)
         except VALIDATOR_ERRORS as error:
+            if pool.explain_failure(endpoint, error, known_number):
+                continue
             failures.record_failure(endpoint, error)
         try:
             failures.check_timeout()
@@ -116,44 +120,41 @@ def fetch_proved_slot(pool: Pool, genesis: Genesis, endpoint: int, slot: int) ->
     return int(proof["header"]["slot"]) if proof["type"] == "anchor" else proved_slot
 
 
-def fetch_certified_tip(pool: Pool, genesis: Genesis, endpoint: int) -> int | Exception:
+def fetch_certified_tip(pool: Pool, genesis: Genesis, endpoint: int) -> int:
     """Return the finalized slot that one validator states and proves. It reads no block, which a member may not."""
-    try:
-        slot = json.loads(pool.fetch_body(endpoint, "/v1/status?peers=false"))["finalized_slot"]
-        require(type(slot) is int and slot >= 0, f"finalized_slot is {slot!r}")
-        if 0 < slot <= genesis.window:
-            # These slots anchor no other, and in a halt the last ones have no checkpoint.
-            with suppress(VerificationError):
-                return fetch_proved_slot(pool, genesis, endpoint, slot)
-        return fetch_proved_slot(pool, genesis, endpoint, max(slot - genesis.window, 1)) if slot else 0
-    except (
-        *VALIDATOR_ERRORS,
-        ValueError,
-        LookupError,
-        TypeError,
-        AttributeError,
-        OverflowError,
-        RecursionError,
-    ) as error:
-        return error
+    slot = json.loads(pool.fetch_body(endpoint, "/v1/status?peers=false"))["finalized_slot"]
+    require(type(slot) is int and slot >= 0, f"finalized_slot is {slot!r}")
+    if 0 < slot <= genesis.window:
+        # These slots anchor no other, and in a halt the last ones have no checkpoint.
+        with suppress(VerificationError):
+            return fetch_proved_slot(pool, genesis, endpoint, slot)
+    return fetch_proved_slot(pool, genesis, endpoint, max(slot - genesis.window, 1)) if slot else 0
 
 
-def find_finalized_slot(pool: Pool, genesis: Genesis) -> int:
-    """Return the highest proved slot among TIP_PROBE_COUNT validators, or among all that answer."""
-    failures, slots = FailureLog(pool), list[int]()
+def find_highest(pool: Pool, fetch_number: Callable[[int], int]) -> int:
+    """Return the highest result of `fetch_number` among TIP_PROBE_COUNT endpoints, or among all that answer."""
+
+    def ask_endpoint(endpoint: int) -> int | Exception:
+        known_number = pool.genesis.configuration.number
+        try:
+            return fetch_number(endpoint)
+        except (*VALIDATOR_ERRORS, *JSON_ERRORS) as error:
+            return ask_endpoint(endpoint) if pool.explain_failure(endpoint, error, known_number) else error
+
+    failures, numbers = FailureLog(pool), list[int]()
     while True:
         endpoints = [(pool.preferred_endpoint + offset) % len(pool.urls) for offset in range(len(pool.urls))]
         with ThreadPoolExecutor(TIP_PROBE_COUNT) as executor:
-            while probed := endpoints[: TIP_PROBE_COUNT - len(slots)]:
-                answers = executor.map(lambda endpoint: fetch_certified_tip(pool, genesis, endpoint), probed)
+            while probed := endpoints[: TIP_PROBE_COUNT - len(numbers)]:
+                answers = executor.map(ask_endpoint, probed)
                 for endpoint, answer in zip(probed, answers, strict=True):
                     if isinstance(answer, Exception):
                         failures.record_failure(endpoint, answer)
                     else:
-                        slots.append(answer)
+                        numbers.append(answer)
                 del endpoints[: len(probed)]
-                if not slots:
+                if not numbers:
                     failures.check_timeout()
-        if slots:
-            return max(slots)
+        if numbers:
+            return max(numbers)
         time.sleep(RETRY_DELAY_S)

@@ -1,36 +1,35 @@
-"""The trusted description of a network."""
+"""The trusted description of a network, and the configurations that are proved to follow from it."""
 
 import json
-from dataclasses import dataclass
+from bisect import bisect_right
 from os import PathLike
 from pathlib import Path
 from typing import Any, Self
 
-from .codec import VerificationError, compute_hash, decode_hex, encode_text, require
-
-PARAMETER_SIZES = {"genesis_time_ms": 8, "slot_interval_ms": 8, "max_block_bytes": 8, "window": 8, "backup_views": 4}
-DEFAULT_DEDUPLICATION_WINDOW_MS = 72 * 3_600_000
+from .codec import VerificationError, require
+from .configuration import Configuration, ValidatorSet
 
 
-@dataclass(frozen=True, eq=False)
 class Genesis:
-    network_id: bytes
-    window: int
-    slot_interval_ms: int
-    validator_keys: tuple[bytes, ...]
-    member_keys: dict[int, bytes]
-    # The protocol version of slot 1.
-    version: int
-    # Under version 1 it is the default, so that transfers stay valid across the upgrade.
-    deduplication_window_ms: int
+    """`configuration` is the latest proved one. Clients and readers of files advance it."""
+
+    def __init__(self, configuration: Configuration) -> None:
+        self.network_id, self.configuration = configuration.hash, configuration
+        self.window: int = configuration.document["parameters"]["window"]
+        self.slot_interval_ms: int = configuration.document["parameters"]["slot_interval_ms"]
+        self.validator_sets = [ValidatorSet(self.network_id, configuration.validator_keys, 0, 0)]
+        self.configuration_proofs: list[dict[str, Any]] = []
+        self.proof_directory: Path | None = None
+        # The lowest and highest verified slot that commit to a later configuration.
+        self.outdated_slots: tuple[int, int] | None = None
 
     @property
     def max_faults(self) -> int:
-        return (len(self.validator_keys) - 1) // 3
+        return self.validator_sets[-1].max_faults
 
     @property
-    def quorum(self) -> int:
-        return len(self.validator_keys) - self.max_faults
+    def deduplication_window_ms(self) -> int:
+        return self.configuration.deduplication_window_ms
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
@@ -40,35 +39,31 @@ class Genesis:
     @classmethod
     def from_json(cls, document: dict[str, Any]) -> Self:
         try:
-            require(document["version"] in (1, 2), f"genesis version {document['version']} is not supported")
-            network_id = compute_network_id(document)
-            require(network_id.hex() == document["network_id"], "network_id does not match the genesis content")
-            return cls(
-                network_id,
-                document["parameters"]["window"],
-                document["parameters"]["slot_interval_ms"],
-                tuple(bytes.fromhex(validator["public_key"]) for validator in document["validators"]),
-                {member["id"]: bytes.fromhex(member["public_key"]) for member in document["members"]},
-                document["version"],
-                get_window_ms(document) or DEFAULT_DEDUPLICATION_WINDOW_MS,
-            )
+            version = document["version"]
+            require(version in (1, 2), f"genesis version {version} is not supported")
+            fields = {"number": 0, "first_slot": 1, "protocol_version": version, "version_2_slot": version - 1}
+            configuration = Configuration.from_json(document | fields)
+            require(configuration.hash.hex() == document["network_id"], "network_id does not match the genesis content")
         except KeyError as error:
             raise VerificationError(f"genesis lacks the field {error}") from error
+        is_numbered = list(configuration.validator_keys) == list(range(len(document["validators"])))
+        require(is_numbered, "the validators of the genesis are not numbered from 0")
+        return cls(configuration)
 
+    def get_signers(self, slot: int) -> ValidatorSet:
+        return self.validator_sets[bisect_right(self.validator_sets, slot, key=lambda signers: signers.first_slot) - 1]
 
-def get_window_ms(document: dict[str, Any]) -> int | None:
-    return int(document["parameters"]["deduplication_window_ms"]) if document["version"] > 1 else None
+    def list_attesters(self, time_ms: int) -> list[ValidatorSet]:
+        """Return the sets that had a slot which started after `time_ms`, oldest first."""
+        count = bisect_right(self.validator_sets, time_ms, key=lambda signers: signers.previous_start_ms)
+        return self.validator_sets[count - 1 :]
 
+    def record_commitment(self, slot: int, configuration_hash: bytes) -> None:
+        if slot >= self.configuration.first_slot and configuration_hash != self.configuration.hash:
+            first_slot, last_slot = self.outdated_slots or (slot, slot)
+            self.outdated_slots = min(first_slot, slot), max(last_slot, slot)
 
-def compute_network_id(document: dict[str, Any]) -> bytes:
-    parts = [encode_text(f"delmora/v{document['version']}/genesis")]
-    parts += [document["parameters"][name].to_bytes(size) for name, size in PARAMETER_SIZES.items()]
-    if window_ms := get_window_ms(document):
-        parts.append(window_ms.to_bytes(8))
-    parts += [decode_hex(document["coin_public_key"], 96), len(document["validators"]).to_bytes(4)]
-    for validator in document["validators"]:
-        parts += [decode_hex(validator["public_key"], 32), decode_hex(validator["coin_public_share"], 96)]
-        parts += [encode_text(validator["region"]), encode_text(validator["address"])]
-    parts.append(len(document["members"]).to_bytes(4))
-    parts += [member["id"].to_bytes(4) + decode_hex(member["public_key"], 32) for member in document["members"]]
-    return compute_hash(b"".join(parts))
+    def is_outdated(self) -> bool:
+        """Return whether a later configuration has its proof by now, or, after version 1, is already in force."""
+        slots = self.outdated_slots
+        return slots is not None and (slots[0] + self.window <= slots[1] or self.configuration.protocol_version == 1)

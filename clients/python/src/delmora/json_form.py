@@ -7,7 +7,7 @@ from .codec import Reader, decode_hex, require
 from .execution import SUMMARY_FIELDS, Outcome
 
 Json = dict[str, Any]
-MAX_VALIDATOR_COUNT = 1024
+MAX_VALIDATOR_INDEX = 65_535
 
 
 class Layout(NamedTuple):
@@ -77,7 +77,7 @@ def read_signatures(reader: Reader) -> list[Json]:
 
 def encode_signatures(entries: list[Json]) -> bytes:
     signatures = {entry["validator"]: entry["signature"] for entry in entries}
-    require(max(signatures) < MAX_VALIDATOR_COUNT, "a signer is not in the genesis")
+    require(max(signatures) <= MAX_VALIDATOR_INDEX, f"a signer exceeds {MAX_VALIDATOR_INDEX}")
     bitmap = sum(1 << index for index in signatures).to_bytes(max(signatures) // 8 + 1, "little")
     return (
         len(bitmap).to_bytes(4) + bitmap + b"".join(decode_hex(signatures[index], 64) for index in sorted(signatures))

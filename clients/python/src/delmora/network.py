@@ -1,8 +1,10 @@
 """Where a program finds genesis, validators and member keys: a devnet or a bank's config file."""
 
 import json
+import os
 import ssl
 import tomllib
+from contextlib import suppress
 from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
@@ -10,7 +12,15 @@ from typing import Self
 
 from .client import Client
 from .genesis import Genesis
-from .transfer import SignedTransfer, Transfer
+from .history import load_configurations
+from .pool import UnavailableError
+from .transfer import MembershipError, SignedTransfer, Transfer
+
+CONFIGURATION_TIMEOUT_S = 5
+
+
+def get_default_state_directory() -> Path:
+    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state", "delmora")
 
 
 @dataclass(frozen=True)
@@ -27,7 +37,7 @@ class Network:
         """Read the directory of a running `delmora devnet`."""
         devnet = json.loads(Path(directory, "devnet.json").read_bytes())
         return cls(
-            Genesis.load(Path(directory, "genesis.json")),
+            load_configurations(Genesis.load(Path(directory, "genesis.json")), Path(directory, "client-state")),
             [validator["api_url"] for validator in devnet["validators"]],
             secret_keys={member["id"]: bytes.fromhex(member["secret_key"]) for member in devnet["members"]},
         )
@@ -36,7 +46,7 @@ class Network:
     def load_config_file(cls, path: str | PathLike[str]) -> Self:
         """Read the TOML file that the `delmora` commands take as --config."""
         config, directory = tomllib.loads(Path(path).read_text("utf-8-sig")), Path(path).parent
-        if unknown_names := config.keys() - {"genesis_file", "key_file", "endpoints", "tls"}:
+        if unknown_names := config.keys() - {"genesis_file", "key_file", "endpoints", "tls", "state_directory"}:
             raise ValueError(f"{path}: unknown fields {sorted(unknown_names)}")
         try:
             endpoints, tls, secret_keys = config["endpoints"], None, {}
@@ -50,14 +60,21 @@ class Network:
                 key = json.loads((directory / config["key_file"]).read_bytes())
                 secret_keys[key["id"]] = bytes.fromhex(key["secret_key"])
             genesis = Genesis.load(directory / config["genesis_file"])
+            load_configurations(genesis, directory / (config.get("state_directory") or get_default_state_directory()))
             return cls(genesis, [endpoint["url"] for endpoint in endpoints], tls, secret_keys)
         except KeyError as error:
             raise ValueError(f"{path} or its key_file lacks the field {error}") from error
 
     def sign_transfer(self, transfer: Transfer) -> SignedTransfer:
+        """If the known configuration refuses a member or the key, the validators are asked for a later one."""
         if transfer.debtor_member not in self.secret_keys:
             raise ValueError(f"no key for debtor_member {transfer.debtor_member} is configured")
-        return transfer.sign(self.genesis, self.secret_keys[transfer.debtor_member])
+        secret_key = self.secret_keys[transfer.debtor_member]
+        with suppress(MembershipError):
+            return transfer.sign(self.genesis, secret_key)
+        with suppress(UnavailableError), self.create_client(timeout_s=CONFIGURATION_TIMEOUT_S) as client:
+            client.fetch_configuration()
+        return transfer.sign(self.genesis, secret_key)
 
     def create_client(self, *, timeout_s: float = 60) -> Client:
         return Client(self.genesis, self.urls, tls=self.tls, timeout_s=timeout_s)

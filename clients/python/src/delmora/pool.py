@@ -1,15 +1,18 @@
 """The validators of one client, and HTTP requests to them."""
 
+import json
 import logging
 import re
 import ssl
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import httpx
 
-from .codec import VerificationError, require
+from .codec import JSON_ERRORS, SignerError, VerificationError, require
+from .genesis import Genesis
+from .history import add_proofs, store_proofs
 from .response import decode_reason
 from .transfer import SignedTransfer
 
@@ -47,7 +50,7 @@ class DeniedError(VerificationError):
 class Pool:
     """An endpoint is an index into `urls`. `preferred_endpoint` is the last one that gave a verified answer."""
 
-    def __init__(self, urls: Sequence[str], tls: ssl.SSLContext | None, timeout_s: float) -> None:
+    def __init__(self, genesis: Genesis, urls: Sequence[str], tls: ssl.SSLContext | None, timeout_s: float) -> None:
         self.urls = [url.rstrip("/") for url in urls]
         if isinstance(urls, str) or not urls or len(set(self.urls)) < len(urls):
             raise ValueError("urls must be a non-empty list without repeats")
@@ -55,7 +58,7 @@ class Pool:
         for url in self.urls:
             if not url.startswith(scheme):
                 raise ValueError(f"url {url!r} must start with {scheme} because tls is {'set' if tls else 'None'}")
-        self.timeout_s, self.preferred_endpoint = timeout_s, 0
+        self.genesis, self.timeout_s, self.preferred_endpoint = genesis, timeout_s, 0
         # The highest slot in which each endpoint proved a submitted transfer.
         self.receipt_slots = [0] * len(urls)
         # An empty context trusts nobody, and spares plain HTTP the loading of a CA bundle.
@@ -97,6 +100,35 @@ class Pool:
                 require(len(data) <= MAX_RESPONSE_BYTES, f"the response exceeds {MAX_RESPONSE_BYTES} bytes")
                 require(time.monotonic() < deadline, f"the response takes over {RESPONSE_TIMEOUT_S} s")
         return bytes(data)
+
+    def update_configuration(self, endpoint: int) -> int:
+        """Verify and store the proofs that `endpoint` has beyond the known ones, and return the latest number."""
+        while True:
+            known_number = self.genesis.configuration.number
+            body = self.fetch_body(endpoint, f"/v1/configuration/proofs?after={known_number}")
+            try:
+                page = json.loads(body)
+                proofs, has_more = page["proofs"], page["has_more"]
+            except JSON_ERRORS as error:
+                raise VerificationError(f"the configuration proofs are malformed: {error!r}") from error
+            add_proofs(self.genesis, proofs)
+            try:
+                store_proofs(self.genesis)
+            except OSError as error:
+                # A full disk must not hide the outcome of a payment.
+                logger.warning("cannot store the configuration: %s", error)
+            if not has_more or self.genesis.configuration.number == known_number:
+                return self.genesis.configuration.number
+
+    def update_if_outdated(self, endpoint: int) -> None:
+        if self.genesis.is_outdated():
+            self.update_configuration(endpoint)
+
+    def explain_failure(self, endpoint: int, failure: Exception, known_number: int) -> bool:
+        """Return whether `endpoint` proves a configuration after `known_number`, under which a retry may verify."""
+        with suppress(*VALIDATOR_ERRORS):
+            return isinstance(failure, SignerError) and self.update_configuration(endpoint) > known_number
+        return False
 
 
 class FailureLog:

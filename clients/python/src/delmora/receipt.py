@@ -1,6 +1,7 @@
 """Receipts, which verify offline."""
 
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import Self
 
@@ -8,6 +9,7 @@ from .certificate import Header, read_certificate
 from .codec import Reader, VerificationError, require
 from .execution import Outcome, read_execution_proof, verify_slot_proof
 from .genesis import Genesis
+from .json_form import Json
 from .merkle import (
     BATCH_TAG,
     OUTCOME_TAG,
@@ -69,6 +71,8 @@ class Receipt:
     header: Header
     certificate: bytes
     execution_proof: bytes
+    # For `write_receipts`. They are not part of the binary form.
+    configuration_proofs: Sequence[Json] = field(default=(), compare=False, repr=False)
 
     @classmethod
     def decode(cls, data: bytes) -> Self:

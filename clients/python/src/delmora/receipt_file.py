@@ -2,13 +2,14 @@
 
 import json
 from collections.abc import Iterable, Iterator
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from os import PathLike
 from typing import TextIO
 from uuid import UUID
 
 from .codec import Reader, VerificationError, decode_hex, require
 from .genesis import Genesis
+from .history import add_proofs
 from .json_form import RECEIPT, Json
 from .receipt import Receipt
 from .transfer import SignedTransfer, Transfer
@@ -33,13 +34,16 @@ def parse_transfer(document: Json) -> SignedTransfer:
 
 
 def write_receipts(file: TextIO, proofs: Iterable[tuple[SignedTransfer, Receipt]]) -> None:
-    """Write one line per transfer."""
+    """Write one line per transfer, with the configuration proofs that no earlier line of this call has."""
+    proof_count = 0
     for transfer, receipt in proofs:
-        line = {
+        line: Json = {
             "version": VERSION,
             "transfer": format_transfer(transfer),
             "receipt": RECEIPT.read_json(Reader(receipt.encode())),
         }
+        if new_proofs := receipt.configuration_proofs[proof_count:]:
+            line["configuration_proofs"], proof_count = new_proofs, proof_count + len(new_proofs)
         file.write(json.dumps(line, separators=(",", ":")) + "\n")
 
 
@@ -55,7 +59,8 @@ def read_receipts(genesis: Genesis, path: str | PathLike[str]) -> Iterator[tuple
                 require(document["version"] == VERSION, f"version {document['version']!r} is not supported")
                 transfer = parse_transfer(document["transfer"])
                 receipt = Receipt.decode(RECEIPT.encode_json(document["receipt"]))
+                add_proofs(genesis, document.get("configuration_proofs", ()))
                 receipt.verify(genesis, transfer)
             except (ValueError, KeyError, TypeError, AttributeError, OverflowError) as error:
                 raise VerificationError(f"{path}: line {line_number}: {error!r}") from error
-            yield transfer, receipt
+            yield transfer, replace(receipt, configuration_proofs=genesis.configuration_proofs)

@@ -1,10 +1,12 @@
 """Decodes a validator's unverified answers to submissions and lookups."""
 
+from collections.abc import Sequence
 from enum import Enum
 from typing import NamedTuple
 
 from .certificate import read_signed_statement
 from .codec import Reader, VerificationError, require
+from .json_form import Json
 from .receipt import Receipt, find_paths_end, read_path, read_slot_proof
 from .transfer import SignedTransfer
 
@@ -48,7 +50,7 @@ def read_receipt_paths(data: bytes, offset: int) -> tuple[ReceiptPaths, int]:
     return (data[offset + 1 : offset + 9], data[offset + 9 : end]), end
 
 
-def decode_answers(data: bytes, expected_count: int) -> list[Answer]:
+def decode_answers(data: bytes, expected_count: int, configuration_proofs: Sequence[Json] = ()) -> list[Answer]:
     reader, results = Reader(data), []
     count = reader.read_integer(4)
     require(count == expected_count, f"{count} results for {expected_count} transfers")
@@ -72,7 +74,9 @@ def decode_answers(data: bytes, expected_count: int) -> list[Answer]:
             offset = start + int.from_bytes(data[start - 4 : start])
             results.append((status, slot, paths, transfer, repeat_paths, absence, data[start:offset]))
         reader.offset = offset
-        slot_proofs = {proof[0].encoding[:8]: proof for proof in reader.read_list(read_slot_proof)}
+        slot_proofs = {
+            proof[0].encoding[:8]: (*proof, configuration_proofs) for proof in reader.read_list(read_slot_proof)
+        }
         attestations = reader.read_list(lambda reader: read_signed_statement(reader, 0))
         return [
             Answer(

@@ -29,6 +29,20 @@ UUID_PATTERN = re.compile(rf"[0-9a-fA-F]{{32}}|(urn:uuid:)?{HYPHENATED_UUID}|\{{
 load_signing_key = lru_cache(maxsize=16)(SigningKey)
 
 
+class MembershipError(ValueError):
+    """The latest proved configuration does not admit a member or its key."""
+
+
+def find_member_defect(genesis: Genesis, debtor_member: int, creditor_member: int) -> str | None:
+    configuration = genesis.configuration
+    for name, member in (("debtor_member", debtor_member), ("creditor_member", creditor_member)):
+        if member not in configuration.member_keys:
+            return f"{name} {member} does not exist in configuration {configuration.number}"
+    if debtor_member in configuration.suspended_members:
+        return f"debtor_member {debtor_member} is suspended in configuration {configuration.number}"
+    return None
+
+
 def generate_transfer_id() -> UUID:
     """Return a UUIDv7. Validators index ascending ids faster than random ones."""
     milliseconds, fraction = divmod(time.time_ns() * 4096 // 1_000_000, 4096)
@@ -98,10 +112,10 @@ class Transfer:
             body = body[: EXPIRY.start] + compute_default_expiry_ms(genesis).to_bytes(8) + body[EXPIRY.stop :]
         else:
             check_deadline(genesis, deadline_ms)
-        if genesis.member_keys.get(self.debtor_member) != bytes(key.verify_key):
-            raise ValueError(f"secret_key is not the key of debtor_member {self.debtor_member}")
-        if self.creditor_member not in genesis.member_keys:
-            raise ValueError(f"creditor_member {self.creditor_member} is not in the genesis")
+        if genesis.configuration.member_keys.get(self.debtor_member) != bytes(key.verify_key):
+            raise MembershipError(f"secret_key is not the key of debtor_member {self.debtor_member}")
+        if cause := find_member_defect(genesis, self.debtor_member, self.creditor_member):
+            raise MembershipError(cause)
         return SignedTransfer(body, key.sign(DOMAIN + genesis.network_id + body).signature)
 
 
@@ -179,12 +193,12 @@ class SignedTransfer:
         return all(self.body[part] == other.body[part] for part in (slice(EXPIRY.start), slice(EXPIRY.stop, None)))
 
     def find_defect(self, genesis: Genesis) -> str | None:
-        """Return why these bytes can never take effect, if so."""
-        keys, message = genesis.member_keys, DOMAIN + genesis.network_id + self.body
-        if self.debtor_member not in keys or self.creditor_member not in keys:
-            return "debtor_member or creditor_member is not in the genesis"
-        if not is_signature_valid(keys[self.debtor_member], message, self.signature):
-            return f"signature is not valid for debtor_member {self.debtor_member}"
-        if genesis.version > 1 and self.get_deadline_ms(genesis) is None:
+        """Return why the latest proved configuration does not admit these bytes, if so. Another one may."""
+        if cause := find_member_defect(genesis, self.debtor_member, self.creditor_member):
+            return cause
+        configuration, message = genesis.configuration, DOMAIN + genesis.network_id + self.body
+        if not is_signature_valid(configuration.member_keys[self.debtor_member], message, self.signature):
+            return f"the signature is not by the current key of debtor_member {self.debtor_member}"
+        if configuration.protocol_version > 1 and self.get_deadline_ms(genesis) is None:
             return "the transfer has no deadline; set expires_at_ms or use a UUIDv7 id"
         return None

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from .codec import VerificationError, require
-from .deadline import compute_retention_ms
+from .deadline import compute_deadline_ms, compute_retention_ms
 from .execution import Outcome, ProofType, verify_attestations
 from .genesis import Genesis
 from .merkle import ABSENCE_TAG, apply_path, hash_absence_leaf
@@ -37,7 +37,10 @@ def verify_absence(genesis: Genesis, answer: Answer, claim: bytes) -> bool:
         return False
     path, signatures = answer.absence
     root = apply_path(hash_absence_leaf(claim), path, ABSENCE_TAG)
-    verify_attestations(genesis, "delmora/v2/absences", root, signatures)
+    deadline_ms = compute_deadline_ms(genesis, claim[4:20], int.from_bytes(claim[20:]))
+    # The earliest time with the same attesters, so that the claims of one response share a cached verification.
+    time_ms = genesis.list_attesters(deadline_ms or 2**64)[0].previous_start_ms
+    verify_attestations(genesis, "delmora/v2/absences", root, signatures, time_ms)
     return True
 
 
@@ -62,7 +65,9 @@ def verify_submission(genesis: Genesis, answer: Answer, submitted: SignedTransfe
     # An id can take effect again after its retention, so the receipt excludes only deadlines within it.
     is_covered = is_earlier = True
     if deadline_ms is not None and receipt.execution_proof[0] != ProofType.ATTESTATION:
-        is_covered = deadline_ms <= compute_retention_ms(genesis, applied.id.bytes, timestamp_ms)
+        # The window is unknown until the upgrade from version 1 has its proof.
+        is_window_known = genesis.configuration.protocol_version > 1
+        is_covered = is_window_known and deadline_ms <= compute_retention_ms(genesis, applied.id.bytes, timestamp_ms)
         is_earlier = timestamp_ms <= deadline_ms
     if applied.is_same_payment(submitted):
         if is_covered or verify_repeat(genesis, answer, submitted) is not None:

@@ -1,16 +1,16 @@
-//! Status, genesis, configuration, metrics and health.
+//! Status, genesis, metrics and health.
 
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State as Shared;
 use axum::response::{IntoResponse, Response};
+use delmora_types::Genesis;
 use delmora_types::api::Status;
-use delmora_types::{Configuration, Genesis};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::extract::{Context, Query};
+use super::extract::Query;
 use super::response_body::build_response;
 use crate::error::ApiError;
 use crate::state::State;
@@ -52,25 +52,6 @@ pub(super) async fn get_status(
 )]
 pub(super) async fn get_genesis(Shared(state): Shared<Arc<State>>) -> Response {
     Json(&state.genesis).into_response()
-}
-
-/// Get the configuration in force
-///
-/// It is that of the slot after this validator's finalized slot.
-#[utoipa::path(
-    get,
-    path = "/v1/configuration",
-    responses((status = OK, description = "The configuration", content((Configuration = "application/json")))),
-)]
-pub(super) async fn get_configuration(context: Context) -> Json<Configuration> {
-    Json(
-        context
-            .state
-            .backend
-            .get_chain_state()
-            .get_configuration()
-            .clone(),
-    )
 }
 
 /// Get Prometheus metrics

@@ -1,6 +1,7 @@
 //! The endpoints.
 
 mod blocks;
+mod configuration;
 mod extract;
 mod guard;
 mod health;
@@ -45,7 +46,9 @@ fn collect_endpoints() -> (Router<Arc<State>>, OpenApi) {
         (AnyRole, routes!(blocks::find_slot)),
         (AnyRole, routes!(health::get_status)),
         (AnyRole, routes!(health::get_genesis)),
-        (AnyRole, routes!(health::get_configuration)),
+        (AnyRole, routes!(configuration::get_configuration)),
+        (AnyRole, routes!(configuration::list_proofs)),
+        (AnyRole, routes!(configuration::get_change_status)),
         (Operator, routes!(health::get_metrics)),
         (AnyCertificate, routes!(health::get_liveness)),
         (AnyCertificate, routes!(health::get_readiness)),

@@ -127,13 +127,18 @@ fn split_json_submission(body: &[u8]) -> Result<JsonElements<'_>, ApiError> {
         #[serde(borrow, deserialize_with = "visit_elements")]
         transfers: JsonElements<'a>,
     }
+    decode_json(body).map(|submission: Submission| submission.transfers)
+}
+
+/// Decodes a whole JSON body. An error names the field.
+pub(super) fn decode_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
     let mut deserializer = serde_json::Deserializer::from_slice(body);
-    let submission: Submission = serde_path_to_error::deserialize(&mut deserializer)
+    let value = serde_path_to_error::deserialize(&mut deserializer)
         .map_err(|error| convert_decode_error("body", &error))?;
     deserializer
         .end()
         .map_err(|cause| ApiError::invalid_field("body", cause))?;
-    Ok(submission.transfers)
+    Ok(value)
 }
 
 fn decode_json_transfer(element: &RawValue) -> Candidate {

@@ -231,8 +231,8 @@ fn find_history_query(tip: &ChainState, transfer: TransferRef<'_>) -> Option<His
 struct OwnEvidence<'a>(&'a Parameters);
 
 impl EvidenceVerifier for OwnEvidence<'_> {
-    fn get_parameters(&self) -> &Parameters {
-        self.0
+    fn get_parameters(&self) -> Parameters {
+        self.0.clone()
     }
 
     fn verify_slot_proof(&self, _: &SlotProof) -> delmora_types::Result<()> {

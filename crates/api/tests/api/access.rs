@@ -37,6 +37,8 @@ const ROUTES: &[(&str, &str)] = &[
     ("GET /v1/status", ANY_ROLE),
     ("GET /v1/genesis", ANY_ROLE),
     ("GET /v1/configuration", ANY_ROLE),
+    ("GET /v1/configuration/proofs", ANY_ROLE),
+    ("GET /v1/configuration/changes", ANY_ROLE),
     ("GET /metrics", "o*"),
     ("GET /livez", "mcMao*-"),
     ("GET /readyz", "mcMao*-"),

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use delmora_types::currency::{check_currency_code, get_decimal_count};
-use delmora_types::{Genesis, MemberId, Signature, TransferBody, TransferKey};
+use delmora_types::{Configuration, MemberId, Signature, TransferBody, TransferKey};
 use uuid::Uuid;
 
 use super::date::{compute_expiry_ms, parse_date};
@@ -53,7 +53,7 @@ impl<'a> Fields<'a> {
 }
 
 pub(super) struct RowCollector<'a> {
-    genesis: &'a Genesis,
+    configuration: &'a Configuration,
     pub options: &'a InputOptions,
     /// Set for CSV, which a spreadsheet may have saved or may save again.
     pub csv_delimiter: Option<u8>,
@@ -76,7 +76,7 @@ impl<'a> RowCollector<'a> {
     /// Validates the rows that `read_rows` adds. If an amount depends on the decimal separator of
     /// the other rows, two more passes find and apply it.
     pub fn collect_rows(
-        genesis: &'a Genesis,
+        configuration: &'a Configuration,
         options: &'a InputOptions,
         read_rows: impl Fn(&mut Self) -> Result<()>,
     ) -> Result<TransferFile> {
@@ -84,7 +84,7 @@ impl<'a> RowCollector<'a> {
             let mut collector = Self {
                 observed_separators,
                 inferred_separator,
-                ..Self::new(genesis, options)
+                ..Self::new(configuration, options)
             };
             (read_rows(&mut collector), collector)
         };
@@ -106,9 +106,9 @@ impl<'a> RowCollector<'a> {
         }
     }
 
-    fn new(genesis: &'a Genesis, options: &'a InputOptions) -> Self {
+    fn new(configuration: &'a Configuration, options: &'a InputOptions) -> Self {
         Self {
-            genesis,
+            configuration,
             options,
             csv_delimiter: None,
             observed_separators: None,
@@ -140,8 +140,11 @@ impl<'a> RowCollector<'a> {
             .or(self.options.date_ms);
         body.id = self.determine_id(&fields, &body, date_ms)?;
         if let Some(date_ms) = date_ms {
-            body.expires_at_ms =
-                compute_expiry_ms(date_ms, body.expires_at_ms, self.genesis.get_parameters());
+            body.expires_at_ms = compute_expiry_ms(
+                date_ms,
+                body.expires_at_ms,
+                self.configuration.get_parameters(),
+            );
         }
         let unsigned = body
             .with_signature(Signature([0; 64]))
@@ -237,10 +240,10 @@ impl<'a> RowCollector<'a> {
     }
 
     fn check_member(&self, member: MemberId) -> Result<MemberId, String> {
-        self.genesis
+        self.configuration
             .find_member_index(member)
             .map(|_| member)
-            .ok_or_else(|| format!("member {member} is not in genesis"))
+            .ok_or_else(|| format!("member {member} does not exist"))
     }
 
     fn parse_amount_minor(&mut self, fields: &Fields<'_>, currency: &str) -> Result<u64, String> {

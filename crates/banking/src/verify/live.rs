@@ -40,8 +40,10 @@ pub async fn compare_validators(
     )
     .await;
     // Honest validators are within a window of the tip; waiting for a later slot would only time out.
-    let max_slot = client.get_finalized_slot().await? + network.genesis.get_parameters().window;
-    let mut proved_hashes = BTreeMap::from([(Slot(0), Some(network.genesis.get_network_id()))]);
+    let max_slot =
+        client.get_finalized_slot().await? + client.get_genesis().get_parameters().window;
+    let mut proved_hashes =
+        BTreeMap::from([(Slot(0), Some(client.get_genesis().get_network_id()))]);
     let mut checks = BTreeMap::new();
     for (validator, status) in validators.into_iter().zip(statuses) {
         let Status {

@@ -7,9 +7,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use delmora_client::ProofVerifier;
-use delmora_types::{Fingerprints, Genesis, GenesisVerifier};
+use delmora_types::Fingerprints;
 
 use crate::amount::Totals;
+use crate::carried_proofs::add_carried_proofs;
 use crate::export::{write_csv_header, write_csv_rows};
 use crate::receipt_file::{ReceiptParser, StoredReceipt, iter_receipt_lines};
 use crate::results::{MAX_LISTED_ROW_COUNT, describe_content, describe_key};
@@ -29,21 +30,18 @@ pub struct ReceiptReport {
     pub details: Vec<String>,
 }
 
-/// Verifies every line of a receipts file against `genesis`, and lists each payment once in `listing`, as CSV.
+/// Verifies every line of a receipts file, and lists each payment once in `listing`, as CSV.
 pub fn verify_receipts(
-    genesis: &Genesis,
+    verifier: &ProofVerifier,
     path: &Path,
     mut listing: Option<&mut dyn Write>,
 ) -> Result<ReceiptReport> {
-    let (verifier, signatures) = (
-        ProofVerifier::new(genesis.clone()),
-        GenesisVerifier::new(genesis),
-    );
     listing.as_mut().map(write_csv_header).transpose()?;
     let (mut report, mut parser) = (ReceiptReport::default(), ReceiptParser::default());
     let (mut applied, mut included) = (HashSet::new(), HashSet::new());
     let mut verify_line = |line: &[u8]| {
         let (transfer, receipt) = parser.parse_line(line)?;
+        add_carried_proofs(line, verifier)?;
         let Fingerprints { exact, undated } = Fingerprints::compute(transfer.as_ref());
         let receipt = match receipt {
             StoredReceipt::Effect(receipt) => receipt,
@@ -55,7 +53,9 @@ pub fn verify_receipts(
                 proof.verify(transfer.as_ref(), &header)?;
                 certificate.check_header(&header)?;
                 included.insert(undated);
-                return Ok(certificate.verify(genesis, &signatures)?);
+                let history = verifier.get_history();
+                let (configuration, signatures) = history.get_signers(header.slot);
+                return Ok(certificate.verify(configuration, signatures)?);
             }
         };
         verifier.verify_receipt(&transfer, &receipt)?;

@@ -4,9 +4,12 @@ use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use delmora_client::ProofVerifier;
 use delmora_storage::{ArchiveReader, ColdStoreConfig};
-use delmora_types::{FinalizedBlock, Genesis, Slot};
+use delmora_types::governance::Governance;
+use delmora_types::{FinalizedBlock, Genesis, Parameters, Slot};
 
+use crate::carried_proofs::{MAX_CARRIED_BYTES, add_carried_proofs};
 use crate::export::Trailer;
 use crate::receipt_file::iter_lines;
 
@@ -22,6 +25,7 @@ pub(super) enum Item {
 pub(super) enum Source {
     Archive {
         reader: Box<ArchiveReader>,
+        governance: Governance,
         next_slot: Slot,
         last_slot: Slot,
     },
@@ -47,9 +51,10 @@ impl Source {
                 last_slot: reader.read_last_slot()?,
                 reader,
                 next_slot: Slot(1),
+                governance: Governance::from_genesis(genesis),
             });
         }
-        let max_line_bytes = JSON_EXPANSION * genesis.get_parameters().max_block_bytes + (1 << 20);
+        let max_line_bytes = JSON_EXPANSION * Parameters::MAX_BLOCK_BYTES + MAX_CARRIED_BYTES;
         Ok(Self::Export {
             lines: Box::new(iter_lines(File::open(path)?, max_line_bytes)),
         })
@@ -63,10 +68,12 @@ impl Source {
         }
     }
 
-    pub fn read_item(&mut self) -> Result<Option<Item>> {
+    /// Also adds the configuration proofs that the item carries or completes to `verifier`.
+    pub fn read_item(&mut self, verifier: &ProofVerifier) -> Result<Option<Item>> {
         match self {
             Self::Archive {
                 reader,
+                governance,
                 next_slot,
                 last_slot,
             } => {
@@ -76,12 +83,15 @@ impl Source {
                 let block = reader
                     .read_block(*next_slot)
                     .with_context(|| format!("slot {next_slot}"))?;
+                verifier
+                    .add_proofs(governance.replay_block(&block).as_slice())
+                    .with_context(|| format!("slot {next_slot}"))?;
                 *next_slot = next_slot.next();
                 Ok(Some(Item::Block(block)))
             }
             Self::Export { lines } => {
                 let parse_line = |(number, line): (u64, Vec<u8>)| {
-                    parse_item(&line).with_context(|| format!("line {number}"))
+                    parse_item(&line, verifier).with_context(|| format!("line {number}"))
                 };
                 lines.next().transpose()?.map(parse_line).transpose()
             }
@@ -89,11 +99,12 @@ impl Source {
     }
 }
 
-fn parse_item(line: &[u8]) -> Result<Item> {
+fn parse_item(line: &[u8], verifier: &ProofVerifier) -> Result<Item> {
     ensure!(
         line.starts_with(b"{"),
         "expected a JSON Lines export; CSV exports hold no proofs"
     );
+    add_carried_proofs(line, verifier)?;
     match serde_json::from_slice(line) {
         Ok(block) => Ok(Item::Block(block)),
         Err(error) => Ok(Item::Trailer(serde_json::from_slice(line).map_err(

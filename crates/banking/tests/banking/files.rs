@@ -185,7 +185,7 @@ fn bad_input_is_named_by_line_and_field() {
         ),
         (
             "A,9,5,EUR,",
-            "line 2: creditor_member: member 9 is not in genesis",
+            "line 2: creditor_member: member 9 does not exist",
         ),
         ("A,1,,EUR,", "line 2: amount: a value is required"),
         (

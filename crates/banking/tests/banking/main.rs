@@ -5,12 +5,12 @@ mod payments;
 mod samples;
 mod settlement;
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use delmora_banking::input::{InputOptions, TransferFile};
 use delmora_banking::network::Network;
-use delmora_client::ClientConfig;
 use delmora_client::mock::MockNetwork;
+use delmora_client::{ClientConfig, ProofVerifier};
 use delmora_types::{Genesis, MemberId};
 
 static DATE_MS: LazyLock<u64> = LazyLock::new(|| delmora_types::clock::get_unix_time_ms() - 60_000);
@@ -40,10 +40,14 @@ fn parse_text(genesis: &Genesis, text: &str) -> TransferFile {
     TransferFile::parse(text.as_bytes(), genesis, &options).unwrap()
 }
 
+fn create_verifier(genesis: &Genesis) -> Arc<ProofVerifier> {
+    Arc::new(ProofVerifier::new(genesis.clone()))
+}
+
 async fn start_network() -> (MockNetwork, Network) {
     let mock = MockNetwork::start(4).await;
     let network = Network {
-        genesis: mock.keys.genesis.clone(),
+        verifier: create_verifier(&mock.keys.genesis),
         client_config: ClientConfig::new(mock.endpoints.clone()),
         member_keys: mock.keys.member_keys.clone(),
         state_directory: env!("CARGO_TARGET_TMPDIR").into(),

@@ -17,8 +17,13 @@ async fn submit_text(
     text: &str,
     paths: &ResultPaths,
 ) -> anyhow::Result<Summary> {
-    let rows = parse_text(&network.genesis, text).rows;
-    submit_rows(network, &rows, ResultWriter::create(paths, rows.len())?).await
+    let rows = parse_text(network.verifier.get_genesis(), text).rows;
+    submit_rows(
+        network,
+        &rows,
+        ResultWriter::create(network, paths, rows.len())?,
+    )
+    .await
 }
 
 #[tokio::test]
@@ -112,17 +117,25 @@ async fn result_files_hold_statuses_and_receipts_that_verify_offline() {
         ["status", "finalized", "expired"]
     );
     assert_eq!(
-        verify_receipts(&network.genesis, &receipts, None)
-            .unwrap()
-            .transfer_count,
+        verify_receipts(
+            &create_verifier(network.verifier.get_genesis()),
+            &receipts,
+            None
+        )
+        .unwrap()
+        .transfer_count,
         1
     );
     let padded = format!(" \n{}\r\n", std::fs::read_to_string(&receipts).unwrap());
     std::fs::write(&receipts, padded).unwrap();
     assert_eq!(
-        verify_receipts(&network.genesis, &receipts, None)
-            .unwrap()
-            .transfer_count,
+        verify_receipts(
+            &create_verifier(network.verifier.get_genesis()),
+            &receipts,
+            None
+        )
+        .unwrap()
+        .transfer_count,
         1
     );
     std::fs::write(
@@ -132,7 +145,14 @@ async fn result_files_hold_statuses_and_receipts_that_verify_offline() {
             .replace("\"500\"", "\"501\""),
     )
     .unwrap();
-    assert!(verify_receipts(&network.genesis, &receipts, None).is_err());
+    assert!(
+        verify_receipts(
+            &create_verifier(network.verifier.get_genesis()),
+            &receipts,
+            None
+        )
+        .is_err()
+    );
 }
 
 #[tokio::test]
@@ -155,10 +175,14 @@ async fn status_needs_no_key_and_names_the_field_of_a_conflict() {
             .to_string()
             .starts_with("line 2: debtor_member")
     );
-    let rows = parse_text(&network.genesis, edited).rows;
-    let summary = look_up_rows(&network, &rows, ResultWriter::create(&paths, 3).unwrap())
-        .await
-        .unwrap();
+    let rows = parse_text(network.verifier.get_genesis(), edited).rows;
+    let summary = look_up_rows(
+        &network,
+        &rows,
+        ResultWriter::create(&network, &paths, 3).unwrap(),
+    )
+    .await
+    .unwrap();
     assert_eq!(
         summary.counts,
         BTreeMap::from([
@@ -178,12 +202,19 @@ async fn status_needs_no_key_and_names_the_field_of_a_conflict() {
 async fn status_fails_with_the_genesis_of_another_network() {
     let (mock, mut network) = start_network().await;
     mock.wait_for_block(Slot(1)).await;
-    network.genesis = MockNetwork::start(4).await.keys.genesis;
+    network.verifier = create_verifier(&MockNetwork::start(4).await.keys.genesis);
     network.set_timeout(Duration::from_millis(300));
-    let rows = parse_text(&network.genesis, "creditor_member,amount,currency\n1,5,EUR").rows;
-    let writer = ResultWriter::create(&ResultPaths::default(), 1).unwrap();
+    let rows = parse_text(
+        network.verifier.get_genesis(),
+        "creditor_member,amount,currency\n1,5,EUR",
+    )
+    .rows;
+    let writer = ResultWriter::create(&network, &ResultPaths::default(), 1).unwrap();
     let error = look_up_rows(&network, &rows, writer).await.unwrap_err();
-    assert!(error.to_string().contains("not in the genesis"), "{error}");
+    assert!(
+        error.to_string().contains("not in the known configuration"),
+        "{error}"
+    );
 }
 
 #[tokio::test]
@@ -246,8 +277,10 @@ async fn a_config_file_resolves_relative_paths_and_checks_the_key() {
     );
     let error = load_config("").err().unwrap().to_string();
     assert!(error.contains("key_file is empty"), "{error}");
+    let text = "debtor_member,creditor_member,amount,currency\n2,1,5,EUR";
+    let rows = parse_text(&mock.keys.genesis, text).rows;
     assert!(
-        load_config("wrong.json")
+        delmora_banking::submit::collect_secret_keys(&load_config("wrong.json").unwrap(), &rows)
             .err()
             .unwrap()
             .to_string()
@@ -276,11 +309,11 @@ async fn a_receipts_file_only_grows_and_each_payment_counts_once() {
     );
     let saved = std::fs::read_to_string(&path).unwrap();
 
-    let other_rows = parse_text(&network.genesis, &text.replace("=A", "C")).rows;
-    let writer = ResultWriter::create(&paths, 1).unwrap();
+    let other_rows = parse_text(network.verifier.get_genesis(), &text.replace("=A", "C")).rows;
+    let writer = ResultWriter::create(&network, &paths, 1).unwrap();
     look_up_rows(&network, &other_rows, writer).await.unwrap();
     for (results, receipts) in [(Some(path.clone()), None), (None, Some(results))] {
-        assert!(ResultWriter::create(&ResultPaths { results, receipts }, 1).is_err());
+        assert!(ResultWriter::create(&network, &ResultPaths { results, receipts }, 1).is_err());
     }
     assert_eq!(std::fs::read_to_string(&path).unwrap(), saved);
 
@@ -297,7 +330,12 @@ async fn a_receipts_file_only_grows_and_each_payment_counts_once() {
         assert!(extended.starts_with(&saved) && extended.lines().count() == 2);
         std::fs::write(&path, extended + &saved).unwrap();
         let mut listing = Vec::new();
-        let report = verify_receipts(&network.genesis, &path, Some(&mut listing)).unwrap();
+        let report = verify_receipts(
+            &create_verifier(network.verifier.get_genesis()),
+            &path,
+            Some(&mut listing),
+        )
+        .unwrap();
         assert_eq!((report.transfer_count, report.repeat_count), (2, 1));
         assert_eq!(report.totals.to_string(), "EUR 12.00");
         assert_eq!(str::from_utf8(&listing).unwrap().lines().count(), 3);
@@ -325,7 +363,7 @@ async fn a_batch_may_be_resumed_or_extended_but_not_edited() {
         let result = record_batch(
             &network,
             batch_id,
-            &parse_text(&network.genesis, &text).rows,
+            &parse_text(network.verifier.get_genesis(), &text).rows,
         );
         match expected_error {
             None => result.unwrap(),
@@ -351,9 +389,13 @@ async fn a_paid_row_with_a_later_expiry_is_already_paid() {
         let summary = submit_text(&network, &text, &paths).await.unwrap();
         assert_eq!(summary.counts, BTreeMap::from([(expected, 1)]));
         assert_eq!(
-            verify_receipts(&network.genesis, &path, None)
-                .unwrap()
-                .transfer_count,
+            verify_receipts(
+                &create_verifier(network.verifier.get_genesis()),
+                &path,
+                None
+            )
+            .unwrap()
+            .transfer_count,
             1
         );
     }
@@ -371,12 +413,16 @@ async fn a_batch_id_that_is_reused_with_a_later_date_does_not_succeed() {
         date_ms: Some(*DATE_MS + 86_400_000),
         ..get_batch_options("january")
     };
-    let rows = TransferFile::parse(text.as_bytes(), &network.genesis, &options)
+    let rows = TransferFile::parse(text.as_bytes(), network.verifier.get_genesis(), &options)
         .unwrap()
         .rows;
-    let summary = look_up_rows(&network, &rows, ResultWriter::create(&paths, 1).unwrap())
-        .await
-        .unwrap();
+    let summary = look_up_rows(
+        &network,
+        &rows,
+        ResultWriter::create(&network, &paths, 1).unwrap(),
+    )
+    .await
+    .unwrap();
     assert_eq!(
         summary.counts,
         BTreeMap::from([(RowStatus::PaidBeforeDate, 1)])
@@ -389,12 +435,12 @@ async fn only_the_applied_body_of_an_id_has_a_valid_receipt() {
     let (mock, network) = start_network().await;
     let transfers = ["1", "100000000"].map(|amount| {
         let file = parse_text(
-            &network.genesis,
+            network.verifier.get_genesis(),
             &format!("id,creditor_member,amount,currency\nA,1,{amount},EUR"),
         );
         sign_transfer(
             file.rows[0].unsigned.as_ref().to_body(),
-            &network.genesis,
+            network.verifier.get_genesis(),
             &network.member_keys[0].secret_key,
         )
         .unwrap()
@@ -415,7 +461,11 @@ async fn only_the_applied_body_of_an_id_has_a_valid_receipt() {
             serde_json::json!({"version": 2, "transfer": transfers[index], "receipt": receipt});
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, line.to_string()).unwrap();
-        verify_receipts(&network.genesis, file.path(), None)
+        verify_receipts(
+            &create_verifier(network.verifier.get_genesis()),
+            file.path(),
+            None,
+        )
     };
     assert_eq!(verify_transfer(0).unwrap().transfer_count, 1);
     let error = format!("{:#}", verify_transfer(1).unwrap_err());

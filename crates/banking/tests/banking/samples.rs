@@ -22,14 +22,24 @@ fn a_version_1_export_verifies() {
         replay: true,
         ..AuditOptions::default()
     };
-    let reports = audit_chains(&genesis, &[directory.join("export.jsonl")], &options).unwrap();
+    let reports = audit_chains(
+        &create_verifier(&genesis),
+        &[directory.join("export.jsonl")],
+        &options,
+    )
+    .unwrap();
     assert_eq!(reports[0].coverage.applied_count, 6);
 }
 
 #[test]
 fn a_version_1_receipts_file_proves_only_inclusion() {
     let (directory, genesis) = load_sample("v1");
-    let report = verify_receipts(&genesis, &directory.join("receipts.jsonl"), None).unwrap();
+    let report = verify_receipts(
+        &create_verifier(&genesis),
+        &directory.join("receipts.jsonl"),
+        None,
+    )
+    .unwrap();
     assert_eq!((report.transfer_count, report.inclusion_only_count), (0, 2));
 }
 

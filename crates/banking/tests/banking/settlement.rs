@@ -155,7 +155,10 @@ async fn a_comparison_finds_missing_extra_and_different_transfers() {
             ",amount_minor,6,5,C\n",
         ),
     ] {
-        let (file, mut csv) = (parse_text(&network.genesis, &text), Vec::new());
+        let (file, mut csv) = (
+            parse_text(network.verifier.get_genesis(), &text),
+            Vec::new(),
+        );
         let comparison = Comparison::new(&file, MemberId(0), includes_incoming, &mut csv).unwrap();
         let ComparisonCounts {
             matched,
@@ -186,7 +189,8 @@ async fn a_csv_export_lists_applied_transfers_without_formulas() {
         is_lookup: true,
         ..get_default_options()
     };
-    let file = TransferFile::parse(csv.as_bytes(), &network.genesis, &options).unwrap();
+    let file =
+        TransferFile::parse(csv.as_bytes(), network.verifier.get_genesis(), &options).unwrap();
     let mut differences = Vec::new();
     let comparison = Comparison::new(&file, MemberId(0), false, &mut differences).unwrap();
     let result = reconcile_range(&network, Range::default(), Some(comparison))
@@ -220,7 +224,7 @@ async fn an_export_verifies_offline_and_any_alteration_fails() {
         let path = directory.path().join("export.jsonl");
         std::fs::write(&path, text).unwrap();
         audit_chains(
-            &network.genesis,
+            &create_verifier(network.verifier.get_genesis()),
             &[path],
             &AuditOptions {
                 replay,
@@ -283,13 +287,16 @@ async fn data_directories_are_verified_and_a_fork_between_them_is_found() {
         let path = directory.path().join(name);
         let data_directory = delmora_storage::DataDirectory::open(
             &path,
-            &network.genesis.get_network_id(),
+            &network.verifier.get_genesis().get_network_id(),
             &mock.keys.validator_keys[0].get_public_key(),
         )
         .unwrap();
-        let mut ledger =
-            delmora_storage::Ledger::open(&data_directory, &network.genesis, Default::default())
-                .unwrap();
+        let mut ledger = delmora_storage::Ledger::open(
+            &data_directory,
+            network.verifier.get_genesis(),
+            Default::default(),
+        )
+        .unwrap();
         for block in blocks {
             ledger.append_block(block.clone()).unwrap();
         }
@@ -307,7 +314,12 @@ async fn data_directories_are_verified_and_a_fork_between_them_is_found() {
         write_archive("long", &blocks),
         write_archive("short", &blocks[..5]),
     ];
-    let reports = audit_chains(&network.genesis, &paths, &AuditOptions::default()).unwrap();
+    let reports = audit_chains(
+        &create_verifier(network.verifier.get_genesis()),
+        &paths,
+        &AuditOptions::default(),
+    )
+    .unwrap();
     assert_eq!(
         (
             reports[0].coverage.block_count,
@@ -319,7 +331,7 @@ async fn data_directories_are_verified_and_a_fork_between_them_is_found() {
 
     let forked = write_archive("forked", &[mock.certify_fork_of_first_slot()]);
     let error = audit_chains(
-        &network.genesis,
+        &create_verifier(network.verifier.get_genesis()),
         &[paths[0].clone(), forked],
         &AuditOptions::default(),
     )

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use delmora_types::api::{
-    BlockStreamItem, LookupRequest, StatementRange, Status, SubmitResponse, TransferResult,
-    TransferStatus, ValidatorState,
+    BlockStreamItem, ConfigurationProofPage, LookupRequest, StatementRange, Status, SubmitResponse,
+    TransferResult, TransferStatus, ValidatorState,
 };
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
@@ -135,6 +135,9 @@ impl Validator {
                 Err(StatusCode::FORBIDDEN)
             }
             "/v1/status" => Ok(self.encode_status(behavior)),
+            "/v1/configuration/proofs" => Ok(serde_json::json!(ConfigurationProofPage::default())
+                .to_string()
+                .into()),
             "/v1/transfers" => {
                 let timeout = Duration::from_millis(get_parameter("timeout_ms").unwrap_or(0));
                 Ok(SubmitResponse {

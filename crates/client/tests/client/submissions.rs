@@ -92,7 +92,7 @@ async fn one_validator_proves_every_refusal() {
     let result = client
         .submit_transfer(build_body().with_signature(Signature([1; 64])).unwrap())
         .await;
-    assert!(matches!(result, Ok(Resolution::Rejected { reason }) if reason.contains("signature")));
+    assert!(matches!(result, Err(Error::Rejected { reason }) if reason.contains("signature")));
 }
 
 #[tokio::test]
@@ -325,7 +325,6 @@ async fn invalid_settings_are_named() {
     };
     for (config, expected) in [
         (build_config(&[]), "endpoints is empty"),
-        (build_config(&[(4, url)]), "not in genesis"),
         (build_config(&[(0, url), (0, url)]), "listed twice"),
         (
             build_config(&[(0, &url.replace("http://", ""))]),

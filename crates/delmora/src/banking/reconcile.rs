@@ -32,19 +32,22 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
-    let network = arguments.network.load_network()?;
+    let network = arguments.network.load_current_network()?;
     let only_member = arguments.input.member.map(MemberId);
     if let Some(member) = only_member {
         ensure!(
-            network.genesis.find_member_index(member).is_some(),
-            "--member {member} is not in genesis"
+            network
+                .get_configuration()
+                .find_member_index(member)
+                .is_some(),
+            "--member {member} does not exist"
         );
     }
     let options = arguments.input.into_options(&network);
     let file = arguments
         .compare
         .as_ref()
-        .map(|path| TransferFile::read(path, &network.genesis, &options))
+        .map(|path| TransferFile::read(path, &network.get_configuration(), &options))
         .transpose()?;
     let output = arguments
         .output

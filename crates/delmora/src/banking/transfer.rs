@@ -2,6 +2,7 @@
 
 use std::io::{BufWriter, stdout};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
@@ -12,9 +13,9 @@ use delmora_banking::results::{OutcomeOpen, ResultPaths, ResultWriter, RowStatus
 use delmora_banking::{status, submit};
 use delmora_client::{LookupKey, get_default_validity_ms};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Genesis, TransferKey};
+use delmora_types::{Configuration, TransferKey};
 
-use super::{InputArguments, NetworkArguments, run_until_interrupt};
+use super::{InputArguments, NetworkArguments, run_until_interrupt, update_configuration};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -77,7 +78,7 @@ impl SingleTransfer {
     /// Returns the transfer as a file of one row, and how to repeat exactly that transfer.
     fn build_file(
         mut self,
-        genesis: &Genesis,
+        configuration: &Configuration,
         options: &InputOptions,
     ) -> Result<(TransferFile, String)> {
         let id = self
@@ -88,23 +89,27 @@ impl SingleTransfer {
             "--id is empty; expected a UUID or a reference"
         );
         let mut retry_hint = format!("pass --id {id}");
-        let mut file = self.parse_fields(genesis, options)?;
-        let window_ms = genesis.get_parameters().get_deduplication_window_ms();
+        let mut file = self.parse_fields(configuration, options)?;
+        let window_ms = configuration.get_parameters().get_deduplication_window_ms();
         if file.rows[0]
             .unsigned
             .as_ref()
             .get_deadline_ms(window_ms)
             .is_none()
         {
-            let expires_at_ms = get_unix_time_ms() + get_default_validity_ms(genesis);
+            let expires_at_ms = get_unix_time_ms() + get_default_validity_ms(configuration);
             retry_hint += &format!(" --expires-at-ms {expires_at_ms}");
             self.expires_at_ms = Some(expires_at_ms.to_string());
-            file = self.parse_fields(genesis, options)?;
+            file = self.parse_fields(configuration, options)?;
         }
         Ok((file, retry_hint))
     }
 
-    fn parse_fields(&self, genesis: &Genesis, options: &InputOptions) -> Result<TransferFile> {
+    fn parse_fields(
+        &self,
+        configuration: &Configuration,
+        options: &InputOptions,
+    ) -> Result<TransferFile> {
         let fields = [
             (Column::Id, &self.id),
             (Column::CreditorMember, &self.to),
@@ -117,7 +122,7 @@ impl SingleTransfer {
             (Column::ExpiresAtMs, &self.expires_at_ms),
         ];
         let fields = fields.map(|(column, value)| (column, value.as_deref().unwrap_or_default()));
-        TransferFile::from_fields(&fields, genesis, options)
+        TransferFile::from_fields(&fields, configuration, options)
     }
 }
 
@@ -172,17 +177,24 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
         common,
         single,
     } = arguments;
-    let network = common.network.load_network()?;
+    let mut network = common.network.load_network()?;
+    if dry_run {
+        network.set_timeout(Duration::ZERO);
+    }
+    match update_configuration(&network) {
+        Err(error) if dry_run => eprintln!("using the stored configuration: {error}"),
+        result => result.context("nothing was sent")?,
+    }
     let options = InputOptions {
         is_lookup: false,
         ..common.input.into_options(&network)
     };
     let (file, retry_hint) = match &path {
         Some(path) => (
-            TransferFile::read(path, &network.genesis, &options)?,
+            TransferFile::read(path, &network.get_configuration(), &options)?,
             "run the same command again".to_owned(),
         ),
-        None => single.build_file(&network.genesis, &options)?,
+        None => single.build_file(&network.get_configuration(), &options)?,
     };
     submit::collect_secret_keys(&network, &file.rows)?;
     let description = format!(
@@ -196,6 +208,7 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
         return Ok(None);
     }
     let writer = ResultWriter::create(
+        &network,
         &ResultPaths {
             results: common.output,
             receipts: common.receipts,
@@ -225,7 +238,7 @@ fn run_status(arguments: StatusArguments) -> Result<Summary> {
         expires_at_ms,
         common,
     } = arguments;
-    let network = common.network.load_network()?;
+    let network = common.network.load_current_network()?;
     let options = common.input.into_options(&network);
     let result_paths = ResultPaths {
         results: common.output,
@@ -234,9 +247,9 @@ fn run_status(arguments: StatusArguments) -> Result<Summary> {
     if let Some(path) = path {
         let rows = match read_receipt_rows(&path)? {
             Some(rows) => rows,
-            None => TransferFile::read(&path, &network.genesis, &options)?.rows,
+            None => TransferFile::read(&path, &network.get_configuration(), &options)?.rows,
         };
-        let writer = ResultWriter::create(&result_paths, rows.len())?;
+        let writer = ResultWriter::create(&network, &result_paths, rows.len())?;
         return run_until_interrupt(status::look_up_rows(&network, &rows, writer), "interrupted");
     }
     let reference = id.as_deref().unwrap_or_default().trim();
@@ -251,7 +264,7 @@ fn run_status(arguments: StatusArguments) -> Result<Summary> {
         compute_expiry_ms(
             date_ms,
             expires_at_ms.unwrap_or(0),
-            network.genesis.get_parameters(),
+            network.get_configuration().get_parameters(),
         )
     };
     let key = LookupKey {
@@ -263,7 +276,7 @@ fn run_status(arguments: StatusArguments) -> Result<Summary> {
             &network,
             reference,
             key,
-            ResultWriter::create(&result_paths, 1)?,
+            ResultWriter::create(&network, &result_paths, 1)?,
         ),
         "interrupted",
     )

@@ -10,9 +10,9 @@ use delmora_banking::output::OutputFile;
 use delmora_banking::verify::{
     AuditOptions, ValidatorCheck, audit_chains, compare_validators, verify_receipts,
 };
-use delmora_types::Genesis;
+use delmora_client::ProofVerifier;
 
-use super::{NetworkArguments, run_until_interrupt};
+use super::{NetworkArguments, OfflineArguments, run_until_interrupt};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -30,9 +30,6 @@ pub struct Arguments {
         conflicts_with = "paths"
     )]
     output: Option<PathBuf>,
-    /// The trusted genesis [default: that of --config or --devnet].
-    #[arg(long, value_name = "FILE", requires = "offline", conflicts_with_all = ["config", "devnet"])]
-    genesis: Option<PathBuf>,
     /// Also checks every transfer's signature and recomputes the outcomes, with every id in memory.
     #[arg(long, requires = "paths")]
     replay: bool,
@@ -40,19 +37,16 @@ pub struct Arguments {
     #[arg(long, value_name = "URL", requires = "paths")]
     cold_store: Option<url::Url>,
     #[command(flatten)]
-    network: NetworkArguments,
+    offline: OfflineArguments,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
     if arguments.paths.is_empty() && arguments.receipts.is_none() {
-        return print_validator_checks(&arguments.network);
+        return print_validator_checks(&arguments.offline.network);
     }
-    let genesis = match arguments.genesis {
-        Some(path) => Genesis::load(path)?,
-        None => arguments.network.load_genesis()?,
-    };
+    let verifier = arguments.offline.load_verifier()?;
     if let Some(path) = arguments.receipts {
-        return print_receipt_report(&genesis, &path, arguments.output.as_deref());
+        return print_receipt_report(&verifier, &path, arguments.output.as_deref());
     }
     let options = AuditOptions {
         replay: arguments.replay,
@@ -62,7 +56,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         arguments
             .paths
             .iter()
-            .zip(audit_chains(&genesis, &arguments.paths, &options)?)
+            .zip(audit_chains(&verifier, &arguments.paths, &options)?)
     {
         println!("{}: verified {}", path.display(), report.coverage);
         if let Some(((_, last_slot), chain_hash)) = report.coverage.slots.zip(report.chain_hash) {
@@ -84,12 +78,16 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-fn print_receipt_report(genesis: &Genesis, path: &Path, output: Option<&Path>) -> Result<()> {
+fn print_receipt_report(
+    verifier: &ProofVerifier,
+    path: &Path,
+    output: Option<&Path>,
+) -> Result<()> {
     let create_file = |path| OutputFile::create(path, ExportFormat::Csv.get_output_kind());
     let mut output = output.map(create_file).transpose()?;
     let listing = output.as_mut().map(|file| file as &mut dyn Write);
     let report =
-        verify_receipts(genesis, path, listing).with_context(|| path.display().to_string())?;
+        verify_receipts(verifier, path, listing).with_context(|| path.display().to_string())?;
     output.map(OutputFile::commit).transpose()?;
     report.details.iter().for_each(|line| println!("{line}"));
     let unlisted_count = report.transfer_count - report.details.len() as u64;

@@ -74,7 +74,7 @@ impl SentTransfer {
             }
             Ok(Resolution::Conflict) => Verdict::Conflict,
             Ok(Resolution::Expired) => Verdict::Expired,
-            Ok(Resolution::Rejected { .. }) | Err(Error::InvalidTransfer(_)) => Verdict::Denied,
+            Err(Error::InvalidTransfer(_)) => Verdict::Denied,
             Err(Error::QueueFull { .. }) => Verdict::Refused,
             Err(_) => Verdict::Unknown,
         };

@@ -10,7 +10,7 @@ use crate::{
 /// Verifies the signatures of proofs. An implementation may cache its results.
 pub trait EvidenceVerifier {
     /// The parameters of the latest known configuration.
-    fn get_parameters(&self) -> &Parameters;
+    fn get_parameters(&self) -> Parameters;
 
     /// See [`SlotProof::verify`].
     fn verify_slot_proof(&self, proof: &SlotProof) -> Result<()>;
@@ -20,8 +20,8 @@ pub trait EvidenceVerifier {
 }
 
 impl EvidenceVerifier for (&Configuration, &dyn Verifier) {
-    fn get_parameters(&self) -> &Parameters {
-        self.0.get_parameters()
+    fn get_parameters(&self) -> Parameters {
+        self.0.get_parameters().clone()
     }
 
     fn verify_slot_proof(&self, proof: &SlotProof) -> Result<()> {
@@ -50,6 +50,8 @@ impl Receipt {
     pub fn covers_deadline(&self, repeat: TransferRef<'_>, parameters: &Parameters) -> bool {
         let window_ms = parameters.get_deduplication_window_ms();
         let retain_until_ms = match self.get_commitment() {
+            // The window is unknown until the upgrade has its proof.
+            Some(_) if parameters.deduplication_window_ms.is_none() => return false,
             Some(_) => IndexEntry::compute_retention_ms(
                 &repeat.get_key(),
                 self.header.timestamp_ms,
@@ -90,7 +92,7 @@ impl TransferResult {
         );
         receipt.verify_inclusion(applied)?;
         verifier.verify_slot_proof(receipt)?;
-        let parameters = verifier.get_parameters();
+        let parameters = &verifier.get_parameters();
         let is_covered = receipt.covers_deadline(submitted, parameters);
         if applied.is_same_payment(submitted) {
             let is_definite = applied.get_body() == submitted.get_body()

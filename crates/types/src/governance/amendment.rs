@@ -105,7 +105,7 @@ impl Amendment {
     }
 
     /// Returns the configuration after `previous`.
-    pub(super) fn amend_configuration(&self, previous: &Configuration) -> Result<Configuration> {
+    pub(crate) fn amend_configuration(&self, previous: &Configuration) -> Result<Configuration> {
         let mut contents = previous.get_contents().clone();
         if contents.protocol_version == 1 {
             contents.version_2_slot = self.first_slot;

@@ -63,6 +63,16 @@ pub enum Operation {
     },
 }
 
+impl Operation {
+    /// Returns whether it needs a key generation (G4).
+    pub fn changes_validator_set(&self) -> bool {
+        matches!(
+            self,
+            Self::AddValidator { .. } | Self::RemoveValidator { .. }
+        )
+    }
+}
+
 /// A numbered list of operations. It is executed whole or not at all.
 #[derive(
     Clone,

@@ -4,8 +4,8 @@ use super::ConfigurationProof;
 use crate::api::EvidenceVerifier;
 use crate::error::ensure;
 use crate::{
-    AbsenceCertificate, AbsenceClaim, ChainProof, Configuration, Genesis, GenesisVerifier, Hash,
-    Parameters, Result, Slot, SlotProof, Verifier,
+    AbsenceCertificate, AbsenceClaim, ChainProof, Configuration, FinalizedBlock, Genesis,
+    GenesisVerifier, Hash, Parameters, Result, Slot, SlotProof, Verifier,
 };
 
 #[derive(Clone, Debug)]
@@ -71,6 +71,18 @@ impl ConfigurationHistory {
         proof.verify(configuration, verifier)
     }
 
+    /// See [`FinalizedBlock::verify`].
+    pub fn verify_block(&self, block: &FinalizedBlock) -> Result<()> {
+        block.check_consistency()?;
+        // The upgrade sets the window, and its proof follows its first blocks. No outcome depends on this check.
+        let parameters = self.get_latest().get_parameters();
+        if parameters.deduplication_window_ms.is_some() {
+            block.check_index_updates(parameters)?;
+        }
+        let (configuration, verifier) = self.get_signers(block.link.slot);
+        block.certificate.verify(configuration, verifier)
+    }
+
     /// An attestation does not name its signers' set. This tries, newest first, each set that had a
     /// slot which started after `time_ms`.
     fn verify_attestation(
@@ -90,8 +102,8 @@ impl ConfigurationHistory {
 }
 
 impl EvidenceVerifier for ConfigurationHistory {
-    fn get_parameters(&self) -> &Parameters {
-        self.get_latest().get_parameters()
+    fn get_parameters(&self) -> Parameters {
+        self.get_latest().get_parameters().clone()
     }
 
     fn verify_slot_proof(&self, proof: &SlotProof) -> Result<()> {

@@ -14,8 +14,8 @@ use super::{
 };
 use crate::{
     Batch, Block, ChainLink, CoinSecretShare, CommitCertificate, Configuration,
-    ConfigurationContents, Genesis, Hash, Header, Result, SecretKey, Slot, SlotCommitment,
-    ValidatorIndex, codec,
+    ConfigurationContents, FinalizedBlock, Genesis, Hash, Header, Result, SecretKey, Slot,
+    SlotCommitment, ValidatorIndex, codec,
 };
 
 /// An amendment whose slot is not anchored yet.
@@ -53,7 +53,8 @@ pub struct Governance {
 }
 
 impl Governance {
-    pub(crate) fn from_genesis(genesis: &Genesis) -> Self {
+    /// Returns the state after slot 0.
+    pub fn from_genesis(genesis: &Genesis) -> Self {
         let state = GovernanceSnapshot {
             next_validator_index: genesis.get_validator_count() as u32,
             ..GovernanceSnapshot::default()
@@ -128,6 +129,14 @@ impl Governance {
         self.state.change_count
     }
 
+    /// Iterates over the amendments that have no proof yet, oldest first.
+    pub fn iter_scheduled(&self) -> impl Iterator<Item = &Amendment> {
+        self.state
+            .scheduled
+            .iter()
+            .map(|scheduled| &scheduled.amendment)
+    }
+
     /// The change of the validator set that is in progress.
     pub fn get_validator_change(&self) -> Option<&ValidatorChange> {
         self.state.validator_change.as_ref()
@@ -199,6 +208,29 @@ impl Governance {
             header: *header,
             certificate: certificate.clone(),
         })
+    }
+
+    /// Executes only the records of the next block, and returns the proof that it completes, if any.
+    pub fn replay_block(&mut self, finalized: &FinalizedBlock) -> Option<ConfigurationProof> {
+        let FinalizedBlock {
+            block,
+            certificate,
+            link,
+            ..
+        } = finalized;
+        let proof = self.build_proof(block.get_header(), certificate);
+        self.execute_block(
+            &ChainLink {
+                slot: link.slot.saturating_sub(1),
+                ..*link
+            },
+            block,
+        );
+        self.set_evidence(
+            link.slot,
+            Some(block.get_block_hash()).zip(finalized.get_commitment()),
+        );
+        proof
     }
 
     fn is_anchored(&self, scheduled: &Scheduled, slot: Slot) -> bool {

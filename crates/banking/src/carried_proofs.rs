@@ -1,0 +1,65 @@
+//! The field `configuration_proofs`, with which a JSON Lines file verifies from the genesis alone.
+//! A line has the proofs that no earlier line of its file has.
+
+use anyhow::{Context, Result};
+use delmora_client::ProofVerifier;
+use delmora_types::governance::ConfigurationProof;
+use serde::{Deserialize, Serialize};
+
+/// The limit on one line's proofs: about 4,000 changes at 100 validators.
+pub(crate) const MAX_CARRIED_BYTES: usize = 64 << 20;
+
+#[derive(Serialize)]
+struct ExtendedLine<'a, T> {
+    #[serde(flatten)]
+    value: &'a T,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    configuration_proofs: Vec<ConfigurationProof>,
+}
+
+#[derive(Deserialize)]
+struct ProofField {
+    #[serde(default)]
+    configuration_proofs: Vec<ConfigurationProof>,
+}
+
+/// Encodes the lines of one file.
+#[derive(Default)]
+pub(crate) struct LineEncoder {
+    /// How many proofs the file has.
+    pub proof_count: u64,
+}
+
+impl LineEncoder {
+    /// Appends `value` as a line, with the proofs of `verifier` that the file lacks.
+    pub fn append_line(
+        &mut self,
+        value: &impl Serialize,
+        verifier: &ProofVerifier,
+        buffer: &mut Vec<u8>,
+    ) -> Result<()> {
+        let configuration_proofs = verifier.list_proofs(self.proof_count);
+        self.proof_count += configuration_proofs.len() as u64;
+        serde_json::to_writer(
+            &mut *buffer,
+            &ExtendedLine {
+                value,
+                configuration_proofs,
+            },
+        )?;
+        buffer.push(b'\n');
+        Ok(())
+    }
+}
+
+/// Verifies the proofs in `line`, if any, and adds them to `verifier`.
+pub(crate) fn add_carried_proofs(line: &[u8], verifier: &ProofVerifier) -> Result<()> {
+    // The search is far cheaper than a second parse of every line.
+    if str::from_utf8(line)?.contains("\"configuration_proofs\"") {
+        let field: ProofField = serde_json::from_slice(line)?;
+        verifier
+            .add_proofs(&field.configuration_proofs)
+            .context("configuration_proofs")?;
+    }
+    Ok(())
+}

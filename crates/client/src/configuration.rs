@@ -1,0 +1,86 @@
+//! Follows the configuration through the proofs of whichever validator has answered (G6).
+
+use delmora_types::Configuration;
+use delmora_types::api::ConfigurationProofPage;
+
+use crate::Error;
+use crate::connection::apply_timeout;
+use crate::error::RequestError;
+use crate::failover::EndpointIndex;
+use crate::failover::timing::REQUEST_TIMEOUT;
+use crate::pool::Pool;
+
+impl Pool {
+    /// Verifies and stores the proofs that `endpoint` has beyond the latest known configuration.
+    pub async fn update_configuration(&self, endpoint: EndpointIndex) -> Result<(), RequestError> {
+        loop {
+            let known_number = self.verifier.get_configuration().get_number();
+            let path = format!("/v1/configuration/proofs?after={known_number}");
+            let page: ConfigurationProofPage = self.connections[endpoint].get_json(&path).await?;
+            self.verifier
+                .add_proofs(&page.proofs)
+                .map_err(RequestError::from_invalid)?;
+            if self.verifier.get_configuration().get_number() == known_number {
+                return Ok(());
+            }
+            // A full disk must not hide the outcome of a payment.
+            if let Err(error) = self.verifier.store_proofs() {
+                tracing::warn!("cannot store the configuration: {error}");
+            }
+            if !page.has_more {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Runs `verify` on a response of `endpoint`. If it fails, the signers may be of a configuration
+    /// that is not known yet, so it runs again after that validator's proofs are added.
+    pub async fn verify_response<T>(
+        &self,
+        endpoint: EndpointIndex,
+        mut verify: impl FnMut() -> delmora_types::Result<T>,
+    ) -> Result<T, RequestError> {
+        match verify() {
+            Ok(value) if !self.verifier.is_outdated() => Ok(value),
+            result => {
+                self.update_configuration(endpoint).await?;
+                result
+                    .or_else(|_| verify())
+                    .map_err(RequestError::from_invalid)
+            }
+        }
+    }
+
+    /// For streams, which call it between frames.
+    pub async fn update_if_outdated(&self, endpoint: EndpointIndex) -> Result<(), RequestError> {
+        if !self.verifier.is_outdated() {
+            return Ok(());
+        }
+        apply_timeout(REQUEST_TIMEOUT, self.update_configuration(endpoint)).await
+    }
+
+    /// Returns whether `endpoint` proves a configuration after `known_number` that may explain the
+    /// `error` of its stream, which is then opened again without a failover.
+    pub async fn explain_failure(
+        &self,
+        endpoint: EndpointIndex,
+        error: &RequestError,
+        known_number: u64,
+    ) -> bool {
+        matches!(error, RequestError::Invalid(_))
+            && apply_timeout(REQUEST_TIMEOUT, self.update_configuration(endpoint))
+                .await
+                .is_ok()
+            && self.verifier.get_configuration().get_number() > known_number
+    }
+
+    /// Implements [`crate::Client::fetch_configuration`].
+    pub async fn fetch_configuration(&self) -> Result<Configuration, Error> {
+        self.read_from_several(|endpoint| self.update_configuration(endpoint))
+            .await?;
+        let stored = self.verifier.store_proofs();
+        stored
+            .map_err(|error| Error::Config(format!("state_directory is not writable: {error}")))?;
+        Ok(self.verifier.get_configuration())
+    }
+}

@@ -1,0 +1,119 @@
+//! Finds the effect of operations in proved configurations, which do not name their changes.
+
+use delmora_types::governance::{ConfigurationHistory, Operation};
+use delmora_types::{Configuration, Slot};
+
+use crate::ProofVerifier;
+
+/// A proved configuration with which operations came into force.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Activation {
+    /// Its number.
+    pub configuration_number: u64,
+    /// Its first slot.
+    pub first_slot: Slot,
+    /// Whether the operations add or remove validators. These follow the others of their change (G4).
+    pub is_validator_set: bool,
+}
+
+/// Returns whether `configuration` is as `operation` leaves it.
+pub(super) fn is_reflected(operation: &Operation, configuration: &Configuration) -> bool {
+    let get_suspension = |id| {
+        configuration
+            .find_member(id)
+            .map(|member| member.is_suspended)
+    };
+    let parameters = configuration.get_parameters();
+    match operation {
+        Operation::AddMember { id, public_key } | Operation::SetMemberKey { id, public_key } => {
+            configuration
+                .find_member(*id)
+                .is_some_and(|member| member.public_key == *public_key)
+        }
+        Operation::SuspendMember { id } => get_suspension(*id) == Some(true),
+        Operation::ResumeMember { id } => get_suspension(*id) == Some(false),
+        Operation::AddValidator { public_key, .. } => {
+            configuration.get_validator_by_key(*public_key).is_ok()
+        }
+        Operation::RemoveValidator { index } => configuration.find_validator(*index).is_none(),
+        Operation::MoveValidator {
+            index,
+            region,
+            address,
+        } => configuration
+            .find_validator(*index)
+            .is_none_or(|validator| validator.region == *region && validator.address == *address),
+        Operation::CancelValidatorChange => true,
+        Operation::SetMaxBlockBytes { max_block_bytes } => {
+            parameters.max_block_bytes as u64 == *max_block_bytes
+        }
+        Operation::SetProtocolVersion {
+            protocol_version,
+            deduplication_window_ms,
+        } => {
+            configuration.get_protocol_version() >= *protocol_version
+                && deduplication_window_ms
+                    .is_none_or(|window_ms| window_ms == parameters.get_deduplication_window_ms())
+        }
+    }
+}
+
+fn is_overridden(operation: &Operation, later: &Operation) -> bool {
+    use Operation::*;
+    match (operation, later) {
+        (AddMember { id, .. } | SetMemberKey { id, .. }, SetMemberKey { id: later_id, .. })
+        | (SuspendMember { id }, ResumeMember { id: later_id })
+        | (ResumeMember { id }, SuspendMember { id: later_id }) => id == later_id,
+        (
+            MoveValidator { index, .. },
+            MoveValidator {
+                index: later_index, ..
+            },
+        ) => index == later_index,
+        (SetMaxBlockBytes { .. }, SetMaxBlockBytes { .. }) => true,
+        _ => false,
+    }
+}
+
+/// Returns since when `operations` are in force without interruption, or `None` if they are not.
+pub(super) fn find_activations(
+    verifier: &ProofVerifier,
+    operations: &[Operation],
+) -> Option<Vec<Activation>> {
+    let mut history = ConfigurationHistory::new(verifier.get_genesis());
+    let mut configurations = vec![history.get_latest().clone()];
+    for proof in verifier.list_proofs(0) {
+        history.append_proof(&proof).ok()?;
+        configurations.push(history.get_latest().clone());
+    }
+    let lasting = operations
+        .iter()
+        .enumerate()
+        .filter_map(|(index, operation)| {
+            let is_lasting = *operation != Operation::CancelValidatorChange
+                && !operations[index + 1..]
+                    .iter()
+                    .any(|later| is_overridden(operation, later));
+            is_lasting.then_some(operation)
+        });
+    let (set_operations, other_operations): (Vec<_>, _) =
+        lasting.partition(|operation| operation.changes_validator_set());
+    let find_activation = |(operations, is_validator_set): (Vec<&Operation>, bool)| {
+        let has_effect = |configuration: &&Configuration| {
+            operations
+                .iter()
+                .all(|operation| is_reflected(operation, configuration))
+        };
+        let first = configurations.iter().rev().take_while(has_effect).last()?;
+        Some(Activation {
+            configuration_number: first.get_number(),
+            first_slot: first.get_first_slot(),
+            is_validator_set,
+        })
+    };
+    let groups = [(other_operations, false), (set_operations, true)].into_iter();
+    groups
+        .filter(|(operations, _)| !operations.is_empty())
+        .map(find_activation)
+        .collect()
+}

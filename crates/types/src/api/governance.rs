@@ -1,0 +1,158 @@
+//! The bodies of the endpoints under `/v1/configuration`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::governance::{
+    Amendment, Change, ConfigurationProof, GovernanceRecord, Participant, ValidatorAction,
+};
+use crate::{ChainState, Configuration, MemberId, Signature, SignatureSet, Slot, ValidatorIndex};
+
+/// One page of `GET /v1/configuration/proofs`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct ConfigurationProofPage {
+    /// The proofs of the configurations from number `after + 1` on.
+    pub proofs: Vec<ConfigurationProof>,
+    /// Whether the validator has later proofs.
+    pub has_more: bool,
+}
+
+/// What one validator states about the changes in progress. Nothing in it is proved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct ChangeStatus {
+    /// The slot that the other fields reflect.
+    pub finalized_slot: Slot,
+    /// The `number` that the next change must have.
+    pub next_change_number: u64,
+    /// The highest configuration number, which may not be in force yet.
+    pub latest_configuration_number: u64,
+    /// The configurations that have no proof yet, oldest first.
+    pub scheduled: Vec<Amendment>,
+    /// The approved validator set that still lacks its coin key.
+    pub key_generation: Option<KeyGeneration>,
+}
+
+/// The progress of a key generation (G4).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct KeyGeneration {
+    /// The change that started it.
+    pub change_number: u64,
+    /// The next validator set.
+    pub participants: Vec<Participant>,
+    /// The participants that have caught up and dealt. A quorum must.
+    pub dealers: Vec<ValidatorIndex>,
+}
+
+impl ChangeStatus {
+    /// Returns the unproved result of applying the later ones of `scheduled` to `configuration`.
+    pub fn apply_amendments(&self, configuration: Configuration) -> Configuration {
+        self.scheduled
+            .iter()
+            .fold(configuration, |previous, amendment| {
+                let is_later = amendment.first_slot > previous.get_first_slot();
+                let next = is_later.then(|| amendment.amend_configuration(&previous).ok());
+                next.flatten().unwrap_or(previous)
+            })
+    }
+}
+
+impl From<&ChainState> for ChangeStatus {
+    fn from(state: &ChainState) -> Self {
+        let governance = state.get_governance();
+        Self {
+            finalized_slot: state.get_link().slot,
+            next_change_number: governance.get_change_count() + 1,
+            latest_configuration_number: governance.get_latest().get_number(),
+            scheduled: governance.iter_scheduled().cloned().collect(),
+            key_generation: governance
+                .get_validator_change()
+                .map(|change| KeyGeneration {
+                    change_number: change.get_change_number(),
+                    participants: change.get_participants().to_vec(),
+                    dealers: change.iter_dealers().collect(),
+                }),
+        }
+    }
+}
+
+/// A [`GovernanceRecord`] that a client may submit. In JSON, `type` names the variant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum RecordRequest {
+    /// A change with the approvals of a quorum.
+    Change {
+        change: Change,
+        approvals: SignatureSet,
+    },
+    /// A member suspends itself.
+    Suspension {
+        member: MemberId,
+        change_count: u64,
+        signature: Signature,
+    },
+    /// A validator changes its own address.
+    SetAddress {
+        validator: ValidatorIndex,
+        address: String,
+        last_slot: Slot,
+        signature: Signature,
+    },
+}
+
+impl RecordRequest {
+    /// The limit on a record's batch. It fits into the smallest block that a change can set.
+    pub const MAX_BATCH_BYTES: usize = 64 << 10;
+
+    /// Returns `None` for the records of a key generation, which only validators send.
+    pub fn from_record(record: GovernanceRecord) -> Option<Self> {
+        Some(match record {
+            GovernanceRecord::Change { change, approvals } => Self::Change { change, approvals },
+            GovernanceRecord::Suspension {
+                member,
+                change_count,
+                signature,
+            } => Self::Suspension {
+                member,
+                change_count,
+                signature,
+            },
+            GovernanceRecord::Validator {
+                validator,
+                action: ValidatorAction::SetAddress { address, last_slot },
+                signature,
+            } => Self::SetAddress {
+                validator,
+                address,
+                last_slot,
+                signature,
+            },
+            GovernanceRecord::Validator { .. } => return None,
+        })
+    }
+}
+
+impl From<RecordRequest> for GovernanceRecord {
+    fn from(request: RecordRequest) -> Self {
+        match request {
+            RecordRequest::Change { change, approvals } => Self::Change { change, approvals },
+            RecordRequest::Suspension {
+                member,
+                change_count,
+                signature,
+            } => Self::Suspension {
+                member,
+                change_count,
+                signature,
+            },
+            RecordRequest::SetAddress {
+                validator,
+                address,
+                last_slot,
+                signature,
+            } => Self::Validator {
+                validator,
+                action: ValidatorAction::SetAddress { address, last_slot },
+                signature,
+            },
+        }
+    }
+}
