@@ -82,18 +82,26 @@ impl Devnet {
         wait_until("the validator exits", || (!is_running(pid)).then_some(()));
     }
 
-    /// Connects with the key of a stopped validator. The last member colludes with it.
-    pub fn start_flooder(&self, index: ValidatorIndex) -> Flooder {
-        let command = self.description["validators"][index.to_usize()]["command"]
+    fn load_config(&self, index: usize) -> Config {
+        let command = self.description["validators"][index]["command"]
             .as_array()
             .unwrap();
-        let config = Config::load(Path::new(command.last().unwrap().as_str().unwrap())).unwrap();
+        Config::load(Path::new(command.last().unwrap().as_str().unwrap())).unwrap()
+    }
+
+    /// Connects with the key of a stopped validator. The last member colludes with it.
+    pub fn start_flooder(&self, index: ValidatorIndex) -> Flooder {
         let member = self.description["members"]
             .as_array()
             .unwrap()
             .last()
             .unwrap();
-        Flooder::start(&config, &serde_json::from_value(member.clone()).unwrap())
+        let load_keys = |index| ValidatorKeys::load(self.load_config(index).key_file).unwrap();
+        Flooder::start(
+            &self.load_config(index.to_usize()),
+            &serde_json::from_value(member.clone()).unwrap(),
+            load_keys,
+        )
     }
 }
 
@@ -104,7 +112,11 @@ pub struct Flooder {
 }
 
 impl Flooder {
-    fn start(config: &Config, member: &MemberKey) -> Self {
+    fn start(
+        config: &Config,
+        member: &MemberKey,
+        load_keys: impl Fn(usize) -> ValidatorKeys,
+    ) -> Self {
         let genesis = Genesis::load(&config.genesis_file).unwrap();
         let addresses = genesis.get_validators().iter().map(|info| &info.address);
         for address in addresses.chain(config.network.peer_addresses.values()) {
@@ -168,6 +180,7 @@ impl Flooder {
         let builder = MessageBuilder {
             transfers: (0..COLLUDING_TRANSFER_COUNT).map(sign_transfer).collect(),
             index: keys.find_index(&genesis).unwrap(),
+            proof_keys: (0..=genesis.get_max_faults()).map(load_keys).collect(),
             tip: Slot(1),
             observed: vec![None; MessageKind::VARIANTS.len()],
             genesis,

@@ -15,6 +15,8 @@ pub struct MessageBuilder {
     pub genesis: Genesis,
     pub keys: ValidatorKeys,
     pub index: ValidatorIndex,
+    /// The keys of the first `f + 1` validators. Their proofs for slot 0 stand for replayed old ones.
+    pub proof_keys: Vec<ValidatorKeys>,
     /// Validly signed. Batches are drawn from them, so nearly all are replays.
     pub transfers: Vec<Transfer>,
     /// A block that a peer has served.
@@ -103,7 +105,14 @@ impl MessageBuilder {
                 .map(|index| (ValidatorIndex(index), signature))
                 .collect()
         };
-        // What only a quorum can sign is replayed, or else forged for slot 0, which nobody checks.
+        let sign_proof = |slot: Slot, message: Vec<u8>| match slot {
+            Slot(0) => (0..)
+                .map(ValidatorIndex)
+                .zip(self.proof_keys.iter().map(|keys| keys.sign(&message)))
+                .collect(),
+            _ => forge_signatures(),
+        };
+        // What `f` validators cannot sign is replayed, or else made for slot 0, where it has no effect.
         let replay_or_forge = |forge: &dyn Fn(Slot) -> Message| match &self.observed[kind as usize]
         {
             _ if !is_valid => forge(slot),
@@ -271,7 +280,10 @@ impl MessageBuilder {
                 Message::Checkpoint(Checkpoint {
                     slot,
                     chain_hash: hash,
-                    signatures: forge_signatures(),
+                    signatures: sign_proof(
+                        slot,
+                        build_checkpoint_message(&network_id, slot, &hash),
+                    ),
                 })
             })),
             MessageKind::ExecutionVote => {
@@ -289,7 +301,10 @@ impl MessageBuilder {
                     slot,
                     block_hash: hash,
                     chain_hash: hash,
-                    signatures: forge_signatures(),
+                    signatures: sign_proof(
+                        slot,
+                        build_execution_message(&network_id, slot, &hash, &hash),
+                    ),
                 })
             })),
             MessageKind::AttestationRequest => {
