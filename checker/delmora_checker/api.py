@@ -10,7 +10,8 @@ from typing import Any
 import aiohttp
 from aiohttp.http_exceptions import HttpProcessingError
 
-from .encodings import Json, encode_key
+from .configuration import Configuration
+from .encodings import Json
 from .record import RecordWriter, get_claimed_slot, get_time_ms, read_events
 
 BINARY_MEDIA_TYPE = "application/vnd.delmora.v1"
@@ -30,7 +31,8 @@ class RecordIndex:
         self.statuses: dict[int, Json] = {}
         self.next_summary_slots: dict[int, int] = {}
         self.valid_transfers: list[Json] = []
-        self.pending_origins: dict[bytes, set[int]] = {}
+        # The validators that answered `pending`, by the transfer's signature.
+        self.pending_origins: dict[str, set[int]] = {}
 
     @property
     def next_block_slot(self) -> int:
@@ -50,7 +52,7 @@ class RecordIndex:
             case "results":
                 for transfer, result in zip(event["transfers"], event["results"], strict=False):
                     if result["status"] == "pending":
-                        self.pending_origins.setdefault(encode_key(transfer), set()).add(event["validator"])
+                        self.pending_origins.setdefault(transfer["signature"], set()).add(event["validator"])
 
     def list_ready_validators(self, min_slot: int, max_age_ms: int = 2500) -> list[int]:
         return [
@@ -69,6 +71,7 @@ class RecordingClient:
         self.session = session
         self.urls = urls
         self.writer = writer
+        self.genesis = Configuration.load_genesis(writer.directory / "genesis.json")
         self.index = RecordIndex()
         for event in read_events(writer.directory):
             self.index.add_event(event)
@@ -124,13 +127,17 @@ class RecordingClient:
             self._write("results", validator, **request, results=results)
         return list(results)
 
-    async def look_up_transfer(self, validator: int, transfer: Json) -> str | None:
+    async def look_up_transfer(
+        self, validator: int, transfer: Json, *, has_deadline: bool = True
+    ) -> str | None:
         """Returns the result's status, or None if the request failed."""
         path = f"/v1/transfers/{transfer['debtor_member']}/{transfer['id']}"
-        sent_ms = get_time_ms()
+        if has_deadline:
+            path += f"?expires_at_ms={transfer['expires_at_ms']}"
+        request = {"sent_ms": get_time_ms(), "transfers": [transfer], "has_deadline": has_deadline}
         with self._record_failure(validator, path):
             result = await self._read_json(validator, path)
-            self._write("lookup", validator, sent_ms=sent_ms, transfers=[transfer], results=[result])
+            self._write("lookup", validator, **request, results=[result])
             return str(result["status"])
         return None
 
@@ -155,6 +162,28 @@ class RecordingClient:
         path = f"/v1/checkpoints/{slot}"
         with self._record_failure(validator, path):
             self._write("proof", validator, requested_slot=slot, body=await self._read_json(validator, path))
+
+    async def fetch_configuration(self, validator: int) -> None:
+        """Requests the configuration in force, and then the proofs that lead to it."""
+        path, sent_ms = "/v1/configuration", get_time_ms()
+        with self._record_failure(validator, path):
+            body = await self._read_json(validator, path)
+            proofs: list[Json] = []
+            has_more = body["number"] > 0
+            while has_more:
+                page = await self._read_json(validator, f"{path}/proofs?after={len(proofs)}")
+                proofs, has_more = proofs + page["proofs"], page["has_more"]
+            self._write("configuration_proofs", validator, proofs=proofs)
+            self._write("configuration", validator, sent_ms=sent_ms, body=body)
+
+    async def fetch_statement(self, validator: int, member: int, from_slot: int, to_slot: int) -> None:
+        path = f"/v1/members/{member}/statement?from={from_slot}&to={to_slot}"
+        request = {"member": member, "from_slot": from_slot, "to_slot": to_slot}
+        with self._record_failure(validator, path):
+            async with self._open(validator, path) as response:
+                response.raise_for_status()
+                frames = [json.loads(line) for line in (await response.read()).splitlines()]
+            self._write("statement", validator, **request, frames=frames)
 
     async def fetch_block(self, validator: int, slot: int) -> None:
         path = f"/v1/blocks/{slot}"

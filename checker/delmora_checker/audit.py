@@ -6,7 +6,8 @@ from contextlib import suppress
 from functools import partial
 
 from .api import RecordingClient
-from .encodings import Json, encode_key
+from .encodings import Json, encode_transfer_body
+from .execution import compute_deadline_ms
 from .recorder import RETRY_DELAY_S, STATUS_PERIOD_S, download_blocks, repeat_operation
 from .sampling import sample_history
 from .workload import SUBMIT_TIMEOUT_MS, Workload
@@ -16,7 +17,12 @@ CONCURRENT_LOOKUPS = 8
 
 
 async def wait_until_resolved(client: RecordingClient, validator: int, transfer: Json) -> None:
-    while await client.look_up_transfer(validator, transfer) in (None, "pending", "overloaded"):
+    while await client.look_up_transfer(validator, transfer) in (
+        None,
+        "pending",
+        "overloaded",
+        "indeterminate",
+    ):
         await asyncio.sleep(RETRY_DELAY_S)
 
 
@@ -28,17 +34,18 @@ async def audit_validator(
     while client.index.next_summary_slots[validator] <= target_slot:
         await client.stream_summaries(validator, target_slot)
         await asyncio.sleep(RETRY_DELAY_S)
-    request = [workload.create_transfer()]
-    while not any(
-        result["status"] == "finalized"
-        for result in await client.submit_transfers(validator, request, SUBMIT_TIMEOUT_MS)
-    ):
+    while True:
+        transfers.append(workload.create_transfer())
+        results = await client.submit_transfers(validator, transfers[-1:], SUBMIT_TIMEOUT_MS)
+        if results and results[0]["status"] == "finalized":
+            break
         await asyncio.sleep(RETRY_DELAY_S)
     for start in range(0, len(transfers), CONCURRENT_LOOKUPS):
         chunk = transfers[start : start + CONCURRENT_LOOKUPS]
         await asyncio.gather(*(wait_until_resolved(client, validator, transfer) for transfer in chunk))
     if validator in client.index.statuses:
         await sample_history(client, validator)
+    client.writer.write_event("validator_audited", validator=validator)
 
 
 async def complete_chain(client: RecordingClient, validators: list[int]) -> None:
@@ -68,10 +75,12 @@ async def audit_network(
     target_slot = client.index.highest_slot + NEW_SLOT_COUNT
     client.writer.write_event("audit_start", target_slot=target_slot, validators=validators)
 
-    # Each key is looked up wherever it was answered `pending`, or else on one random validator.
+    # Each body with a deadline is looked up wherever it was answered `pending`, or on a random validator.
     lookups: dict[int, list[Json]] = {validator: [] for validator in validators}
-    for key, transfer in {encode_key(t): t for t in client.index.valid_transfers}.items():
-        origins = client.index.pending_origins.get(key, set()) - down_validators
+    for signature, transfer in {t["signature"]: t for t in client.index.valid_transfers}.items():
+        if not compute_deadline_ms(encode_transfer_body(transfer), workload.window_ms):
+            continue
+        origins = client.index.pending_origins.get(signature, set()) - down_validators
         for validator in origins or [random.choice(validators)]:
             lookups[validator].append(transfer)
 
@@ -81,6 +90,7 @@ async def audit_network(
                 tasks.create_task(
                     audit_validator(client, workload, validator, target_slot, lookups[validator])
                 )
+    await client.fetch_statement(random.choice(validators), workload.member, 1, target_slot)
     await asyncio.gather(*map(client.fetch_status, validators))
     with suppress(TimeoutError):
         await asyncio.wait_for(complete_chain(client, validators), timeout_s)

@@ -4,9 +4,9 @@ import struct
 import uuid
 from collections.abc import Iterator
 from dataclasses import dataclass
-from enum import IntEnum
+from enum import Enum, IntEnum
 from hashlib import sha256
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 Json = dict[str, Any]
 
@@ -16,6 +16,9 @@ FINGERPRINT_BYTES = 16
 HEADER = struct.Struct(">QHQ32s32s")
 TRANSFER_PREFIX = struct.Struct(">I16sIQ3sQ")
 EXPIRY_OFFSET = TRANSFER_PREFIX.size - 8
+EXECUTION_SUMMARY = struct.Struct(">32s32s32sQ32s32sQ")
+INDEX_UPDATE = struct.Struct(">20sQ16sQ")
+RECORD_BATCH_PREFIX = bytes(35)
 
 
 class Outcome(IntEnum):
@@ -23,14 +26,30 @@ class Outcome(IntEnum):
     DUPLICATE = 1
     CONFLICT = 2
     EXPIRED = 3
+    EARLY = 4
+
+
+class Domain(Enum):
+    TRANSFER = "delmora/v1/transfer"
+    HEADER = "delmora/v1/header"
+    COMMIT = "delmora/v1/commit"
+    CHECKPOINT = "delmora/v1/checkpoint"
+    GENESIS = "delmora/v2/genesis"
+    CONFIGURATION = "delmora/v2/configuration"
+    CHAIN = "delmora/v2/chain"
+    EXECUTION = "delmora/v2/execution"
+    EXECUTION_ROOT = "delmora/v2/execution-root"
+    STATEMENT = "delmora/v2/statement"
+    ATTESTATION = "delmora/v2/attestation"
+    ABSENCES = "delmora/v2/absences"
+
+    @property
+    def tag(self) -> bytes:
+        return encode_text(self.value, 1)
 
 
 def compute_hash(data: bytes) -> bytes:
     return sha256(data).digest()
-
-
-def encode_domain(name: str) -> bytes:
-    return encode_text(f"delmora/v1/{name}", 1)
 
 
 def encode_text(text: str, length_bytes: int) -> bytes:
@@ -53,6 +72,12 @@ class Reader:
 
     def read_integer(self, length: int) -> int:
         return int.from_bytes(self.read_bytes(length))
+
+    def read_present(self, length: int) -> bytes:
+        """Reads the first `length` bytes of an `option` that must be present."""
+        if self.read_integer(1) != 1:
+            raise ValueError(f"the option at offset {self.offset - 1} is absent")
+        return self.read_bytes(length)
 
     def read_prefixed(self, length_bytes: int = 4) -> bytes:
         return self.read_bytes(self.read_integer(length_bytes))
@@ -99,13 +124,9 @@ def encode_key(transfer: Json) -> bytes:
     return struct.pack(">I", transfer["debtor_member"]) + uuid.UUID(transfer["id"]).bytes
 
 
-def is_expired(body: bytes, timestamp_ms: int) -> bool:
-    return 0 < int.from_bytes(body[EXPIRY_OFFSET : TRANSFER_PREFIX.size]) < timestamp_ms
-
-
 def split_batch(batch: bytes) -> Iterator[tuple[bytes, bytes]]:
     """Yields each transfer's body and signature. A truncated batch raises ValueError or IndexError."""
-    start = 0
+    start = len(batch) if batch.startswith(RECORD_BATCH_PREFIX) else 0
     while start < len(batch):
         end = start + TRANSFER_PREFIX.size
         end += 1 + batch[end]
@@ -119,7 +140,7 @@ def split_batch(batch: bytes) -> Iterator[tuple[bytes, bytes]]:
 
 def compute_merkle_root(nodes: list[bytes], tag: bytes) -> bytes:
     if not nodes:
-        raise ValueError("a batch has no transfers")
+        return compute_hash(b"\x04")
     while len(nodes) > 1:
         pairs = zip(nodes[::2], nodes[1::2], strict=False)
         nodes = [sha256(tag + left + right).digest() for left, right in pairs] + nodes[len(nodes) & ~1 :]
@@ -131,12 +152,14 @@ def compute_transfer_leaf(body: bytes, signature: bytes) -> bytes:
 
 
 def compute_batch_digest(batch: bytes) -> bytes:
+    if not batch:
+        raise ValueError("a batch has no transfers")
+    if batch.startswith(RECORD_BATCH_PREFIX):
+        return compute_hash(b"\x0b" + batch.removeprefix(RECORD_BATCH_PREFIX))
     return compute_merkle_root([compute_transfer_leaf(*transfer) for transfer in split_batch(batch)], b"\x01")
 
 
 def compute_batches_root(digests: list[bytes]) -> bytes:
-    if not digests:
-        return compute_hash(b"\x04")
     return compute_merkle_root([compute_hash(b"\x02" + digest) for digest in digests], b"\x03")
 
 
@@ -147,15 +170,35 @@ def apply_merkle_path(node: bytes, path: list[Json], tag: bytes) -> bytes:
     return node
 
 
-def compute_receipt_root(body: bytes, receipt: Json) -> bytes:
-    leaf = compute_transfer_leaf(body, bytes.fromhex(receipt["signature"]))
-    digest = apply_merkle_path(leaf, receipt["transfer_path"], b"\x01")
-    return apply_merkle_path(compute_hash(b"\x02" + digest), receipt["batch_path"], b"\x03")
+def find_leaf_index(path: list[Json], leaf_count: int) -> int:
+    index, count = 0, leaf_count
+    for step in reversed(path):
+        if count < 2:
+            raise ValueError(f"a path of {len(path)} steps is too long for {leaf_count} leaves")
+        left_count = 1 << (count - 1).bit_length() - 1
+        index, count = (index + left_count, count - left_count) if "left" in step else (index, left_count)
+    if count != 1:
+        raise ValueError(f"a path of {len(path)} steps is too short for {leaf_count} leaves")
+    return index
 
 
-def compute_chain_hash(parent: bytes, block_hash: bytes, window_start_ms: int, outcomes: bytes) -> bytes:
-    payload = parent + block_hash + window_start_ms.to_bytes(8) + compute_hash(outcomes)
-    return compute_hash(encode_domain("chain") + payload)
+class ExecutionSummary(NamedTuple):
+    outcomes_root: bytes
+    statements_root: bytes
+    index_hash: bytes
+    index_retain_until_ms: int
+    configuration_hash: bytes
+    schedule_hash: bytes
+    next_start_ms: int
+
+    @classmethod
+    def from_json(cls, value: Json) -> Self:
+        return cls._make(
+            value[name] if name.endswith("_ms") else bytes.fromhex(value[name]) for name in cls._fields
+        )
+
+    def compute_root(self) -> bytes:
+        return compute_hash(Domain.EXECUTION_ROOT.tag + EXECUTION_SUMMARY.pack(*self))
 
 
 Signatures = tuple[tuple[int, bytes], ...]
@@ -186,7 +229,7 @@ class Header:
         return HEADER.pack(self.slot, self.proposer, self.timestamp_ms, self.batches_root, self.anchor)
 
     def compute_block_hash(self) -> bytes:
-        return compute_hash(encode_domain("header") + self.encode())
+        return compute_hash(Domain.HEADER.tag + self.encode())
 
 
 @dataclass(frozen=True)
@@ -225,6 +268,8 @@ class FinalizedBlock:
     header: Header
     batches: list[bytes]
     outcomes: bytes
+    summary: ExecutionSummary
+    extensions: list[bytes]
 
     @classmethod
     def decode(cls, data: bytes) -> Self:
@@ -238,6 +283,10 @@ class FinalizedBlock:
             header=Header.decode(reader),
             batches=[reader.read_prefixed() for _ in range(reader.read_integer(4))],
             outcomes=reader.read_prefixed(),
+            summary=ExecutionSummary._make(
+                EXECUTION_SUMMARY.unpack(reader.read_present(EXECUTION_SUMMARY.size))
+            ),
+            extensions=[reader.read_bytes(INDEX_UPDATE.size) for _ in range(reader.read_integer(4))],
         )
         if reader.offset != len(data):
             raise ValueError(f"the block has {len(data) - reader.offset} trailing bytes")

@@ -14,7 +14,7 @@ from typing import Any, Self
 
 from .encodings import Json
 
-FILE_PREFIX = "v1-"
+FILE_PREFIX = "v2-"
 LOCK_TIMEOUT_S = 10
 
 
@@ -91,6 +91,9 @@ def get_claimed_slot(event: Json) -> int:
             return int(event["requested_slot"])
         case "results" | "lookup" | "slot_lookup":
             return max((result.get("slot") or 0 for result in event["results"]), default=0)
+        case "statement":
+            proofs = [frame["proof"]["slot_proof"] for frame in event["frames"] if "proof" in frame]
+            return int(max([event["to_slot"], *(proof["header"]["slot"] for proof in proofs)]))
         case "proof" | "time_search":
             return int(event["body"].get("header", event["body"])["slot"])
     return 0

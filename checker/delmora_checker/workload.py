@@ -1,30 +1,38 @@
-"""The checker's own transfers: fresh, repeated, conflicting, expiring and forged ones."""
+"""The checker's own transfers: fresh, resent, replayed, re-signed, conflicting, expiring and forged ones."""
 
 import asyncio
 import json
 import random
 import uuid
+from collections import deque
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from nacl.signing import SigningKey
 
 from .api import RecordingClient
-from .encodings import Json, decode_transfer, encode_transfer_body
-from .genesis import Genesis
+from .encodings import Domain, Json, decode_transfer, encode_transfer_body
 from .record import get_time_ms
 from .sampling import sample_chain_transfers
 
 SUBMIT_TIMEOUT_MS = 4000
-MAX_ID_AGE_MS = 300_000
+RESEND_TIMEOUT_MS = 1000
+BANK_COUNT = 4
+VALIDATORS_PER_BANK = 3
+DEFINITE_STATUSES = ("finalized", "conflict", "expired")
 
 
-def generate_transfer_id() -> str:
-    """Returns a UUIDv4, a current UUIDv7 or a backdated UUIDv7, which the index stores differently."""
-    if random.random() < 1 / 3:
-        return str(uuid.uuid4())
-    time_ms = get_time_ms() - random.choice([0, random.randrange(MAX_ID_AGE_MS)])
+def generate_uuid7(time_ms: int) -> str:
     version_and_variant = 7 << 76 | 2 << 62
     return str(uuid.UUID(int=time_ms << 80 | version_and_variant | random.getrandbits(62)))
+
+
+@dataclass
+class Bank:
+    """A client that resends its open transfers, keyed by signature, to its validators in rotation."""
+
+    validators: deque[int]
+    open_transfers: dict[str, Json] = field(default_factory=dict)
 
 
 class Workload:
@@ -38,28 +46,43 @@ class Workload:
         if self.member not in seeds:
             raise ValueError(f"{members_file} has no member {self.member}")
         self.key = SigningKey(bytes.fromhex(seeds[self.member]))
-        self.genesis = Genesis(network_directory / "genesis.json")
+        self.genesis = client.genesis
+        self.window_ms = client.genesis.deduplication_window_ms
         self.client = client
+        self.banks = [Bank(deque(self._choose_validators(VALIDATORS_PER_BANK))) for _ in range(BANK_COUNT)]
         client.writer.write_event("workload", member=self.member)
 
-    def create_transfer(self, transfer_id: str | None = None, expires_at_ms: int = 0) -> Json:
+    def create_transfer(self, **fields: object) -> Json:
+        """Signs a transfer with a random id and a deadline late in the window, unless `fields` set them."""
         transfer: Json = {
             "debtor_member": self.member,
-            "id": transfer_id or generate_transfer_id(),
-            "creditor_member": min(self.genesis.member_keys),
+            "id": str(uuid.uuid4()),
+            "creditor_member": random.choice(self.genesis.members),
             "amount_minor": str(random.randrange(1, 10**15)),
             "currency": "EUR",
-            "expires_at_ms": expires_at_ms,
+            "expires_at_ms": self._choose_time_ms(0.75, 0.95),
             "debtor_account": "checker",
             "creditor_account": "Zürich-1",
             "remittance": "€" * random.choice([0, 5, 100]),
+            **fields,
         }
-        message = self.genesis.encode_signed_message("transfer", encode_transfer_body(transfer))
+        message = self.genesis.encode_signed_message(Domain.TRANSFER, encode_transfer_body(transfer))
         return transfer | {"signature": self.key.sign(message).signature.hex()}
+
+    def _choose_time_ms(self, min_windows: float, max_windows: float) -> int:
+        """Returns a time between `min_windows` and `max_windows` deduplication windows from now."""
+        return get_time_ms() + int(random.uniform(min_windows, max_windows) * self.window_ms)
+
+    def _choose_validators(self, count: int) -> list[int]:
+        return random.sample(range(len(self.client.urls)), min(count, len(self.client.urls)))
 
     async def run_random_operation(self) -> None:
         weights = {
-            self._submit_fresh: 70,
+            self._submit_fresh: 40,
+            self._resend_and_poll: 40,
+            self._submit_uuid7: 20,
+            self._submit_resigned: 20,
+            self._submit_without_valid_deadline: 6,
             self._submit_to_three_validators: 25,
             self._submit_conflicting_pair: 20,
             self._submit_expiring: 20,
@@ -74,7 +97,7 @@ class Workload:
 
     async def _submit(self, requests: list[list[Json]], *, forged: bool = False) -> None:
         """Sends the requests at once, each to another validator. A zero timeout elicits `pending`."""
-        validators = random.sample(range(len(self.client.urls)), min(len(requests), len(self.client.urls)))
+        validators = self._choose_validators(len(requests))
         timeouts_ms = random.choices([0, SUBMIT_TIMEOUT_MS], [1, 3], k=len(validators))
         await asyncio.gather(
             *(
@@ -84,8 +107,37 @@ class Workload:
         )
 
     def _choose_earlier_transfer(self) -> Json:
+        """Returns an own transfer of any age, so that ids are reused on both sides of their retention."""
         transfers = self.client.index.valid_transfers
-        return random.choice(random.choice([transfers, transfers[-30:]]) or [self.create_transfer()])
+        candidates = random.choice([transfers, transfers[-1000:], transfers[-30:]])
+        own_transfers = [transfer for transfer in candidates if transfer["debtor_member"] == self.member]
+        return random.choice(own_transfers or [self.create_transfer()])
+
+    async def _resend_and_poll(self) -> None:
+        bank, new_transfer = random.choice(self.banks), self.create_transfer()
+        bank.open_transfers[new_transfer["signature"]] = new_transfer
+        bank.validators.rotate()
+        transfers = list(bank.open_transfers.values())
+        results = await self.client.submit_transfers(bank.validators[0], transfers, RESEND_TIMEOUT_MS)
+        for transfer, result in zip(transfers, results, strict=False):
+            if result["status"] in DEFINITE_STATUSES:
+                bank.open_transfers.pop(transfer["signature"], None)
+        await self.client.look_up_transfer(random.choice(bank.validators), random.choice(transfers))
+
+    async def _submit_uuid7(self) -> None:
+        """The id's time, which is current, backdated or ahead, determines the deadline or the retention."""
+        transfer_id = generate_uuid7(random.choice([get_time_ms(), self._choose_time_ms(-1, 0.5)]))
+        expiry = random.choice([{}, {"expires_at_ms": 0}])
+        await self._submit([[self.create_transfer(id=transfer_id, **expiry)]])
+
+    async def _submit_resigned(self) -> None:
+        fields = self._choose_earlier_transfer() | {"expires_at_ms": self._choose_time_ms(0, 0.95)}
+        await self._submit([[self.create_transfer(**fields)]])
+
+    async def _submit_without_valid_deadline(self) -> None:
+        """A later replay can find a deadline that was too far ahead inside the window."""
+        expires_at_ms = random.choice([0, self._choose_time_ms(1, 1.5)])
+        await self._submit([[self.create_transfer(expires_at_ms=expires_at_ms)]])
 
     async def _submit_fresh(self) -> None:
         await self._submit([[self.create_transfer() for _ in range(random.randint(1, 2))]])
@@ -98,16 +150,18 @@ class Workload:
 
     async def _submit_conflicting_pair(self) -> None:
         first = self.create_transfer()
-        await self._submit([[first], [self.create_transfer(first["id"])]])
+        await self._submit([[first], [self.create_transfer(id=first["id"])]])
 
     async def _submit_expiring(self) -> None:
-        await self._submit([[self.create_transfer(None, get_time_ms() + random.randint(-200, 600))]] * 2)
+        await self._submit(
+            [[self.create_transfer(expires_at_ms=get_time_ms() + random.randint(-200, 600))]] * 2
+        )
 
     async def _submit_old_repeat(self) -> None:
         await self._submit([[self._choose_earlier_transfer()]])
 
     async def _submit_old_conflict(self) -> None:
-        await self._submit([[self.create_transfer(self._choose_earlier_transfer()["id"])]])
+        await self._submit([[self.create_transfer(id=self._choose_earlier_transfer()["id"])]])
 
     async def _submit_chain_repeat(self) -> None:
         if transfers := sample_chain_transfers(self.client, 2):
@@ -118,4 +172,6 @@ class Workload:
 
     async def _look_up_earlier_transfer(self) -> None:
         validator = random.randrange(len(self.client.urls))
-        await self.client.look_up_transfer(validator, self._choose_earlier_transfer())
+        await self.client.look_up_transfer(
+            validator, self._choose_earlier_transfer(), has_deadline=random.random() < 0.7
+        )

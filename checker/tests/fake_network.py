@@ -8,8 +8,13 @@ from pathlib import Path
 
 from nacl.signing import SigningKey
 
+from delmora_checker.configuration import Configuration, ConfigurationHistory, compute_network_id
 from delmora_checker.encodings import (
+    EXECUTION_SUMMARY,
+    INDEX_UPDATE,
     Certificate,
+    Domain,
+    ExecutionSummary,
     FinalizedBlock,
     Header,
     Json,
@@ -17,16 +22,28 @@ from delmora_checker.encodings import (
     Signatures,
     compute_batch_digest,
     compute_batches_root,
-    compute_chain_hash,
+    compute_hash,
+    encode_key,
     encode_transfer_body,
 )
-from delmora_checker.genesis import Genesis, compute_network_id
+from delmora_checker.execution import (
+    EMPTY_STATEMENT_HEAD,
+    advance_statement_head,
+    compute_chain_hash,
+    compute_fingerprint,
+    compute_outcomes_leaf,
+    compute_statement_leaf,
+    encode_statement_step,
+)
 from delmora_checker.record import RecordWriter
 from delmora_checker.verification import Options, verify_record
 
 VALIDATORS = range(4)
 INTERVAL_MS = 1000
 WINDOW = 2
+DEDUPLICATION_WINDOW_MS = 20_000
+DEFAULT_DEADLINE_MS = 20_000
+AUDIT_TIME_MS = 100_000
 
 
 def encode_bytes(data: bytes) -> bytes:
@@ -48,6 +65,9 @@ def encode_block(block: FinalizedBlock) -> bytes:
             len(block.batches).to_bytes(4),
             *map(encode_bytes, block.batches),
             encode_bytes(block.outcomes),
+            b"\x01" + EXECUTION_SUMMARY.pack(*block.summary),
+            len(block.extensions).to_bytes(4),
+            *block.extensions,
         ]
     )
 
@@ -56,41 +76,61 @@ def format_signatures(signatures: Signatures) -> list[Json]:
     return [{"validator": validator, "signature": signature.hex()} for validator, signature in signatures]
 
 
+def format_fields(fields: Json) -> Json:
+    return {name: value.hex() if isinstance(value, bytes) else value for name, value in fields.items()}
+
+
+def create_validator_key(index: int) -> SigningKey:
+    return SigningKey(bytes([index]) * 32)
+
+
+def format_validator(index: int) -> Json:
+    return {
+        "index": index,
+        "public_key": bytes(create_validator_key(index).verify_key).hex(),
+        "coin_public_share": "00" * 96,
+        "region": "region",
+        "address": "address",
+    }
+
+
+def assert_only_violation(violations: dict[str, list[str]], label: str, text: str) -> None:
+    assert list(violations) == [label], violations
+    assert any(text in message for message in violations[label]), violations
+
+
 class FakeNetwork:
     """Slot `s` is stamped `s * INTERVAL_MS`. Tests edit `blocks` and `events` before `find_violations`."""
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        self.validator_keys = [SigningKey(bytes([index]) * 32) for index in VALIDATORS]
         self.member_key = SigningKey(b"m" * 32)
         genesis: Json = {
+            "version": 2,
             "parameters": {
                 "genesis_time_ms": INTERVAL_MS,
                 "slot_interval_ms": INTERVAL_MS,
                 "max_block_bytes": 10_000,
                 "window": WINDOW,
                 "backup_views": 0,
+                "deduplication_window_ms": DEDUPLICATION_WINDOW_MS,
             },
             "coin_public_key": "00" * 96,
-            "validators": [
-                {
-                    "index": index,
-                    "public_key": bytes(key.verify_key).hex(),
-                    "coin_public_share": "00" * 96,
-                    "region": "region",
-                    "address": "address",
-                }
-                for index, key in enumerate(self.validator_keys)
-            ],
+            "validators": list(map(format_validator, VALIDATORS)),
             "members": [{"id": 0, "public_key": bytes(self.member_key.verify_key).hex()}],
         }
         genesis["network_id"] = compute_network_id(genesis).hex()
         (directory / "genesis.json").write_text(json.dumps(genesis))
-        self.genesis = Genesis(directory / "genesis.json")
+        self.genesis = Configuration.load_genesis(directory / "genesis.json")
+        self.history = ConfigurationHistory(self.genesis)
+        # The statement head of the only member, by chain hash.
+        self.heads = {self.genesis.network_id: EMPTY_STATEMENT_HEAD}
         self.blocks: list[FinalizedBlock] = []
         self.events: list[Json] = []
 
-    def create_transfer(self, id_number: int, amount: int = 1, expires_at_ms: int = 0) -> Json:
+    def create_transfer(
+        self, id_number: int, amount: int = 1, expires_at_ms: int = DEFAULT_DEADLINE_MS
+    ) -> Json:
         transfer: Json = {
             "debtor_member": 0,
             "id": str(uuid.UUID(int=id_number)),
@@ -101,34 +141,75 @@ class FakeNetwork:
             "debtor_account": "a",
             "creditor_account": "b",
         }
-        message = self.genesis.encode_signed_message("transfer", encode_transfer_body(transfer))
+        message = self.genesis.encode_signed_message(Domain.TRANSFER, encode_transfer_body(transfer))
         return transfer | {"signature": self.member_key.sign(message).signature.hex()}
 
-    def sign_payload(self, domain: str, payload: bytes, signer_count: int) -> Signatures:
+    def sign_payload(self, domain: Domain, payload: bytes, signer_count: int, slot: int) -> Signatures:
+        """Signs with the first `signer_count` validators of `slot`."""
         message = self.genesis.encode_signed_message(domain, payload)
-        return tuple(
-            (index, self.validator_keys[index].sign(message).signature) for index in range(signer_count)
-        )
+        signers = list(self.history.get_configuration(slot).validator_keys)[:signer_count]
+        return tuple((index, create_validator_key(index).sign(message).signature) for index in signers)
 
     def get_chain_hash(self, slot: int) -> bytes:
         return self.blocks[slot - 1].chain_hash if slot > 0 else self.genesis.network_id
 
-    def create_block(self, slot: int, transfer: Json, outcome: Outcome = Outcome.APPLIED) -> FinalizedBlock:
+    def create_block(
+        self,
+        slot: int,
+        transfer: Json,
+        outcome: Outcome = Outcome.APPLIED,
+        extension: bytes | None = None,
+        **summary_fields: object,
+    ) -> FinalizedBlock:
         """Returns a certified block of one transfer, which extends the first `slot - 1` of `blocks`."""
-        batch = encode_transfer_body(transfer) + bytes.fromhex(transfer["signature"])
-        root = compute_batches_root([compute_batch_digest(batch)])
-        header = Header(slot, 0, slot * INTERVAL_MS, root, self.get_chain_hash(slot - WINDOW))
-        unsigned = Certificate(slot, 0, header.compute_block_hash(), ())
-        certificate = replace(unsigned, signatures=self.sign_payload("commit", unsigned.encode_payload(), 3))
-        parent, outcomes = self.get_chain_hash(slot - 1), bytes([outcome])
-        window_start_ms = (slot + WINDOW) * INTERVAL_MS
-        chain_hash = compute_chain_hash(parent, certificate.block_hash, window_start_ms, outcomes)
-        return FinalizedBlock(
-            slot, chain_hash, window_start_ms, parent, certificate, header, [batch], outcomes
+        body, timestamp_ms, parent = (
+            encode_transfer_body(transfer),
+            slot * INTERVAL_MS,
+            self.get_chain_hash(slot - 1),
         )
+        batch = body + bytes.fromhex(transfer["signature"])
+        digest = compute_batch_digest(batch)
+        header = Header(
+            slot, 0, timestamp_ms, compute_batches_root([digest]), self.get_chain_hash(slot - WINDOW)
+        )
+        unsigned = Certificate(slot, 0, header.compute_block_hash(), ())
+        signatures = self.sign_payload(Domain.COMMIT, unsigned.encode_payload(), 3, slot)
+        head, extensions = self.heads[parent], [extension] if extension else []
+        update = extension or b""
+        if outcome == Outcome.APPLIED:
+            head = advance_statement_head(head, encode_statement_step(slot, timestamp_ms, [body]))
+            update = self.encode_index_update(transfer, slot, timestamp_ms + DEDUPLICATION_WINDOW_MS)
+        summary = ExecutionSummary(
+            outcomes_root=compute_outcomes_leaf(digest, 1, [(0, outcome)] if outcome else []),
+            statements_root=compute_statement_leaf(0, head),
+            index_hash=compute_hash(bool(update).to_bytes(4) + update),
+            index_retain_until_ms=int.from_bytes(update[-8:]),
+            configuration_hash=self.history.get_latest_configuration(slot).compute_hash(),
+            schedule_hash=bytes(32),
+            next_start_ms=timestamp_ms + INTERVAL_MS,
+        )._replace(**summary_fields)
+        window_start_ms = (slot + WINDOW) * INTERVAL_MS
+        chain_hash = compute_chain_hash(parent, unsigned.block_hash, window_start_ms, summary.compute_root())
+        self.heads[chain_hash] = head
+        link = (slot, chain_hash, window_start_ms, parent)
+        certificate = replace(unsigned, signatures=signatures)
+        return FinalizedBlock(*link, certificate, header, [batch], bytes([outcome]), summary, extensions)
 
-    def append_block(self, transfer: Json, outcome: Outcome = Outcome.APPLIED) -> None:
-        self.blocks.append(self.create_block(len(self.blocks) + 1, transfer, outcome))
+    def encode_index_update(self, transfer: Json, slot: int, retain_until_ms: int) -> bytes:
+        fingerprint = compute_fingerprint(encode_transfer_body(transfer))
+        return INDEX_UPDATE.pack(encode_key(transfer), slot, fingerprint, retain_until_ms)
+
+    def append_block(self, transfer: Json, outcome: Outcome = Outcome.APPLIED, **fields: object) -> None:
+        self.blocks.append(self.create_block(len(self.blocks) + 1, transfer, outcome, **fields))
+
+    def append_fresh_transfer(self) -> Json:
+        slot = len(self.blocks) + 1
+        self.append_block(transfer := self.create_transfer(10**6 + slot, expires_at_ms=slot * INTERVAL_MS))
+        return transfer
+
+    def extend_chain(self, to_slot: int) -> None:
+        while len(self.blocks) < to_slot:
+            self.append_fresh_transfer()
 
     def add_event(self, kind: str, time_ms: int, validator: int = 0, **fields: object) -> Json:
         event = {"kind": kind, "time_ms": time_ms, "sent_ms": time_ms, "validator": validator, **fields}
@@ -155,52 +236,91 @@ class FakeNetwork:
         }
         return self.add_event("summary", time_ms, validator, requested_slot=block.slot, body=summary)
 
-    def add_result(self, time_ms: int, transfer: Json, status: str, validator: int = 0) -> Json:
-        result = {"debtor_member": 0, "id": transfer["id"], "status": status}
-        self.add_event("results", time_ms, validator, transfers=[transfer], results=[result])
-        return result
+    def add_result(
+        self, time_ms: int, submitted: Json, status: str, validator: int = 0, **fields: object
+    ) -> Json:
+        """Returns the event."""
+        result = {"debtor_member": 0, "id": submitted["id"], "status": status, **fields}
+        return self.add_event("results", time_ms, validator, transfers=[submitted], results=[result])
 
-    def add_receipt(self, time_ms: int, transfer: Json, slot: int, validator: int = 0) -> Json:
-        header, certificate = self.blocks[slot - 1].header, self.blocks[slot - 1].certificate
-        receipt = {
-            "signature": transfer["signature"],
-            "transfer_path": [],
-            "batch_path": [],
-            "header": vars(header)
-            | {"batches_root": header.batches_root.hex(), "anchor": header.anchor.hex()},
-            "certificate": {
-                "slot": slot,
-                "view": 0,
-                "block_hash": certificate.block_hash.hex(),
-                "signatures": format_signatures(certificate.signatures),
+    def create_slot_proof(self, slot: int) -> Json:
+        block = self.blocks[slot - 1]
+        certificate = block.certificate
+        payload = slot.to_bytes(8) + certificate.block_hash + block.chain_hash
+        return {
+            "header": format_fields(vars(block.header)),
+            "certificate": format_fields(vars(certificate))
+            | {"signatures": format_signatures(certificate.signatures)},
+            "execution": {
+                "type": "votes",
+                "commitment": {
+                    "parent_chain_hash": block.parent_chain_hash.hex(),
+                    "window_start_ms": block.window_start_ms,
+                    "summary": format_fields(block.summary._asdict()),
+                },
+                "signatures": format_signatures(self.sign_payload(Domain.EXECUTION, payload, 2, slot)),
             },
         }
-        self.add_result(time_ms, transfer, "finalized", validator).update(slot=slot, receipt=receipt)
+
+    def create_receipt(self, slot: int) -> Json:
+        block = self.blocks[slot - 1]
+        skipped = [{"index": 0, "reason": Outcome(byte).name.lower()} for byte in block.outcomes if byte]
+        return self.create_slot_proof(slot) | {
+            "signature": block.batches[0][-64:].hex(),
+            "transfer_path": [],
+            "batch_path": [],
+            "outcome": {"transfer_count": 1, "skipped": skipped, "path": []},
+        }
+
+    def add_receipt(
+        self,
+        time_ms: int,
+        submitted: Json,
+        slot: int,
+        validator: int = 0,
+        status: str = "finalized",
+        **fields: object,
+    ) -> Json:
+        receipt = self.create_receipt(slot)
+        self.add_result(time_ms, submitted, status, validator, slot=slot, receipt=receipt, **fields)
         return receipt
 
-    def add_checkpoint(self, time_ms: int, slot: int, chain_hash: bytes, signer_count: int = 2) -> None:
-        signatures = format_signatures(
-            self.sign_payload("checkpoint", slot.to_bytes(8) + chain_hash, signer_count)
-        )
-        checkpoint = {
+    def create_absence(self, transfer: Json, signer_count: int = 2, slot: int = 1) -> Json:
+        claim = compute_hash(b"\x09" + encode_key(transfer) + transfer["expires_at_ms"].to_bytes(8))
+        digest = compute_hash(Domain.ABSENCES.tag + claim)
+        signatures = self.sign_payload(Domain.ATTESTATION, digest, signer_count, slot)
+        return {"path": [], "signatures": format_signatures(signatures)}
+
+    def create_checkpoint(self, slot: int, chain_hash: bytes, signer_count: int = 2) -> Json:
+        signatures = self.sign_payload(Domain.CHECKPOINT, slot.to_bytes(8) + chain_hash, signer_count, slot)
+        return {
             "type": "checkpoint",
             "slot": slot,
             "chain_hash": chain_hash.hex(),
-            "signatures": signatures,
+            "signatures": format_signatures(signatures),
         }
+
+    def add_checkpoint(self, time_ms: int, slot: int, chain_hash: bytes, signer_count: int = 2) -> None:
+        checkpoint = self.create_checkpoint(slot, chain_hash, signer_count)
         self.add_event("proof", time_ms, requested_slot=slot, body=checkpoint)
 
     def find_violations(
-        self, options: Options | None = None, *, lagging_validator: int | None = None
+        self,
+        options: Options | None = None,
+        *,
+        lagging_validator: int | None = None,
+        is_audit_complete: bool = True,
     ) -> dict[str, list[str]]:
         """Appends an audit, in which `lagging_validator` serves no summaries, and verifies the record."""
-        self.append_block(transfer := self.create_transfer(10**6))
-        time_ms, tip = 100 * INTERVAL_MS, len(self.blocks)
+        transfer = self.append_fresh_transfer()
+        time_ms, tip = AUDIT_TIME_MS, len(self.blocks)
         self.add_event("audit_start", time_ms, target_slot=tip, validators=list(VALIDATORS))
         for validator in set(VALIDATORS) - {lagging_validator}:
             self.add_receipt(time_ms, transfer, tip, validator)
             for block in self.blocks:
                 self.add_summary(time_ms, validator, block)
+            if is_audit_complete:
+                self.add_event("validator_audited", time_ms, validator)
         self.add_event("audit_end", time_ms, slot=tip)
         for block in self.blocks:
             self.add_event("block", time_ms, requested_slot=block.slot, block=block)

@@ -18,6 +18,7 @@ from delmora_checker.durability import parse_blocks
 from delmora_checker.record import get_time_ms
 
 VALIDATOR_COUNT = 7
+DEDUPLICATION_WINDOW_MS = 20_000
 WAIT_TIMEOUT_S = 90
 CHECKER = [sys.executable, "-m", "delmora_checker"]
 PROJECT_DIRECTORY = Path(__file__).parents[1]
@@ -57,7 +58,16 @@ class Devnet:
         return self.processes[-1]
 
     def start_network(self) -> None:
-        self.start_process(BINARY, "devnet", "--dir", self.directory, "--validators", VALIDATOR_COUNT)
+        self.start_process(
+            BINARY,
+            "devnet",
+            "--dir",
+            self.directory,
+            "--validators",
+            VALIDATOR_COUNT,
+            "--deduplication-window-ms",
+            DEDUPLICATION_WINDOW_MS,
+        )
         manifest = self.directory / "devnet.json"
         wait_until(manifest.exists, "devnet.json exists")
         self.validators = json.loads(manifest.read_bytes())["validators"]
@@ -181,7 +191,17 @@ def test_promises_hold_under_faults(devnet: Devnet, tmp_path: Path) -> None:
     for status in ("finalized", "conflict", "pending", "expired", "rejected"):
         assert counts[f"submissions {status}"] > 0
     assert counts["transfers duplicate"] > 0
-    for name in ("lookups finalized", "slot lookups finalized", "slot lookups unknown", "time searches"):
+    for name in (
+        "lookups finalized",
+        "slot lookups finalized",
+        "slot lookups unknown",
+        "time searches",
+        "statement transfers",
+        "configuration responses",
+        "repeat receipts",
+        "index extensions",
+        "ids applied again after their retention",
+    ):
         assert counts[name] > 0
 
 

@@ -8,6 +8,7 @@ from xxhash import xxh3_64_intdigest
 
 from delmora_checker.disk import (
     TABLE_BYTES,
+    TABLE_PREFIX_BYTES,
     WAL_HEADER,
     WAL_MAGIC,
     decode_slot_table,
@@ -38,21 +39,24 @@ def encode_wal_record(index: int, durable_count: int, pruned_count: int = 0, sal
     ],
 )
 def test_wal_ends_at_torn_tail(tmp_path: Path, tail: bytes, expected_indexes: list[int]) -> None:
-    (tmp_path / f"v1-0-{SALT:016x}.wal").write_bytes(encode_wal_record(0, 0) + encode_wal_record(1, 1) + tail)
+    (tmp_path / f"v2-0-0-{SALT:016x}.wal").write_bytes(
+        encode_wal_record(0, 0) + encode_wal_record(1, 1) + tail
+    )
     assert [payload[0] for payload in read_wal_payloads(tmp_path)] == expected_indexes
 
 
 def encode_slot_table(entries: bytes) -> bytes:
-    table = struct.pack("<I", 1) + entries
-    return (struct.pack(">QI", xxh3_64_intdigest(table), len(table)) + table).ljust(TABLE_BYTES, b"\0")
+    table = bytes(TABLE_PREFIX_BYTES) + entries
+    return (struct.pack(">QI", xxh3_64_intdigest(table, SALT), len(table)) + table).ljust(TABLE_BYTES, b"\0")
 
 
 def test_torn_slot_table_falls_back_to_backup() -> None:
     primary, backup = encode_slot_table(b"new"), encode_slot_table(b"old")
     torn = primary.replace(b"new", b"ne\0")
-    assert decode_slot_table(primary + backup) == b"new"
-    assert decode_slot_table(torn + backup) == b"old"
-    assert decode_slot_table(torn + bytes(TABLE_BYTES)) == b""
+    assert decode_slot_table(primary + backup, SALT) == b"new"
+    assert decode_slot_table(torn + backup, SALT) == b"old"
+    assert decode_slot_table(torn + bytes(TABLE_BYTES), SALT) == b""
+    assert decode_slot_table(primary + backup, SALT + 1) == b""
 
 
 def test_unwritten_extent_is_not_read(tmp_path: Path) -> None:

@@ -5,10 +5,12 @@ from dataclasses import dataclass
 from multiprocessing import Pool
 from pathlib import Path
 
-from ..genesis import Genesis
+from ..configuration import Configuration
 from ..record import read_events
 from .chain import build_chain
+from .configurations import build_history
 from .liveness import check_audit, check_no_quorum_interval, list_stalls
+from .proofs import ProofChecker
 from .report import Report
 from .responses import ResponseChecker
 from .timeline import Timeline
@@ -23,15 +25,17 @@ class Options:
 
 
 def verify_record(directory: Path, options: Options) -> Report:
-    genesis = Genesis(directory / "genesis.json")
+    genesis = Configuration.load_genesis(directory / "genesis.json")
     report = Report()
     with Pool(options.process_count) as pool:
         timeline = Timeline(genesis, report, read_events(directory))
-        chain = build_chain(pool, directory, genesis, timeline, options.signature_stride, report)
-        responses = ResponseChecker(genesis, chain, timeline, report)
+        history = build_history(genesis, timeline.configuration_proof_events, report)
+        chain = build_chain(pool, directory, history, timeline, options.signature_stride, report)
+        proofs = ProofChecker(chain, report)
+        responses = ResponseChecker(chain, timeline, proofs, report)
         for event in read_events(directory):
             responses.check_event(event)
-        responses.check_signatures(pool)
+        proofs.check_signatures(pool)
     timeline.check_lost_disks(options.lost_disks)
     check_audit(timeline, chain, report)
     for start_ms, end_ms in options.no_quorum_intervals:

@@ -1,46 +1,81 @@
 """The checks that need only one block. They run in worker processes."""
 
+import struct
+from collections import defaultdict
 from dataclasses import dataclass, field, replace
-from hashlib import sha256
 from pathlib import Path
 
+from ..configuration import ConfigurationHistory
 from ..encodings import (
-    FINGERPRINT_BYTES,
     HEADER,
     KEY_BYTES,
+    Domain,
     FinalizedBlock,
     Json,
+    Outcome,
     compute_batch_digest,
     compute_batches_root,
-    compute_chain_hash,
-    is_expired,
+    compute_merkle_root,
     split_batch,
 )
-from ..genesis import Genesis
+from ..execution import (
+    compute_chain_hash,
+    compute_deadline_ms,
+    compute_fingerprint,
+    compute_outcomes_leaf,
+    compute_retention_ms,
+    encode_statement_step,
+)
 from ..record import read_block_bytes
 
-# Stands for the fingerprint of a transfer that expired before its block's timestamp.
-EXPIRED = bytes(FINGERPRINT_BYTES)
-ENTRY_BYTES = KEY_BYTES + FINGERPRINT_BYTES
+# The index update that a transfer causes if it is applied, followed by its deadline.
+CANDIDATE = struct.Struct(">20sQ16sQQ")
 
 
 @dataclass
 class CheckedBlock:
-    """`block` has no batches, and is None if undecodable. `entries` holds key ‖ fingerprint per transfer."""
+    """`block` has no batches, and is None if undecodable. `candidates` holds one CANDIDATE per transfer."""
 
     block: FinalizedBlock | None = None
-    entries: bytes = b""
+    candidates: bytes = b""
+    statement_steps: dict[int, bytes] = field(default_factory=dict)
     byte_size: int = 0
     verified_signature_count: int = 0
     violations: list[tuple[str, str]] = field(default_factory=list)
 
 
-def compute_fingerprint(body: bytes) -> bytes:
-    return sha256(body).digest()[:FINGERPRINT_BYTES]
+def encode_candidate(body: bytes, slot: int, timestamp_ms: int, window_ms: int) -> bytes:
+    retention_ms = compute_retention_ms(body, timestamp_ms, window_ms)
+    deadline_ms = compute_deadline_ms(body, window_ms)
+    return CANDIDATE.pack(body[:KEY_BYTES], slot, compute_fingerprint(body), retention_ms, deadline_ms)
+
+
+def compute_outcomes_root(digests: list[bytes], transfer_counts: list[int], outcomes: bytes) -> bytes:
+    leaves, start = [], 0
+    for digest, count in zip(digests, transfer_counts, strict=True):
+        skipped = [
+            (index, outcome) for index, outcome in enumerate(outcomes[start : start + count]) if outcome
+        ]
+        leaves.append(compute_outcomes_leaf(digest, count, skipped))
+        start += count
+    return compute_merkle_root(leaves, b"\x06")
+
+
+def compute_statement_steps(block: FinalizedBlock, bodies: list[bytes]) -> dict[int, bytes]:
+    """Uses the block's own outcomes, which `Ledger` compares with the recomputed ones."""
+    member_bodies: dict[bytes, list[bytes]] = defaultdict(list)
+    for body, outcome in zip(bodies, block.outcomes, strict=False):
+        if outcome == Outcome.APPLIED:
+            for member in {body[:4], body[KEY_BYTES : KEY_BYTES + 4]}:
+                member_bodies[member].append(body)
+    return {
+        int.from_bytes(member): encode_statement_step(block.slot, block.header.timestamp_ms, applied)
+        for member, applied in member_bodies.items()
+    }
 
 
 def check_block(
-    directory: Path, genesis: Genesis, own_members: set[int], signature_stride: int, event: Json
+    directory: Path, history: ConfigurationHistory, own_members: set[int], signature_stride: int, event: Json
 ) -> CheckedBlock:
     """Verifies every transfer signature of `own_members`, and one in `signature_stride` of the others."""
     try:
@@ -49,34 +84,44 @@ def check_block(
     except (ValueError, IndexError) as error:
         return CheckedBlock(violations=[("P3", f"is undecodable: {error}")])
     header, certificate = block.header, block.certificate
+    configuration = history.get_configuration(block.slot)
     result = CheckedBlock(replace(block, batches=[]), byte_size=HEADER.size + sum(map(len, block.batches)))
 
     own_prefixes = tuple(member.to_bytes(4) for member in own_members)
-    entries: list[bytes] = []
-    for batch in block.batches:
-        for body, signature in split_batch(batch):
-            if (len(entries) + block.slot) % signature_stride == 0 or body.startswith(own_prefixes):
+    batches = [list(split_batch(batch)) for batch in block.batches]
+    bodies: list[bytes] = []
+    for transfers in batches:
+        for body, signature in transfers:
+            if (len(bodies) + block.slot) % signature_stride == 0 or body.startswith(own_prefixes):
                 result.verified_signature_count += 1
-                if not genesis.is_signed_by_debtor(body, signature):
-                    result.violations.append(("P6", f"has a forged transfer at index {len(entries)}"))
-            fingerprint = EXPIRED if is_expired(body, header.timestamp_ms) else compute_fingerprint(body)
-            entries.append(body[:KEY_BYTES] + fingerprint)
-    result.entries = b"".join(entries)
-
-    chain_hash = compute_chain_hash(
-        block.parent_chain_hash, header.compute_block_hash(), block.window_start_ms, block.outcomes
+                if not configuration.is_signed_by_debtor(body, signature):
+                    result.violations.append(("P6", f"has a forged transfer at index {len(bodies)}"))
+            bodies.append(body)
+    window_ms = configuration.deduplication_window_ms
+    result.candidates = b"".join(
+        encode_candidate(body, block.slot, header.timestamp_ms, window_ms) for body in bodies
     )
-    signature_error = genesis.find_signature_error(
-        "commit", certificate.encode_payload(), certificate.signatures
+    result.statement_steps = compute_statement_steps(block, bodies)
+
+    outcomes_root = compute_outcomes_root(digests, list(map(len, batches)), block.outcomes)
+    chain_hash = compute_chain_hash(
+        block.parent_chain_hash,
+        header.compute_block_hash(),
+        block.window_start_ms,
+        block.summary.compute_root(),
+    )
+    signature_error = configuration.find_signature_error(
+        Domain.COMMIT, certificate.encode_payload(), certificate.signatures
     )
     conditions = [
         ("P3", block.slot == header.slot == event["requested_slot"], f"is a block of slot {header.slot}"),
         ("P2", certificate.names_header(header), "has the certificate of another block"),
         ("P2", signature_error is None, f"has a certificate that {signature_error}"),
         ("P2", compute_batches_root(digests) == header.batches_root, "does not match its batches_root"),
+        ("P6", outcomes_root == block.summary.outcomes_root, "does not match its outcomes_root"),
         ("P3", chain_hash == block.chain_hash, "does not match its chain_hash"),
         ("api", len(set(digests)) == len(digests), "repeats a batch"),
-        ("api", result.byte_size <= genesis.max_block_bytes, f"has {result.byte_size} bytes"),
+        ("api", result.byte_size <= configuration.max_block_bytes, f"has {result.byte_size} bytes"),
     ]
     result.violations += [(label, message) for label, holds, message in conditions if not holds]
     return result

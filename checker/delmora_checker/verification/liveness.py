@@ -11,6 +11,10 @@ from .timeline import Timeline
 CLOCK_TOLERANCE_MS = 250
 MIN_STALL_MS = 2000
 MAX_LISTED_STALLS = 10
+# A validator is live while its newest block is at most this old.
+MAX_LIVE_LAG_MS = 2000
+# The number of statuses, one a second, for which a live validator may hold an accepted transfer.
+MAX_LIVE_STATUS_COUNT = 10
 
 
 def check_audit(timeline: Timeline, chain: Chain, report: Report) -> None:
@@ -27,7 +31,26 @@ def check_audit(timeline: Timeline, chain: Chain, report: Report) -> None:
         report.add_violation("P4", f"validators {format_ranges(lagging)} did not serve slots 1-{target_slot}")
     if stuck := validators - lagging - timeline.audited_submitters:
         report.add_violation("P4", f"validators {format_ranges(stuck)} finalized no new transfer")
+    if unfinished := validators - lagging - stuck - timeline.completed_audits:
+        report.add_violation(
+            "incomplete", f"lookups on validators {format_ranges(unfinished)} are unresolved"
+        )
     report.counts["validators at the tip"] = len(validators - lagging)
+
+
+def could_include_transfer(
+    timeline: Timeline, chain: Chain, validator: int, accepted_ms: int, deadline_ms: int
+) -> bool:
+    """Whether a transfer that `validator` accepted must be in the recorded chain."""
+    audit_end = timeline.audit_end
+    if audit_end and validator in timeline.completed_audits and deadline_ms > audit_end["time_ms"]:
+        return True
+    live_status_count = sum(
+        slot in chain.blocks and time_ms - chain.get_timestamp_ms(slot) <= MAX_LIVE_LAG_MS
+        for time_ms, slot in timeline.ready_statuses[validator]
+        if accepted_ms < time_ms < deadline_ms
+    )
+    return live_status_count > MAX_LIVE_STATUS_COUNT
 
 
 def check_no_quorum_interval(

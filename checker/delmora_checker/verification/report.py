@@ -8,12 +8,18 @@ EXAMPLES_PER_LABEL = 5
 
 
 class Report:
-    """A violation's label is a promise (P1 to P6), `api` for docs/api.md, or `incomplete`."""
+    """A violation's label names a promise of docs/promises.md, or is `incomplete`."""
 
     def __init__(self) -> None:
         self.violations: dict[str, list[str]] = {}
         self.counts: Counter[str] = Counter()
         self.notes: Json = {}
+        # The response that is being checked.
+        self.source = ""
+
+    def check_condition(self, holds: bool, label: str, message: str) -> None:
+        if not holds:
+            self.add_violation(label, f"{self.source}: {message}")
 
     def add_violation(self, label: str, message: str) -> None:
         self.violations.setdefault(label, []).append(message)

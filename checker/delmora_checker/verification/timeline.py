@@ -4,15 +4,15 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable
 
+from ..configuration import Configuration
 from ..encodings import Json
-from ..genesis import Genesis
 from ..ranges import format_ranges
 from ..record import get_claimed_slot
 from .report import Report
 
 
 class Timeline:
-    def __init__(self, genesis: Genesis, report: Report, events: Iterable[Json]) -> None:
+    def __init__(self, genesis: Configuration, report: Report, events: Iterable[Json]) -> None:
         self.genesis = genesis
         self.report = report
         self.block_events: list[Json] = []
@@ -29,6 +29,10 @@ class Timeline:
         self.audit_end: Json | None = None
         self.audited_summary_slots: dict[int, set[int]] = defaultdict(set)
         self.audited_submitters: set[int] = set()
+        self.completed_audits: set[int] = set()
+        # (time_ms, finalized_slot) of each status in which a validator was ready.
+        self.ready_statuses: dict[int, list[tuple[int, int]]] = defaultdict(list)
+        self.configuration_proof_events: list[Json] = []
         for event in events:
             self._add_event(event)
 
@@ -41,9 +45,12 @@ class Timeline:
                 self.own_members.add(event["member"])
             case "submission":
                 self.audit_end = None
-            case "status" if event["body"]["signing_floor"] > self.signing_floors.get(validator, 0):
-                self.signing_floors[validator] = event["body"]["signing_floor"]
-                self.state_loss_times_ms[validator] = time_ms
+            case "status":
+                self._add_status(validator, time_ms, event["body"])
+            case "configuration_proofs":
+                self.configuration_proof_events.append(event)
+            case "validator_audited":
+                self.completed_audits.add(validator)
             case "summary":
                 self.audited_summary_slots[validator].add(event["requested_slot"])
             case "results":
@@ -56,6 +63,7 @@ class Timeline:
                 self.audit_start, self.audit_end = event, None
                 self.audited_summary_slots.clear()
                 self.audited_submitters.clear()
+                self.completed_audits.clear()
             case "audit_end":
                 self.audit_end = event
         slot = get_claimed_slot(event)
@@ -66,17 +74,25 @@ class Timeline:
         if event["kind"] != "proof" and slot > (tips[-1][1] if tips else 0):
             tips.append((time_ms, slot))
 
+    def _add_status(self, validator: int, time_ms: int, status: Json) -> None:
+        if status["signing_floor"] > self.signing_floors.get(validator, 0):
+            self.signing_floors[validator] = status["signing_floor"]
+            self.state_loss_times_ms[validator] = time_ms
+        if status["state"] == "ready":
+            self.ready_statuses[validator].append((time_ms, status["finalized_slot"]))
+
     def loses_state_after(self, validator: int, time_ms: int) -> bool:
         return self.state_loss_times_ms.get(validator, 0) >= time_ms
 
-    def get_guaranteed_slot(self, validator: int, sent_ms: int) -> int:
-        """Returns a slot that a ready validator must have when it answers a request sent at `sent_ms`.
+    def get_guaranteed_slot(self, event: Json) -> int:
+        """Returns a slot that a ready validator must have when it answers the request of `event`.
 
         That is the highest slot it had shown. After a loss of state it rejoins at its peers' slot,
         which is at most one window lower.
         """
+        validator = event["validator"]
         tips = self.validator_tips[validator]
-        index = bisect_left(tips, (sent_ms, 0))
+        index = bisect_left(tips, (event["sent_ms"], 0))
         if index == 0:
             return 0
         shown_ms, slot = tips[index - 1]

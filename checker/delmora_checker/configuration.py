@@ -1,0 +1,169 @@
+"""The root of trust: the genesis, the configurations that follow from it, and signature checks."""
+
+import json
+import struct
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Self
+
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
+
+from .encodings import Certificate, Domain, Header, Json, Signatures, compute_hash, encode_text
+from .execution import compute_committed_chain_hash
+
+PARAMETERS = struct.Struct(">QQQQIQ")
+PARAMETER_NAMES = (
+    "genesis_time_ms",
+    "slot_interval_ms",
+    "max_block_bytes",
+    "window",
+    "backup_views",
+    "deduplication_window_ms",
+)
+
+
+def encode_network_fields(document: Json) -> bytes:
+    data = PARAMETERS.pack(*(document["parameters"][name] for name in PARAMETER_NAMES))
+    data += bytes.fromhex(document["coin_public_key"]) + len(document["validators"]).to_bytes(4)
+    for validator in document["validators"]:
+        data += bytes.fromhex(validator["public_key"] + validator["coin_public_share"])
+        data += encode_text(validator["region"], 1) + encode_text(validator["address"], 1)
+    data += len(document["members"]).to_bytes(4)
+    for member in document["members"]:
+        data += member["id"].to_bytes(4) + bytes.fromhex(member["public_key"])
+    return data
+
+
+def compute_network_id(genesis: Json) -> bytes:
+    return compute_hash(Domain.GENESIS.tag + encode_network_fields(genesis))
+
+
+def is_valid_signature(public_key: bytes | None, message: bytes, signature: bytes) -> bool:
+    if public_key is None:
+        return False
+    try:
+        VerifyKey(public_key).verify(message, signature)
+    except (BadSignatureError, ValueError):
+        return False
+    return True
+
+
+class Configuration:
+    """The parameters and keys of the slots from `first_slot` on. The genesis is number 0."""
+
+    def __init__(self, document: Json) -> None:
+        self.document = document
+        self.network_id = bytes.fromhex(document["network_id"])
+        self.number: int = document.get("number", 0)
+        self.first_slot: int = document.get("first_slot", 1)
+        parameters = document["parameters"]
+        self.genesis_time_ms: int = parameters["genesis_time_ms"]
+        self.slot_interval_ms: int = parameters["slot_interval_ms"]
+        self.max_block_bytes: int = parameters["max_block_bytes"]
+        self.window: int = parameters["window"]
+        self.deduplication_window_ms: int = parameters["deduplication_window_ms"]
+        self.validator_keys = {v["index"]: bytes.fromhex(v["public_key"]) for v in document["validators"]}
+        self.members: list[int] = [member["id"] for member in document["members"]]
+        self.debtor_keys = {
+            member["id"]: bytes.fromhex(member["public_key"])
+            for member in document["members"]
+            if not member.get("is_suspended")
+        }
+        self.max_faulty = (len(self.validator_keys) - 1) // 3
+        self.quorum = len(self.validator_keys) - self.max_faulty
+
+    @classmethod
+    def load_genesis(cls, path: Path) -> Self:
+        genesis = json.loads(path.read_bytes())
+        if genesis.get("version") != 2:
+            raise ValueError(f"{path} has version {genesis.get('version')}, expected 2")
+        if compute_network_id(genesis).hex() != genesis["network_id"]:
+            raise ValueError(f"{path}: network_id is not the hash of the other fields")
+        return cls(genesis)
+
+    def compute_hash(self) -> bytes:
+        if self.number == 0:
+            return self.network_id
+        document, version_2_slot = self.document, 1
+        return compute_hash(
+            Domain.CONFIGURATION.tag
+            + self.network_id
+            + struct.pack(">QQIQ", self.number, self.first_slot, document["protocol_version"], version_2_slot)
+            + encode_network_fields(document)
+            + b"".join(index.to_bytes(2) for index in self.validator_keys)
+            + bytes(member not in self.debtor_keys for member in self.members)
+        )
+
+    def apply_amendment(self, amendment: Json) -> "Configuration":
+        members = {member["id"]: member for member in self.document["members"] + amendment["members"]}
+        parameters = {name: amendment[name] for name in ("max_block_bytes", "deduplication_window_ms")}
+        changes = {
+            "number": self.number + 1,
+            "first_slot": amendment["first_slot"],
+            "protocol_version": amendment["protocol_version"],
+            "parameters": self.document["parameters"] | parameters,
+            "members": [members[member] for member in sorted(members)],
+        }
+        return Configuration(self.document | changes | (amendment.get("validator_set") or {}))
+
+    def encode_signed_message(self, domain: Domain, payload: bytes) -> bytes:
+        return domain.tag + self.network_id + payload
+
+    def is_signed_by_debtor(self, body: bytes, signature: bytes) -> bool:
+        public_key = self.debtor_keys.get(int.from_bytes(body[:4]))
+        return is_valid_signature(public_key, self.encode_signed_message(Domain.TRANSFER, body), signature)
+
+    def find_signature_error(self, domain: Domain, payload: bytes, signatures: Signatures) -> str | None:
+        """A commit certificate requires a quorum, and every other `domain` f + 1 validators."""
+        required_count = self.quorum if domain == Domain.COMMIT else self.max_faulty + 1
+        signer_count = len({validator for validator, _ in signatures})
+        if signer_count != len(signatures):
+            return "repeats a signer"
+        if signer_count < required_count:
+            return f"has {signer_count} signatures, expected at least {required_count}"
+        message = self.encode_signed_message(domain, payload)
+        for validator, signature in signatures:
+            if not is_valid_signature(self.validator_keys.get(validator), message, signature):
+                return f"has an invalid signature of validator {validator} in configuration {self.number}"
+        return None
+
+
+class ConfigurationHistory:
+    """The genesis and each configuration that a chain of verified proofs leads to."""
+
+    def __init__(self, genesis: Configuration) -> None:
+        self.genesis = genesis
+        self.configurations = [genesis]
+        # The `commitment.window_start_ms` of the proof that ended each configuration but the latest.
+        self.end_times_ms: list[int] = []
+
+    def get_configuration(self, slot: int) -> Configuration:
+        return next((c for c in reversed(self.configurations) if c.first_slot <= slot), self.genesis)
+
+    def get_latest_configuration(self, slot: int) -> Configuration:
+        """Returns the configuration that the execution of `slot` commits to, which may not be in force."""
+        return self.get_configuration(slot + self.genesis.window + 1)
+
+    def list_absence_signers(self, deadline_ms: int) -> Sequence[Configuration]:
+        ended = zip(self.configurations, self.end_times_ms, strict=False)
+        return [self.configurations[-1], *(earlier for earlier, end_ms in ended if end_ms > deadline_ms)]
+
+    def append_proof(self, proof: Json) -> None:
+        """Raises ValueError unless `proof` leads from the latest configuration to the next."""
+        previous = self.configurations[-1]
+        header, certificate = Header.from_json(proof["header"]), Certificate.from_json(proof["certificate"])
+        configuration, commitment = previous.apply_amendment(proof["amendment"]), proof["commitment"]
+        payload = certificate.encode_payload()
+        if not certificate.names_header(header):
+            raise ValueError("the certificate is for another header")
+        if error := previous.find_signature_error(Domain.COMMIT, payload, certificate.signatures):
+            raise ValueError(f"the certificate {error}")
+        if compute_committed_chain_hash(commitment, bytes.fromhex(proof["block_hash"])) != header.anchor:
+            raise ValueError("the commitment does not yield the header's anchor")
+        if configuration.compute_hash().hex() != commitment["summary"]["configuration_hash"]:
+            raise ValueError("the amendment does not yield configuration_hash")
+        if configuration.first_slot != header.slot + 1:
+            raise ValueError(f"first_slot is {configuration.first_slot}, expected {header.slot + 1}")
+        self.configurations.append(configuration)
+        self.end_times_ms.append(commitment["window_start_ms"])

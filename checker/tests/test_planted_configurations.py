@@ -1,0 +1,94 @@
+"""Planted violations around a change of the validator set."""
+
+from dataclasses import replace
+
+import pytest
+from fake_network import FakeNetwork, assert_only_violation, format_signatures, format_validator
+
+from delmora_checker.encodings import Domain, Json
+
+CHANGE_SLOT = 4
+FIRST_SLOT = 7
+
+
+@pytest.fixture
+def proof(network: FakeNetwork) -> Json:
+    """The recorded proof of a configuration in which validator 4 replaces validator 0."""
+    amendment = {
+        "first_slot": FIRST_SLOT,
+        "protocol_version": 2,
+        "max_block_bytes": network.genesis.max_block_bytes,
+        "deduplication_window_ms": network.genesis.deduplication_window_ms,
+        "members": [],
+        "validator_set": {
+            "coin_public_key": "01" * 96,
+            "validators": list(map(format_validator, range(1, 5))),
+        },
+    }
+    network.history.configurations.append(network.genesis.apply_amendment(amendment))
+    network.extend_chain(FIRST_SLOT + 1)
+    change, anchor = network.create_slot_proof(CHANGE_SLOT), network.create_slot_proof(FIRST_SLOT - 1)
+    proof = {
+        "amendment": amendment,
+        "block_hash": change["certificate"]["block_hash"],
+        "commitment": change["execution"]["commitment"],
+        "header": anchor["header"],
+        "certificate": anchor["certificate"],
+    }
+    network.add_event("configuration_proofs", 8100, proofs=[proof])
+    return proof
+
+
+pytestmark = pytest.mark.usefixtures("proof")
+
+
+@pytest.mark.parametrize(
+    ("number", "changes", "labels"),
+    [(1, {}, []), (0, {}, ["configuration"]), (1, {"members": []}, ["configuration"])],
+    ids=["correct", "stale", "altered"],
+)
+def test_served_configuration(network: FakeNetwork, number: int, changes: Json, labels: list[str]) -> None:
+    network.add_status(8100, FIRST_SLOT)
+    network.add_event("configuration", 8200, body=network.history.configurations[number].document | changes)
+    assert list(network.find_violations()) == labels
+
+
+@pytest.mark.parametrize(("slot", "signers_slot"), [(FIRST_SLOT, 1), (FIRST_SLOT - 1, FIRST_SLOT)])
+def test_certificate_of_another_slots_validators(network: FakeNetwork, slot: int, signers_slot: int) -> None:
+    block = network.blocks[slot - 1]
+    signatures = network.sign_payload(Domain.COMMIT, block.certificate.encode_payload(), 4, signers_slot)
+    network.blocks[slot - 1] = replace(block, certificate=replace(block.certificate, signatures=signatures))
+    assert_only_violation(
+        network.find_violations(), "P2", f"slot {slot} has a certificate that has an invalid"
+    )
+
+
+def test_proof_signed_by_the_new_validators(network: FakeNetwork, proof: Json) -> None:
+    payload = network.blocks[FIRST_SLOT - 2].certificate.encode_payload()
+    proof["certificate"]["signatures"] = format_signatures(
+        network.sign_payload(Domain.COMMIT, payload, 4, FIRST_SLOT)
+    )
+    assert "invalid signature of validator 4" in network.find_violations()["configuration"][0]
+
+
+@pytest.mark.parametrize(
+    ("part", "name", "text"),
+    [
+        ("amendment", "max_block_bytes", "configuration_hash"),
+        ("commitment", "window_start_ms", "the header's anchor"),
+    ],
+)
+def test_altered_proof(network: FakeNetwork, proof: Json, part: str, name: str, text: str) -> None:
+    proof[part][name] += 1
+    assert f"does not yield {text}" in network.find_violations()["configuration"][0]
+
+
+@pytest.mark.parametrize(
+    ("deadline_ms", "signers_slot", "labels"), [(5999, 1, []), (6000, 1, ["P6"]), (6000, FIRST_SLOT, [])]
+)
+def test_absence_certificate_of_retired_validators(
+    network: FakeNetwork, deadline_ms: int, signers_slot: int, labels: list[str]
+) -> None:
+    transfer = network.create_transfer(9, expires_at_ms=deadline_ms)
+    network.add_result(9000, transfer, "expired", absence=network.create_absence(transfer, slot=signers_slot))
+    assert list(network.find_violations()) == labels
