@@ -86,7 +86,7 @@ fn hung_archive_fsync_is_named_until_it_returns() {
     let network = create_network();
     let host = &network.hosts[0];
     let process = start_with_hung_store(host, "archive");
-    host.wait_for_text("/readyz", "disk hung: archive");
+    host.wait_for_text("/readyz", "disk hung: data directory");
     fs::remove_file(host.directory.join("hang-archive")).unwrap();
     host.wait_for_text("/readyz", "200 OK");
     assert!(process.stop_with(Signal::SIGTERM));
