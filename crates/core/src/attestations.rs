@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::timers::Timer;
 use crate::timing::{ATTESTATION_TIMEOUT_MS, get_attestation_pause_ms};
-use crate::{Action, Message};
+use crate::{Action, Event, Message};
 
 /// Limit on one validator's open assertions, both where they originate and where they are checked.
 const MAX_OPEN_ASSERTIONS: usize = 16;
@@ -83,6 +83,7 @@ impl Attestations {
         };
         request.signatures.insert(signer, signature);
         if request.signatures.len() > context.genesis.get_max_faults() {
+            outbox.count_event(Event::AssertionAttested);
             let request = self.own_requests.remove(&digest);
             let signatures = request.map(|request| request.signatures.into_iter().collect());
             outbox.emit_action(Action::FinishAttestations { digest, signatures });

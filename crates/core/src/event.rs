@@ -14,6 +14,7 @@ pub enum Event {
     CertifiedWithoutBlock,
     ExecutionVotedBeforeDecision,
     ExecutionVotedAfterDecision,
+    AssertionAttested,
     EnteredBackupView,
     EnteredCoinView,
     ProposedFreshBlock,

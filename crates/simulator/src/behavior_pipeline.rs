@@ -51,6 +51,7 @@ impl Simulation {
                 now_ms: self.queue.now_ms,
                 tip: self.chain.get_tip(),
                 leaders: self.chain.get_leaders(),
+                resigned_transfers: &self.workload.resigned_transfers,
                 known_transfers: &self.workload.recent_transfers,
                 sends: Vec::new(),
             };

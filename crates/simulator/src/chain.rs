@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, ExecutionCertificate, FinalizedBlock,
-    Hash, LeaderSchedule, MemoryLedger, Outcome, Slot, TransferKey,
+    Hash, LeaderSchedule, MemoryLedger, Slot, TransferKey,
 };
-use rustc_hash::FxHashSet;
 
 use crate::Verdict;
+use crate::answers::Answers;
 use crate::crypto::Keyring;
 use crate::violation::require;
 
@@ -22,7 +22,7 @@ pub(crate) struct Chain {
     /// The last undecided block that was executed, and its link.
     speculation: Option<(Hash, ChainLink)>,
     /// Kept apart from `ledger`, so that P6 is not checked by the code that implements it.
-    applied_keys: FxHashSet<TransferKey>,
+    pub answers: Answers,
 }
 
 impl Chain {
@@ -33,7 +33,7 @@ impl Chain {
             states: vec![ChainState::from_genesis(&keyring.genesis)],
             speculation: None,
             ledger: MemoryLedger::new(&keyring.genesis),
-            applied_keys: FxHashSet::default(),
+            answers: Answers::default(),
         }
     }
 
@@ -63,7 +63,7 @@ impl Chain {
     }
 
     pub fn get_applied_count(&self) -> usize {
-        self.applied_keys.len()
+        self.answers.applied_count
     }
 
     /// Returns the slot in which `key` took effect, if that is at or before `last`.
@@ -112,17 +112,13 @@ impl Chain {
         }
         self.check_validity(keyring, &certified, max_timestamp_ms)?;
         let finalized = self.ledger.append_block(certified);
-        for (transfer, _) in finalized
-            .iter_outcomes()
-            .filter(|(_, outcome)| *outcome == Outcome::Applied)
-        {
-            let key = transfer.get_key();
-            require!(
-                self.applied_keys.insert(key),
-                ExactlyOnce,
-                "{key:?} took effect again in slot {slot}"
-            );
-        }
+        let window_ms = self
+            .ledger
+            .state
+            .get_configuration()
+            .get_parameters()
+            .get_deduplication_window_ms();
+        self.answers.record_block(&finalized, window_ms)?;
         self.states.push(self.ledger.state.clone());
         self.blocks.push(finalized.into());
         Ok(())

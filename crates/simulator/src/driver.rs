@@ -345,7 +345,7 @@ impl Simulation {
                 self.record_chain_proof(node, certificate.slot);
                 self.chain.check_execution_certificate(&certificate)?
             }
-            Action::CheckAssertion(_) => self.push_input(node, Input::AssertionChecked(None)),
+            Action::CheckAssertion(assertion) => self.check_assertion(node, &assertion)?,
             Action::FinishAttestations { .. } | Action::ObserveStage { .. } => {}
         }
         Ok(())

@@ -4,6 +4,7 @@
 //! invariants after every step, and [`Fault`]s disturb it. [`run_seed`] draws all of them from a seed.
 
 mod adversary;
+mod answers;
 mod api;
 mod bank_traffic;
 mod banks;
@@ -46,6 +47,7 @@ mod sync_driver;
 mod trace;
 mod validator_set;
 mod violation;
+mod window_attack;
 mod workload;
 
 pub use benchmark::{Benchmark, BenchmarkOptions, BenchmarkReport, Placement, run_benchmark};

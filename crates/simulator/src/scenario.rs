@@ -120,6 +120,8 @@ pub struct Scenario {
     pub local_budget_bytes: Option<u64>,
     /// Prints every message, record and fault to standard output.
     pub is_traced: bool,
+    /// Banks also sign ids again around the edges of the deduplication window.
+    pub attacks_window: bool,
 }
 
 fn draw_config(random: &mut impl Rng) -> Config {
@@ -180,6 +182,7 @@ impl Scenario {
             min_staged_bytes: 0,
             local_budget_bytes: Some(0),
             is_traced: false,
+            attacks_window: false,
         }
     }
 
@@ -232,6 +235,15 @@ impl Scenario {
         }
         if seed % 4 == 1 {
             scenario.parameters.deduplication_window_ms = Some(20_000);
+        }
+        if seed % 8 == 5 {
+            scenario.parameters.deduplication_window_ms = Some(6_000);
+            scenario.attacks_window = true;
+            if let Some(&(validator, _)) = scenario.misbehaviors.first() {
+                scenario
+                    .misbehaviors
+                    .insert(0, (validator, Misbehavior::WindowReplayer));
+            }
         }
         if seed % 3 == 1 {
             // Short outages then end in a state sync (R11).

@@ -10,6 +10,7 @@ pub(crate) struct Workload {
     pub is_running: bool,
     pub next_id: u64,
     pub recent_transfers: Vec<Transfer>,
+    pub resigned_transfers: Vec<Transfer>,
     pub unconfirmed: BTreeMap<u64, (ValidatorIndex, Vec<Transfer>)>,
     /// For each origin, the transfers that it confirmed and that may still be unresolved.
     pub accepted: Vec<Vec<Transfer>>,
@@ -21,6 +22,7 @@ impl Workload {
             is_running: true,
             next_id: 0,
             recent_transfers: Vec::new(),
+            resigned_transfers: Vec::new(),
             unconfirmed: BTreeMap::new(),
             accepted: vec![Vec::new(); scenario.validator_count],
         }

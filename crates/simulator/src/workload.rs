@@ -113,6 +113,9 @@ impl Simulation {
             .get_footprint(origin)
             .is_some_and(|footprint| footprint.pending_bytes < max_pending_bytes);
         if self.workload.is_running && has_quota {
+            if self.scenario.attacks_window && self.random.random_ratio(1, 3) {
+                self.attack_window(origin);
+            }
             let transfer_count = self
                 .random
                 .random_range(1..=self.scenario.max_submission_transfers);

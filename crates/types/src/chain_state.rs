@@ -8,6 +8,7 @@ use crate::deduplication::{Deduplicated, Deduplicator};
 use crate::error::ensure;
 use crate::finalized_block::build_step;
 use crate::governance::{Governance, GovernanceSnapshot};
+use crate::mutation::WindowMutation;
 use crate::outcomes::OutcomeTree;
 use crate::{
     AbsenceClaim, Block, ChainLink, CommitCertificate, Configuration, ExecutionRecord,
@@ -200,7 +201,9 @@ impl ChainState {
             claim.key,
             claim.get_deadline_ms(self.get_configuration().get_parameters()),
         );
-        (deadline_ms? < self.get_next_start_ms()).then_some(HistoryQuery { key, deadline_ms })
+        (deadline_ms? < self.get_next_start_ms()
+            || WindowMutation::AttestBeforeDeadline.is_enabled())
+        .then_some(HistoryQuery { key, deadline_ms })
     }
 
     /// Returns the start of the slot `distance` after the last. `distance` is 1 to `window`.

@@ -7,6 +7,7 @@ use std::hash::BuildHasher;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::mutation::WindowMutation;
 use crate::{Batch, Block, Hash, Header, Outcome, Slot, TransferKey, TransferRef, codec};
 
 /// The two truncated hashes by which an [`IndexEntry`] recognizes a body.
@@ -76,7 +77,9 @@ impl IndexEntry {
         deduplication_window_ms: u64,
     ) -> u64 {
         let horizon_ms = timestamp_ms.saturating_add(deduplication_window_ms);
-        let id_time_ms = (key.get_time_ms()).filter(|time_ms| *time_ms <= horizon_ms);
+        let id_time_ms = (key.get_time_ms()).filter(|time_ms| {
+            *time_ms <= horizon_ms && !WindowMutation::IgnoreUuidTime.is_enabled()
+        });
         id_time_ms.map_or(horizon_ms, |time_ms| {
             horizon_ms.max(time_ms + deduplication_window_ms)
         })
@@ -200,10 +203,17 @@ impl Deduplicator<'_> {
                 .ok_or(Outcome::Expired);
         };
         match transfer.get_deadline_ms(window_ms) {
-            Some(deadline_ms) if deadline_ms > timestamp_ms.saturating_add(window_ms) => {
+            Some(deadline_ms)
+                if deadline_ms > timestamp_ms.saturating_add(window_ms)
+                    && !WindowMutation::AcceptEarly.is_enabled() =>
+            {
                 Err(Outcome::Early)
             }
-            Some(deadline_ms) if deadline_ms >= timestamp_ms => Ok(deadline_ms),
+            Some(deadline_ms)
+                if deadline_ms >= timestamp_ms || WindowMutation::AcceptExpired.is_enabled() =>
+            {
+                Ok(deadline_ms)
+            }
             _ => Err(Outcome::Expired),
         }
     }
@@ -278,7 +288,7 @@ impl Deduplicator<'_> {
                 insertions.push(insertion);
                 return Outcome::Applied;
             };
-            if deadline_ms > entry.retain_until_ms {
+            if deadline_ms > entry.retain_until_ms && !WindowMutation::SkipExtension.is_enabled() {
                 entry.retain_until_ms = deadline_ms;
                 let (key, entry) = (keys[key_index], *entry);
                 extensions.push(IndexUpdate { key, entry });

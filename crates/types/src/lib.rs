@@ -29,6 +29,7 @@ mod keys;
 mod leaders;
 mod memory_ledger;
 mod merkle;
+pub mod mutation;
 mod outcomes;
 mod parameters;
 mod primitives;

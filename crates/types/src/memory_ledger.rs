@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use crate::mutation::WindowMutation;
 use crate::{CertifiedBlock, ChainState, FinalizedBlock, Genesis, IndexEntry, TransferKey};
 
 /// Executes certified blocks in slot order, from slot 1.
@@ -29,6 +30,11 @@ impl MemoryLedger {
         let updates = executed.index_updates.into_iter();
         self.index
             .extend(updates.map(|update| (update.key, update.entry)));
+        if WindowMutation::DropEntryByTimestamp.is_enabled() {
+            let timestamp_ms = certified.block.get_header().timestamp_ms;
+            self.index
+                .retain(|_, entry| entry.retain_until_ms >= timestamp_ms);
+        }
         self.state = executed.state;
         finalized
     }

@@ -22,6 +22,7 @@ mod proposal_hider;
 mod slow_history;
 mod stale_lock;
 mod useless_block;
+mod window_replayer;
 mod withholder;
 
 use delmora_core::message::{
@@ -121,11 +122,16 @@ pub enum Misbehavior {
     SilentRelay,
     /// Sends its batches only to their target's leader.
     LeaderOnlyOrigin,
+    /// Proposes the transfers of [`crate::Scenario::attacks_window`], with late timestamps.
+    WindowReplayer,
 }
 
 impl Misbehavior {
     pub(crate) fn draw(random: &mut impl Rng) -> Self {
-        draw_choice(random, Self::VARIANTS)
+        // Only a scenario that attacks the window has a use for its replayer.
+        let mut variants = Self::VARIANTS.to_vec();
+        variants.retain(|variant| *variant != Self::WindowReplayer);
+        draw_choice(random, &variants)
     }
 
     pub(crate) fn create_behavior(self) -> Option<Box<dyn Behavior>> {
@@ -194,6 +200,7 @@ impl Misbehavior {
             Self::RelayRepeater => Box::new(JunkOrigin::new(Junk::RelayRepeats)),
             Self::SilentRelay => Box::new(OfferOmitter::Forwarded),
             Self::LeaderOnlyOrigin => Box::new(OfferOmitter::Own),
+            Self::WindowReplayer => Box::new(window_replayer::WindowReplayer),
             Self::Garbler => Box::new(garbler::Garbler),
         })
     }
@@ -237,6 +244,7 @@ pub(crate) struct Actor<'a> {
     pub leaders: &'a LeaderSchedule,
     /// Validly signed transfers that clients submitted recently.
     pub known_transfers: &'a [Transfer],
+    pub resigned_transfers: &'a [Transfer],
     pub sends: Vec<(ValidatorSet, Message)>,
 }
 

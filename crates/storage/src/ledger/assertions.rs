@@ -1,5 +1,6 @@
 //! Checks of the assertions that peers ask this validator to attest (R9).
 
+use delmora_types::mutation::WindowMutation;
 use delmora_types::{AbsenceClaim, Assertion, IndexEntry};
 
 use super::LedgerReader;
@@ -28,6 +29,7 @@ impl LedgerReader {
         for (query, answer) in queries.iter().zip(self.look_up_history(&queries)?) {
             let is_absent = match answer {
                 HistoryAnswer::Absent => true,
+                HistoryAnswer::Indeterminate => WindowMutation::AttestWithoutHistory.is_enabled(),
                 HistoryAnswer::Applied(entry) if entry.retain_until_ms != IndexEntry::PERMANENT => {
                     Some(self.read_summary(entry.slot)?.header.timestamp_ms) > query.deadline_ms
                 }

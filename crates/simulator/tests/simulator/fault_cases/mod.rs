@@ -4,6 +4,7 @@
 mod catch_up;
 mod certificate_without_block;
 mod clocks;
+mod deduplication_window;
 mod duplicates;
 mod halt;
 mod handoff;

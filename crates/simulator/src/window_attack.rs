@@ -1,0 +1,75 @@
+//! Banks that sign a few ids again and again, with deadlines on both sides of the deduplication
+//! window, and ask validators to attest that those bodies never took effect.
+
+use delmora_core::Input;
+use delmora_types::{Assertion, MemberId, TransferBody, ValidatorIndex};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::scenario::START_WALL_MS;
+use crate::{Simulation, Verdict};
+
+const RETAINED_TRANSFER_COUNT: usize = 48;
+
+impl Simulation {
+    pub(crate) fn attack_window(&mut self, origin: ValidatorIndex) {
+        let now_ms = START_WALL_MS + self.queue.now_ms;
+        let window_ms = self.scenario.parameters.get_deduplication_window_ms();
+        let (random, known) = (&mut self.random, &mut self.workload.resigned_transfers);
+        let id = match known.choose(random).filter(|_| random.random_ratio(2, 5)) {
+            Some(transfer) => transfer.as_ref().get_id(),
+            None => {
+                let time_ms = now_ms + random.random_range(0..window_ms * 3 / 2);
+                let version = [4, 7][random.random_range(0..2)];
+                (u128::from(time_ms) << 80 | version << 76 | 2 << 62).to_be_bytes()
+            }
+        };
+        let expires_at_ms = now_ms - window_ms / 4 + random.random_range(0..window_ms * 5 / 2);
+        let body = TransferBody {
+            debtor_member: MemberId(0),
+            id,
+            amount_minor: random.random_range(1..=2),
+            expires_at_ms,
+            currency: "EUR".to_owned(),
+            ..TransferBody::default()
+        };
+        let transfer = self.keyring.sign_transfer(&body);
+        known.insert(0, transfer.clone());
+        if random.random_ratio(1, 3) {
+            known.insert(
+                0,
+                self.keyring.sign_transfer(&TransferBody {
+                    expires_at_ms: 0,
+                    ..body
+                }),
+            );
+        }
+        known.truncate(RETAINED_TRANSFER_COUNT);
+        let claims = known
+            .choose(random)
+            .map(|transfer| transfer.as_ref().into());
+        if self.get_process(origin).is_some() {
+            let assertion = Assertion::Absences(claims.into_iter().collect());
+            self.push_input(origin.to_usize(), Input::RequestAttestations(assertion));
+        }
+        // The others reach a block only through a Byzantine proposer.
+        if (now_ms..now_ms + window_ms / 2).contains(&expires_at_ms) {
+            self.submit_transfers(origin, vec![transfer]);
+        }
+    }
+
+    pub(crate) fn check_assertion(&mut self, node: usize, assertion: &Assertion) -> Verdict {
+        let is_confirmed = (self.get_ledger_reader(node))
+            .is_some_and(|reader| reader.check_assertion(assertion).unwrap_or(false));
+        if is_confirmed && let Assertion::Absences(claims) = assertion {
+            claims
+                .iter()
+                .try_for_each(|claim| self.chain.answers.record_absence(claim))?;
+        }
+        self.push_input(
+            node,
+            Input::AssertionChecked(is_confirmed.then(|| assertion.compute_digest())),
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! Replays and re-signed ids on both sides of a short window, through halts, restarts and lost disks.
+
+use delmora_core::Event;
+use delmora_simulator::{Crash, DiskLoss, Fault, Invariant, Misbehavior, Simulation, Verdict};
+use delmora_storage::IndexOptions;
+use delmora_types::mutation::{ENABLED_MUTATION, WindowMutation};
+use delmora_types::{Outcome, Slot, ValidatorIndex};
+
+use crate::support::{Steps, create_scenario, start_network};
+
+const WINDOW_MS: u64 = 4_000;
+
+fn run_attack() -> Verdict<Simulation> {
+    let mut scenario = create_scenario();
+    scenario.parameters.deduplication_window_ms = Some(WINDOW_MS);
+    scenario.parameters.window = 4;
+    scenario.index_options = IndexOptions::SMALL;
+    scenario.attacks_window = true;
+    scenario.misbehaviors = vec![(ValidatorIndex(2), Misbehavior::WindowReplayer)];
+    let mut simulation = start_network(scenario, 10 * WINDOW_MS)?;
+    for loss in [DiskLoss::Wipe, DiskLoss::Rollback].repeat(4) {
+        simulation.create_backup(ValidatorIndex(0));
+        simulation.run_for(5 * WINDOW_MS)?;
+        simulation.run_with_fault(
+            Fault::Crash(simulation.get_all(), Crash::PowerLoss),
+            3 * WINDOW_MS,
+        )?;
+        simulation.run_for(5 * WINDOW_MS)?;
+        simulation.lose_disk(ValidatorIndex(0), loss)?;
+        simulation.wait_for_signing(ValidatorIndex(0).into(), 20_000)?;
+    }
+    simulation.require_full_recovery()?;
+    Ok(simulation)
+}
+
+#[test]
+fn no_answer_is_contradicted_at_the_edges_of_the_window() -> Verdict {
+    let simulation = run_attack()?;
+    let blocks = (1..).map_while(|slot| simulation.get_block(Slot(slot)));
+    for outcome in [
+        Outcome::Duplicate,
+        Outcome::Conflict,
+        Outcome::Expired,
+        Outcome::Early,
+    ] {
+        assert!(
+            blocks
+                .clone()
+                .any(|block| block.outcomes.contains(&outcome)),
+            "{outcome:?}"
+        );
+    }
+    assert!(
+        blocks
+            .flat_map(|block| &block.execution)
+            .any(|execution| !execution.extensions.is_empty())
+    );
+    for event in [Event::AssertionAttested, Event::StateInstalled] {
+        assert!(simulation.get_event_count(event) > 0, "{event:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn removing_any_rule_of_the_window_contradicts_an_answer() {
+    use WindowMutation::*;
+    let mutations = [
+        AcceptExpired,
+        AcceptEarly,
+        SkipExtension,
+        DropEntryByTimestamp,
+        IgnoreUuidTime,
+        AttestBeforeDeadline,
+        AttestWithoutHistory,
+    ];
+    let is_undetected = |mutation: &WindowMutation| {
+        ENABLED_MUTATION.set(Some(*mutation));
+        let violation = run_attack().err();
+        ENABLED_MUTATION.set(None);
+        violation.is_none_or(|violation| violation.invariant != Invariant::ExactlyOnce)
+    };
+    assert_eq!(
+        Vec::from_iter(mutations.into_iter().filter(is_undetected)),
+        []
+    );
+}
