@@ -151,8 +151,10 @@ impl Attestations {
                 .retain(|(_, deadline_ms)| *deadline_ms > now_ms);
             !requester.queue.is_empty() || requester.virtual_time_ms > self.virtual_time_ms
         });
-        let waiting =
-            (self.requesters.iter_mut()).filter(|(_, requester)| !requester.queue.is_empty());
+        // The requester may have finalized a slot a moment before this validator.
+        let is_checkable = |(assertion, _): &(Assertion, u64)| !matches!(assertion, Assertion::Outcomes { slot, .. } if *slot > context.chain.get_finalized());
+        let waiting = (self.requesters.iter_mut())
+            .filter(|(_, requester)| requester.queue.front().is_some_and(is_checkable));
         if let Some((&index, requester)) =
             waiting.min_by_key(|(_, requester)| requester.virtual_time_ms)
             && (outbox.timers)
