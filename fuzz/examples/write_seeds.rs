@@ -108,8 +108,17 @@ fn main() {
     let response = SubmitResponse {
         results: vec![result],
     };
+    let bodies = Vec::from_iter((10..15).map(|id| sign_transfer(id).as_ref().to_body()));
+    let secret_key = &NETWORK.member_keys[0].secret_key;
+    let bundle =
+        TransferBody::sign_all(&bodies, &NETWORK.genesis.get_network_id(), secret_key).unwrap();
     let request = SubmitRequest {
-        transfers: vec![transfer.clone(), sign_transfer(9)],
+        transfers: [
+            &[transfer.clone(), sign_transfer(9)],
+            &bundle[1..4],
+            &bundle,
+        ]
+        .concat(),
     };
 
     write_binary_seed(0, &block);
@@ -124,7 +133,7 @@ fn main() {
     }
     let (genesis, keys) = (&NETWORK.genesis, &NETWORK.validator_keys[0]);
     let values = json!([
-        transfer, block, receipt, checkpoint, anchor, response, genesis, keys
+        transfer, block, receipt, checkpoint, anchor, response, genesis, keys, bundle[2]
     ]);
     for value in values.as_array().unwrap() {
         write_seed("json", value.to_string().as_bytes());

@@ -11,15 +11,15 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     }
     let bytes = Bytes::copy_from_slice(input);
     let (mut rest, mut elements) = (bytes.clone(), Vec::new());
-    while let Ok(element) = SubmitRequest::decode_next(&mut rest) {
-        elements.push(element.ok());
-    }
+    while SubmitRequest::decode_next(&mut rest, &mut elements).is_ok() {}
     for transfer in elements.iter().flatten() {
-        let (body, signature) = (
-            transfer.as_ref().to_body(),
-            transfer.as_ref().get_signature(),
-        );
-        assert_eq!(&body.with_signature(signature).unwrap(), transfer);
+        let view = transfer.as_ref();
+        // A bundle tag is never accepted as a single signature.
+        let single = view.to_body().with_signature(view.get_signature()).ok();
+        let expected = view.get_bundle().is_none().then_some(transfer);
+        assert_eq!(single.as_ref(), expected);
+        let stored = Bytes::copy_from_slice(transfer.as_bytes());
+        assert_eq!(&Transfer::decode(stored).unwrap(), transfer);
         let json = serde_json::to_vec(transfer).unwrap();
         assert_eq!(
             &serde_json::from_slice::<Transfer>(&json).unwrap(),
@@ -27,8 +27,17 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         );
     }
     // The API and the peers must agree on which bytes are well formed.
-    let transfers: Option<Vec<_>> = elements.into_iter().collect();
-    let transfers = transfers.filter(|_| rest.is_empty());
-    let expected = transfers.and_then(|transfers| Batch::from_transfers(&transfers).ok());
-    assert_eq!(Batch::decode(bytes).ok(), expected);
+    // A request may split a run, but a batch has one encoding.
+    let transfers: Option<Vec<_>> = elements.into_iter().map(Result::ok).collect();
+    let transfers = transfers.filter(|transfers| rest.is_empty() && !transfers.is_empty());
+    let expected = transfers.map(|transfers| {
+        let batch = Batch::from_transfers(&transfers).unwrap();
+        assert!(batch.iter().map(|view| view.to_transfer()).eq(transfers));
+        batch
+    });
+    let actual = Batch::decode(bytes).ok();
+    assert_eq!(
+        actual.filter(|batch| batch.get_record().is_none()),
+        expected.filter(|batch| batch.as_bytes() == input)
+    );
 });

@@ -18,7 +18,13 @@ pub struct LogEntry {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
     /// Transfers that this validator accepted as their origin.
-    Submitted(Vec<Transfer>),
+    Submitted(
+        #[borsh(
+            serialize_with = "Transfer::write_list",
+            deserialize_with = "Transfer::read_list"
+        )]
+        Vec<Transfer>,
+    ),
     /// A verified batch, retained through the given slot.
     Batch(Batch, Slot),
     /// A block whose batches precede this record.

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use delmora_types::{
     Block, Claim, Coin, CoinShare, Signature, Signer, TransferRef, ValidatorIndex, Verifier,
+    iter_distinct_signatures,
 };
 
 use crate::ValidatorSet;
@@ -206,8 +207,10 @@ impl Signer for Metered<dyn Signer> {
 
 impl Verifier for Metered<dyn Verifier> {
     fn verify_batch(&self, claims: &[Claim<'_>], transfers: &[TransferRef<'_>]) -> bool {
-        self.charge_time(get_verification_us(claims.len() + transfers.len()))
-            .verify_batch(claims, transfers)
+        self.charge_time(get_verification_us(
+            claims.len() + iter_distinct_signatures(transfers).count(),
+        ))
+        .verify_batch(claims, transfers)
     }
 
     fn verify_coin(&self, message: &[u8], coin: &Coin) -> bool {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::{
-    Claim, Coin, CoinShare, Genesis, GenesisVerifier, MemberKey, Signature, Signer, Transfer,
-    TransferBody, TransferRef, ValidatorIndex, Verifier,
+    Claim, Coin, CoinShare, Genesis, GenesisVerifier, Hash, MemberKey, Signature, Signer, Transfer,
+    TransferBody, TransferRef, UnsignedBundle, ValidatorIndex, Verifier, iter_distinct_signatures,
 };
 use parking_lot::RwLock;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -16,6 +16,9 @@ use crate::Scenario;
 
 /// Dealing costs more than a small seed, so keyed-hash networks of equal shape share a genesis.
 static GENESIS_CACHE: RwLock<BTreeMap<String, Arc<Genesis>>> = RwLock::new(BTreeMap::new());
+
+/// The seed already separates the networks of keyed hashes.
+const KEYED_NETWORK_ID: Hash = Hash([0; 32]);
 
 /// What a keyed hash stands for.
 #[derive(Clone, Copy)]
@@ -46,11 +49,11 @@ impl KeyedHash {
     }
 
     fn sign_transfer(self, transfer: TransferRef<'_>) -> Signature {
-        let bytes = transfer.as_bytes();
-        Signature(self.compute_tag(
-            Purpose::Transfer,
-            &bytes[..bytes.len() - size_of::<Signature>()],
-        ))
+        Signature(self.compute_tag(Purpose::Transfer, transfer.get_body()))
+    }
+
+    fn sign_bundle(self, message: &[u8]) -> Signature {
+        Signature(self.compute_tag(Purpose::Transfer, message))
     }
 }
 
@@ -61,10 +64,15 @@ impl Verifier for KeyedHash {
                 && claim.signature.0
                     == self.compute_tag(Purpose::Signature(claim.signer), claim.message)
         };
-        let is_transfer_valid = |transfer: &TransferRef<'_>| {
-            transfer.get_signature().0 == self.sign_transfer(*transfer).0
+        let is_transfer_valid = |transfer: TransferRef<'_>| match transfer.get_bundle() {
+            Some(bundle) => {
+                bundle.signature
+                    == self.sign_bundle(&bundle.build_signed_message(&KEYED_NETWORK_ID))
+            }
+            None => transfer.get_signature() == self.sign_transfer(transfer),
         };
-        claims.iter().all(is_claim_valid) && transfers.iter().all(is_transfer_valid)
+        claims.iter().all(is_claim_valid)
+            && iter_distinct_signatures(transfers).all(is_transfer_valid)
     }
 
     fn verify_coin(&self, message: &[u8], coin: &Coin) -> bool {
@@ -197,6 +205,18 @@ impl Keyring {
                 .and_then(|unsigned| body.with_signature(hash.sign_transfer(unsigned.as_ref()))),
         };
         transfer.expect("generated transfers are well formed")
+    }
+
+    /// Signs the bodies of one debtor as one bundle.
+    pub fn sign_bundle(&self, bodies: &[TransferBody]) -> Vec<Transfer> {
+        let bundle = UnsignedBundle::new(bodies).expect("generated bundles are well formed");
+        bundle.with_signature(match &self.member_keys {
+            MemberKeys::Real(keys) => (keys[bodies[0].debtor_member.0 as usize].secret_key)
+                .sign(&bundle.build_signed_message(&self.genesis.get_network_id())),
+            MemberKeys::Keyed(hash) => {
+                hash.sign_bundle(&bundle.build_signed_message(&KEYED_NETWORK_ID))
+            }
+        })
     }
 
     /// Computes a coin from the secret keys, whether or not any share was released.

@@ -1,7 +1,7 @@
 //! Clients: they submit fresh, repeated, conflicting and expiring transfers to random validators.
 
 use delmora_core::Input;
-use delmora_types::{MemberId, Transfer, TransferBody, ValidatorIndex};
+use delmora_types::{Header, MemberId, Transfer, TransferBody, UnsignedBundle, ValidatorIndex};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -120,7 +120,35 @@ impl Simulation {
                 .random
                 .random_range(1..=self.scenario.max_submission_transfers);
             let transfers = (0..transfer_count).map(|_| self.draw_transfer()).collect();
+            let transfers = self.bundle_transfers(transfers);
             self.submit_transfers(origin, transfers);
+        }
+    }
+
+    /// Signs every other submission again, as one bundle for each debtor. Each bundle also has a
+    /// body that is never submitted, so that its run needs a proof.
+    fn bundle_transfers(&self, transfers: Vec<Transfer>) -> Vec<Transfer> {
+        if self.queue.now_ms.is_multiple_of(2) {
+            return transfers;
+        }
+        let mut bodies = Vec::from_iter(transfers.iter().map(|item| item.as_ref().to_body()));
+        bodies.sort_by_key(|body| body.debtor_member);
+        let bundled: Vec<_> = (bodies.chunk_by(|a, b| a.debtor_member == b.debtor_member))
+            .flat_map(|bodies| bodies.chunks(UnsignedBundle::MAX_TRANSFERS - 1))
+            .flat_map(|bodies| {
+                self.keyring
+                    .sign_bundle(&[&bodies[..1], bodies].concat())
+                    .split_off(1)
+            })
+            .collect();
+        // The API refuses a transfer that no block can hold.
+        let max_bytes = self.scenario.parameters.max_block_bytes - Header::BYTE_SIZE;
+        match bundled
+            .iter()
+            .all(|item| item.as_bytes().len() <= max_bytes)
+        {
+            true => bundled,
+            false => transfers,
         }
     }
 

@@ -2,11 +2,13 @@
 
 use std::fmt;
 use std::io::{self, Read, Write};
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::bundle::{self, BundleTree, Membership, Run, RunHead};
 use crate::error::ensure;
 use crate::merkle::{TreeKind, hash_transfer_leaves};
 use crate::{Hash, Result, Transfer, TransferRef, codec};
@@ -22,24 +24,120 @@ pub struct Batch(Arc<Contents>);
 
 struct Contents {
     bytes: Bytes,
-    /// The start of each transfer, then the end of the last.
-    offsets: Box<[u32]>,
+    layout: Layout,
     body_hashes: Box<[Hash]>,
     digest: Hash,
 }
 
+#[derive(Default)]
+struct Layout {
+    transfers: Vec<TransferLocation>,
+    runs: Vec<RunLocation>,
+}
+
+struct TransferLocation {
+    offset: u32,
+    length: u16,
+    /// The index in its bundle, if it has one.
+    bundle_index: Option<u8>,
+    /// The number of runs that end before it.
+    run_index: u32,
+}
+
+struct RunLocation {
+    range: Range<usize>,
+    /// Hashed again when a path is first needed, which for most runs is never.
+    tree: OnceLock<BundleTree>,
+}
+
+impl Layout {
+    /// Validates `bytes`, and returns their layout and the hash of each body.
+    fn decode(bytes: &[u8]) -> Result<(Self, Vec<Hash>)> {
+        let (mut layout, mut body_hashes) = (Self::default(), Vec::new());
+        // The bodies since the last run, which are hashed together.
+        let mut single_bodies = Vec::new();
+        let (mut input, mut adjacent_run) = (bytes, None);
+        while !input.is_empty() {
+            let offset = bytes.len() - input.len();
+            if !bundle::is_run(input) {
+                let transfer = TransferRef::decode_prefix(&mut input)?;
+                layout.push_transfer(offset, transfer.bytes, None);
+                single_bodies.push(transfer.get_body());
+                adjacent_run = None;
+                continue;
+            }
+            let run = Run::decode_prefix(&mut input)?;
+            // Otherwise one digest would name batches of different sizes.
+            let previous = adjacent_run.replace(run.head);
+            ensure!(
+                !previous.is_some_and(|previous| run.head.is_continuation_of(previous)),
+                "batch",
+                "the run at offset {offset} must be merged with the previous one"
+            );
+            body_hashes.extend(Hash::compute_many(&std::mem::take(&mut single_bodies)));
+            body_hashes.extend(&run.body_hashes);
+            layout.push_run(offset, &run);
+        }
+        body_hashes.extend(Hash::compute_many(&single_bodies));
+        layout.transfers.shrink_to_fit();
+        layout.runs.shrink_to_fit();
+        Ok((layout, body_hashes))
+    }
+
+    fn push_transfer(&mut self, offset: usize, bytes: &[u8], bundle_index: Option<u8>) {
+        self.transfers.push(TransferLocation {
+            offset: offset as u32,
+            length: bytes.len() as u16,
+            bundle_index,
+            run_index: self.runs.len() as u32,
+        });
+    }
+
+    fn push_run(&mut self, offset: usize, run: &Run<'_>) {
+        let mut body_offset = offset + run.head.get_bodies_offset();
+        for (index, body) in run.head.iter_indexes().zip(&run.bodies) {
+            self.push_transfer(body_offset, body, Some(index));
+            body_offset += body.len();
+        }
+        self.runs.push(RunLocation {
+            range: offset..body_offset,
+            tree: OnceLock::new(),
+        });
+    }
+
+    /// Iterates over the transfers from `first_index` on.
+    #[inline]
+    fn iter_transfers<'a>(
+        &'a self,
+        bytes: &'a [u8],
+        first_index: usize,
+    ) -> impl ExactSizeIterator<Item = TransferRef<'a>> + Clone {
+        let locations = self.transfers.get(first_index..).unwrap_or_default();
+        locations.iter().map(|location| TransferRef {
+            bytes: &bytes[location.offset as usize..][..location.length.into()],
+            membership: location.bundle_index.map(|index| {
+                let run = &self.runs[location.run_index as usize];
+                Membership {
+                    head: RunHead(&bytes[run.range.clone()]),
+                    index,
+                    tree: Some(&run.tree),
+                }
+            }),
+        })
+    }
+}
+
 impl Batch {
-    /// Concatenates `transfers`. Fails if there are none.
+    /// Encodes `transfers` in order. Fails if there are none.
     pub fn from_transfers(transfers: &[Transfer]) -> Result<Self> {
-        let slices: Vec<_> = transfers.iter().map(Transfer::as_bytes).collect();
-        Self::decode(slices.concat().into())
+        Self::decode(bundle::encode_transfers(transfers).into())
     }
 
     /// Returns the batch that holds `record` and no transfer. Execution checks the content.
     pub fn from_record(record: &[u8]) -> Self {
         Self(Arc::new(Contents {
             bytes: [&RECORD_PREFIX, record].concat().into(),
-            offsets: Box::default(),
+            layout: Layout::default(),
             body_hashes: Box::default(),
             digest: Hash::compute(&[&[RECORD_DIGEST_TAG], record]),
         }))
@@ -50,7 +148,7 @@ impl Batch {
         self.0.bytes.strip_prefix(&RECORD_PREFIX)
     }
 
-    /// Validates concatenated transfers and computes the digest, without copying `bytes`.
+    /// Validates concatenated transfers and runs and computes the digest, without copying `bytes`.
     /// Signatures are not verified.
     pub fn decode(bytes: Bytes) -> Result<Self> {
         let byte_size = bytes.len();
@@ -63,21 +161,14 @@ impl Batch {
         if let Some(record) = bytes.strip_prefix(&RECORD_PREFIX) {
             return Ok(Self::from_record(record));
         }
-        let mut offsets = vec![0];
-        let mut input = &bytes[..];
-        while !input.is_empty() {
-            TransferRef::decode_prefix(&mut input)?;
-            offsets.push((byte_size - input.len()) as u32);
-        }
-        let transfers = iter_transfers(&bytes, &offsets);
-        let bodies: Vec<_> = transfers.clone().map(TransferRef::get_body).collect();
-        let body_hashes = Hash::compute_many(&bodies).into_boxed_slice();
+        let (layout, body_hashes) = Layout::decode(&bytes)?;
+        let transfers = layout.iter_transfers(&bytes, 0);
         let digest =
             TreeKind::Transfers.compute_root(hash_transfer_leaves(transfers, &body_hashes));
         Ok(Self(Arc::new(Contents {
             bytes,
-            offsets: offsets.into(),
-            body_hashes,
+            layout,
+            body_hashes: body_hashes.into(),
             digest,
         })))
     }
@@ -104,27 +195,18 @@ impl Batch {
 
     /// Iterates over the transfers in order.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = TransferRef<'_>> + Clone {
-        iter_transfers(&self.0.bytes, &self.0.offsets)
+        self.0.layout.iter_transfers(&self.0.bytes, 0)
     }
 
     /// Returns the transfer at `index` in constant time.
     pub fn get_transfer(&self, index: usize) -> Option<TransferRef<'_>> {
-        iter_transfers(&self.0.bytes, self.0.offsets.get(index..)?).next()
+        self.0.layout.iter_transfers(&self.0.bytes, index).next()
     }
 
     /// SHA-256 of each transfer's body, in order.
     pub fn get_body_hashes(&self) -> &[Hash] {
         &self.0.body_hashes
     }
-}
-
-fn iter_transfers<'a>(
-    bytes: &'a [u8],
-    offsets: &'a [u32],
-) -> impl ExactSizeIterator<Item = TransferRef<'a>> + Clone {
-    offsets
-        .windows(2)
-        .map(|range| TransferRef(&bytes[range[0] as usize..range[1] as usize]))
 }
 
 impl PartialEq for Batch {

@@ -8,6 +8,7 @@ mod attestation;
 mod batch;
 mod block;
 mod block_json;
+mod bundle;
 mod certificate;
 mod chain;
 mod chain_state;
@@ -45,6 +46,7 @@ mod verifier;
 pub use attestation::{AbsenceCertificate, AbsenceClaim, Assertion, build_attestation_message};
 pub use batch::Batch;
 pub use block::{Block, Header, Manifest};
+pub use bundle::{BundleHeader, UnsignedBundle};
 pub use certificate::{
     CertifiedBlock, ChainProof, Checkpoint, CommitCertificate, ExecutionCertificate,
     build_checkpoint_message, build_commit_message, build_execution_message,
@@ -78,4 +80,4 @@ pub use slot_proof::{ExecutionProof, SlotProof};
 pub use slot_summary::SlotSummary;
 pub use statement::{BodyLocation, StatementHead, StatementStep, StatementTree};
 pub use transfer::{EncodedBody, Transfer, TransferBody, TransferKey, TransferRef};
-pub use verifier::{Claim, GenesisVerifier, Verifier, find_invalid};
+pub use verifier::{Claim, GenesisVerifier, Verifier, find_invalid, iter_distinct_signatures};

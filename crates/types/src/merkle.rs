@@ -1,4 +1,4 @@
-//! Merkle trees over transfers, batches, outcomes, statement heads and absence claims.
+//! Merkle trees over transfers, batches, outcomes, statement heads, absence claims and bundles.
 //!
 //! Adjacent nodes are paired from the left, and an unpaired last node moves up unchanged. Leaves
 //! and inner nodes of each tree have their own tag byte.
@@ -8,6 +8,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::bundle::build_bundle_tag;
 use crate::error::ensure;
 use crate::{Hash, Signature, TransferRef, codec};
 
@@ -22,6 +23,7 @@ pub(crate) enum TreeKind {
     Outcomes = 6,
     Statements = 8,
     Absences = 10,
+    Bundle = 13,
 }
 
 fn build_transfer_leaf(body_hash: &Hash, signature: &Signature) -> [u8; 97] {
@@ -39,8 +41,15 @@ pub(crate) fn hash_transfer_leaves<'a>(
     transfers: impl Iterator<Item = TransferRef<'a>>,
     body_hashes: &[Hash],
 ) -> Vec<Hash> {
-    let build_leaf = |(transfer, hash): (TransferRef<'_>, _)| {
-        build_transfer_leaf(hash, &transfer.get_signature())
+    let mut last_run: Option<(&[u8], Hash)> = None;
+    let build_leaf = |(transfer, hash): (TransferRef<'a>, _)| {
+        let Some(membership) = transfer.membership else {
+            return build_transfer_leaf(hash, &transfer.get_signature());
+        };
+        let head = membership.head;
+        last_run.take_if(|(bytes, _)| !std::ptr::eq(*bytes, head.0));
+        let (_, id) = last_run.get_or_insert_with(|| (head.0, head.get_header().compute_id()));
+        build_transfer_leaf(hash, &build_bundle_tag(id, membership.index))
     };
     Hash::compute_many(
         &transfers
@@ -80,7 +89,7 @@ impl TreeKind {
         message
     }
 
-    fn compute_parents(self, nodes: &[Hash]) -> Vec<Hash> {
+    pub(crate) fn compute_parents(self, nodes: &[Hash]) -> Vec<Hash> {
         let (pairs, unpaired) = nodes.as_chunks();
         let messages: Vec<_> = pairs
             .iter()

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 pub use self::encoded_body::EncodedBody;
+use crate::bundle::{self, Membership, Run, RunHead};
 use crate::error::ensure;
 use crate::{Error, Hash, MemberId, Result, SecretKey, Signature, build_signed_message, codec};
 
@@ -17,7 +18,7 @@ const TRANSFER_DOMAIN: &str = "delmora/v1/transfer";
 const ID_OFFSET: usize = 4;
 const CREDITOR_MEMBER_OFFSET: usize = 20;
 const AMOUNT_OFFSET: usize = 24;
-const CURRENCY_OFFSET: usize = 32;
+pub(crate) const CURRENCY_OFFSET: usize = 32;
 const EXPIRY_OFFSET: usize = 35;
 const TEXT_OFFSET: usize = 43;
 const SIGNATURE_BYTES: usize = 64;
@@ -76,7 +77,11 @@ fn decode_length(prefix: &[u8]) -> usize {
 }
 
 #[inline]
-fn split_prefix<'a>(input: &mut &'a [u8], length: usize, field: &'static str) -> Result<&'a [u8]> {
+pub(crate) fn split_prefix<'a>(
+    input: &mut &'a [u8],
+    length: usize,
+    field: &'static str,
+) -> Result<&'a [u8]> {
     let available = input.len();
     input.split_off(..length).ok_or_else(|| {
         Error::reject_field(
@@ -95,7 +100,8 @@ fn check_currency(currency: &[u8]) -> Result<()> {
 
 /// Validates one body at the front of `input` and advances `input` past it.
 #[inline]
-fn skip_body(input: &mut &[u8]) -> Result<()> {
+pub(crate) fn split_body<'a>(input: &mut &'a [u8]) -> Result<&'a [u8]> {
+    let start = *input;
     let fixed_fields = split_prefix(input, TEXT_OFFSET, "transfer")?;
     check_currency(&fixed_fields[CURRENCY_OFFSET..EXPIRY_OFFSET])?;
     for field in &TEXT_FIELDS {
@@ -104,7 +110,7 @@ fn skip_body(input: &mut &[u8]) -> Result<()> {
             str::from_utf8(content).map_err(|error| Error::reject_field(field.name, error))?;
         }
     }
-    Ok(())
+    Ok(&start[..start.len() - input.len()])
 }
 
 /// The fields of a transfer that its debtor signs.
@@ -143,6 +149,15 @@ impl TransferBody {
     }
 
     fn encode_transfer(&self, sign_body: impl FnOnce(&[u8]) -> Signature) -> Result<Transfer> {
+        let mut bytes = self.encode()?;
+        let signature = sign_body(&bytes);
+        bundle::check_single_signature(&signature.0)?;
+        bytes.extend(signature.0);
+        Ok(Transfer(bytes.into()))
+    }
+
+    /// Validates and encodes the fields, with spare capacity for a signature.
+    pub(crate) fn encode(&self) -> Result<Vec<u8>> {
         check_currency(self.currency.as_bytes())?;
         let texts = [
             &self.debtor_account,
@@ -162,9 +177,7 @@ impl TransferBody {
             bytes.extend(&(text.len() as u16).to_be_bytes()[2 - field.prefix_bytes..]);
             bytes.extend(text.as_bytes());
         }
-        let signature = sign_body(&bytes);
-        bytes.extend(signature.0);
-        Ok(Transfer(bytes.into()))
+        Ok(bytes)
     }
 }
 
@@ -216,16 +229,17 @@ impl TransferKey {
     }
 }
 
-/// The wire bytes of a well-formed transfer. The signature is not necessarily valid.
+/// The wire bytes of a well-formed transfer: its body with its own signature, or with its path in a
+/// signed bundle. The signature is not necessarily valid.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Transfer(Bytes);
+pub struct Transfer(pub(crate) Bytes);
 
 impl Transfer {
     /// Limit on the size of `remittance`.
     pub const MAX_REMITTANCE_BYTES: usize = 4096;
-    /// Wire size of a transfer with empty text fields.
+    /// Wire size of a singly signed transfer with empty text fields.
     pub const MIN_BYTE_SIZE: usize = TEXT_OFFSET + 4 + SIGNATURE_BYTES;
-    /// Wire size of a transfer with text fields at their limits.
+    /// Wire size of a singly signed transfer with text fields at their limits.
     pub const MAX_BYTE_SIZE: usize = Self::MIN_BYTE_SIZE + 2 * 255 + Self::MAX_REMITTANCE_BYTES;
 
     /// Decodes exactly one transfer without copying.
@@ -242,8 +256,56 @@ impl Transfer {
 
     /// Removes one transfer from the front of `input` without copying.
     pub fn decode_prefix(input: &mut Bytes) -> Result<Self> {
-        let byte_size = TransferRef::decode_prefix(&mut &input[..])?.0.len();
-        Ok(Self(input.split_to(byte_size)))
+        let mut rest = &input[..];
+        TransferRef::decode_prefix(&mut rest)?;
+        Ok(Self(input.split_to(input.len() - rest.len())))
+    }
+
+    /// Removes a single transfer or a run from the front of `input`, and visits its transfers.
+    pub(crate) fn decode_item(input: &mut Bytes, mut visit: impl FnMut(Self)) -> Result<()> {
+        if !bundle::is_run(input) {
+            return Self::decode_prefix(input).map(visit);
+        }
+        let mut rest = &input[..];
+        (Run::decode_prefix(&mut rest)?.iter_transfers()).for_each(&mut visit);
+        *input = input.slice_ref(rest);
+        Ok(())
+    }
+
+    /// Decodes concatenated single transfers and runs.
+    pub fn decode_all(mut bytes: Bytes) -> Result<Vec<Self>> {
+        let mut transfers = Vec::new();
+        while !bytes.is_empty() {
+            Self::decode_item(&mut bytes, |transfer| transfers.push(transfer))?;
+        }
+        Ok(transfers)
+    }
+
+    /// Writes a borsh list with one element for each single transfer or run.
+    pub fn write_list<W: Write>(transfers: &[Self], writer: &mut W) -> io::Result<()> {
+        let items = transfers.chunk_by(|a, b| b.as_ref().is_continuation_of(a.as_ref()));
+        (items.clone().count() as u32).serialize(writer)?;
+        items.into_iter().try_for_each(|item| match item {
+            [transfer] => transfer.serialize(writer),
+            run => codec::write_bytes(&bundle::encode_transfers(run), writer),
+        })
+    }
+
+    /// Reads the output of [`Self::write_list`].
+    pub fn read_list<R: Read>(reader: &mut R) -> io::Result<Vec<Self>> {
+        let mut transfers = Vec::<Self>::new();
+        for _ in 0..u32::deserialize_reader(reader)? {
+            let (mut bytes, start) = (codec::read_bytes(reader)?.into(), transfers.len());
+            Self::decode_item(&mut bytes, |transfer| transfers.push(transfer))?;
+            let is_split = (transfers[..start].last())
+                .is_some_and(|last| transfers[start].as_ref().is_continuation_of(last.as_ref()));
+            ensure!(
+                bytes.is_empty() && !is_split,
+                "transfers",
+                "the element of transfer {start} is not one transfer or one whole run"
+            );
+        }
+        Ok(transfers)
     }
 
     /// Returns the size that the length prefixes give the possibly malformed transfer at the front
@@ -257,8 +319,9 @@ impl Transfer {
     }
 
     /// Returns the view that gives access to the fields.
+    #[inline]
     pub fn as_ref(&self) -> TransferRef<'_> {
-        TransferRef(&self.0)
+        TransferRef::from_wire_bytes(&self.0)
     }
 
     /// Returns the wire bytes.
@@ -280,27 +343,55 @@ impl BorshDeserialize for Transfer {
 }
 
 /// A zero-copy view of a well-formed transfer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TransferRef<'a>(pub(crate) &'a [u8]);
+#[derive(Clone, Copy, Debug)]
+pub struct TransferRef<'a> {
+    /// The body, followed by its signature unless it is bundled.
+    pub(crate) bytes: &'a [u8],
+    pub(crate) membership: Option<Membership<'a>>,
+}
+
+impl PartialEq for TransferRef<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes && self.get_signature() == other.get_signature()
+    }
+}
+
+impl Eq for TransferRef<'_> {}
 
 impl<'a> TransferRef<'a> {
     /// Validates one transfer at the front of `input` and advances `input` past it.
     pub fn decode_prefix(input: &mut &'a [u8]) -> Result<Self> {
         let start = *input;
-        skip_body(input)?;
-        split_prefix(input, SIGNATURE_BYTES, "signature")?;
-        Ok(Self(&start[..start.len() - input.len()]))
+        if bundle::is_run(input) {
+            let count = Run::decode_prefix(input)?.bodies.len();
+            ensure!(count == 1, "bundle", "expected 1 transfer, found {count}");
+        } else {
+            split_body(input)?;
+            bundle::check_single_signature(split_prefix(input, SIGNATURE_BYTES, "signature")?)?;
+        }
+        Ok(Self::from_wire_bytes(&start[..start.len() - input.len()]))
+    }
+
+    #[inline]
+    fn from_wire_bytes(bytes: &'a [u8]) -> Self {
+        if bundle::is_run(bytes) {
+            return RunHead(bytes).get_only_transfer();
+        }
+        Self {
+            bytes,
+            membership: None,
+        }
     }
 
     #[inline]
     fn read_array<const SIZE: usize>(self, offset: usize) -> [u8; SIZE] {
-        *self.0[offset..]
+        *self.bytes[offset..]
             .first_chunk()
             .expect("transfer is well formed")
     }
 
     fn read_text(self, field_index: usize) -> &'a str {
-        let mut input = &self.0[TEXT_OFFSET..];
+        let mut input = &self.bytes[TEXT_OFFSET..];
         let mut content = input;
         for field in &TEXT_FIELDS[..=field_index] {
             content = field
@@ -343,7 +434,7 @@ impl<'a> TransferRef<'a> {
 
     /// See [`TransferBody::currency`].
     pub fn get_currency(self) -> &'a str {
-        str::from_utf8(&self.0[CURRENCY_OFFSET..EXPIRY_OFFSET]).expect("currency is ASCII")
+        str::from_utf8(&self.bytes[CURRENCY_OFFSET..EXPIRY_OFFSET]).expect("currency is ASCII")
     }
 
     /// See [`TransferBody::expires_at_ms`].
@@ -392,8 +483,18 @@ impl<'a> TransferRef<'a> {
     }
 
     /// The wire bytes without the signature.
+    #[inline]
     pub fn get_body(self) -> &'a [u8] {
-        &self.0[..self.0.len() - SIGNATURE_BYTES]
+        match self.membership {
+            Some(_) => self.bytes,
+            None => &self.bytes[..self.bytes.len() - SIGNATURE_BYTES],
+        }
+    }
+
+    /// Returns what quotas charge: the size of the body and of one signature, bundled or not.
+    #[inline]
+    pub fn get_charged_size(self) -> usize {
+        self.get_body().len() + SIGNATURE_BYTES
     }
 
     /// Returns SHA-256 of [`TransferRef::get_body`].
@@ -401,24 +502,36 @@ impl<'a> TransferRef<'a> {
         Hash::compute(&[self.get_body()])
     }
 
-    /// The debtor's signature.
+    /// The 64 bytes in the transfer's batch leaf and receipt: the debtor's signature, or the tag of
+    /// a bundled transfer, whose signature is in [`TransferRef::get_bundle`].
     pub fn get_signature(self) -> Signature {
-        Signature(self.read_array(self.0.len() - SIGNATURE_BYTES))
+        match self.membership {
+            Some(Membership { head, index, .. }) => {
+                bundle::build_bundle_tag(&head.get_header().compute_id(), index)
+            }
+            None => Signature(self.read_array(self.bytes.len() - SIGNATURE_BYTES)),
+        }
     }
 
-    /// Returns the bytes that the signature covers.
+    /// Returns the bytes that a single signature covers.
     pub fn build_signed_message(self, network_id: &Hash) -> Vec<u8> {
         build_transfer_message(network_id, self.get_body())
     }
 
-    /// Returns the wire bytes.
+    /// Returns the wire bytes that belong to this transfer alone: only the body, if it is bundled.
+    /// [`TransferRef::to_transfer`] gives bytes that decode by themselves.
     pub fn as_bytes(self) -> &'a [u8] {
-        self.0
+        self.bytes
     }
 
-    /// Copies the wire bytes.
+    /// Copies the transfer, with its path if it is bundled.
     pub fn to_transfer(self) -> Transfer {
-        Transfer(Bytes::copy_from_slice(self.0))
+        match self.membership {
+            Some(membership @ Membership { head, index, .. }) => {
+                (head.get_header()).encode_transfer(index, &membership.build_path(), self.bytes)
+            }
+            None => Transfer(Bytes::copy_from_slice(self.bytes)),
+        }
     }
 
     /// Copies the fields.

@@ -61,7 +61,7 @@ impl GenesisVerifier {
         claims: &[Claim<'_>],
         transfers: &[TransferRef<'_>],
     ) -> Option<bool> {
-        let mut items = Vec::with_capacity(claims.len() + transfers.len());
+        let mut items = Vec::with_capacity(claims.len());
         for &Claim {
             signer,
             message,
@@ -75,22 +75,30 @@ impl GenesisVerifier {
                 signature: *signature,
             });
         }
-        let get_message_size =
-            |transfer: &TransferRef<'_>| self.transfer_prefix.len() + transfer.get_body().len();
-        let mut buffer = Vec::with_capacity(transfers.iter().map(get_message_size).sum());
-        for transfer in transfers {
-            buffer.extend_from_slice(&self.transfer_prefix);
-            buffer.extend_from_slice(transfer.get_body());
-        }
-        let mut messages = &buffer[..];
         for transfer in transfers {
             self.configuration
                 .find_member(transfer.get_creditor_member())?;
-            let debtor = self.configuration.find_member(transfer.get_debtor_member());
+        }
+        let (mut buffer, mut signatures) = (Vec::new(), Vec::new());
+        for transfer in iter_distinct_signatures(transfers) {
+            let start = buffer.len();
+            let signature = if let Some(bundle) = transfer.get_bundle() {
+                buffer.extend(bundle.build_signed_message(&self.configuration.get_network_id()));
+                bundle.signature
+            } else {
+                buffer.extend_from_slice(&self.transfer_prefix);
+                buffer.extend_from_slice(transfer.get_body());
+                transfer.get_signature()
+            };
+            signatures.push((transfer.get_debtor_member(), start..buffer.len(), signature));
+        }
+        items.reserve(signatures.len());
+        for (debtor, range, signature) in signatures {
+            let debtor = self.configuration.find_member(debtor);
             items.push(SignedMessage {
                 public_key: &debtor.filter(|debtor| !debtor.is_suspended)?.public_key,
-                message: messages.split_off(..get_message_size(transfer))?,
-                signature: transfer.get_signature(),
+                message: &buffer[range],
+                signature,
             });
         }
         Some(Backend::detect_fastest().verify_all(&items))
@@ -117,6 +125,18 @@ impl Verifier for GenesisVerifier {
             .get_coin_keys()
             .combine_coin(message, shares)
     }
+}
+
+/// Iterates over the transfers whose signatures stand for all of `transfers`: each single one, and
+/// the first of adjacent ones that share a bundle and a debtor.
+pub fn iter_distinct_signatures<'a>(
+    transfers: &[TransferRef<'a>],
+) -> impl Iterator<Item = TransferRef<'a>> {
+    let groups = transfers.chunk_by(|previous, next| {
+        next.get_debtor_member() == previous.get_debtor_member()
+            && next.is_continuation_of(*previous)
+    });
+    groups.map(|group| group[0])
 }
 
 /// Returns the ascending indexes of the invalid `items`, by bisection. `verify` must return

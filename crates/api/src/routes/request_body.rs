@@ -79,13 +79,12 @@ pub(super) fn decode_submission(
     }
     let mut candidates = Vec::new();
     while !body.is_empty() {
-        if candidates.len() == max_transfers {
-            return Err(too_many());
-        }
-        let candidate = SubmitRequest::decode_next(&mut body).map_err(|error| {
+        SubmitRequest::decode_next(&mut body, &mut candidates).map_err(|error| {
             ApiError::new(StatusCode::BAD_REQUEST, error.to_string()).with_field("transfers")
         })?;
-        candidates.push(candidate);
+        if candidates.len() > max_transfers {
+            return Err(too_many());
+        }
     }
     Ok(candidates)
 }

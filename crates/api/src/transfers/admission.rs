@@ -343,12 +343,16 @@ fn check_candidate<'a>(
     now_ms: u64,
     candidate: &'a Candidate,
 ) -> Result<TransferRef<'a>, Admission> {
-    let transfer = match candidate {
-        Ok(transfer) => transfer.as_ref(),
+    let (transfer, byte_size) = match candidate {
+        Ok(transfer) => (transfer.as_ref(), transfer.as_bytes().len()),
         Err(malformed) => return Err(Admission::Malformed(Box::new(malformed.clone()))),
     };
     let key = transfer.get_key();
-    check_configuration(tip, transfer)
+    if tip.get_configuration().get_protocol_version() == 1 && transfer.get_bundle().is_some() {
+        let reason = "invalid bundle: protocol version 1 requires a signature for each transfer";
+        return Err(Admission::Refused(key, reason.into()));
+    }
+    check_configuration(tip, transfer, byte_size)
         .map_err(|reason| Admission::refuse_by_configuration(tip, key, reason))?;
     let Some(window_ms) = tip
         .get_configuration()
@@ -373,7 +377,11 @@ fn check_candidate<'a>(
     Err(Admission::Refused(key, reason.into()))
 }
 
-fn check_configuration(tip: &ChainState, transfer: TransferRef<'_>) -> Result<(), String> {
+fn check_configuration(
+    tip: &ChainState,
+    transfer: TransferRef<'_>,
+    byte_size: usize,
+) -> Result<(), String> {
     let configuration = tip.get_configuration();
     let find_member = |field, member| {
         (configuration.find_member(member))
@@ -388,7 +396,7 @@ fn check_configuration(tip: &ChainState, transfer: TransferRef<'_>) -> Result<()
         ));
     }
     let max_bytes = configuration.get_parameters().max_block_bytes - Header::BYTE_SIZE;
-    if transfer.as_bytes().len() > max_bytes {
+    if byte_size > max_bytes {
         return Err(format!(
             "invalid transfer: a block holds at most {max_bytes} bytes"
         ));

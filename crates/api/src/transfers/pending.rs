@@ -48,7 +48,7 @@ impl TransferIdentity {
             fingerprints: Fingerprints::compute(transfer),
             signature: transfer.get_signature(),
             deadline_ms: deadline_ms.unwrap_or(u64::MAX),
-            byte_size: transfer.as_bytes().len(),
+            byte_size: transfer.get_charged_size(),
         }
     }
 

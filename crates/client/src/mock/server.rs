@@ -227,12 +227,11 @@ impl Validator {
 
     async fn submit_transfers(
         &self,
-        mut body: Bytes,
+        body: Bytes,
         timeout: Duration,
         behavior: Behavior,
     ) -> Vec<TransferResult> {
-        let transfers: Vec<_> =
-            std::iter::from_fn(|| Transfer::decode_prefix(&mut body).ok()).collect();
+        let transfers: Vec<_> = Transfer::decode_all(body).unwrap_or_default();
         {
             let (request_count, transfer_count) = &mut *self.submission_counts.lock();
             (*request_count, *transfer_count) =

@@ -51,7 +51,7 @@ impl Queued {
 
     fn get_member_and_size(&self) -> (MemberId, usize) {
         let transfer = self.transfer.as_ref();
-        (transfer.get_debtor_member(), transfer.as_bytes().len())
+        (transfer.get_debtor_member(), transfer.get_charged_size())
     }
 }
 
@@ -60,6 +60,31 @@ struct MemberQueue {
     /// Oldest first. It keeps the ids of removed transfers until their turn.
     ids: VecDeque<BodyId>,
     byte_count: usize,
+    /// How many of the first `ids` belong to the current turn.
+    turn_id_count: usize,
+    /// The turns that the member skips, one for each further transfer that its last turn took.
+    skipped_turn_count: usize,
+}
+
+impl MemberQueue {
+    /// Starts a turn that takes the transfer at `index`, with the whole run of its bundle.
+    fn start_turn(&mut self, transfers: &HashMap<BodyId, Queued>, index: usize) {
+        let get_bundled = |index: usize| {
+            let transfer = transfers.get(self.ids.get(index)?)?.transfer.as_ref();
+            transfer.get_bundle().map(|_| transfer)
+        };
+        let is_continued = |index: &usize| {
+            get_bundled(*index).is_some_and(|transfer| {
+                get_bundled(index + 1).is_some_and(|next| next.is_continuation_of(transfer))
+            })
+        };
+        let first = index - (0..index).rev().take_while(is_continued).count();
+        let last = index + (index..).take_while(is_continued).count();
+        for source in first..=last {
+            self.ids.swap(source - first, source);
+        }
+        (self.turn_id_count, self.skipped_turn_count) = (last - first + 1, last - first);
+    }
 }
 
 /// The members that have bulk transfers queued, or the others.
@@ -142,29 +167,42 @@ impl Backlog {
         Some(queued)
     }
 
-    /// Removes a transfer of the member whose turn it is: its oldest, or one at random.
+    /// Removes a transfer of the member whose turn it is: its oldest, or one at random. A turn lasts
+    /// through a bundle, since each run of it in a batch costs a signature and a proof.
     pub fn pop_transfer(&mut self, is_bulk: bool, is_random: bool) -> Option<Queued> {
         let class = &mut self.classes[usize::from(is_bulk)];
-        let member = *class
-            .members
-            .range(class.next_member..)
-            .next()
-            .or(class.members.first())?;
-        class.next_member = MemberId(member.0.wrapping_add(1));
-        let ids = &mut self.queues.get_mut(&member)?.ids;
-        loop {
-            if is_random {
-                // Knuth's linear congruential generator, of which the high bits are the best.
-                self.random_state = self
-                    .random_state
-                    .wrapping_mul(6_364_136_223_846_793_005)
-                    .wrapping_add(1);
-                ids.swap(0, (self.random_state >> 32) as usize % ids.len());
+        let (member, queue) = loop {
+            let member = *class
+                .members
+                .range(class.next_member..)
+                .next()
+                .or(class.members.first())?;
+            class.next_member = MemberId(member.0.wrapping_add(1));
+            let queue = self.queues.get_mut(&member)?;
+            if queue.turn_id_count > 0 || queue.skipped_turn_count == 0 {
+                break (member, queue);
             }
-            let id = ids
-                .pop_front()
-                .expect("a member's bytes are those of queued ids");
+            queue.skipped_turn_count -= 1;
+        };
+        loop {
+            if queue.turn_id_count == 0 {
+                let mut index = 0;
+                if is_random {
+                    // Knuth's linear congruential generator, of which the high bits are the best.
+                    self.random_state = self
+                        .random_state
+                        .wrapping_mul(6_364_136_223_846_793_005)
+                        .wrapping_add(1);
+                    index = (self.random_state >> 32) as usize % queue.ids.len();
+                }
+                queue.start_turn(&self.transfers, index);
+            }
+            queue.turn_id_count -= 1;
+            let id = (queue.ids.pop_front()).expect("a member's bytes are those of queued ids");
             if self.transfers.contains_key(&id) {
+                if queue.turn_id_count > 0 {
+                    class.next_member = member;
+                }
                 return self.remove_transfer(&id);
             }
         }
@@ -172,8 +210,14 @@ impl Backlog {
 
     /// Undoes [`Backlog::pop_transfer`].
     pub fn return_transfer(&mut self, queued: Queued, is_bulk: bool) {
-        (self.classes[usize::from(is_bulk)].next_member, _) = queued.get_member_and_size();
+        let (member, _) = queued.get_member_and_size();
+        self.classes[usize::from(is_bulk)].next_member = member;
         self.push_transfer(queued, true);
+        let queue = self
+            .queues
+            .get_mut(&member)
+            .expect("the member has a transfer");
+        queue.turn_id_count += usize::from(queue.skipped_turn_count > 0);
     }
 
     /// Visits each member's transfers in queue order, and releases spare memory.
@@ -181,6 +225,64 @@ impl Backlog {
         self.transfers.shrink_to(2 * self.transfers.len());
         for id in self.queues.values().flat_map(|queue| &queue.ids) {
             self.transfers.get_mut(id).into_iter().for_each(&mut visit);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use delmora_types::{Signature, TransferBody, UnsignedBundle};
+
+    use super::*;
+
+    /// Members 0 and 1 queue four bundles of eight transfers, and member 2 as many single ones.
+    fn build_backlog() -> Backlog {
+        let (mut backlog, signature) = (Backlog::new(usize::MAX, 1), Signature([1; 64]));
+        let build_body = |index: u32| TransferBody {
+            debtor_member: MemberId(index / 32),
+            amount_minor: index.into(),
+            currency: "EUR".into(),
+            ..TransferBody::default()
+        };
+        for bodies in Vec::from_iter((0..96).map(build_body)).chunks(8) {
+            let sign_body = |body: &TransferBody| body.with_signature(signature).unwrap();
+            let transfers = match bodies[0].debtor_member {
+                MemberId(2) => bodies.iter().map(sign_body).collect(),
+                _ => UnsignedBundle::new(bodies)
+                    .unwrap()
+                    .with_signature(signature),
+            };
+            for transfer in transfers {
+                let queued = Queued {
+                    id: to_body_id(&transfer.as_ref().compute_body_hash()),
+                    transfer,
+                    submitted_ms: 0,
+                    retained_through: Slot(0),
+                    valid_ms: 0..=u64::MAX,
+                    has_waited: false,
+                };
+                backlog.push_transfer(queued, false);
+            }
+        }
+        backlog
+    }
+
+    #[test]
+    fn bundles_stay_whole_and_earn_no_larger_share() {
+        for is_random in [false, true] {
+            let mut backlog = build_backlog();
+            let transfers = Vec::from_iter(std::iter::from_fn(|| {
+                let queued = backlog.pop_transfer(false, is_random)?;
+                backlog.return_transfer(queued, false);
+                Some(backlog.pop_transfer(false, is_random)?.transfer)
+            }));
+            let transfers: Vec<_> = transfers.iter().map(Transfer::as_ref).collect();
+            let runs = transfers.chunk_by(|previous, next| next.is_continuation_of(*previous));
+            assert_eq!((transfers.len(), runs.count()), (96, 4 + 4 + 32));
+            for round in transfers.chunks(24) {
+                let singles = round.iter().filter(|item| item.get_bundle().is_none());
+                assert_eq!(singles.count(), 8);
+            }
         }
     }
 }

@@ -34,13 +34,13 @@ impl Deferred {
         if self.remove_transfer(&queued.id).is_none() {
             self.groups.entry(target).or_default().ids.push(queued.id);
         }
-        self.byte_count += queued.transfer.as_bytes().len();
+        self.byte_count += queued.transfer.as_ref().get_charged_size();
         self.transfers.insert(queued.id, queued);
     }
 
     pub fn remove_transfer(&mut self, id: &BodyId) -> Option<Queued> {
         let queued = self.transfers.remove(id)?;
-        self.byte_count -= queued.transfer.as_bytes().len();
+        self.byte_count -= queued.transfer.as_ref().get_charged_size();
         Some(queued)
     }
 

@@ -194,7 +194,8 @@ impl Origin {
         {
             let (outcome, byte_count) = (
                 pool.copies.get_outcome(&queued.id),
-                queued.transfer.as_bytes().len(),
+                (queued.transfer)
+                    .get_appended_size(transfers.last().map(|last: &Queued| &last.transfer)),
             );
             if outcome == Some(Outcome::Applied) {
                 continue;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::error::ensure;
-use crate::{AbsenceClaim, Error, MemberId, Result, Transfer, TransferKey, codec};
+use crate::{AbsenceClaim, Error, MemberId, Result, Transfer, TransferKey, bundle, codec};
 
 /// The body of `POST /v1/transfers`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -27,28 +27,35 @@ pub struct MalformedTransfer {
 }
 
 impl SubmitRequest {
-    /// Returns the binary encoding: the concatenated wire bytes of the transfers.
+    /// Returns the binary encoding: concatenated single transfers and runs of bundles.
     pub fn encode(&self) -> Vec<u8> {
-        let parts: Vec<_> = self.transfers.iter().map(Transfer::as_bytes).collect();
-        parts.concat()
+        bundle::encode_transfers(&self.transfers)
     }
 
-    /// Removes one element from the front of a binary request, without copying.
+    /// Moves one single transfer, or the transfers of one run, from the front of a binary request
+    /// to `elements`.
     ///
-    /// A malformed element is skipped by its length prefixes. The outer error means that `input`
-    /// ends inside the element.
-    pub fn decode_next(input: &mut Bytes) -> Result<Result<Transfer, MalformedTransfer>> {
+    /// A malformed single transfer is skipped by its length prefixes. An error means that `input`
+    /// ends inside the transfer, or that the run is malformed.
+    pub fn decode_next(
+        input: &mut Bytes,
+        elements: &mut Vec<Result<Transfer, MalformedTransfer>>,
+    ) -> Result<()> {
+        if bundle::is_run(input) {
+            return Transfer::decode_item(input, |transfer| elements.push(Ok(transfer)));
+        }
         let byte_size = Transfer::measure_prefix(input).ok_or_else(|| {
             let reason = format!("the last {} bytes are an incomplete transfer", input.len());
             Error::reject_field("transfers", reason)
         })?;
         let bytes = input.split_to(byte_size);
         let key = TransferKey::deserialize_reader(&mut &bytes[..]).ok();
-        Ok(Transfer::decode(bytes).map_err(|error| MalformedTransfer {
+        elements.push(Transfer::decode(bytes).map_err(|error| MalformedTransfer {
             debtor_member: key.map(|key| key.debtor_member),
             id: key.map(|key| Uuid::from_bytes(key.id)),
             reason: error.to_string(),
-        }))
+        }));
+        Ok(())
     }
 }
 

@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 
-use super::{SIGNATURE_BYTES, Transfer, skip_body};
+use super::{SIGNATURE_BYTES, Transfer, split_body};
 use crate::{Result, TransferBody, TransferRef, codec};
 
 /// The wire bytes of a well-formed [`TransferBody`].
@@ -17,7 +17,7 @@ impl EncodedBody {
         let mut bodies = Vec::new();
         while !bytes.is_empty() {
             let mut rest = &bytes[..];
-            skip_body(&mut rest)?;
+            split_body(&mut rest)?;
             bodies.push(Self(bytes.split_to(bytes.len() - rest.len())));
         }
         Ok(bodies)

@@ -7,7 +7,9 @@ use utoipa::openapi::{RefOr, Schema};
 use uuid::Uuid;
 
 use crate::error::ensure;
-use crate::{EncodedBody, Error, MemberId, Result, Signature, Transfer, TransferBody, TransferRef};
+use crate::{
+    EncodedBody, Error, Hash, MemberId, Result, Signature, Transfer, TransferBody, TransferRef,
+};
 
 /// `id` and `signature` are parsed from strings after deserialization, so that errors name them.
 #[derive(Serialize, Deserialize, utoipa::ToSchema)]
@@ -30,6 +32,19 @@ struct TransferJson<'a, Id, SignatureText> {
     #[schema(value_type = Signature, required = true)]
     #[serde(skip_serializing_if = "Option::is_none")]
     signature: Option<SignatureText>,
+    #[schema(inline)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    bundle: Option<BundleJson>,
+}
+
+/// The bundle that signs the transfer. The transfer's `signature` is then its bundle tag, which a
+/// request may omit.
+#[derive(Serialize, Deserialize, utoipa::ToSchema)]
+struct BundleJson {
+    signature: Signature,
+    transfer_count: u8,
+    index: u8,
+    path: Vec<Hash>,
 }
 
 crate::schema::delegate_schema!("Transfer", Transfer, TransferJson<'_, String, String>);
@@ -39,7 +54,9 @@ impl utoipa::PartialSchema for EncodedBody {
         let mut schema = <Transfer as utoipa::PartialSchema>::schema();
         if let RefOr::T(Schema::Object(object)) = &mut schema {
             object.description = Some("A transfer without its signature.".to_owned());
-            object.properties.retain(|name, _| name != "signature");
+            object
+                .properties
+                .retain(|name, _| name != "signature" && name != "bundle");
             object.required.retain(|name| name != "signature");
         }
         schema
@@ -54,14 +71,14 @@ fn parse_field<T: std::str::FromStr<Err: ToString>>(field: &'static str, text: &
 }
 
 impl TransferJson<'_, String, String> {
-    fn into_transfer(self, signature: Signature) -> Result<Transfer> {
+    fn into_body(self) -> Result<TransferBody> {
         let is_decimal = self.amount_minor.bytes().all(|byte| byte.is_ascii_digit());
         ensure!(
             is_decimal,
             "amount_minor",
             "expected a string of decimal digits"
         );
-        let body = TransferBody {
+        Ok(TransferBody {
             debtor_member: self.debtor_member,
             id: parse_field::<Uuid>("id", &self.id)?.into_bytes(),
             creditor_member: self.creditor_member,
@@ -71,13 +88,45 @@ impl TransferJson<'_, String, String> {
             debtor_account: self.debtor_account.into_owned(),
             creditor_account: self.creditor_account.into_owned(),
             remittance: self.remittance.into_owned(),
+        })
+    }
+
+    /// Returns `None` if there is neither a signature nor a bundle.
+    fn into_transfer(mut self) -> Result<Option<Transfer>> {
+        let signature = self.signature.take();
+        let signature = (signature.map(|text| parse_field("signature", &text))).transpose()?;
+        let Some(bundle) = self.bundle.take() else {
+            return signature
+                .map(|signature| self.into_body()?.with_signature(signature))
+                .transpose();
         };
-        body.with_signature(signature)
+        let transfer = Transfer::from_bundle_path(
+            &self.into_body()?.encode()?,
+            bundle.index,
+            bundle.transfer_count,
+            &bundle.path,
+            bundle.signature,
+        )?;
+        ensure!(
+            signature.is_none_or(|tag| tag == transfer.as_ref().get_signature()),
+            "signature",
+            "it is not the bundle tag that the fields and `bundle` yield"
+        );
+        Ok(Some(transfer))
     }
 }
 
 impl TransferRef<'_> {
     fn to_json(self, signature: Option<Signature>) -> impl Serialize {
+        let bundle = signature.and(self.membership).map(|membership| {
+            let header = membership.head.get_header();
+            BundleJson {
+                signature: header.signature,
+                transfer_count: header.transfer_count,
+                index: membership.index,
+                path: membership.build_path(),
+            }
+        });
         TransferJson {
             debtor_member: self.get_debtor_member(),
             id: Uuid::from_bytes(self.get_id()),
@@ -89,6 +138,7 @@ impl TransferRef<'_> {
             creditor_account: self.get_creditor_account().into(),
             remittance: self.get_remittance().into(),
             signature,
+            bundle,
         }
     }
 }
@@ -111,7 +161,8 @@ impl Serialize for EncodedBody {
 
 impl<'de> Deserialize<'de> for EncodedBody {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let transfer = TransferJson::deserialize(deserializer)?.into_transfer(Signature([0; 64]));
+        let body = TransferJson::deserialize(deserializer)?.into_body();
+        let transfer = body.and_then(|body| body.with_signature(Signature([0; 64])));
         Ok(transfer.map_err(serde::de::Error::custom)?.as_ref().into())
     }
 }
@@ -124,14 +175,9 @@ impl Serialize for Transfer {
 
 impl<'de> Deserialize<'de> for Transfer {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut json = TransferJson::<String, String>::deserialize(deserializer)?;
-        let signature = json.signature.take();
-        parse_field(
-            "signature",
-            &signature.ok_or_else(|| serde::de::Error::missing_field("signature"))?,
-        )
-        .and_then(|signature| json.into_transfer(signature))
-        .map_err(serde::de::Error::custom)
+        let transfer = TransferJson::deserialize(deserializer)?.into_transfer();
+        (transfer.map_err(serde::de::Error::custom)?)
+            .ok_or_else(|| serde::de::Error::missing_field("signature"))
     }
 }
 

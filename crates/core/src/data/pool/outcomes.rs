@@ -68,13 +68,17 @@ impl Pool {
         let entry = self.entries.entry(batch.get_digest()).or_default();
         self.copies.record_outcomes(entry.holder, batch, outcomes);
         let (mut applied_bytes, mut wasted_bytes) = (0, 0);
+        // The signatures and proofs of bundles are divided among all transfers.
+        let own_bytes: usize = batch.iter().map(|item| item.as_bytes().len()).sum();
+        let share_bytes = (batch.get_byte_size() - own_bytes) / batch.get_transfer_count().max(1);
         for ((transfer, id), outcome) in batch.iter().zip(iter_body_ids(batch)).zip(outcomes) {
+            let byte_count = share_bytes + transfer.as_bytes().len();
             match outcome {
-                Outcome::Applied => applied_bytes += transfer.as_bytes().len(),
+                Outcome::Applied => applied_bytes += byte_count,
                 Outcome::Expired if slot <= self.halt_aftermath_end => {}
                 // Anyone can copy a pending transfer into an earlier position.
                 _ if self.copies.get_outcome(&id) == Some(Outcome::Applied) => {}
-                _ => wasted_bytes += transfer.as_bytes().len(),
+                _ => wasted_bytes += byte_count,
             }
         }
         for offer in std::mem::take(&mut entry.offers) {

@@ -1,0 +1,200 @@
+//! The wire encoding of a run: the transfers of one bundle with ascending indexes.
+
+use super::tree::{BundleTree, get_tree_height, iter_sibling_heights};
+use super::{BundleHeader, Membership, check_transfer_count};
+use crate::error::ensure;
+use crate::transfer::{CURRENCY_OFFSET, split_body, split_prefix};
+use crate::{Hash, Result, Signature, Transfer, TransferRef};
+
+/// Follows the root, where a single transfer has the first letter of its currency.
+const MARKER: u8 = 1;
+const TRANSFER_COUNT_OFFSET: usize = CURRENCY_OFFSET + 1;
+const HASH_COUNT_OFFSET: usize = CURRENCY_OFFSET + 2;
+const SIGNATURE_OFFSET: usize = CURRENCY_OFFSET + 3;
+const BITMAP_OFFSET: usize = SIGNATURE_OFFSET + size_of::<Signature>();
+
+/// Returns whether `input` starts with a run, which may be malformed.
+#[inline]
+pub(crate) fn is_run(input: &[u8]) -> bool {
+    input.get(CURRENCY_OFFSET) == Some(&MARKER)
+}
+
+/// Returns the offset of the hash at `hash_index`. The bodies follow the last hash.
+#[inline]
+fn get_hash_offset(transfer_count: u8, hash_index: usize) -> usize {
+    BITMAP_OFFSET + usize::from(transfer_count.div_ceil(8)) + hash_index * size_of::<Hash>()
+}
+
+/// The bytes of a run, through which the fields before its bodies are read.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RunHead<'a>(pub(crate) &'a [u8]);
+
+impl<'a> RunHead<'a> {
+    #[inline]
+    pub(super) fn get_transfer_count(self) -> u8 {
+        self.0[TRANSFER_COUNT_OFFSET]
+    }
+
+    #[inline]
+    pub(crate) fn get_header(self) -> BundleHeader {
+        const REASON: &str = "the run is well formed";
+        BundleHeader {
+            root: Hash(*self.0.first_chunk().expect(REASON)),
+            transfer_count: self.get_transfer_count(),
+            signature: Signature(*self.0[SIGNATURE_OFFSET..].first_chunk().expect(REASON)),
+        }
+    }
+
+    #[inline]
+    fn get_bitmap(self) -> u128 {
+        let bytes = &self.0[BITMAP_OFFSET..get_hash_offset(self.get_transfer_count(), 0)];
+        (bytes.iter().rev()).fold(0, |bitmap, byte| bitmap << 8 | u128::from(*byte))
+    }
+
+    #[inline]
+    pub(crate) fn get_bodies_offset(self) -> usize {
+        get_hash_offset(self.get_transfer_count(), self.0[HASH_COUNT_OFFSET].into())
+    }
+
+    pub(super) fn get_hashes(self) -> &'a [[u8; 32]] {
+        let offset = get_hash_offset(self.get_transfer_count(), 0);
+        self.0[offset..self.get_bodies_offset()].as_chunks().0
+    }
+
+    /// Iterates over each body's index in the bundle.
+    pub(crate) fn iter_indexes(self) -> impl DoubleEndedIterator<Item = u8> {
+        let bitmap = self.get_bitmap();
+        (bitmap.trailing_zeros() as u8..(u128::BITS - bitmap.leading_zeros()) as u8)
+            .filter(move |index| bitmap >> index & 1 == 1)
+    }
+
+    /// Returns whether the canonical encoding would merge this run into `previous`.
+    pub(crate) fn is_continuation_of(self, previous: Self) -> bool {
+        self.get_header() == previous.get_header()
+            && self.iter_indexes().next() > previous.iter_indexes().next_back()
+    }
+
+    /// Returns the transfer of a run that has one body.
+    #[inline]
+    pub(crate) fn get_only_transfer(self) -> TransferRef<'a> {
+        TransferRef {
+            bytes: &self.0[self.get_bodies_offset()..],
+            membership: Some(Membership {
+                head: self,
+                index: self.get_bitmap().trailing_zeros() as u8,
+                tree: None,
+            }),
+        }
+    }
+
+    pub(super) fn rebuild_tree(self) -> BundleTree {
+        let run = Run::decode_prefix(&mut { self.0 });
+        run.expect("the run is well formed").tree
+    }
+}
+
+/// A well-formed run whose multiproof leads to its root.
+pub(crate) struct Run<'a> {
+    pub(crate) head: RunHead<'a>,
+    pub(crate) bodies: Vec<&'a [u8]>,
+    pub(crate) body_hashes: Vec<Hash>,
+    tree: BundleTree,
+}
+
+impl<'a> Run<'a> {
+    /// Validates the run at the front of `input` and advances `input` past it.
+    pub(crate) fn decode_prefix(input: &mut &'a [u8]) -> Result<Self> {
+        let head = RunHead(input);
+        split_prefix(input, BITMAP_OFFSET, "bundle")?;
+        let BundleHeader {
+            root,
+            transfer_count,
+            ..
+        } = head.get_header();
+        check_transfer_count(transfer_count.into())?;
+        split_prefix(input, head.get_bodies_offset() - BITMAP_OFFSET, "bundle")?;
+        let body_count = head.get_bitmap().count_ones() as usize;
+        ensure!(body_count > 0, "bundle", "the bitmap selects no transfer");
+        let mut bodies = Vec::with_capacity(body_count);
+        for _ in 0..body_count {
+            bodies.push(split_body(input)?);
+        }
+        let body_hashes = Hash::compute_many(&bodies);
+        let leaves = head.iter_indexes().zip(body_hashes.iter().copied());
+        let tree = BundleTree::from_multiproof(transfer_count, leaves, head.get_hashes())?;
+        ensure!(
+            tree.root == root,
+            "bundle",
+            "the bodies and the proof lead to {}, not to root {root}",
+            tree.root
+        );
+        Ok(Self {
+            head: RunHead(&head.0[..head.0.len() - input.len()]),
+            bodies,
+            body_hashes,
+            tree,
+        })
+    }
+
+    /// Copies each body with its path.
+    pub(crate) fn iter_transfers(&self) -> impl Iterator<Item = Transfer> {
+        let header = self.head.get_header();
+        (self.head.iter_indexes().zip(&self.bodies)).map(move |(index, body)| {
+            header.encode_transfer(index, &self.tree.build_path(index), body)
+        })
+    }
+}
+
+impl BundleHeader {
+    fn write_head(&self, bitmap: u128, hashes: &[Hash], output: &mut Vec<u8>) {
+        output.extend(self.root.0);
+        output.extend([MARKER, self.transfer_count, hashes.len() as u8]);
+        output.extend(self.signature.0);
+        output.extend(&bitmap.to_le_bytes()[..self.transfer_count.div_ceil(8).into()]);
+        hashes.iter().for_each(|hash| output.extend(hash.0));
+    }
+
+    /// Encodes a run of one body. `path` must lead from `body` at `index` to the root.
+    pub(crate) fn encode_transfer(&self, index: u8, path: &[Hash], body: &[u8]) -> Transfer {
+        let byte_size = get_hash_offset(self.transfer_count, path.len()) + body.len();
+        let mut bytes = Vec::with_capacity(byte_size);
+        self.write_head(1 << index, path, &mut bytes);
+        bytes.extend_from_slice(body);
+        Transfer(bytes.into())
+    }
+}
+
+/// Returns the multiproof of `members`, each of which is a run of one body.
+fn merge_paths(transfer_count: u8, members: &[Membership<'_>]) -> Vec<Hash> {
+    let (mut hashes, mut nodes) = (Vec::new(), Vec::from_iter(members));
+    // `nodes` has one member for each known node at `height`.
+    for height in 0..get_tree_height(transfer_count) {
+        let get_parent_index = |member: &Membership<'_>| member.index >> (height + 1);
+        for children in nodes.chunk_by(|a, b| get_parent_index(a) == get_parent_index(b)) {
+            if let [member] = children {
+                let mut heights = iter_sibling_heights(transfer_count, member.index);
+                let position = heights.position(|sibling_height| sibling_height == height);
+                hashes.extend(position.map(|position| Hash(member.head.get_hashes()[position])));
+            }
+        }
+        nodes.dedup_by_key(|member| get_parent_index(member));
+    }
+    hashes
+}
+
+/// Concatenates `transfers` in order, with each run as long as possible.
+pub(crate) fn encode_transfers(transfers: &[Transfer]) -> Vec<u8> {
+    let transfers: Vec<_> = transfers.iter().map(Transfer::as_ref).collect();
+    let mut output = Vec::with_capacity(transfers.iter().map(|item| item.get_charged_size()).sum());
+    for run in transfers.chunk_by(|previous, next| next.is_continuation_of(*previous)) {
+        if let Some(header) = run[0].get_bundle() {
+            let members: Vec<_> = run.iter().filter_map(|item| item.membership).collect();
+            let bitmap = members.iter().map(|member| 1_u128 << member.index).sum();
+            let hashes = merge_paths(header.transfer_count, &members);
+            header.write_head(bitmap, &hashes, &mut output);
+        }
+        (run.iter()).for_each(|transfer| output.extend_from_slice(transfer.bytes));
+    }
+    output.shrink_to_fit();
+    output
+}
