@@ -4,6 +4,7 @@
 use anyhow::{Context, Result};
 use delmora_client::ProofVerifier;
 use delmora_types::governance::ConfigurationProof;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// The limit on one line's proofs: about 4,000 changes at 100 validators.
@@ -54,12 +55,27 @@ impl LineEncoder {
 
 /// Verifies the proofs in `line`, if any, and adds them to `verifier`.
 pub(crate) fn add_carried_proofs(line: &[u8], verifier: &ProofVerifier) -> Result<()> {
-    // The search is far cheaper than a second parse of every line.
-    if str::from_utf8(line)?.contains("\"configuration_proofs\"") {
+    if has_proof_field(line)? {
         let field: ProofField = serde_json::from_slice(line)?;
         verifier
             .add_proofs(&field.configuration_proofs)
             .context("configuration_proofs")?;
     }
     Ok(())
+}
+
+/// Like [`add_carried_proofs`], and parses the rest of `line` as a type that allows no other field.
+pub(crate) fn parse_line<T: DeserializeOwned>(line: &[u8], verifier: &ProofVerifier) -> Result<T> {
+    if !has_proof_field(line)? {
+        return Ok(serde_json::from_slice(line)?);
+    }
+    add_carried_proofs(line, verifier)?;
+    let mut fields: serde_json::Map<_, _> = serde_json::from_slice(line)?;
+    fields.remove("configuration_proofs");
+    Ok(serde_json::from_value(fields.into())?)
+}
+
+/// The search is far cheaper than a second parse of every line.
+fn has_proof_field(line: &[u8]) -> Result<bool> {
+    Ok(str::from_utf8(line)?.contains("\"configuration_proofs\""))
 }

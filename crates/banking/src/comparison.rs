@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::io::Write;
 
 use anyhow::Result;
-use delmora_types::{Header, MemberId, Parameters, Slot, TransferKey, TransferRef};
+use delmora_types::{MemberId, Parameters, Slot, TransferKey, TransferRef};
 use uuid::Uuid;
 
 use crate::input::{Column, Row, TransferFile, normalize_line_endings};
@@ -95,16 +95,24 @@ impl<'a> Comparison<'a> {
         })
     }
 
+    /// Returns whether `member` is the debtor or the creditor of every row.
+    pub(crate) fn is_within_statement(&self, member: MemberId) -> bool {
+        self.unmatched_rows
+            .values()
+            .all(|row| row.has_party(member))
+    }
+
     pub(crate) fn add_transfer(
         &mut self,
-        header: &Header,
+        slot: Slot,
+        timestamp_ms: u64,
         transfer: TransferRef<'_>,
         parameters: &Parameters,
     ) -> Result<()> {
-        let (slot, key) = (header.slot, transfer.get_key());
+        let key = transfer.get_key();
         let row = self.unmatched_rows.get(&key).copied();
         let Some(row) =
-            row.filter(|row| !row.is_paid_before_date(transfer, header.timestamp_ms, parameters))
+            row.filter(|row| !row.is_paid_before_date(transfer, timestamp_ms, parameters))
         else {
             if transfer.get_debtor_member() == self.member
                 || (self.includes_incoming && transfer.get_creditor_member() == self.member)

@@ -5,7 +5,7 @@ use std::pin::pin;
 
 use anyhow::Result;
 use delmora_client::ChainEvidence;
-use delmora_types::{FinalizedBlock, Header, Outcome, Slot, TransferRef};
+use delmora_types::{FinalizedBlock, MemberId, Outcome, Slot, TransferRef};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,9 @@ use crate::range::{Range, RangeReader};
 
 /// Version 2 can hold blocks of either protocol version.
 pub(crate) const EXPORT_VERSION: u32 = 2;
+
+/// The last column of a statement in CSV.
+pub(crate) const NUMBER_COLUMN: &str = "statement_number";
 
 /// The format of an export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +64,8 @@ pub struct Coverage {
     pub applied_count: u64,
     /// The number of duplicate, conflicting and expired transfers.
     pub skipped_count: u64,
+    /// Set if only this member's statement was read, which has no blocks or skipped transfers.
+    pub member: Option<MemberId>,
 }
 
 impl Coverage {
@@ -85,10 +90,17 @@ impl std::fmt::Display for Coverage {
             block_count,
             applied_count,
             skipped_count,
+            member,
         } = self
         else {
             return formatter.write_str("no blocks");
         };
+        if let Some(member) = member {
+            return write!(
+                formatter,
+                "the statement of member {member}, slots {first_slot} to {last_slot}: {applied_count} transfers"
+            );
+        }
         write!(
             formatter,
             "slots {first_slot} to {last_slot}: {block_count} blocks, {applied_count} applied transfers, {skipped_count} skipped"
@@ -109,7 +121,7 @@ pub async fn export_blocks(
     let mut reader = RangeReader::open(&network.start_client()?, range).await?;
     let (mut coverage, mut stop) = (Coverage::default(), pin!(stop));
     if format == ExportFormat::Csv {
-        write_csv_header(&mut writer)?;
+        write_csv_header(&mut writer, false)?;
     }
     let (mut encoder, mut buffer) = (LineEncoder::default(), Vec::new());
     while let Some(block) =
@@ -124,7 +136,13 @@ pub async fn export_blocks(
                 let applied = block.iter_outcomes().filter_map(|(transfer, outcome)| {
                     (outcome == Outcome::Applied).then_some(transfer)
                 });
-                write_csv_rows(block.block.get_header(), applied, &mut buffer)?
+                write_csv_rows(
+                    block.link.slot,
+                    block.block.get_header().timestamp_ms,
+                    None,
+                    applied,
+                    &mut buffer,
+                )?
             }
             ExportFormat::Csv => continue,
         }
@@ -152,33 +170,38 @@ pub async fn export_blocks(
     Ok(coverage)
 }
 
-pub(crate) fn write_csv_header(mut writer: impl Write) -> Result<()> {
-    let names: Vec<_> = Column::iter_body_fields().map(Column::get_name).collect();
+pub(crate) fn write_csv_header(mut writer: impl Write, is_numbered: bool) -> Result<()> {
+    let names: Vec<_> = Column::iter_body_fields()
+        .map(Column::get_name)
+        .chain(is_numbered.then_some(NUMBER_COLUMN))
+        .collect();
     let prefix = ExportFormat::Csv.get_output_kind().prefix;
     Ok(writeln!(writer, "{prefix}{}", names.join(","))?)
 }
 
-/// Appends one row for each of `transfers`, which were applied in the block of `header`.
+/// Appends one row for each of `transfers`, which were applied in `slot`. A statement numbers them.
 pub(crate) fn write_csv_rows<'a>(
-    header: &Header,
+    slot: Slot,
+    timestamp_ms: u64,
+    first_number: Option<u64>,
     transfers: impl IntoIterator<Item = TransferRef<'a>>,
     buffer: &mut Vec<u8>,
 ) -> Result<()> {
     let (slot, timestamp) = (
-        header.slot.to_string(),
+        slot.to_string(),
         format!(
             "{:.3}",
-            Timestamp::from_millisecond(header.timestamp_ms.try_into()?)?
+            Timestamp::from_millisecond(timestamp_ms.try_into()?)?
         ),
     );
     let mut writer = csv::Writer::from_writer(buffer);
-    for transfer in transfers {
+    for (index, transfer) in (0..).zip(transfers) {
         writer.write_field(&slot)?;
         writer.write_field(&timestamp)?;
         for column in Column::iter_body_fields() {
             writer.write_field(escape_cell(&column.format_value(transfer)).as_bytes())?;
         }
-        writer.write_record(None::<&[u8]>)?;
+        writer.write_record(first_number.map(|number| (number + index).to_string()))?;
     }
     Ok(writer.flush()?)
 }

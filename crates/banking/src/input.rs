@@ -64,6 +64,12 @@ impl Row {
         self.unsigned.as_ref().get_key()
     }
 
+    /// Returns whether `member` is the debtor or the creditor.
+    pub(crate) fn has_party(&self, member: MemberId) -> bool {
+        let transfer = self.unsigned.as_ref();
+        [transfer.get_debtor_member(), transfer.get_creditor_member()].contains(&member)
+    }
+
     /// Returns the key with the expiry, if the row determines one.
     pub(crate) fn get_lookup_key(&self) -> LookupKey {
         LookupKey {

@@ -12,6 +12,7 @@ pub mod range;
 pub mod receipt_file;
 pub mod reconcile;
 pub mod results;
+pub mod statement;
 pub mod status;
 pub mod submit;
 pub mod verify;

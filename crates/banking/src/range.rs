@@ -58,7 +58,10 @@ pub struct Range {
 impl Range {
     /// Returns whether `block` is within the time bounds.
     pub fn contains_timestamp(&self, block: &FinalizedBlock) -> bool {
-        let time = TimeMs(block.block.get_header().timestamp_ms);
+        self.contains_time(TimeMs(block.block.get_header().timestamp_ms))
+    }
+
+    pub(crate) fn contains_time(&self, time: TimeMs) -> bool {
         self.from_time.is_none_or(|from_time| time >= from_time)
             && self.to_time.is_none_or(|to_time| time < to_time)
     }
@@ -80,51 +83,11 @@ pub struct RangeReader {
 impl RangeReader {
     /// Validates `range` against the chain and starts reading.
     pub async fn open(client: &Client, range: Range) -> Result<Self> {
-        let finalized_slot = client.get_finalized_slot().await?;
-        check_bounds(&range, finalized_slot)?;
-        let parameters = client.get_genesis().get_parameters();
-        let first_slot = match (range.from_slot, range.from_time) {
-            (from_slot, Some(from_time)) => find_first_slot(client, from_time, finalized_slot)
-                .await?
-                .max(from_slot.unwrap_or_default()),
-            (Some(from_slot), None) => from_slot,
-            (None, None) => {
-                if range.follow {
-                    finalized_slot.next()
-                } else {
-                    Slot(1)
-                }
-            }
-        };
-        // No slot starts earlier than its nominal time (S5).
-        let nominal_end = range.to_time.map(|to_time| {
-            Slot(
-                to_time
-                    .0
-                    .saturating_sub(parameters.genesis_time_ms)
-                    .div_ceil(parameters.slot_interval_ms),
-            )
-        });
-        let last_slot = range
-            .to_slot
-            .into_iter()
-            .chain(nominal_end)
-            .min()
-            .or((!range.follow).then_some(finalized_slot));
-        let slot_count = last_slot
-            .unwrap_or_default()
-            .min(finalized_slot)
-            .0
-            .saturating_sub(first_slot.0 - 1);
-        let progress = if range.follow {
-            ProgressBar::hidden()
-        } else {
-            create_progress_bar(slot_count, "slots")
-        };
+        let (first_slot, last_slot, progress) = resolve_range(client, range).await?;
         Ok(Self {
             follower: client.follow_blocks(first_slot, last_slot),
             range,
-            window: parameters.window,
+            window: client.get_genesis().get_parameters().window,
             next_slot: first_slot,
             last_slot,
             progress,
@@ -139,14 +102,10 @@ impl RangeReader {
         {
             return Ok(None);
         }
-        let block = loop {
-            match self.follower.next_block().await {
-                Err(error @ Error::Unavailable { .. }) if self.range.follow => {
-                    eprintln!("still waiting for slot {}: {error}", self.next_slot)
-                }
-                result => break result?,
-            }
-        };
+        let block = retry_while_following(self.range, self.next_slot, async || {
+            self.follower.next_block().await
+        })
+        .await?;
         // `window_start_ms` is `start(slot + window)`, and no block precedes its slot's start (S2, S5).
         if block
             .as_ref()
@@ -164,6 +123,71 @@ impl RangeReader {
     /// Returns offline evidence for the last returned block.
     pub fn build_evidence(&self) -> Option<ChainEvidence> {
         self.follower.build_evidence()
+    }
+}
+
+/// Validates `range` against the chain. Returns the first and last slot of a run that covers it, and a bar for its slots.
+pub(crate) async fn resolve_range(
+    client: &Client,
+    range: Range,
+) -> Result<(Slot, Option<Slot>, ProgressBar)> {
+    let finalized_slot = client.get_finalized_slot().await?;
+    check_bounds(&range, finalized_slot)?;
+    let parameters = client.get_genesis().get_parameters();
+    let first_slot = match (range.from_slot, range.from_time) {
+        (from_slot, Some(from_time)) => find_first_slot(client, from_time, finalized_slot)
+            .await?
+            .max(from_slot.unwrap_or_default()),
+        (Some(from_slot), None) => from_slot,
+        (None, None) => {
+            if range.follow {
+                finalized_slot.next()
+            } else {
+                Slot(1)
+            }
+        }
+    };
+    // No slot starts earlier than its nominal time (S5).
+    let nominal_end = range.to_time.map(|to_time| {
+        Slot(
+            to_time
+                .0
+                .saturating_sub(parameters.genesis_time_ms)
+                .div_ceil(parameters.slot_interval_ms),
+        )
+    });
+    let last_slot = range
+        .to_slot
+        .into_iter()
+        .chain(nominal_end)
+        .min()
+        .or((!range.follow).then_some(finalized_slot));
+    let slot_count = last_slot
+        .unwrap_or_default()
+        .min(finalized_slot)
+        .0
+        .saturating_sub(first_slot.0 - 1);
+    let progress = if range.follow {
+        ProgressBar::hidden()
+    } else {
+        create_progress_bar(slot_count, "slots")
+    };
+    Ok((first_slot, last_slot, progress))
+}
+
+/// Runs `read`, which waits for `next_slot`. With `range.follow`, a halt does not end it.
+pub(crate) async fn retry_while_following<T>(
+    range: Range,
+    next_slot: Slot,
+    mut read: impl AsyncFnMut() -> Result<T, Error>,
+) -> Result<T, Error> {
+    loop {
+        match read().await {
+            Err(error @ Error::Unavailable { .. }) if range.follow => {
+                eprintln!("still waiting for slot {next_slot}: {error}")
+            }
+            result => return result,
+        }
     }
 }
 
@@ -201,8 +225,8 @@ fn check_bounds(range: &Range, finalized_slot: Slot) -> Result<()> {
 /// By S5, a block's timestamp is at least that of every block one window or more before it.
 async fn find_first_slot(client: &Client, from_time: TimeMs, finalized_slot: Slot) -> Result<Slot> {
     let is_before = async |slot| {
-        let certified = client.get_certified_block(slot).await?;
-        Ok(certified.block.get_header().timestamp_ms < from_time.0)
+        let header = client.get_certified_header(slot).await?;
+        Ok(header.is_none_or(|header| header.timestamp_ms < from_time.0))
     };
     let window = client.get_genesis().get_parameters().window;
     Ok(find_boundary(finalized_slot, is_before)

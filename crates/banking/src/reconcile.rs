@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, HashMap};
 use std::io::Write;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use delmora_client::Error;
 use delmora_types::currency::get_decimal_count;
-use delmora_types::{MemberId, Outcome, TransferRef};
+use delmora_types::{EncodedBody, MemberId, Outcome, Slot, Transfer, TransferRef};
 
 use crate::amount::{describe_amount, format_amount};
 pub use crate::comparison::{Comparison, ComparisonCounts};
@@ -13,6 +14,7 @@ use crate::export::Coverage;
 use crate::network::Network;
 use crate::output::OutputKind;
 use crate::range::{Range, RangeReader};
+use crate::statement::StatementReader;
 
 /// The CSV file of [`Positions::write_csv`].
 pub const POSITIONS_OUTPUT: OutputKind = OutputKind {
@@ -98,7 +100,7 @@ impl Positions {
         Ok(writer.flush()?)
     }
 
-    /// Returns one line per currency with the network's gross total.
+    /// Returns one line per currency with the gross total.
     pub fn describe_gross_totals(&self) -> Vec<String> {
         let mut totals = BTreeMap::<&str, Total>::new();
         for ((_, currency), position) in self.sort_positions() {
@@ -130,6 +132,29 @@ pub struct Reconciliation {
     pub comparison: Option<ComparisonCounts>,
 }
 
+/// Adds the applied `transfers` of one slot to `positions` and `comparison`.
+fn add_slot<'a>(
+    (slot, timestamp_ms): (Slot, u64),
+    transfers: impl Iterator<Item = TransferRef<'a>>,
+    network: &Network,
+    positions: &mut Positions,
+    comparison: &mut Option<Comparison<'_>>,
+) -> Result<()> {
+    let configuration = network.get_configuration();
+    for transfer in transfers {
+        positions.add_transfer(transfer);
+        if let Some(comparison) = comparison {
+            comparison.add_transfer(
+                slot,
+                timestamp_ms,
+                transfer,
+                configuration.get_parameters(),
+            )?;
+        }
+    }
+    Ok(())
+}
+
 /// Totals the applied transfers of `range`. Memory does not depend on the length of the range.
 pub async fn reconcile_range(
     network: &Network,
@@ -143,22 +168,70 @@ pub async fn reconcile_range(
             continue;
         }
         coverage.add_block(&block);
-        for (transfer, _) in block
+        let header = block.block.get_header();
+        let applied = block
             .iter_outcomes()
-            .filter(|(_, outcome)| *outcome == Outcome::Applied)
-        {
-            positions.add_transfer(transfer);
-            if let Some(comparison) = &mut comparison {
-                comparison.add_transfer(
-                    block.block.get_header(),
-                    transfer,
-                    network.get_configuration().get_parameters(),
-                )?;
-            }
-        }
+            .filter_map(|(transfer, outcome)| (outcome == Outcome::Applied).then_some(transfer));
+        add_slot(
+            (header.slot, header.timestamp_ms),
+            applied,
+            network,
+            &mut positions,
+            &mut comparison,
+        )?;
     }
     Ok(Reconciliation {
         coverage,
+        positions,
+        comparison: comparison.map(Comparison::finish).transpose()?,
+    })
+}
+
+/// Like [`reconcile_range`], but only the position of `member` is complete. It reads that member's
+/// statement. Slots of protocol version 1 and compared rows between other members need the blocks.
+pub async fn reconcile_member(
+    network: &Network,
+    member: MemberId,
+    range: Range,
+    mut comparison: Option<Comparison<'_>>,
+) -> Result<Reconciliation> {
+    if comparison
+        .as_ref()
+        .is_some_and(|comparison| !comparison.is_within_statement(member))
+    {
+        let result = reconcile_range(network, range, comparison).await;
+        return result.with_context(|| {
+            format!("rows without member {member} are compared with whole blocks")
+        });
+    }
+    let mut reader = StatementReader::open(&network.start_client()?, member, range).await?;
+    let mut next_part = match reader.read_part().await {
+        Err(error) if matches!(error.downcast_ref(), Some(Error::NoStatement { .. })) => {
+            let result = reconcile_range(network, range, comparison).await;
+            return result.with_context(|| format!("{error}; whole blocks are read instead"));
+        }
+        result => result?,
+    };
+    let mut positions = Positions::default();
+    while let Some(part) = next_part {
+        for slot in reader.select_slots(&part) {
+            let transfers: Vec<_> = slot
+                .transfers
+                .iter()
+                .map(EncodedBody::to_unsigned_transfer)
+                .collect();
+            add_slot(
+                (slot.slot, slot.timestamp_ms),
+                transfers.iter().map(Transfer::as_ref),
+                network,
+                &mut positions,
+                &mut comparison,
+            )?;
+        }
+        next_part = reader.read_part().await?;
+    }
+    Ok(Reconciliation {
+        coverage: reader.coverage,
         positions,
         comparison: comparison.map(Comparison::finish).transpose()?,
     })

@@ -1,8 +1,9 @@
-//! Audits: data directories, exports and receipts offline, and running validators against the proved chain.
+//! Audits: data directories, exports, statements and receipts offline, and running validators against the proved chain.
 
 mod live;
 mod receipts;
 mod source;
+mod statement;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use url::Url;
 pub use self::live::{ValidatorCheck, compare_validators};
 pub use self::receipts::{ReceiptReport, verify_receipts};
 use self::source::{Item, Source};
+pub use self::statement::{PaymentStatus, StatementReport, is_statement_file, verify_statement};
 use crate::export::{Coverage, EXPORT_VERSION};
 use crate::output::create_progress_bar;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use delmora_types::api::{MAX_KEYS_PER_LOOKUP, StatementRange, Status};
 use delmora_types::{
-    CertifiedBlock, Configuration, Genesis, MemberId, Slot, Transfer, ValidatorIndex,
+    CertifiedBlock, Configuration, Genesis, Header, MemberId, Slot, Transfer, ValidatorIndex,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
@@ -207,6 +207,22 @@ impl Client {
             })
             .await?
             .1)
+    }
+
+    /// Returns the certified header of a finalized slot, with any role. The first `window` slots yield `None`.
+    pub async fn get_certified_header(&self, slot: Slot) -> Result<Option<Header>, Error> {
+        let anchored_slot = slot.saturating_sub(self.get_genesis().get_parameters().window);
+        if anchored_slot == Slot(0) {
+            return Ok(None);
+        }
+        let request_header =
+            |endpoint| slots::request_anchor_header(&self.pool, endpoint, anchored_slot);
+        Ok(Some(
+            self.pool
+                .read_with_failover(REQUEST_TIMEOUT, request_header)
+                .await?
+                .1,
+        ))
     }
 
     /// Follows the blocks from `first_slot` through `last_slot`, or without end.

@@ -166,6 +166,15 @@ impl ProofVerifier {
         Ok(())
     }
 
+    /// Replaces `proof` by a cached one of the same block and commitment, which needs no further check.
+    pub(crate) fn substitute_cached_proof(&self, proof: &mut Arc<SlotProof>) {
+        if let Some(cached) = &*self.lock_cache_entry(proof)
+            && (cached.header, cached.get_commitment()) == (proof.header, proof.get_commitment())
+        {
+            *proof = cached.clone();
+        }
+    }
+
     /// Returns what `result` proves about `submitted`. See [`Self::accept_slot_proof`].
     pub(crate) fn accept_result(
         &self,

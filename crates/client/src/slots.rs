@@ -1,6 +1,6 @@
 //! Verified reads of single slots: blocks, chain proofs and the tip.
 
-use delmora_types::{CertifiedBlock, ChainProof, FinalizedBlock, Slot};
+use delmora_types::{CertifiedBlock, ChainProof, FinalizedBlock, Header, Slot};
 use http::StatusCode;
 
 use crate::Error;
@@ -44,6 +44,20 @@ pub(crate) async fn request_proof(
     }
     let proof = request_chain_proof(pool, endpoint, slot).await?;
     Ok(proof.map(|(proved_slot, _)| proved_slot))
+}
+
+/// Returns the header of a finalized slot, which anchors the slot `window` before it, `anchored_slot`.
+pub(crate) async fn request_anchor_header(
+    pool: &Pool,
+    endpoint: EndpointIndex,
+    anchored_slot: Slot,
+) -> Result<Header, RequestError> {
+    match request_chain_proof(pool, endpoint, anchored_slot).await? {
+        Some((slot, ChainProof::Anchor { header, .. })) if slot == anchored_slot => Ok(header),
+        _ => Err(RequestError::Transport(format!(
+            "no anchor of slot {anchored_slot}"
+        ))),
+    }
 }
 
 /// Returns a verified proof of `slot` or a later one, with the slot that it proves.

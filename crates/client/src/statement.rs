@@ -111,9 +111,14 @@ impl StatementFollower {
         let proof_verifier = &*self.pool.verifier;
         loop {
             let parameters = proof_verifier.get_parameters();
-            let frame: StatementFrame = stream
+            let mut frame: StatementFrame = stream
                 .read_item(Parameters::MAX_BLOCK_BYTES + (1 << 20))
                 .await?;
+            if let StatementFrame::Proof(proof) = &mut frame {
+                self.pool
+                    .verifier
+                    .substitute_cached_proof(&mut proof.slot_proof);
+            }
             let part = self
                 .verifier
                 .accept_frame(frame, proof_verifier)

@@ -1,7 +1,9 @@
 //! Commands for banks and settlement officers, and the arguments that they share.
 
 pub mod blocks;
+mod export;
 pub mod reconcile;
+pub mod statement;
 pub mod transfer;
 pub mod verify;
 
@@ -123,8 +125,12 @@ struct InputArguments {
 impl InputArguments {
     /// Returns the options for rows that are looked up and not paid.
     fn into_options(self, network: &Network) -> InputOptions {
+        self.into_member_options(network.get_default_member())
+    }
+
+    fn into_member_options(self, default_member: Option<MemberId>) -> InputOptions {
         InputOptions {
-            member: self.member.map(MemberId).or(network.get_default_member()),
+            member: self.member.map(MemberId).or(default_member),
             date_ms: self.date.map(|date| date.0),
             batch_id: self.batch_id,
             decimal_separator: self.decimal_separator,

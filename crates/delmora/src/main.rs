@@ -36,11 +36,13 @@ enum Command {
     /// Submits transfers and looks them up.
     #[command(subcommand)]
     Transfer(banking::transfer::Command),
+    /// Exports or follows the verified transfers that one member sent and received.
+    Statement(banking::statement::Arguments),
     /// Exports or follows verified blocks.
     Blocks(banking::blocks::Arguments),
     /// Totals a slot or time range per member and currency, or compares it with a bank's file.
     Reconcile(banking::reconcile::Arguments),
-    /// Verifies data directories, exports or receipts offline, or compares running validators.
+    /// Verifies data directories, exports, statements or receipts offline, or compares running validators.
     Verify(banking::verify::Arguments),
     /// Submits open-loop load to a running network and reports its latency.
     Load(load::Arguments),
@@ -80,6 +82,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Validator(arguments) => validator::run_command(arguments),
         Command::Devnet(arguments) => devnet::run_command(arguments),
         Command::Transfer(command) => banking::transfer::run_command(command),
+        Command::Statement(arguments) => banking::statement::run_command(arguments),
         Command::Blocks(arguments) => banking::blocks::run_command(arguments),
         Command::Reconcile(arguments) => banking::reconcile::run_command(arguments),
         Command::Verify(arguments) => banking::verify::run_command(arguments),

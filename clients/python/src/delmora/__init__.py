@@ -13,7 +13,8 @@ from .pool import AccessError, UnavailableError
 from .receipt import Receipt
 from .receipt_file import read_receipts, write_receipts
 from .response import Status
-from .transfer import SignedTransfer, Transfer, derive_transfer_id, generate_transfer_id
+from .statement import StatementPart, StatementSlot
+from .transfer import EncodedBody, SignedTransfer, Transfer, derive_transfer_id, generate_transfer_id
 from .verdict import Result
 
 __all__ = [
@@ -21,12 +22,15 @@ __all__ = [
     "Block",
     "Client",
     "Configuration",
+    "EncodedBody",
     "Genesis",
     "Network",
     "Outcome",
     "Receipt",
     "Result",
     "SignedTransfer",
+    "StatementPart",
+    "StatementSlot",
     "Status",
     "Transfer",
     "UnavailableError",

@@ -9,7 +9,7 @@ from itertools import pairwise
 from typing import Self, TypeVar
 from uuid import UUID
 
-from . import follower
+from . import follower, statement
 from .block import Block
 from .configuration import Configuration
 from .deadline import check_deadline
@@ -38,6 +38,11 @@ def map_chunks(process_chunk: Callable[[list[T]], list[R]], items: list[T], thre
     chunks = (items[start : start + CHUNK_SIZE] for start in range(0, len(items), CHUNK_SIZE))
     with ThreadPoolExecutor(thread_count) as executor:
         return [result for results in executor.map(process_chunk, chunks) for result in results]
+
+
+def check_first_slot(from_slot: int) -> None:
+    if from_slot < 1:
+        raise ValueError(f"from_slot is {from_slot}, but slots count from 1")
 
 
 class Client:
@@ -114,9 +119,20 @@ class Client:
 
         After `timeout_s` without a block, it raises UnavailableError, or without `to_slot` logs a warning and waits.
         """
-        if from_slot < 1:
-            raise ValueError(f"from_slot is {from_slot}, but slots count from 1")
+        check_first_slot(from_slot)
         return follower.follow_blocks(self._pool, self._genesis, from_slot, to_slot)
+
+    def follow_statement(
+        self, member: int, from_slot: int = 1, to_slot: int | None = None
+    ) -> Iterator[statement.StatementPart]:
+        """Yield the transfers that `member` sent or received through `to_slot`, in parts that are proved complete.
+
+        It waits like `follow_blocks`, and raises LookupError for an unknown member or a slot of protocol version 1.
+        """
+        check_first_slot(from_slot)
+        if type(member) is not int or not 0 <= member < 1 << 32:
+            raise ValueError(f"member is {member!r}, expected an integer from 0 to 2**32 - 1")
+        return statement.follow_statement(self._pool, member, from_slot, to_slot)
 
     def _tally_claims(self, claims: dict[int, Result]) -> Result | None:
         """Return an unproved result once f + 1 validators, or all that are listed, have given no proof."""

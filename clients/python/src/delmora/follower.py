@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from typing import TypeVar
 
 from .block import Block
 from .certificate import verify_chain_proof
@@ -22,6 +23,10 @@ from .pool import (
     logger,
 )
 
+T = TypeVar("T")
+# Given a response's chunks, its credit and its first slot, yields each proved item with its last slot.
+StreamReader = Callable[[Iterator[bytes], float, int], Iterator[tuple[int, T]]]
+
 # The waiting time that a proved slot earns, in slot intervals, and that a received byte earns.
 CREDIT_PER_SLOT = 1.5
 CREDIT_PER_BYTE_S = 1e-7
@@ -32,7 +37,7 @@ TIP_PROBE_COUNT = 3
 CHECKPOINT_TIMEOUT_MS = 1000
 
 
-class BlockStream:
+class FrameStream:
     """One validator's stream. Waiting spends `credit_s`, so a validator that is slower than the chain is replaced."""
 
     def __init__(self, genesis: Genesis, chunks: Iterator[bytes], max_credit_s: float) -> None:
@@ -44,7 +49,7 @@ class BlockStream:
 
     def _read_frame(self) -> Reader:
         while True:
-            require(self._credit_s > 0, "the block stream is slower than the chain")
+            require(self._credit_s > 0, "the stream is slower than the chain")
             if len(self._buffer) >= (end := 4 + int.from_bytes(self._buffer[:4])):
                 frame = Reader(bytes(self._buffer[4:end]))
                 del self._buffer[:end]
@@ -53,10 +58,12 @@ class BlockStream:
             started_at = time.monotonic()
             chunk = next(self._chunks, None)
             if chunk is None:
-                raise VerificationError("the block stream ended early")
+                raise VerificationError("the stream ended early")
             self._add_credit(CREDIT_PER_BYTE_S * len(chunk) - (time.monotonic() - started_at))
             self._buffer += chunk
 
+
+class BlockStream(FrameStream):
     def read_blocks(self, from_slot: int) -> Iterator[Block]:
         """Yield proved blocks until the stream fails."""
         unproved: list[Block] = []
@@ -81,27 +88,41 @@ class BlockStream:
 
 
 def follow_blocks(pool: Pool, genesis: Genesis, from_slot: int, to_slot: int | None) -> Iterator[Block]:
+    def read_stream(chunks: Iterator[bytes], max_credit_s: float, from_slot: int) -> Iterator[tuple[int, Block]]:
+        return (
+            (block.header.slot, block) for block in BlockStream(genesis, chunks, max_credit_s).read_blocks(from_slot)
+        )
+
+    return follow_stream(pool, "/v1/blocks?proofs=true&", read_stream, from_slot, to_slot)
+
+
+def follow_stream(
+    pool: Pool, path_prefix: str, read_stream: StreamReader[T], from_slot: int, to_slot: int | None
+) -> Iterator[T]:
+    """Yield the items of one stream after another, each continuing after the last proved slot."""
+    genesis = pool.genesis
     endpoint, failure_count = pool.preferred_endpoint, 0
     failures = FailureLog(pool)
     while to_slot is None or from_slot <= to_slot:
-        path = f"/v1/blocks?proofs=true&from={from_slot}" + (f"&to={to_slot}" if to_slot else "")
+        path = f"{path_prefix}from={from_slot}" + (f"&to={to_slot}" if to_slot else "")
         # Each round of failures doubles the credit, which admits a slow link.
         doubling_count = min(failure_count // len(pool.urls), MAX_CREDIT_DOUBLING_COUNT)
         max_credit_s = (SILENCE_TIMEOUT_S + genesis.slot_interval_ms / 1000) * 2**doubling_count
         known_number = genesis.configuration.number
         try:
             with pool.open_stream(endpoint, path) as chunks:
-                for block in BlockStream(genesis, chunks, max_credit_s).read_blocks(from_slot):
-                    yield block
-                    if from_slot == to_slot:
+                for last_slot, item in read_stream(chunks, max_credit_s, from_slot):
+                    yield item
+                    if last_slot == to_slot:
                         pool.preferred_endpoint = endpoint
                         return
-                    from_slot, failure_count, failures = from_slot + 1, 0, FailureLog(pool)
+                    from_slot, failure_count, failures = last_slot + 1, 0, FailureLog(pool)
                     pool.update_if_outdated(endpoint)
         except VALIDATOR_ERRORS as error:
             if pool.explain_failure(endpoint, error, known_number):
                 continue
             failures.record_failure(endpoint, error)
+        failures.check_existence()
         try:
             failures.check_timeout()
         except UnavailableError as error:

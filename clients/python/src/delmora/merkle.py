@@ -6,6 +6,7 @@ from .codec import require
 
 STEP_SIZE = 33
 TRANSFER_TAG, BATCH_TAG, OUTCOME_TAG, ABSENCE_TAG = b"\1", b"\3", b"\6", b"\x0a"
+STATEMENT_TAG = b"\x08"
 EMPTY_ROOT = sha256(b"\4").digest()
 
 
@@ -20,6 +21,10 @@ def hash_batch_leaf(digest: bytes) -> bytes:
 def hash_outcome_leaf(digest: bytes, outcomes: bytes) -> bytes:
     """`outcomes` holds the batch's transfer count and its list of skipped transfers."""
     return sha256(b"\5" + digest + outcomes).digest()
+
+
+def hash_statement_leaf(member: int, head: bytes) -> bytes:
+    return sha256(b"\7" + member.to_bytes(4) + head).digest()
 
 
 def hash_absence_leaf(claim: bytes) -> bytes:

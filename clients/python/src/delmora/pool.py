@@ -47,6 +47,10 @@ class DeniedError(VerificationError):
     """One validator's cause of an AccessError."""
 
 
+class NotFoundError(VerificationError):
+    """One validator's status 404."""
+
+
 class Pool:
     """An endpoint is an index into `urls`. `preferred_endpoint` is the last one that gave a verified answer."""
 
@@ -82,7 +86,7 @@ class Pool:
         try:
             with self._http.stream(method, url, content=body) as response:
                 if not response.is_success:
-                    error_type = DeniedError if response.status_code == httpx.codes.FORBIDDEN else VerificationError
+                    error_type = {403: DeniedError, 404: NotFoundError}.get(response.status_code, VerificationError)
                     detail = decode_reason(next(response.iter_raw(), b""))
                     raise error_type(f"HTTP status {response.status_code} for {path}: {detail}")
                 yield response.iter_raw()
@@ -151,6 +155,12 @@ class FailureLog:
         denial_count = sum(isinstance(error, DeniedError) for error in self._failures.values())
         if len(self._failures) == len(self._pool.urls) < 2 * denial_count:
             raise AccessError(self._describe_endpoints())
+
+    def check_existence(self) -> None:
+        """Raise LookupError once f + 1 endpoints, or all, state that what was requested does not exist."""
+        count = sum(isinstance(error, NotFoundError) for error in self._failures.values())
+        if count >= min(self._pool.genesis.max_faults + 1, len(self._pool.urls)):
+            raise LookupError(self._describe_endpoints())
 
     def check_timeout(self) -> None:
         if time.monotonic() > self._deadline:

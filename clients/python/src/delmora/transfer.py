@@ -119,23 +119,21 @@ class Transfer:
         return SignedTransfer(body, key.sign(DOMAIN + genesis.network_id + body).signature)
 
 
+def find_body_end(data: bytes, offset: int) -> int:
+    end = offset + FIXED_FIELDS.size
+    try:
+        end += 1 + data[end]
+        end += 1 + data[end]
+        return end + 2 + (data[end] << 8 | data[end + 1])
+    except IndexError:
+        raise VerificationError(f"data ends at {len(data)} bytes, inside a transfer") from None
+
+
 @dataclass(frozen=True, slots=True)
-class SignedTransfer:
-    """A transfer in wire form. `decode_body` gives all fields; the properties are faster for totals."""
+class EncodedBody:
+    """A transfer's body in wire form. `decode_body` gives all fields; the properties are faster for totals."""
 
     body: bytes
-    signature: bytes
-
-    @classmethod
-    def read(cls, reader: Reader) -> Self:
-        data, end = reader.data, reader.offset + FIXED_FIELDS.size
-        try:
-            end += 1 + data[end]
-            end += 1 + data[end]
-            end += 2 + (data[end] << 8 | data[end + 1])
-        except IndexError:
-            raise VerificationError(f"data ends at {len(data)} bytes, inside a transfer") from None
-        return cls(reader.read_bytes(end - reader.offset), reader.read_bytes(64))
 
     @property
     def debtor_member(self) -> int:
@@ -191,6 +189,17 @@ class SignedTransfer:
     def is_same_payment(self, other: Self) -> bool:
         """Return whether the bodies are equal apart from `expires_at_ms`."""
         return all(self.body[part] == other.body[part] for part in (slice(EXPIRY.start), slice(EXPIRY.stop, None)))
+
+
+@dataclass(frozen=True, slots=True)
+class SignedTransfer(EncodedBody):
+    """A transfer in wire form."""
+
+    signature: bytes
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        return cls(reader.read_bytes(find_body_end(reader.data, reader.offset) - reader.offset), reader.read_bytes(64))
 
     def find_defect(self, genesis: Genesis) -> str | None:
         """Return why the latest proved configuration does not admit these bytes, if so. Another one may."""

@@ -102,7 +102,8 @@ impl Column {
         let mut columns = Vec::new();
         for name in names {
             let is_ignored = name == "signature"
-                || (options.is_lookup && matches!(name, "slot" | "timestamp"))
+                || (options.is_lookup
+                    && matches!(name, "slot" | "timestamp" | crate::export::NUMBER_COLUMN))
                 || options
                     .ignored_columns
                     .iter()

@@ -36,7 +36,10 @@ pub fn verify_receipts(
     path: &Path,
     mut listing: Option<&mut dyn Write>,
 ) -> Result<ReceiptReport> {
-    listing.as_mut().map(write_csv_header).transpose()?;
+    listing
+        .as_mut()
+        .map(|listing| write_csv_header(listing, false))
+        .transpose()?;
     let (mut report, mut parser) = (ReceiptReport::default(), ReceiptParser::default());
     let (mut applied, mut included) = (HashSet::new(), HashSet::new());
     let mut verify_line = |line: &[u8]| {
@@ -74,7 +77,13 @@ pub fn verify_receipts(
         }
         if let Some(listing) = &mut listing {
             let mut row = Vec::new();
-            write_csv_rows(&receipt.header, [transfer], &mut row)?;
+            write_csv_rows(
+                receipt.header.slot,
+                receipt.header.timestamp_ms,
+                None,
+                [transfer],
+                &mut row,
+            )?;
             listing.write_all(&row)?;
         }
         anyhow::Ok(())

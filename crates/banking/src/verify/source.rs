@@ -34,6 +34,14 @@ pub(super) enum Source {
     },
 }
 
+/// Yields the numbered lines of an export or a statement.
+pub(super) fn iter_export_lines(file: File) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
+    iter_lines(
+        file,
+        JSON_EXPANSION * Parameters::MAX_BLOCK_BYTES + MAX_CARRIED_BYTES,
+    )
+}
+
 impl Source {
     pub fn open(
         path: &Path,
@@ -54,9 +62,8 @@ impl Source {
                 governance: Governance::from_genesis(genesis),
             });
         }
-        let max_line_bytes = JSON_EXPANSION * Parameters::MAX_BLOCK_BYTES + MAX_CARRIED_BYTES;
         Ok(Self::Export {
-            lines: Box::new(iter_lines(File::open(path)?, max_line_bytes)),
+            lines: Box::new(iter_export_lines(File::open(path)?)),
         })
     }
 

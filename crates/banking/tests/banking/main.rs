@@ -4,6 +4,7 @@ mod files;
 mod payments;
 mod samples;
 mod settlement;
+mod statements;
 
 use std::sync::{Arc, LazyLock};
 

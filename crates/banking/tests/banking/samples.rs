@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use delmora_banking::verify::{AuditOptions, audit_chains, verify_receipts};
+use delmora_banking::verify::{AuditOptions, audit_chains, verify_receipts, verify_statement};
 use uuid::Uuid;
 
 use super::*;
@@ -73,4 +73,12 @@ fn files_that_version_1_paid_keep_their_ids() {
         },
     );
     assert_eq!(ids.concat(), paid_ids);
+}
+
+#[test]
+fn a_version_1_statement_verifies() {
+    let (directory, genesis) = load_sample("statement-v1");
+    let path = directory.join("statement.jsonl");
+    let report = verify_statement(&create_verifier(&genesis), &path, |_| Ok(Vec::new())).unwrap();
+    assert_eq!(report.coverage.applied_count, 2);
 }

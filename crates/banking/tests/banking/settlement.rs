@@ -11,9 +11,9 @@ use delmora_types::{
 
 use super::*;
 
-const HEADER: &str = "id,debtor_member,creditor_member,amount_minor,currency,remittance\n";
+pub const HEADER: &str = "id,debtor_member,creditor_member,amount_minor,currency,remittance\n";
 
-async fn finalize_rows(mock: &MockNetwork, rows: &[&str]) -> FinalizedBlock {
+pub async fn finalize_rows(mock: &MockNetwork, rows: &[&str]) -> FinalizedBlock {
     let sign_row = |row: &&str| {
         let body = parse_text(&mock.keys.genesis, &format!("{HEADER}{row}")).rows[0]
             .unsigned

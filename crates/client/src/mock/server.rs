@@ -11,8 +11,8 @@ use delmora_types::api::{
 };
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
-    AbsenceClaim, Batch, ChainStep, FinalizedBlock, GenesisVerifier, MemberId, MemoryLedger,
-    Outcome, Slot, Transfer, ValidatorIndex, Verifier,
+    AbsenceClaim, Batch, ChainProof, ChainStep, FinalizedBlock, GenesisVerifier, MemberId,
+    MemoryLedger, Outcome, Slot, Transfer, ValidatorIndex, Verifier,
 };
 use futures_util::stream;
 use http::{Request, Response, StatusCode};
@@ -194,9 +194,16 @@ impl Validator {
     async fn encode_checkpoint(&self, slot: Slot, behavior: Behavior) -> Vec<u8> {
         loop {
             if let Some(block) = self.get_block(slot, behavior) {
-                let proof = self
-                    .chain
-                    .build_checkpoint(block.link, self.chain.keys.genesis.get_max_faults() + 1);
+                let genesis = &self.chain.keys.genesis;
+                let proof = match self.get_block(slot + genesis.get_parameters().window, behavior) {
+                    Some(anchoring) => ChainProof::Anchor {
+                        header: *anchoring.block.get_header(),
+                        certificate: anchoring.certificate,
+                    },
+                    None => self
+                        .chain
+                        .build_checkpoint(block.link, genesis.get_max_faults() + 1),
+                };
                 return serde_json::to_vec(&proof).expect("a proof is serializable");
             }
             sleep(POLL_INTERVAL).await;

@@ -7,7 +7,9 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use delmora_banking::input::TransferFile;
 use delmora_banking::output::OutputFile;
-use delmora_banking::reconcile::{Comparison, ComparisonCounts, POSITIONS_OUTPUT, reconcile_range};
+use delmora_banking::reconcile::{
+    Comparison, ComparisonCounts, POSITIONS_OUTPUT, reconcile_member, reconcile_range,
+};
 use delmora_types::MemberId;
 
 use super::{InputArguments, NetworkArguments, RangeArguments, run_until_interrupt};
@@ -68,10 +70,18 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         }
         None => None,
     };
-    let result = run_until_interrupt(
-        reconcile_range(&network, arguments.range.into_range(false), comparison),
-        "interrupted",
-    )?;
+    // The positions of all members need whole blocks.
+    let member = only_member.or(options
+        .member
+        .filter(|_| file.is_some() && output.is_none()));
+    let range = arguments.range.into_range(false);
+    let reconciling = async {
+        match member {
+            Some(member) => reconcile_member(&network, member, range, comparison).await,
+            None => reconcile_range(&network, range, comparison).await,
+        }
+    };
+    let result = run_until_interrupt(reconciling, "interrupted")?;
     if let Some(mut output) = output {
         result.positions.write_csv(only_member, &mut output)?;
         output.commit()?;

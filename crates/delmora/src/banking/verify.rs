@@ -3,20 +3,22 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use delmora_banking::export::ExportFormat;
+use delmora_banking::input::TransferFile;
 use delmora_banking::output::OutputFile;
 use delmora_banking::verify::{
-    AuditOptions, ValidatorCheck, audit_chains, compare_validators, verify_receipts,
+    AuditOptions, PaymentStatus, ValidatorCheck, audit_chains, compare_validators,
+    is_statement_file, verify_receipts, verify_statement,
 };
 use delmora_client::ProofVerifier;
 
-use super::{NetworkArguments, OfflineArguments, run_until_interrupt};
+use super::{InputArguments, NetworkArguments, OfflineArguments, run_until_interrupt};
 
 #[derive(Args)]
 pub struct Arguments {
-    /// Data directories and JSON Lines exports to verify offline and compare. With none, running validators are compared.
+    /// Data directories, JSON Lines exports and statements to verify offline. With none, running validators are compared.
     #[arg(group = "offline")]
     paths: Vec<PathBuf>,
     /// Verifies a file from `delmora transfer submit --receipts` offline.
@@ -36,6 +38,11 @@ pub struct Arguments {
     /// The validators' cold store, for blocks that have left their data directories. S3 settings come from AWS_* variables.
     #[arg(long, value_name = "URL", requires = "paths")]
     cold_store: Option<url::Url>,
+    /// Requires that the statement proves that no row of this transfer file was paid.
+    #[arg(long, value_name = "FILE", requires = "paths")]
+    unpaid: Option<PathBuf>,
+    #[command(flatten)]
+    input: InputArguments,
     #[command(flatten)]
     offline: OfflineArguments,
 }
@@ -48,16 +55,24 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     if let Some(path) = arguments.receipts {
         return print_receipt_report(&verifier, &path, arguments.output.as_deref());
     }
+    let (statements, paths): (Vec<_>, Vec<_>) = arguments
+        .paths
+        .into_iter()
+        .partition(|path| is_statement_file(path));
+    if let Some(unpaid) = arguments.unpaid {
+        let ([statement], []) = (&statements[..], &paths[..]) else {
+            bail!("--unpaid needs exactly one path, a JSON Lines file from `delmora statement`");
+        };
+        return print_statement_report(&verifier, statement, Some((unpaid, arguments.input)));
+    }
+    for path in &statements {
+        print_statement_report(&verifier, path, None)?;
+    }
     let options = AuditOptions {
         replay: arguments.replay,
         cold_store_url: arguments.cold_store,
     };
-    for (path, report) in
-        arguments
-            .paths
-            .iter()
-            .zip(audit_chains(&verifier, &arguments.paths, &options)?)
-    {
+    for (path, report) in paths.iter().zip(audit_chains(&verifier, &paths, &options)?) {
         println!("{}: verified {}", path.display(), report.coverage);
         if let Some(((_, last_slot), chain_hash)) = report.coverage.slots.zip(report.chain_hash) {
             println!("  chain hash of slot {last_slot}: {chain_hash}");
@@ -69,12 +84,52 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             }
         }
     }
-    if arguments.paths.len() > 1 {
-        println!(
-            "all {} agree in the slots that they share",
-            arguments.paths.len()
-        );
+    if paths.len() > 1 {
+        println!("all {} agree in the slots that they share", paths.len());
     }
+    Ok(())
+}
+
+fn print_statement_report(
+    verifier: &ProofVerifier,
+    path: &Path,
+    unpaid: Option<(PathBuf, InputArguments)>,
+) -> Result<()> {
+    let has_rows = unpaid.is_some();
+    let load_rows = |member| match unpaid {
+        Some((path, input)) => Ok(TransferFile::read(
+            &path,
+            &verifier.get_configuration(),
+            &input.into_member_options(Some(member)),
+        )?
+        .rows),
+        None => Ok(Vec::new()),
+    };
+    let name = path.display();
+    let report = verify_statement(verifier, path, load_rows).with_context(|| name.to_string())?;
+    let (start, end) = (report.times.start, report.times.end);
+    let times = match start.0 {
+        _ if start >= end => String::new(),
+        0 => format!("\n  complete for blocks stamped before {end}"),
+        _ => format!("\n  complete for blocks stamped from {start} and before {end}"),
+    };
+    let description = format!("{name}: verified {}{times}", report.coverage);
+    if !has_rows {
+        println!("{description}");
+        return Ok(());
+    }
+    eprintln!("{description}");
+    report.write_csv(std::io::stdout())?;
+    let unproved_count = report
+        .rows
+        .iter()
+        .filter(|row| row.1 != PaymentStatus::NotPaid)
+        .count();
+    ensure!(
+        unproved_count == 0,
+        "{unproved_count} of {} rows are not proved unpaid; the proof needs the statement of a party from one deduplication window before a row's deadline until after it",
+        report.rows.len()
+    );
     Ok(())
 }
 

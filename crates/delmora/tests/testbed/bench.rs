@@ -63,6 +63,16 @@ fn healthy_run_reports_every_figure_and_its_records_reproduce_the_report() {
 }
 
 #[test]
+fn every_creditor_finds_its_transfers_in_its_statement() {
+    let report = run_scenario(create_test_directory().path(), "many-banks --duration 2");
+    let latency = &report["creditor_latency"];
+    assert!(
+        latency["p50_ms"].as_f64() > Some(64.0) && latency["max_ms"].is_f64(),
+        "{latency}"
+    );
+}
+
+#[test]
 fn aged_chain_runs_on_prefilled_indexes_and_a_prefill_replaces_no_index() {
     let directory = create_test_directory();
     let report = run_scenario(

@@ -3,6 +3,7 @@
 use std::fs;
 
 use jiff::{SignedDuration, Timestamp};
+use nix::sys::signal::Signal;
 
 use crate::support::*;
 
@@ -36,6 +37,8 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
         "not_sent: 2",
     );
 
+    let follow = "statement --member 1 --from 1 --follow --output statement.jsonl";
+    let follower = BackgroundProcess::spawn_command(&mut build_command(directory, follow));
     let date = Timestamp::now();
     let submit = format!("transfer submit paid.csv --date {date}");
     assert_eq!(run_successfully(directory, &submit), "finalized: 2\n");
@@ -78,5 +81,26 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
         1,
         "missing: 2, extra: 2",
     );
-    assert!(devnet.stop_with(nix::sys::signal::Signal::SIGTERM));
+
+    assert!(follower.stop_with(Signal::SIGINT));
+    assert_output(
+        "verify statement.jsonl",
+        0,
+        "statement of member 1, slots 1 to",
+    );
+    assert_output("statement --format csv", 0, ",700,EUR,");
+    assert_output("statement --member 999", 1, "999 is not a member");
+    fs::write(
+        directory.join("unpaid.csv"),
+        "id,creditor_member,amount,currency\nC,1,9,EUR",
+    )
+    .unwrap();
+    let verify = format!("verify statement.jsonl --member 0 --date {date} --unpaid");
+    assert_output(&format!("{verify} unpaid.csv"), 0, ",not_paid,,C");
+    assert_output(
+        &format!("{verify} extended.csv"),
+        1,
+        "2 of 3 rows are not proved unpaid",
+    );
+    assert!(devnet.stop_with(Signal::SIGTERM));
 }

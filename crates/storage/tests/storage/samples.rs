@@ -4,8 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use delmora_storage::{ArchiveReader, ColdStoreConfig, Ledger, LedgerOptions};
-use delmora_types::{Genesis, Slot, TransferBody};
+use delmora_storage::{ArchiveReader, ColdStoreConfig, Ledger, LedgerOptions, LedgerReader};
+use delmora_types::{Genesis, MemberId, Slot, StatementHead, TransferBody};
 
 use crate::chain::{GENESIS_TIME_MS, build_ascending_id, build_body, deal_genesis};
 use crate::cold_store::{build_directory_config, get_object_path};
@@ -68,6 +68,29 @@ fn open_sample(fixture: &Fixture, config: &ColdStoreConfig) -> delmora_storage::
     })
 }
 
+/// Reads each stored file, before any task can rebuild it.
+fn check_statement_index(fixture: &Fixture, reader: &LedgerReader) {
+    let (member, mut head, mut slot) = (MemberId(1), StatementHead::EMPTY, Slot(0));
+    while slot + reader.get_statement_period() <= Slot(SLOT_COUNT) {
+        let page = reader
+            .read_statement_page(member, slot.next(), Slot(SLOT_COUNT))
+            .unwrap();
+        head = page
+            .slots
+            .iter()
+            .fold(head, |head, slot| head.append_step(&slot.compute_step()));
+        slot = page.last_slot;
+        let (_, path) = reader.read_statement_head(member, slot).unwrap().unwrap();
+        let commitment = fixture.blocks[slot.0 as usize - 1]
+            .get_commitment()
+            .unwrap();
+        assert_eq!(
+            head.compute_root(member, &path),
+            commitment.summary.statements_root
+        );
+    }
+}
+
 fn check_sample(fixture: &mut Fixture, config: ColdStoreConfig) {
     let archive = ArchiveReader::open(&fixture.get_data_path(), Some(&config)).unwrap();
     assert_eq!(
@@ -80,6 +103,9 @@ fn check_sample(fixture: &mut Fixture, config: ColdStoreConfig) {
     // A replay from slot 1 would hide an unreadable index. It would leave no table.
     assert!(ledger.get_reader().get_index_statistics().table_count > 0);
     fixture.check_reader(&ledger.get_reader());
+    if fixture.genesis.get_protocol_version() == 2 {
+        check_statement_index(fixture, &ledger.get_reader());
+    }
     (0..800).for_each(|_| push_sample_block(fixture));
     fixture.extend_ledger(&mut ledger, 0, 0);
     run_tasks(&ledger, 2);
@@ -179,6 +205,12 @@ fn new_sample_opens_and_grows() {
     }
     ledger.sync_archive().unwrap();
     wait_until(|| !fixture.get_segment_path(1).exists());
+    wait_until(|| {
+        fixture
+            .get_data_path()
+            .join("statements/v1-000000000449.statements")
+            .exists()
+    });
     drop(ledger);
     let genesis_path = fixture.directory.path().join("genesis.json");
     fixture.genesis.save(genesis_path).unwrap();

@@ -7,8 +7,8 @@ use delmora_types::api::StatementSlot;
 use delmora_types::dealer::deal_network;
 use delmora_types::governance::{Change, GovernanceRecord, Operation};
 use delmora_types::{
-    Block, EncodedBody, Manifest, MemberId, MemoryLedger, Outcome, Parameters, SecretKey, Slot,
-    TransferBody,
+    Batch, Block, EncodedBody, Manifest, MemberId, MemoryLedger, Outcome, Parameters, SecretKey,
+    Signature, Slot, TransferBody, UnsignedBundle,
 };
 
 use crate::chain::{GENESIS_TIME_MS, build_block, build_body};
@@ -69,6 +69,11 @@ static CHAIN: LazyLock<ModelChain> = LazyLock::new(|| {
             }),
             _ => None,
         };
+        let mut batches = certified.block.get_batches().to_vec();
+        let bundle = UnsignedBundle::new(&Vec::from_iter((100..150).map(build_transfer))).unwrap();
+        if slot > UPGRADE_SLOT {
+            batches[1] = Batch::from_transfers(&bundle.with_signature(Signature([7; 64]))).unwrap();
+        }
         if let Some(operation) = operation {
             let change = Change {
                 number: ledger.state.get_governance().get_change_count() + 1,
@@ -78,19 +83,18 @@ static CHAIN: LazyLock<ModelChain> = LazyLock::new(|| {
                 &change.build_approval_message(&network.genesis.get_network_id()),
                 3,
             );
-            let mut batches = certified.block.get_batches().to_vec();
             batches.insert(1, GovernanceRecord::Change { change, approvals }.to_batch());
-            let digests = batches.iter().map(|batch| batch.get_digest()).collect();
-            let manifest = Manifest::new(
-                Slot(slot),
-                certified.block.get_header().proposer,
-                timestamp_ms,
-                anchor,
-                digests,
-            );
-            certified.block = Block::new(manifest.unwrap(), batches).unwrap();
-            certified.certificate.block_hash = certified.block.get_block_hash();
         }
+        let digests = batches.iter().map(|batch| batch.get_digest()).collect();
+        let manifest = Manifest::new(
+            Slot(slot),
+            certified.block.get_header().proposer,
+            timestamp_ms,
+            anchor,
+            digests,
+        );
+        certified.block = Block::new(manifest.unwrap(), batches).unwrap();
+        certified.certificate.block_hash = certified.block.get_block_hash();
         (ledger.append_block(certified), ledger.state.clone())
     };
     let (blocks, states) = (1..=LAST_SLOT).map(append_block).unzip();

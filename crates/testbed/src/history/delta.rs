@@ -50,7 +50,7 @@ impl DeltaCoder {
     /// Encodes or decodes the next record in place.
     pub fn transform_record(&mut self, record: &mut Record) {
         match record {
-            Record::Completed(range) => {
+            Record::Completed(range) | Record::Credited(range) => {
                 let (bank, count) = (range.bank as usize, range.transfer_count.into());
                 self.transform_field(("sequence", bank), &mut range.first_sequence, count);
                 if let Verdict::Finalized(slot) = &mut range.verdict {

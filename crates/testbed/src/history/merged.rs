@@ -42,6 +42,8 @@ pub struct History {
     pub network: NetworkSummary,
     /// The load generators.
     pub shards: Vec<LoadShard>,
+    /// The transfers that creditors found in their statements.
+    pub credits: Vec<Completion>,
     /// Slot and block hash of every verified receipt.
     pub receipts: BTreeSet<(u64, HashPrefix)>,
     /// The streams of each observed validator.
@@ -90,6 +92,7 @@ impl History {
         Self {
             network,
             shards: Vec::new(),
+            credits: Vec::new(),
             receipts: BTreeSet::new(),
             streams: BTreeMap::new(),
             samples: BTreeMap::new(),
@@ -143,6 +146,7 @@ impl History {
                     *self.bank_counters.entry(name).or_default() += count;
                 }
             }
+            Record::Credited(completion) => self.credits.push(completion),
             Record::AuditFailed(reason) => self.audit_failures.push(reason),
             Record::DiskMeasured {
                 time_ms,

@@ -150,6 +150,8 @@ pub enum Record {
     },
     /// A validator did not serve blocks that it had finalized, for this reason.
     AuditFailed(String),
+    /// The creditor's verified statement listed this transfer, whose debtor may be in any shard.
+    Credited(Completion),
 }
 
 /// Stores a value as JSON, so that it can gain fields with defaults.

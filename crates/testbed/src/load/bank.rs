@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use delmora_client::{Client, ClientConfig, Lookup, LookupKey, ProofVerifier, Resolution};
 use delmora_types::api::MAX_KEYS_PER_LOOKUP;
+use delmora_types::{MemberId, Slot};
 use parking_lot::Mutex;
 
 use super::completions::{CompletionQueue, SentTransfer};
@@ -30,6 +31,8 @@ pub(super) struct Bank {
     resent_count: AtomicU64,
     polled_count: AtomicU64,
     conflicting_count: AtomicU64,
+    /// The slot through which the statement is verified.
+    pub statement_slot: AtomicU64,
 }
 
 impl Bank {
@@ -59,6 +62,7 @@ impl Bank {
             resent_count: AtomicU64::default(),
             polled_count: AtomicU64::default(),
             conflicting_count: AtomicU64::default(),
+            statement_slot: AtomicU64::default(),
         })
     }
 
@@ -98,6 +102,27 @@ impl Bank {
         }
         if self.poll_interval_ms.is_some() {
             self.poll_queue.lock().push_back(sent);
+        }
+    }
+
+    /// Queues what `member` receives in the run `run_id`, until it is cancelled.
+    pub async fn follow_statement(
+        self: Arc<Self>,
+        member: MemberId,
+        first_slot: Slot,
+        run_id: u64,
+        queue: Arc<CompletionQueue>,
+    ) {
+        let mut follower = self.client.follow_statement(member, first_slot, None);
+        loop {
+            match follower.next_part().await {
+                Ok(Some(part)) => {
+                    queue.push_credits(run_id, member, &part);
+                    self.statement_slot.store(part.get_last_slot().0, Relaxed);
+                }
+                // A statement that never resumes leaves its credits unfinished in the report.
+                _ => tokio::time::sleep(RESEND_TICK).await,
+            }
         }
     }
 

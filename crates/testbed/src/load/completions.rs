@@ -5,16 +5,18 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use delmora_client::{Error, Resolution};
-use delmora_types::Transfer;
+use delmora_types::api::StatementPart;
+use delmora_types::{EncodedBody, MemberId, Transfer};
 use parking_lot::Mutex;
 
 use crate::history::{Completion, HashPrefix, Record, Recorder, Verdict};
-use crate::workload::Arrival;
+use crate::workload::{Arrival, CONFLICTING_RUN_BIT, TransferTag};
 
 #[derive(Default)]
 struct Unrecorded {
     completions: Vec<Completion>,
     conflicting_completions: Vec<Completion>,
+    credits: Vec<Completion>,
     /// The number of bodies that got their first result.
     completed_count: u64,
     receipts: Vec<(u64, HashPrefix)>,
@@ -33,6 +35,12 @@ pub(super) struct CompletionQueue {
 pub(super) struct Progress {
     pub completed_count: u64,
     receipts: BTreeSet<(u64, HashPrefix)>,
+}
+
+impl Progress {
+    pub fn get_highest_receipt_slot(&self) -> u64 {
+        self.receipts.last().map_or(0, |(slot, _)| *slot)
+    }
 }
 
 /// One body, to which several clients and lookups may deliver a result.
@@ -62,7 +70,7 @@ impl SentTransfer {
         }
         // Only definite answers have a time, and equal times let long ranges of refusals merge.
         let elapsed_ms = if result.is_ok() {
-            (self.queue.start.elapsed().as_micros() as u64).div_ceil(1000)
+            self.queue.get_elapsed_ms()
         } else {
             0
         };
@@ -133,11 +141,41 @@ impl CompletionQueue {
         }
     }
 
+    fn get_elapsed_ms(&self) -> u64 {
+        (self.start.elapsed().as_micros() as u64).div_ceil(1000)
+    }
+
+    /// Queues the transfers of the run `run_id` that `creditor` received in `part`.
+    pub fn push_credits(&self, run_id: u64, creditor: MemberId, part: &StatementPart) {
+        let elapsed_ms = self.get_elapsed_ms();
+        for slot in part.iter_slots() {
+            let build_credit = |body: &EncodedBody| {
+                let transfer = body.to_unsigned_transfer();
+                let (transfer, tag) = (
+                    transfer.as_ref(),
+                    TransferTag::from_transfer(transfer.as_ref())?,
+                );
+                let is_credit = transfer.get_creditor_member() == creditor
+                    && tag.run_id & !CONFLICTING_RUN_BIT == run_id;
+                is_credit.then_some(Completion {
+                    bank: transfer.get_debtor_member().0,
+                    first_sequence: tag.sequence,
+                    transfer_count: 1,
+                    verdict: Verdict::Finalized(slot.slot.0),
+                    elapsed_ms,
+                })
+            };
+            let credits: Vec<_> = slot.transfers.iter().filter_map(build_credit).collect();
+            self.unrecorded.lock().credits.extend(credits);
+        }
+    }
+
     /// Moves the queued results to `recorder`.
     pub fn record_results(&self, recorder: &Recorder, progress: &mut Progress) {
         let Unrecorded {
             mut completions,
             conflicting_completions,
+            credits,
             completed_count,
             receipts,
         } = std::mem::take(&mut *self.unrecorded.lock());
@@ -155,6 +193,7 @@ impl CompletionQueue {
             .into_iter()
             .map(Record::Completed)
             .chain(conflicting)
+            .chain(credits.into_iter().map(Record::Credited))
         {
             recorder.append_record(record);
         }

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use delmora_client::ProofVerifier;
-use delmora_types::{Hash, SecretKey};
+use delmora_types::{Hash, MemberId, SecretKey, Slot};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hdrhistogram::Histogram;
 use tokio::sync::oneshot;
@@ -31,12 +32,16 @@ const RECORD_INTERVAL: Duration = Duration::from_millis(250);
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(72 * 3600);
 /// A regular bank queues its transfers through a halt of any length that a scenario has.
 const MAX_PENDING_BYTES: usize = 1 << 30;
+/// Statements are followed this far past the shard's last receipt, for the transfers of other shards.
+const STATEMENT_DRAIN_SLOT_COUNT: u64 = 12;
 const MAX_CONNECTING_BANK_COUNT: usize = 200;
 
 /// The connected banks of a shard.
 pub(crate) struct LoadGenerator {
     network_id: Hash,
     keys: BTreeMap<u32, SecretKey>,
+    /// A slot before the load, if the banks follow their statements.
+    first_statement_slot: Option<Slot>,
     banks: BTreeMap<u32, Arc<Bank>>,
 }
 
@@ -129,17 +134,25 @@ impl LoadGenerator {
                 .context("no validator is ready")?;
             anyhow::Ok((bank, Arc::new(connected)))
         };
+        let connected_banks: BTreeMap<_, _> = stream::iter(banks)
+            .map(connect_bank)
+            .buffer_unordered(MAX_CONNECTING_BANK_COUNT)
+            .try_collect()
+            .await?;
+        let first_statement_slot = match connected_banks.values().next() {
+            Some(bank) if workload.follow_statements => {
+                Some(bank.client.get_finalized_slot().await?.next())
+            }
+            _ => None,
+        };
         let keys = banks
             .iter()
             .map(|&bank| Ok((bank, deployment.get_bank_key(bank)?.clone())));
         Ok(Self {
             network_id: deployment.genesis.get_network_id(),
             keys: keys.collect::<Result<_>>()?,
-            banks: stream::iter(banks)
-                .map(connect_bank)
-                .buffer_unordered(MAX_CONNECTING_BANK_COUNT)
-                .try_collect()
-                .await?,
+            first_statement_slot,
+            banks: connected_banks,
         })
     }
 
@@ -182,6 +195,17 @@ impl LoadGenerator {
             .cloned()
             .map(Bank::retry_late_transfers)
             .collect();
+        let mut followers = JoinSet::new();
+        if let Some(first_slot) = self.first_statement_slot {
+            for (&member, bank) in &self.banks {
+                followers.spawn(bank.clone().follow_statement(
+                    MemberId(member),
+                    first_slot,
+                    plan.start_time_ms,
+                    completions.clone(),
+                ));
+            }
+        }
         let client_statistics = || self.banks.values().map(|bank| bank.client.get_statistics());
         let count_failovers = || {
             client_statistics()
@@ -202,6 +226,16 @@ impl LoadGenerator {
             tokio::time::sleep(RECORD_INTERVAL).await;
             completions.record_results(recorder, &mut progress);
         }
+
+        let last_slot = progress.get_highest_receipt_slot() + STATEMENT_DRAIN_SLOT_COUNT;
+        let is_behind = |bank: &Arc<Bank>| bank.statement_slot.load(Relaxed) < last_slot;
+        while !followers.is_empty()
+            && self.banks.values().any(is_behind)
+            && Instant::now() < deadline
+        {
+            tokio::time::sleep(RECORD_INTERVAL).await;
+        }
+        completions.record_results(recorder, &mut progress);
 
         let mut counters = BTreeMap::new();
         for (name, count) in self.banks.values().flat_map(|bank| bank.list_counters()) {

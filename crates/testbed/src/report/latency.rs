@@ -1,5 +1,6 @@
 //! Latency from scheduled arrival to verified receipt, reconstructed for every planned transfer.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use serde::Serialize;
@@ -58,9 +59,21 @@ pub(super) struct LatencyTable {
 impl LatencyTable {
     /// Builds the table of the banks that `is_selected` accepts.
     pub fn build_table(history: &History, is_selected: impl Fn(u32) -> bool) -> Self {
+        let completions = history
+            .shards
+            .iter()
+            .flat_map(|shard| Completion::group_by_bank(&shard.completions));
+        Self::from_completions(history, completions.collect(), is_selected)
+    }
+
+    /// Like [`Self::build_table`], with `completions` by debtor in place of the receipts.
+    pub fn from_completions(
+        history: &History,
+        mut completions: HashMap<u32, Vec<&Completion>>,
+        is_selected: impl Fn(u32) -> bool,
+    ) -> Self {
         let mut table = Self::default();
         for shard in &history.shards {
-            let mut completions = Completion::group_by_bank(&shard.completions);
             for (bank, times_us) in shard
                 .plan
                 .iter_schedules()

@@ -11,7 +11,7 @@ use super::chain::{ChainFigures, Timeline};
 use super::latency::{LatencyTable, Percentiles};
 use super::recovery::{FaultAnalysis, FaultFigures};
 use super::resources::{Footprint, ResourceFigures};
-use crate::history::{GeneratorStatistics, History, Violation};
+use crate::history::{Completion, GeneratorStatistics, History, Violation};
 use crate::workload::LoadPlan;
 
 const MINUTE_MS: u64 = 60_000;
@@ -80,6 +80,8 @@ pub struct LoadFigures {
     pub expired_transfers: u64,
     /// p99 of the banks of `shared_home`.
     pub shared_home_p99_ms: Option<f64>,
+    /// With `follow_statements`, the latency until the creditor's verified statement lists a transfer.
+    pub creditor_latency: Option<Percentiles>,
     /// Counts of the banks' probes, resends, lookups and conflicts.
     pub bank_counters: BTreeMap<String, u64>,
     /// Present if the load has a bulk bank.
@@ -208,6 +210,13 @@ impl LoadFigures {
                     plan.workload.find_shared_home(bank).is_some()
                 });
                 table.compute_percentiles(measured_ms.clone()).p99_ms
+            }),
+            creditor_latency: plan.workload.follow_statements.then(|| {
+                let credits = Completion::group_by_bank(&history.credits);
+                LatencyTable::from_completions(history, credits, |bank| {
+                    !plan.workload.is_bulk_bank(bank)
+                })
+                .compute_percentiles(measured_ms.clone())
             }),
             bank_counters: history.bank_counters.clone(),
             bulk_bank: (bulk.get_transfer_count() > 0).then(|| BulkFigures {

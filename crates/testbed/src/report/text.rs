@@ -70,6 +70,13 @@ impl Display for LoadFigures {
                 format!("{p99_ms:.0} ms"),
             )?;
         }
+        if let Some(latency) = self.creditor_latency {
+            let value = format!(
+                "p50 {:.0} ms, p99 {:.0} ms, max {:.0} ms",
+                latency.p50_ms, latency.p99_ms, latency.max_ms
+            );
+            write_row(formatter, "creditor latency", value)?;
+        }
         if let Some(bulk) = &self.bulk_bank {
             let value = format!(
                 "{} of {} unfinished, {} of them refused by its client",

@@ -58,6 +58,8 @@ pub struct Workload {
     pub poll_interval_ms: Option<u64>,
     /// Percentage of transfers whose id is sent at the same time, with another amount, to the bank's second validator.
     pub conflict_percent: f64,
+    /// Each bank follows its statement, which measures the creditors' latency.
+    pub follow_statements: bool,
 }
 
 /// Banks, spread evenly over all sizes, that share one home validator.
@@ -81,6 +83,7 @@ impl Default for Workload {
             id_format: IdFormat::default(),
             home_validator: None,
             shared_home: None,
+            follow_statements: false,
             known_validators: 3,
             failover_strategy: FailoverStrategy::default(),
             resend_after_ms: None,

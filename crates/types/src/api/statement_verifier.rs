@@ -35,6 +35,12 @@ impl StatementPart {
     pub fn get_last_slot(&self) -> Slot {
         self.last_slot_proof.header.slot
     }
+
+    /// No later transfer is stamped below this time.
+    pub fn get_next_start_ms(&self) -> u64 {
+        let commitment = self.last_slot_proof.get_commitment();
+        commitment.map_or(0, |commitment| commitment.summary.next_start_ms)
+    }
 }
 
 /// A head, and the slot through which no other transfer follows it.

@@ -1,0 +1,153 @@
+//! Reads a member's verified statement, and writes it as JSON Lines or CSV.
+
+use std::io::Write;
+use std::pin::pin;
+
+use anyhow::{Context, Result};
+use delmora_client::{Client, StatementFollower};
+use delmora_types::api::{StatementFrame, StatementPart, StatementSlot};
+use delmora_types::{EncodedBody, MemberId, Slot, Transfer};
+use indicatif::ProgressBar;
+
+use crate::carried_proofs::LineEncoder;
+use crate::export::{Coverage, ExportFormat, write_csv_header, write_csv_rows};
+use crate::network::Network;
+use crate::output::OutputKind;
+use crate::range::{Range, TimeMs, resolve_range, retry_while_following};
+
+/// A statement in JSON Lines.
+pub const STATEMENT_OUTPUT: OutputKind = OutputKind {
+    prefix: "{\"start\":",
+    is_evidence: true,
+};
+
+/// Yields consecutive parts that cover a [`Range`]. Near the ends of a time range, they also hold
+/// slots outside it.
+pub(crate) struct StatementReader {
+    follower: StatementFollower,
+    range: Range,
+    first_slot: Slot,
+    /// No unread slot is stamped below this time.
+    next_start: TimeMs,
+    /// The slots that were read, and their transfers within the time bounds.
+    pub coverage: Coverage,
+    progress: ProgressBar,
+}
+
+impl StatementReader {
+    pub async fn open(client: &Client, member: MemberId, range: Range) -> Result<Self> {
+        let (first_slot, last_slot, progress) = resolve_range(client, range).await?;
+        Ok(Self {
+            follower: client.follow_statement(member, first_slot, last_slot),
+            range,
+            first_slot,
+            next_start: TimeMs(0),
+            coverage: Coverage {
+                member: Some(member),
+                ..Coverage::default()
+            },
+            progress,
+        })
+    }
+
+    /// It is cancel safe.
+    pub async fn read_part(&mut self) -> Result<Option<StatementPart>> {
+        if self
+            .range
+            .to_time
+            .is_some_and(|to_time| self.next_start >= to_time)
+        {
+            return Ok(None);
+        }
+        let next_slot = self
+            .coverage
+            .slots
+            .map_or(self.first_slot, |slots| slots.1.next());
+        let part = retry_while_following(self.range, next_slot, async || {
+            self.follower.next_part().await
+        })
+        .await?;
+        if let Some(part) = &part {
+            self.next_start = TimeMs(part.get_next_start_ms());
+            self.coverage.slots = Some((self.first_slot, part.get_last_slot()));
+            self.coverage.applied_count += self
+                .select_slots(part)
+                .map(|slot| slot.transfers.len() as u64)
+                .sum::<u64>();
+            self.progress
+                .set_position(part.get_last_slot().0 + 1 - self.first_slot.0);
+        }
+        Ok(part)
+    }
+
+    /// Iterates over the slots of `part` that are within the time bounds.
+    pub fn select_slots<'a>(
+        &self,
+        part: &'a StatementPart,
+    ) -> impl Iterator<Item = &'a StatementSlot> {
+        part.iter_slots()
+            .filter(|slot| self.range.contains_time(TimeMs(slot.timestamp_ms)))
+    }
+}
+
+/// Writes the statement of `member` over `range`. When `stop` completes, it ends validly after the current part.
+///
+/// JSON Lines needs contiguous slots, so for a time range it includes the slots around the bounds.
+pub async fn export_statement(
+    network: &Network,
+    member: MemberId,
+    range: Range,
+    format: ExportFormat,
+    mut writer: impl Write,
+    stop: impl Future,
+) -> Result<Coverage> {
+    let mut reader = StatementReader::open(&network.start_client()?, member, range).await?;
+    let (mut encoder, mut buffer) = (LineEncoder::default(), Vec::new());
+    let (mut stop, mut last_frame) = (pin!(stop), None);
+    if format == ExportFormat::Csv {
+        write_csv_header(&mut buffer, true)?;
+    }
+    while let Some(mut part) =
+        tokio::select! { biased; _ = &mut stop => None, part = reader.read_part() => part? }
+    {
+        match format {
+            ExportFormat::JsonLines => {
+                for frame in &part.frames {
+                    encoder.append_line(frame, &network.verifier, &mut buffer)?;
+                }
+            }
+            ExportFormat::Csv => {
+                for slot in reader.select_slots(&part) {
+                    let transfers: Vec<_> = slot
+                        .transfers
+                        .iter()
+                        .map(EncodedBody::to_unsigned_transfer)
+                        .collect();
+                    let transfers = transfers.iter().map(Transfer::as_ref);
+                    write_csv_rows(
+                        slot.slot,
+                        slot.timestamp_ms,
+                        Some(slot.first_number),
+                        transfers,
+                        &mut buffer,
+                    )?;
+                }
+            }
+        }
+        writer.write_all(&buffer)?;
+        writer.flush()?;
+        buffer.clear();
+        last_frame = part.frames.pop();
+    }
+    let last_frame = last_frame.context("the range holds no slot")?;
+    if let (ExportFormat::JsonLines, StatementFrame::Proof(proof)) = (format, last_frame) {
+        encoder.append_line(
+            &StatementFrame::End(proof.slot_proof),
+            &network.verifier,
+            &mut buffer,
+        )?;
+        writer.write_all(&buffer)?;
+        writer.flush()?;
+    }
+    Ok(reader.coverage)
+}

@@ -1,0 +1,162 @@
+//! Verifies a saved statement offline, and what it proves about the rows of a transfer file.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use delmora_client::ProofVerifier;
+use delmora_types::api::{StatementFrame, StatementVerifier};
+use delmora_types::{MemberId, Slot, TransferKey};
+use serde::Serialize;
+use uuid::Uuid;
+
+use super::source::iter_export_lines;
+use crate::carried_proofs::parse_line;
+use crate::export::Coverage;
+use crate::input::Row;
+use crate::output::{escape_cell, read_prefix};
+use crate::range::TimeMs;
+use crate::statement::STATEMENT_OUTPUT;
+
+/// What a statement proves about one row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PaymentStatus {
+    /// The statement lists a transfer with the row's debtor and id.
+    Paid,
+    /// It lists none, and covers the row's whole validity. The row never takes effect.
+    NotPaid,
+    /// The same on an upgraded network, whose slots of protocol version 1 could apply any expiry.
+    NotPaidSinceUpgrade,
+    /// It lists none, but lacks a part of the validity or belongs to neither party.
+    NotCovered,
+}
+
+/// What a saved statement proves.
+#[derive(Clone, Debug)]
+pub struct StatementReport {
+    /// Its member, slots and transfers.
+    pub coverage: Coverage,
+    /// It lists every transfer of the member whose block is stamped in this range.
+    pub times: std::ops::Range<TimeMs>,
+    /// Each row, with its status and the slot that paid it.
+    pub rows: Vec<(Row, PaymentStatus, Option<Slot>)>,
+}
+
+impl StatementReport {
+    /// Writes `rows` as CSV.
+    pub fn write_csv(&self, writer: impl Write) -> Result<()> {
+        let mut writer = csv::Writer::from_writer(writer);
+        writer.write_record(["line", "debtor_member", "id", "status", "slot", "reference"])?;
+        for (row, status, slot) in &self.rows {
+            let TransferKey { debtor_member, id } = row.get_key();
+            writer.serialize((
+                row.line,
+                debtor_member,
+                Uuid::from_bytes(id),
+                status,
+                slot,
+                escape_cell(&row.reference),
+            ))?;
+        }
+        Ok(writer.flush()?)
+    }
+}
+
+/// Returns whether `path` starts like a statement in JSON Lines.
+pub fn is_statement_file(path: &Path) -> bool {
+    let expected = STATEMENT_OUTPUT.prefix.as_bytes();
+    path.is_file() && read_prefix(path, expected.len()).is_ok_and(|prefix| prefix == expected)
+}
+
+/// Verifies the statement at `path`. `load_rows` receives its member and returns the rows to look for.
+pub fn verify_statement(
+    verifier: &ProofVerifier,
+    path: &Path,
+    load_rows: impl FnOnce(MemberId) -> Result<Vec<Row>>,
+) -> Result<StatementReport> {
+    let mut frames = iter_export_lines(File::open(path)?).map(|item| {
+        let (number, line) = item?;
+        anyhow::Ok((
+            number,
+            parse_line(&line, verifier).with_context(|| format!("line {number}"))?,
+        ))
+    });
+    let Some((number, StatementFrame::Start(start))) = frames.next().transpose()? else {
+        bail!("the first line is not the start of a statement");
+    };
+    let (member, first_slot) = (start.range.member, start.range.from);
+    let rows = load_rows(member)?;
+    let mut paid_slots: HashMap<_, _> = rows.iter().map(|row| (row.get_key(), None)).collect();
+    let mut statement = StatementVerifier::for_saved_statement(start.range);
+    let mut coverage = Coverage {
+        member: Some(member),
+        ..Coverage::default()
+    };
+    let earlier_slots = start
+        .slot_proof
+        .get_commitment()
+        .filter(|_| first_slot > Slot(1));
+    let mut times =
+        TimeMs(earlier_slots.map_or(0, |commitment| commitment.window_start_ms.saturating_add(1)))
+            ..TimeMs(0);
+    for item in [Ok((number, StatementFrame::Start(start)))]
+        .into_iter()
+        .chain(frames)
+    {
+        let (number, frame) = item?;
+        let Some(part) = statement
+            .accept_frame(frame, verifier)
+            .with_context(|| format!("line {number}"))?
+        else {
+            continue;
+        };
+        coverage.slots = Some((first_slot, part.get_last_slot()));
+        times.end = TimeMs(part.get_next_start_ms());
+        for slot in part.iter_slots() {
+            coverage.applied_count += slot.transfers.len() as u64;
+            for body in slot.transfers.iter().filter(|_| !rows.is_empty()) {
+                let key = body.to_unsigned_transfer().as_ref().get_key();
+                paid_slots
+                    .entry(key)
+                    .and_modify(|paid_slot| *paid_slot = Some(slot.slot));
+            }
+        }
+    }
+    ensure!(
+        statement.is_complete(),
+        "the statement has no end line, so it is truncated"
+    );
+    let window_ms = verifier
+        .get_configuration()
+        .get_parameters()
+        .get_deduplication_window_ms();
+    let judge_row = |row: Row| {
+        let is_covered = row
+            .unsigned
+            .as_ref()
+            .get_deadline_ms(window_ms)
+            .is_some_and(|deadline_ms| {
+                row.has_party(member)
+                    && times.start.0 <= deadline_ms.saturating_sub(window_ms)
+                    && deadline_ms < times.end.0
+            });
+        let paid_slot = paid_slots[&row.get_key()];
+        let status = match paid_slot {
+            Some(_) => PaymentStatus::Paid,
+            None if !is_covered => PaymentStatus::NotCovered,
+            None if verifier.get_genesis().get_protocol_version() == 1 => {
+                PaymentStatus::NotPaidSinceUpgrade
+            }
+            None => PaymentStatus::NotPaid,
+        };
+        (row, status, paid_slot)
+    };
+    Ok(StatementReport {
+        coverage,
+        rows: rows.into_iter().map(judge_row).collect(),
+        times,
+    })
+}

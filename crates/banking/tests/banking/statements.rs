@@ -1,0 +1,192 @@
+//! Statements, with a member's certificate.
+
+use std::future::pending;
+
+use delmora_banking::export::ExportFormat;
+use delmora_banking::input::Row;
+use delmora_banking::range::{Range, TimeMs};
+use delmora_banking::reconcile::{Comparison, ComparisonCounts, reconcile_member};
+use delmora_banking::statement::export_statement;
+use delmora_banking::verify::PaymentStatus::*;
+use delmora_banking::verify::{StatementReport, verify_statement};
+use delmora_client::mock::Behavior;
+use delmora_types::{Signature, Slot};
+
+use super::settlement::{HEADER, finalize_rows};
+use super::*;
+
+/// Returns the slots of the three blocks with transfers too. Member 1 is in three transfers.
+async fn start_chain() -> (MockNetwork, Network, [Slot; 3]) {
+    let (mock, network) = start_network().await;
+    (0..4).for_each(|index| mock.set_behavior(index, Behavior::ForbiddenBlocks));
+    mock.wait_for_block(Slot(20)).await;
+    let blocks = [
+        finalize_rows(&mock, &["A,0,1,500,EUR,=SUM(A1)", "B,0,2,7,EUR,secret"]).await,
+        finalize_rows(&mock, &["C,1,2,30,EUR,", "A,0,1,6,EUR,"]).await,
+        finalize_rows(&mock, &["D,2,1,4,EUR,"]).await,
+    ];
+    mock.wait_for_block(blocks[2].link.slot + 20).await;
+    (mock, network, blocks.map(|block| block.link.slot))
+}
+
+async fn export_text(network: &Network, range: Range, format: ExportFormat) -> String {
+    let mut bytes = Vec::new();
+    export_statement(
+        network,
+        MemberId(1),
+        range,
+        format,
+        &mut bytes,
+        pending::<()>(),
+    )
+    .await
+    .unwrap();
+    String::from_utf8(bytes).unwrap()
+}
+
+fn verify_text(mock: &MockNetwork, text: &str, rows: &[Row]) -> Result<StatementReport, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    verify_statement(&create_verifier(&mock.keys.genesis), file.path(), |_| {
+        Ok(rows.to_vec())
+    })
+    .map_err(|error| format!("{error:#}"))
+}
+
+async fn get_time(mock: &MockNetwork, slot: Slot) -> TimeMs {
+    TimeMs(
+        mock.wait_for_block(slot)
+            .await
+            .block
+            .get_header()
+            .timestamp_ms,
+    )
+}
+
+#[tokio::test]
+async fn a_saved_statement_verifies_unless_it_is_altered_or_truncated() {
+    let (mock, network, slots) = start_chain().await;
+    let range = Range {
+        from_slot: Some(slots[0]),
+        to_slot: Some(slots[2]),
+        ..Range::default()
+    };
+    let text = export_text(&network, range, ExportFormat::JsonLines).await;
+    assert!(!text.contains("secret"));
+    let coverage = verify_text(&mock, &text.replace('\n', "\r\n"), &[])
+        .unwrap()
+        .coverage;
+    assert_eq!(
+        (coverage.slots, coverage.applied_count),
+        (Some((slots[0], slots[2])), 3)
+    );
+    let lines: Vec<_> = text.lines().collect();
+    for (index, line) in lines.iter().enumerate().skip(1) {
+        let error = verify_text(&mock, &lines[..index].join("\n"), &[]).unwrap_err();
+        assert!(error.contains("truncated"), "{error}");
+        if line.starts_with("{\"entries\"") {
+            verify_text(&mock, &text.replace(line, ""), &[]).unwrap_err();
+        }
+    }
+    for altered in [
+        text.replace("\"500\"", "\"501\""),
+        text.replace("\"member\":1", "\"member\":0"),
+        text.repeat(2),
+    ] {
+        verify_text(&mock, &altered, &[]).unwrap_err();
+    }
+}
+
+#[tokio::test]
+async fn a_row_is_proved_unpaid_only_if_the_statement_covers_its_validity() {
+    let (mock, network, slots) = start_chain().await;
+    let expires_at_ms = get_time(&mock, slots[2]).await.0;
+    let text = format!("{HEADER}A,0,1,500,EUR,\nX,0,1,1,EUR,\nY,0,2,1,EUR,\nZ,0,1,1,EUR,");
+    let mut rows = parse_text(&mock.keys.genesis, &text).rows;
+    for row in &mut rows[..3] {
+        let mut body = row.unsigned.as_ref().to_body();
+        body.expires_at_ms = expires_at_ms;
+        row.unsigned = body.with_signature(Signature([0; 64])).unwrap();
+    }
+    for (range, expected) in [
+        (Range::default(), NotPaid),
+        (
+            Range {
+                to_time: Some(TimeMs(expires_at_ms + 1)),
+                ..Range::default()
+            },
+            NotPaid,
+        ),
+        (
+            Range {
+                from_slot: Some(Slot(2)),
+                ..Range::default()
+            },
+            NotCovered,
+        ),
+        (
+            Range {
+                to_slot: Some(slots[0]),
+                ..Range::default()
+            },
+            NotCovered,
+        ),
+    ] {
+        let text = export_text(&network, range, ExportFormat::JsonLines).await;
+        let statuses = Vec::from_iter(
+            verify_text(&mock, &text, &rows)
+                .unwrap()
+                .rows
+                .iter()
+                .map(|row| row.1),
+        );
+        assert_eq!(
+            statuses,
+            [Paid, expected, NotCovered, NotCovered],
+            "{range:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_member_reconciles_a_time_range_and_its_csv_statement_without_blocks() {
+    let (mock, network, slots) = start_chain().await;
+    let range = Range {
+        from_time: Some(get_time(&mock, slots[0]).await),
+        to_time: Some(get_time(&mock, slots[2]).await),
+        ..Range::default()
+    };
+    let csv = export_text(&network, range, ExportFormat::Csv).await;
+    assert!(
+        csv.contains(",'=SUM(A1),1\n") && csv.ends_with(",,,2\n"),
+        "{csv}"
+    );
+    let options = InputOptions {
+        is_lookup: true,
+        ..get_default_options()
+    };
+    let file = TransferFile::parse(csv.as_bytes(), &mock.keys.genesis, &options).unwrap();
+    for (range, extra, expected) in [
+        (range, 0, "1,EUR,1,30,1,500,470,4.70\n"),
+        (Range::default(), 1, "1,EUR,1,30,2,504,474,4.74\n"),
+    ] {
+        let (mut differences, mut positions) = (Vec::new(), Vec::new());
+        let comparison = Comparison::new(&file, MemberId(1), true, &mut differences).unwrap();
+        let result = reconcile_member(&network, MemberId(1), range, Some(comparison))
+            .await
+            .unwrap();
+        assert_eq!(
+            result.comparison,
+            Some(ComparisonCounts {
+                matched: 2,
+                extra,
+                ..Default::default()
+            })
+        );
+        result
+            .positions
+            .write_csv(Some(MemberId(1)), &mut positions)
+            .unwrap();
+        assert!(positions.ends_with(expected.as_bytes()));
+    }
+}

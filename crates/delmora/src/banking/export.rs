@@ -1,0 +1,98 @@
+//! What `delmora blocks` and `delmora statement` share.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Write, stdout};
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, ValueEnum};
+use delmora_banking::export::{Coverage, ExportFormat};
+use delmora_banking::output::{OutputFile, OutputKind};
+use delmora_banking::range::Range;
+
+use super::{RangeArguments, run_until_interrupt};
+
+#[derive(Args)]
+pub struct ExportArguments {
+    /// Waits for new blocks until SIGINT. Without --from, it starts at the next block.
+    #[arg(long)]
+    follow: bool,
+    /// The output format [default: csv if --output ends in .csv, otherwise jsonl].
+    #[arg(long)]
+    format: Option<Format>,
+    /// Writes to this file instead of standard output. It appears when it is complete, or grows with --follow.
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    range: RangeArguments,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Format {
+    /// With proofs, for `delmora verify`.
+    Jsonl,
+    /// The transfers that take effect, for spreadsheets.
+    Csv,
+}
+
+/// Completes on the signal that ends a followed `range`.
+pub async fn wait_for_stop(range: Range) -> io::Result<()> {
+    match range.follow {
+        true => tokio::signal::ctrl_c().await,
+        false => std::future::pending().await,
+    }
+}
+
+impl ExportArguments {
+    /// Runs `export` on the chosen output. A JSON Lines file has `json_kind`.
+    pub fn run_export(
+        self,
+        json_kind: OutputKind,
+        export: impl AsyncFnOnce(Range, ExportFormat, &mut dyn Write) -> Result<Coverage>,
+    ) -> Result<()> {
+        let range = self.range.into_range(self.follow);
+        let has_csv_extension = (self.output.as_ref().and_then(|path| path.extension()))
+            .is_some_and(|extension| extension.eq_ignore_ascii_case("csv"));
+        let (format, kind) = match (self.format, has_csv_extension) {
+            (Some(Format::Csv), _) | (None, true) => {
+                (ExportFormat::Csv, ExportFormat::Csv.get_output_kind())
+            }
+            _ => (ExportFormat::JsonLines, json_kind),
+        };
+        let write_output =
+            |writer: &mut dyn Write, interrupt_message: &'static str| match range.follow {
+                true => tokio::runtime::Runtime::new()?.block_on(export(range, format, writer)),
+                false => run_until_interrupt(export(range, format, writer), interrupt_message),
+            };
+        let result = match self.output {
+            Some(path) if range.follow => {
+                // The earlier file is kept, because the new one replaces it before it has content.
+                OutputFile::create(
+                    &path,
+                    OutputKind {
+                        is_evidence: true,
+                        ..kind
+                    },
+                )?
+                .commit()?;
+                let mut file = File::options().append(true).open(path)?;
+                let coverage = write_output(&mut file, "interrupted")?;
+                file.sync_all()?;
+                Ok(coverage)
+            }
+            Some(path) => {
+                let mut file = OutputFile::create(&path, kind)?;
+                let coverage = write_output(&mut file, "interrupted; no file was written")?;
+                file.commit().map(|()| coverage)
+            }
+            None => write_output(&mut stdout(), "interrupted"),
+        };
+        match result {
+            // The reader, such as `head`, has all that it needs.
+            Err(error)
+                if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::BrokenPipe) => {}
+            result => eprintln!("verified {}", result?),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,42 @@
+//! `delmora statement`.
+
+use anyhow::{Context, Result};
+use clap::Args;
+use delmora_banking::statement::{STATEMENT_OUTPUT, export_statement};
+use delmora_types::MemberId;
+
+use super::NetworkArguments;
+use super::export::{ExportArguments, wait_for_stop};
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The member [default: the configured key's member, or a devnet's first].
+    #[arg(long, value_name = "ID")]
+    member: Option<u32>,
+    #[command(flatten)]
+    export: ExportArguments,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<()> {
+    let network = arguments.network.load_network()?;
+    let member = (arguments
+        .member
+        .map(MemberId)
+        .or(network.get_default_member()))
+    .context("pass --member, because the config file has no key_file")?;
+    arguments
+        .export
+        .run_export(STATEMENT_OUTPUT, async |range, format, writer| {
+            export_statement(
+                &network,
+                member,
+                range,
+                format,
+                writer,
+                wait_for_stop(range),
+            )
+            .await
+        })
+}
