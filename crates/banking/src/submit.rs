@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, bail};
-use delmora_client::{Client, ClientConfig, Error, Finality, LookupKey, Resolution, sign_transfer};
+use delmora_client::{
+    Client, ClientConfig, Error, Finality, LookupKey, Resolution, sign_transfers,
+};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{MemberId, Parameters, Receipt, SecretKey, Slot, Transfer};
 use futures_util::{StreamExt, stream};
@@ -219,17 +221,11 @@ async fn submit_chunk(
 ) -> Result<Vec<RowResult>> {
     let (configuration, keys) = (client.get_configuration(), keys.clone());
     let unsigned: Vec<_> = rows.iter().map(|row| row.unsigned.clone()).collect();
-    let sign_row = move |unsigned: Transfer| {
-        let unsigned = unsigned.as_ref();
-        sign_transfer(
-            unsigned.to_body(),
-            &configuration,
-            &keys[&unsigned.get_debtor_member()],
-        )
+    let sign_rows = move || {
+        let bodies = unsigned.iter().map(|transfer| transfer.as_ref().to_body());
+        sign_transfers(bodies, &configuration, |debtor| &keys[&debtor])
     };
-    let transfers =
-        tokio::task::spawn_blocking(|| unsigned.into_iter().map(sign_row).collect::<Vec<_>>())
-            .await?;
+    let transfers = tokio::task::spawn_blocking(sign_rows).await?;
     let start_submission =
         |transfer: Transfer| (client.submit_transfer(transfer.clone()), transfer);
     let submissions: Vec<_> = transfers

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use delmora_types::api::{MAX_KEYS_PER_LOOKUP, StatementRange, Status};
 use delmora_types::{
-    CertifiedBlock, Configuration, Genesis, Header, MemberId, Slot, Transfer, ValidatorIndex,
+    CertifiedBlock, Configuration, Genesis, Header, MemberId, SecretKey, Slot, Transfer,
+    TransferBody, ValidatorIndex,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
@@ -12,8 +13,8 @@ use tokio::time::Instant;
 use crate::connection::apply_timeout;
 use crate::failover::timing::{REQUEST_TIMEOUT, get_retry_delay};
 use crate::pool::Pool;
-use crate::signing::check_transfer;
-use crate::submitter::{Entry, SharedState, Submitter};
+use crate::signing::{check_transfer, encode_unsigned};
+use crate::submitter::{Callback, Entry, SharedState, Submitter};
 use crate::{
     BlockFollower, ClientConfig, Error, Finality, Lookup, LookupKey, ProofVerifier, Resolution,
     StatementFollower, bulk_lookup, slots,
@@ -117,10 +118,47 @@ impl Client {
         transfer: Transfer,
         callback: impl FnOnce(Result<Resolution, Error>) + Send + 'static,
     ) {
+        self.queue_transfer(transfer, None, Box::new(callback));
+    }
+
+    /// Like [`Self::submit_transfer`], but signs `body` when it is first sent, in one bundle with the
+    /// debtor's other bodies in that request. It must have an expiry or a UUIDv7 id, so that
+    /// submitting the same body again never pays twice.
+    pub fn submit_body(
+        &self,
+        body: &TransferBody,
+        secret_key: &SecretKey,
+    ) -> impl Future<Output = Result<Resolution, Error>> + Send + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit_body_with_callback(body, secret_key, move |result| drop(sender.send(result)));
+        async move { receiver.await.unwrap_or(Err(Error::Closed)) }
+    }
+
+    /// Like [`Self::submit_body`], with the callback of [`Self::submit_with_callback`].
+    pub fn submit_body_with_callback(
+        &self,
+        body: &TransferBody,
+        secret_key: &SecretKey,
+        callback: impl FnOnce(Result<Resolution, Error>) + Send + 'static,
+    ) {
+        match encode_unsigned(body) {
+            Ok(unsigned) => {
+                self.queue_transfer(unsigned, Some(secret_key.clone()), Box::new(callback))
+            }
+            Err(error) => callback(Err(error)),
+        }
+    }
+
+    fn queue_transfer(
+        &self,
+        transfer: Transfer,
+        secret_key: Option<SecretKey>,
+        callback: Callback,
+    ) {
         if let Err(error) = check_transfer(&transfer, &self.get_configuration()) {
             return callback(Err(error));
         }
-        let byte_size = transfer.as_bytes().len();
+        let byte_size = transfer.as_ref().get_charged_size();
         let Ok(permit) = self
             .pending_bytes
             .clone()
@@ -132,7 +170,8 @@ impl Client {
         };
         let entry = Entry {
             transfer,
-            callback: Box::new(callback),
+            secret_key,
+            callback,
             submitted_at: Instant::now(),
             permit,
         };

@@ -6,7 +6,7 @@
 //! ```no_run
 //! use std::sync::Arc;
 //!
-//! use delmora_client::{Client, ClientConfig, Devnet, ProofVerifier, Resolution, generate_transfer_id, sign_transfer};
+//! use delmora_client::{Client, ClientConfig, Devnet, ProofVerifier, Resolution, generate_transfer_id};
 //! use delmora_types::TransferBody;
 //!
 //! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
@@ -19,9 +19,8 @@
 //!     currency: "EUR".into(),
 //!     ..TransferBody::default()
 //! };
-//! let transfer = sign_transfer(body, &devnet.genesis, &devnet.members[0].secret_key)?;
 //! let client = Client::new(ClientConfig::new(devnet.endpoints), Arc::new(ProofVerifier::new(devnet.genesis)))?;
-//! if let Resolution::Finalized(finality) = client.submit_transfer(transfer).await? {
+//! if let Resolution::Finalized(finality) = client.submit_body(&body, &devnet.members[0].secret_key).await? {
 //!     println!("finalized in slot {}", finality.slot);
 //! }
 //! # Ok(())
@@ -64,7 +63,7 @@ pub use governance::Activation;
 pub use lookup::{Lookup, LookupKey};
 pub use proof_verifier::ProofVerifier;
 pub use resolution::{Finality, Resolution};
-pub use signing::{get_default_validity_ms, sign_transfer};
+pub use signing::{get_default_validity_ms, sign_transfer, sign_transfers};
 pub use statement::StatementFollower;
 
 /// Returns a new UUIDv7. Store it before submitting: a retry under a new id pays twice.

@@ -1,7 +1,7 @@
 //! Verified reads: transfers by key, single blocks and the finalized slot.
 
 use delmora_types::api::{EvidenceVerifier, LookupRequest, TransferResult, TransferStatus};
-use delmora_types::{AbsenceClaim, Transfer, TransferKey};
+use delmora_types::{AbsenceClaim, Transfer, TransferBody, TransferKey};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
@@ -10,10 +10,11 @@ use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::failover::timing::get_lookup_timeout;
 use crate::pool::Pool;
+use crate::signing::get_key;
 use crate::submit_request::decode_results;
 use crate::{Error, Finality};
 
-/// What to look up. It converts from a [`TransferKey`] or a [`&Transfer`](Transfer).
+/// What to look up. It converts from a [`TransferKey`], a [`&TransferBody`](TransferBody) or a [`&Transfer`](Transfer).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LookupKey {
     /// The debtor and the id.
@@ -37,6 +38,15 @@ impl From<&Transfer> for LookupKey {
         Self {
             key: transfer.as_ref().get_key(),
             expires_at_ms: Some(transfer.as_ref().get_expires_at_ms()),
+        }
+    }
+}
+
+impl From<&TransferBody> for LookupKey {
+    fn from(body: &TransferBody) -> Self {
+        Self {
+            key: get_key(body),
+            expires_at_ms: Some(body.expires_at_ms),
         }
     }
 }

@@ -1,8 +1,10 @@
-//! Default deadlines, and the checks that precede signing and sending.
+//! Bundling, default deadlines, and the checks that precede signing and sending.
 
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::currency::check_currency_code;
-use delmora_types::{Configuration, SecretKey, Transfer, TransferBody, TransferKey};
+use delmora_types::{
+    Configuration, MemberId, SecretKey, Signature, Transfer, TransferBody, TransferKey,
+};
 
 use crate::Error;
 
@@ -21,21 +23,77 @@ pub fn get_default_validity_ms(configuration: &Configuration) -> u64 {
 /// [`Error::InvalidTransfer`] for a malformed field, a currency outside ISO 4217, or a deadline
 /// more than one deduplication window ahead.
 pub fn sign_transfer(
-    mut body: TransferBody,
+    body: TransferBody,
     configuration: &Configuration,
     secret_key: &SecretKey,
 ) -> Result<Transfer, Error> {
-    let key = TransferKey {
+    sign_transfers([body], configuration, |_| secret_key).remove(0)
+}
+
+/// Like [`sign_transfer`] for each of `bodies`, with one signature for up to 128 transfers of a debtor.
+pub fn sign_transfers<'a>(
+    bodies: impl IntoIterator<Item = TransferBody>,
+    configuration: &Configuration,
+    get_secret_key: impl Fn(MemberId) -> &'a SecretKey,
+) -> Vec<Result<Transfer, Error>> {
+    let prepare_body = |mut body: TransferBody| {
+        if !has_deadline(&body) {
+            body.expires_at_ms = get_unix_time_ms() + get_default_validity_ms(configuration);
+        }
+        check_currency_code(&body.currency).map_err(build_error)?;
+        check_deadline(get_key(&body), body.expires_at_ms, configuration)?;
+        encode_unsigned(&body)
+    };
+    let mut results: Vec<_> = bodies.into_iter().map(prepare_body).collect();
+    let unsigned = results.iter_mut().flatten().map(|transfer| {
+        (
+            get_secret_key(transfer.as_ref().get_debtor_member()),
+            transfer,
+        )
+    });
+    sign_in_place(unsigned.collect(), configuration);
+    results
+}
+
+pub(crate) fn get_key(body: &TransferBody) -> TransferKey {
+    TransferKey {
         debtor_member: body.debtor_member,
         id: body.id,
-    };
-    if body.expires_at_ms == 0 && key.get_time_ms().is_none() {
-        body.expires_at_ms = get_unix_time_ms() + get_default_validity_ms(configuration);
     }
-    check_currency_code(&body.currency).map_err(build_error)?;
-    check_deadline(key, body.expires_at_ms, configuration)?;
-    body.sign(&configuration.get_network_id(), secret_key)
-        .map_err(build_error)
+}
+
+fn has_deadline(body: &TransferBody) -> bool {
+    body.expires_at_ms != 0 || get_key(body).get_time_ms().is_some()
+}
+
+/// Validates `body` and attaches a signature of zeros, which [`sign_in_place`] replaces.
+pub(crate) fn encode_unsigned(body: &TransferBody) -> Result<Transfer, Error> {
+    if !has_deadline(body) {
+        return Err(build_error(
+            "the body has no deadline; set expires_at_ms or use a UUIDv7 id",
+        ));
+    }
+    body.with_signature(Signature([0; 64])).map_err(build_error)
+}
+
+/// Signs each transfer with its key, in bundles unless the protocol version is 1.
+pub(crate) fn sign_in_place(
+    mut items: Vec<(&SecretKey, &mut Transfer)>,
+    configuration: &Configuration,
+) {
+    let get_debtor = |item: &(&SecretKey, &mut Transfer)| item.1.as_ref().get_debtor_member();
+    items.sort_by_key(get_debtor);
+    let has_bundles = configuration.get_protocol_version() > 1;
+    for group in
+        items.chunk_by_mut(|a, b| has_bundles && get_debtor(a) == get_debtor(b) && a.0 == b.0)
+    {
+        let bodies = Vec::from_iter(group.iter().map(|item| item.1.as_ref().to_body()));
+        let signed = TransferBody::sign_all(&bodies, &configuration.get_network_id(), group[0].0)
+            .expect("the bodies are well formed and have one debtor");
+        for (item, transfer) in group.iter_mut().zip(signed) {
+            *item.1 = transfer;
+        }
+    }
 }
 
 /// Fails for a signed transfer that must not reach any validator.

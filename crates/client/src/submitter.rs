@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use delmora_types::Transfer;
+use delmora_types::{SecretKey, Transfer};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
@@ -18,6 +18,7 @@ use crate::failover::{
     Response, TransferId,
 };
 use crate::pool::Pool;
+use crate::signing::sign_in_place;
 use crate::slots::request_proof;
 use crate::submit_request::{VerifiedResult, send_transfers};
 use crate::{ClientConfig, Error, Resolution};
@@ -27,6 +28,8 @@ pub(crate) type Callback = Box<dyn FnOnce(Result<Resolution, Error>) + Send>;
 /// One unresolved transfer.
 pub(crate) struct Entry {
     pub transfer: Transfer,
+    /// Present until `transfer` is signed.
+    pub secret_key: Option<SecretKey>,
     pub callback: Callback,
     pub submitted_at: Instant,
     /// The transfer's share of `max_pending_bytes`.
@@ -200,14 +203,30 @@ impl Submitter {
         }
     }
 
+    /// Returns the transfers of a request, after signing those that are sent for the first time.
+    fn collect_transfers(&mut self, ids: &[TransferId]) -> Vec<Transfer> {
+        let take_unsigned = |id| {
+            let entry = self.entries.get_mut(id)?;
+            Some((id, entry.secret_key.take()?, entry.transfer.clone()))
+        };
+        let mut unsigned: Vec<_> = ids.iter().filter_map(take_unsigned).collect();
+        let items = (unsigned.iter_mut()).map(|(_, secret_key, transfer)| (&*secret_key, transfer));
+        sign_in_place(items.collect(), &self.pool.verifier.get_configuration());
+        for (id, _, transfer) in unsigned {
+            self.entries
+                .entry(*id)
+                .and_modify(|entry| entry.transfer = transfer);
+        }
+        ids.iter()
+            .map(|id| self.entries[id].transfer.clone())
+            .collect()
+    }
+
     fn send_request(&mut self, id: RequestId, endpoint: EndpointIndex, request: Request) {
         let pool = self.pool.clone();
         let task = match request {
             Request::Submit(ref ids) => {
-                let transfers = ids
-                    .iter()
-                    .map(|id| self.entries[id].transfer.clone())
-                    .collect();
+                let transfers = self.collect_transfers(ids);
                 self.tasks
                     .spawn(async move { (id, send_transfers(&pool, endpoint, transfers).await) })
             }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use clap::Args;
 use delmora_testbed::deployment::merge_tables;
 use delmora_testbed::scenario::Scenario;
-use delmora_testbed::workload::{IdFormat, TransferSizes};
+use delmora_testbed::workload::{IdFormat, Signing, TransferSizes};
 
 /// Overrides of a scenario's times.
 #[derive(Args)]
@@ -46,6 +46,9 @@ pub struct LoadOverrides {
     /// Use random transfer ids, even if the scenario asks for UUIDv7.
     #[arg(long)]
     random_ids: bool,
+    /// Sign each transfer, or each request's transfers together.
+    #[arg(long, value_parser = ["single", "bundle"])]
+    signing: Option<String>,
     /// Make this validator every bank's first choice.
     #[arg(long, value_name = "INDEX")]
     home_validator: Option<usize>,
@@ -64,6 +67,11 @@ impl LoadOverrides {
             .transfer_bytes
             .map_or(load.transfer_bytes, TransferSizes::from_constant);
         load.home_validator = self.home_validator.or(load.home_validator);
+        load.signing = match self.signing.as_deref() {
+            Some("single") => Signing::Single,
+            Some(_) => Signing::Bundle,
+            None => load.signing,
+        };
         if self.random_ids {
             load.id_format = IdFormat::Random;
         }

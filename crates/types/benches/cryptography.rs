@@ -87,6 +87,37 @@ fn measure_transfers(criterion: &mut Criterion) {
     }
 }
 
+/// Decoding and verification of one slot of the reference load. A size of 1 means single signatures.
+fn measure_bundles(criterion: &mut Criterion) {
+    let network = deal_reference_network();
+    let (verifier, network_id) = (
+        GenesisVerifier::new(&network.genesis),
+        network.genesis.get_network_id(),
+    );
+    let transfers = sign_transfers(&network, 3750, 1);
+    let mut group = criterion.benchmark_group("bundles");
+    group.throughput(Throughput::Elements(transfers.len() as u64));
+    for size in [1, 4, 16, 64, 128] {
+        let bundles = transfers
+            .chunks(size)
+            .zip(network.member_keys.iter().cycle());
+        let bundled = bundles.flat_map(|(transfers, member)| {
+            let bodies = Vec::from_iter(transfers.iter().map(|transfer| TransferBody {
+                debtor_member: member.id,
+                ..transfer.as_ref().to_body()
+            }));
+            TransferBody::sign_all(&bodies, &network_id, &member.secret_key).unwrap()
+        });
+        let batch = Batch::from_transfers(&bundled.collect::<Vec<_>>()).unwrap();
+        group.bench_function(BenchmarkId::new("decode", size), |bencher| {
+            bencher.iter(|| Batch::decode(batch.as_bytes().clone()).unwrap())
+        });
+        group.bench_function(BenchmarkId::new("verify", size), |bencher| {
+            bencher.iter(|| assert!(verifier.verify_batch(&[], &Vec::from_iter(batch.iter()))))
+        });
+    }
+}
+
 fn measure_certificates(criterion: &mut Criterion) {
     let network = deal_reference_network();
     let (genesis, keys) = (&network.genesis, &network.validator_keys);
@@ -165,6 +196,6 @@ criterion_group! {
         .measurement_time(Duration::from_millis(500))
         .sample_size(20)
         .nresamples(2000);
-    targets = measure_backends, measure_transfers, measure_certificates
+    targets = measure_backends, measure_transfers, measure_bundles, measure_certificates
 }
 criterion_main!(benches);

@@ -1,5 +1,6 @@
 //! The client against mock validators that are honest, silent or lying.
 
+mod bundles;
 mod failover;
 mod reads;
 mod statements;

@@ -9,7 +9,7 @@ use std::ops::Range;
 use delmora_types::{Genesis, Hash};
 use serde::{Deserialize, Serialize};
 
-use crate::workload::{IdFormat, LoadPlan, TransferSizes, Workload};
+use crate::workload::{IdFormat, LoadPlan, Signing, TransferSizes, Workload};
 
 /// The first 8 bytes of a SHA-256 hash: enough to detect a difference that nobody searched for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -199,6 +199,7 @@ impl From<LoadPlanV2> for LoadPlan {
                 transfer_bytes: plan.transfer_bytes,
                 bulk_rate: plan.bulk_rate,
                 id_format: plan.id_format,
+                signing: Signing::Single,
                 home_validator: plan.home_validator,
                 ..Workload::default()
             },

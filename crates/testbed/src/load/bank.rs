@@ -86,10 +86,7 @@ impl Bank {
                 first_verdict: OnceLock::new(),
                 queue: queue.clone(),
             });
-            let recipient = sent.clone();
-            client.submit_with_callback(sent.transfer.clone(), move |result| {
-                recipient.push_result(result)
-            });
+            sent.submit_body(client, SentTransfer::push_result);
             sent
         };
         let sent = submit_body(&self.client, generated.transfer, false);
@@ -148,7 +145,7 @@ impl Bank {
                     }
                     self.resent_count.fetch_add(1, Relaxed);
                     resent.push(sent.clone());
-                    client.submit_with_callback(sent.transfer.clone(), move |result| {
+                    sent.submit_body(client, |sent, result| {
                         // The first client is still retrying, so a failure of this one ends nothing.
                         if result.is_ok() {
                             sent.push_result(result);
@@ -179,7 +176,7 @@ impl Bank {
             self.polled_count.fetch_add(oldest.len() as u64, Relaxed);
             let keys: Vec<_> = oldest
                 .iter()
-                .map(|sent| LookupKey::from(&sent.transfer))
+                .map(|sent| LookupKey::from(&sent.transfer.to_body()))
                 .collect();
             // A failed lookup is repeated at the next interval.
             let lookups = self
@@ -189,7 +186,9 @@ impl Bank {
                 .unwrap_or_default();
             for (sent, lookup) in oldest.iter().zip(lookups) {
                 match lookup {
-                    Lookup::Finalized { transfer, finality } if transfer == sent.transfer => {
+                    Lookup::Finalized { transfer, finality }
+                        if transfer.as_ref().to_body() == sent.transfer.to_body() =>
+                    {
                         sent.push_result(Ok(Resolution::Finalized(*finality)))
                     }
                     Lookup::Expired => sent.push_result(Ok(Resolution::Expired)),

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use delmora_client::{Error, Resolution};
+use delmora_client::{Client, Error, Resolution};
 use delmora_types::api::StatementPart;
-use delmora_types::{EncodedBody, MemberId, Transfer};
+use delmora_types::{EncodedBody, MemberId};
 use parking_lot::Mutex;
 
 use crate::history::{Completion, HashPrefix, Record, Recorder, Verdict};
-use crate::workload::{Arrival, CONFLICTING_RUN_BIT, TransferTag};
+use crate::workload::{Arrival, CONFLICTING_RUN_BIT, Submission, TransferTag};
 
 #[derive(Default)]
 struct Unrecorded {
@@ -46,13 +46,29 @@ impl Progress {
 /// One body, to which several clients and lookups may deliver a result.
 pub(super) struct SentTransfer {
     pub arrival: Arrival,
-    pub transfer: Transfer,
+    pub transfer: Submission,
     pub is_conflicting: bool,
     pub first_verdict: OnceLock<Verdict>,
     pub queue: Arc<CompletionQueue>,
 }
 
 impl SentTransfer {
+    /// Submits the body through `client`, which passes its result to `handle_result`.
+    pub fn submit_body(
+        self: &Arc<Self>,
+        client: &Client,
+        handle_result: fn(&Self, Result<Resolution, Error>),
+    ) {
+        let recipient = self.clone();
+        let callback = move |result| handle_result(&recipient, result);
+        match &self.transfer {
+            Submission::Signed(transfer) => client.submit_with_callback(transfer.clone(), callback),
+            Submission::Unsigned(body, key) => {
+                client.submit_body_with_callback(body, key, callback)
+            }
+        }
+    }
+
     pub fn is_completed(&self) -> bool {
         self.first_verdict.get().is_some()
     }

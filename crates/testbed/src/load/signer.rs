@@ -8,13 +8,14 @@ use anyhow::Result;
 use delmora_types::{Hash, SecretKey};
 use rayon::prelude::*;
 
-use crate::workload::{Arrival, GeneratedTransfer, LoadPlan, build_transfer};
+use crate::workload::{Arrival, GeneratedTransfer, LoadPlan, Signing, build_transfer};
 
 const CHUNK_US: u64 = 100_000;
 /// Two seconds of transfers are signed ahead: 32 MB at 80,000 a second.
 const LOOKAHEAD_CHUNK_COUNT: usize = 20;
 /// An eighth of what one core signs, because on a saturated machine a thread gets a fraction of a core.
 const SIGNATURES_PER_THREAD_SECOND: f64 = 5_000.0;
+const BODIES_PER_THREAD_SECOND: f64 = 100_000.0;
 
 /// The signed transfers of one interval, in order of arrival.
 pub(super) struct SignedChunk {
@@ -30,7 +31,11 @@ pub(super) fn start_signer(
 ) -> Result<Receiver<Result<SignedChunk>>> {
     let rates = plan.workload.list_bank_rates();
     let rate: f64 = plan.banks.iter().map(|&bank| rates[bank as usize]).sum();
-    let thread_count = 1 + (rate / SIGNATURES_PER_THREAD_SECOND) as usize;
+    let thread_rate = match plan.workload.signing {
+        Signing::Single => SIGNATURES_PER_THREAD_SECOND,
+        Signing::Bundle => BODIES_PER_THREAD_SECOND,
+    };
+    let thread_count = 1 + (rate / thread_rate) as usize;
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(thread_count.min(std::thread::available_parallelism()?.get()))
         .thread_name(|_| "load-signer".into())

@@ -26,6 +26,7 @@ const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "large-transfers",
     "full-blocks",
     "many-banks",
+    "capacity",
     "region-outage",
     "max-faults",
     "gray-failure",
@@ -223,6 +224,7 @@ impl Scenario {
 mod tests {
     use super::super::fault::Effect;
     use super::*;
+    use crate::workload::Signing;
 
     #[test]
     fn built_in_scenarios_keep_a_quorum_at_every_size_except_during_the_storms() {
@@ -255,6 +257,14 @@ mod tests {
                     "{name} at {validator_count}"
                 );
             }
+        }
+    }
+
+    #[test]
+    fn capacity_is_the_only_built_in_scenario_with_bundles() {
+        for (name, _) in BUILT_IN_SCENARIOS {
+            let signing = Scenario::load_by_name(name).unwrap().load.signing;
+            assert_eq!(signing == Signing::Bundle, *name == "capacity", "{name}");
         }
     }
 

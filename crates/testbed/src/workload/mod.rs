@@ -6,8 +6,9 @@ mod transfers;
 
 pub(crate) use placement::BankPlacement;
 pub use plan::{
-    IdFormat, LoadPlan, MAX_TRANSFER_BYTES, MIN_TRANSFER_BYTES, SharedHome, TransferSizes, Workload,
+    IdFormat, LoadPlan, MAX_TRANSFER_BYTES, MIN_TRANSFER_BYTES, SharedHome, Signing, TransferSizes,
+    Workload,
 };
 pub(crate) use transfers::{
-    Arrival, CONFLICTING_RUN_BIT, GeneratedTransfer, TransferTag, build_transfer,
+    Arrival, CONFLICTING_RUN_BIT, GeneratedTransfer, Submission, TransferTag, build_transfer,
 };

@@ -28,7 +28,18 @@ pub enum IdFormat {
     Random,
 }
 
-/// The `[load]` table of a scenario. The default is the reference load.
+/// How banks sign their transfers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Signing {
+    /// One signature for each transfer, computed ahead of its arrival.
+    Single,
+    /// One signature for the transfers of a request, computed by the client when it sends them.
+    #[default]
+    Bundle,
+}
+
+/// The `[load]` table of a scenario. The default is the reference load, with bundles.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Workload {
@@ -38,12 +49,14 @@ pub struct Workload {
     pub banks: u32,
     /// Bank `i` has a share proportional to `(i + 1) ^ -zipf_exponent`.
     pub zipf_exponent: f64,
-    /// Wire sizes, signature included.
+    /// Wire sizes with a single signature.
     pub transfer_bytes: TransferSizes,
     /// Transfers per second from one additional bank, member `banks`. Zero disables it.
     pub bulk_rate: f64,
     /// How transfer ids are generated.
     pub id_format: IdFormat,
+    /// How banks sign their transfers.
+    pub signing: Signing,
     /// Makes this validator every bank's first choice. By default banks are spread over all.
     pub home_validator: Option<usize>,
     /// Moves some banks to one validator and its region.
@@ -81,6 +94,7 @@ impl Default for Workload {
             transfer_bytes: TransferSizes::from_constant(200),
             bulk_rate: 0.0,
             id_format: IdFormat::default(),
+            signing: Signing::default(),
             home_validator: None,
             shared_home: None,
             follow_statements: false,

@@ -5,7 +5,7 @@ use delmora_types::{Hash, MemberId, SecretKey, Transfer, TransferBody, TransferR
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::plan::{IdFormat, LoadPlan, MIN_TRANSFER_BYTES};
+use super::plan::{IdFormat, LoadPlan, MIN_TRANSFER_BYTES, Signing};
 
 const TAG_PREFIX: &str = "LG";
 const TAG_FIELD_DIGITS: usize = 13;
@@ -59,15 +59,31 @@ pub(crate) struct Arrival {
     pub offset_us: u64,
 }
 
-/// The signed bodies of one arrival.
-pub(crate) struct GeneratedTransfer {
-    pub arrival: Arrival,
-    pub transfer: Transfer,
-    /// Another body with the same id.
-    pub conflicting: Option<Transfer>,
+/// What a bank passes to its client.
+pub(crate) enum Submission {
+    Signed(Transfer),
+    /// The client signs it, in a bundle.
+    Unsigned(TransferBody, SecretKey),
 }
 
-/// Builds and signs the transfer of `arrival`. It depends only on its arguments.
+impl Submission {
+    pub fn to_body(&self) -> TransferBody {
+        match self {
+            Self::Signed(transfer) => transfer.as_ref().to_body(),
+            Self::Unsigned(body, _) => body.clone(),
+        }
+    }
+}
+
+/// The bodies of one arrival.
+pub(crate) struct GeneratedTransfer {
+    pub arrival: Arrival,
+    pub transfer: Submission,
+    /// Another body with the same id.
+    pub conflicting: Option<Submission>,
+}
+
+/// Builds the transfer of `arrival`. It depends only on its arguments.
 pub(crate) fn build_transfer(
     plan: &LoadPlan,
     network_id: &Hash,
@@ -109,7 +125,6 @@ pub(crate) fn build_transfer(
             .map(char::from)
             .collect(),
     };
-    let transfer = body.sign(network_id, secret_key)?;
     let conflicting = rng
         .random_bool(plan.workload.conflict_percent / 100.0)
         .then(|| TransferBody {
@@ -119,15 +134,16 @@ pub(crate) fn build_transfer(
                 sequence,
             }
             .format_account(),
-            ..body
+            ..body.clone()
         });
-    let conflicting = conflicting
-        .map(|body| body.sign(network_id, secret_key))
-        .transpose()?;
+    let build_submission = |body: TransferBody| match plan.workload.signing {
+        Signing::Single => body.sign(network_id, secret_key).map(Submission::Signed),
+        Signing::Bundle => Ok(Submission::Unsigned(body, secret_key.clone())),
+    };
     Ok(GeneratedTransfer {
         arrival,
-        transfer,
-        conflicting,
+        transfer: build_submission(body)?,
+        conflicting: conflicting.map(build_submission).transpose()?,
     })
 }
 
@@ -161,6 +177,9 @@ mod tests {
         )
         .unwrap()
         .transfer
+        .to_body()
+        .with_signature(delmora_types::Signature([0; 64]))
+        .unwrap()
     }
 
     #[test]
