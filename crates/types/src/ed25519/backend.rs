@@ -3,6 +3,8 @@
 //! They accept exactly the same signatures (`tests/zip215.rs`), alone and in batches. See
 //! `journal/signature-verification.md` for the measurements behind the selection.
 
+use std::sync::LazyLock;
+
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as commonware;
@@ -13,6 +15,12 @@ use crate::{PublicKey, Signature};
 /// Below this size, verifying each signature alone is faster than one batch equation.
 const MIN_COMMONWARE_BATCH_SIZE: usize = 6;
 const MIN_ZEBRA_BATCH_SIZE: usize = 2;
+
+/// `DELMORA_DISABLE_IFMA=1` selects the backend of CPUs without AVX-512 IFMA. It is off because that
+/// backend takes four times the CPU; set it to estimate the cost on such a CPU, or to rule out the
+/// faster library. See `journal/bundles.md`.
+static IS_IFMA_DISABLED: LazyLock<bool> =
+    LazyLock::new(|| std::env::var_os("DELMORA_DISABLE_IFMA").is_some_and(|value| value == "1"));
 
 /// One signature with its key and message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +45,9 @@ pub enum Backend {
 impl Backend {
     /// Returns the faster backend for this CPU.
     pub fn detect_fastest() -> Self {
+        if *IS_IFMA_DISABLED {
+            return Self::Zebra;
+        }
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512vl") {
             return Self::Commonware;
