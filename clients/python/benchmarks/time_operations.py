@@ -22,7 +22,7 @@ transfers = [
 ]
 with network.create_client() as client:
     with time_operation("sign and submit"):
-        results = client.submit_transfers(map(network.sign_transfer, transfers))
+        results = client.submit_transfers(network.sign_transfers(transfers))
     slots = {result.get_proof()[1].header.slot for result in results}
     del results
     with time_operation("look up"):

@@ -14,7 +14,7 @@ from .receipt import Receipt
 from .receipt_file import read_receipts, write_receipts
 from .response import Status
 from .statement import StatementPart, StatementSlot
-from .transfer import EncodedBody, SignedTransfer, Transfer, derive_transfer_id, generate_transfer_id
+from .transfer import EncodedBody, SignedTransfer, Transfer, derive_transfer_id, generate_transfer_id, sign_transfers
 from .verdict import Result
 
 __all__ = [
@@ -40,5 +40,6 @@ __all__ = [
     "generate_transfer_id",
     "load_configurations",
     "read_receipts",
+    "sign_transfers",
     "write_receipts",
 ]

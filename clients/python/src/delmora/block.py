@@ -39,9 +39,9 @@ def read_batch(reader: Reader) -> tuple[bytes, list[SignedTransfer]]:
     batch = Reader(reader.read_prefixed())
     if batch.data.startswith(RECORD_PREFIX):
         return compute_hash(RECORD_TAG + batch.data.removeprefix(RECORD_PREFIX)), []
-    transfers = [SignedTransfer.read(batch)]
+    transfers = SignedTransfer.read_item(batch)
     while not batch.is_finished():
-        transfers.append(SignedTransfer.read(batch))
+        transfers += SignedTransfer.read_item(batch)
     return compute_digest(transfers), transfers
 
 

@@ -18,7 +18,7 @@ from .genesis import Genesis
 from .history import store_proofs
 from .pool import Pool, UnavailableError
 from .response import Answer, Status
-from .transfer import SignedTransfer
+from .transfer import SignedTransfer, encode_transfers
 from .verdict import Result, verify_lookup, verify_submission
 
 T = TypeVar("T")
@@ -155,12 +155,12 @@ class Client:
                 return self._tally_claims(claims[item])
             return None
 
-        bodies = [transfer.body + transfer.signature for transfer in transfers]
-        return resolve_items(pool, f"/v1/transfers?timeout_ms={POLL_TIMEOUT_MS}", bodies, judge_answer, MAX_POLL_COUNT)
+        path = f"/v1/transfers?timeout_ms={POLL_TIMEOUT_MS}"
+        return resolve_items(pool, path, transfers, encode_transfers, judge_answer, MAX_POLL_COUNT)
 
     def _fetch_slot_hints(self, path: str, queries: list[bytes]) -> list[int]:
         """Return the slot that one validator states for each query, unverified, or 0."""
-        return resolve_items(self._pool, path, queries, lambda _item, _endpoint, answer: answer.slot)
+        return resolve_items(self._pool, path, queries, b"".join, lambda _item, _endpoint, answer: answer.slot)
 
     def _look_up_chunk(self, path: str, queries: list[bytes]) -> list[Result]:
         claims: defaultdict[int, dict[int, Result]] = defaultdict(dict)
@@ -173,4 +173,4 @@ class Client:
                 claims[item][endpoint] = Result(answer.status, reason=answer.reason)
             return self._tally_claims(claims[item])
 
-        return resolve_items(self._pool, path, queries, judge_answer)
+        return resolve_items(self._pool, path, queries, b"".join, judge_answer)

@@ -7,6 +7,7 @@ from typing import TypeVar
 from .pool import RETRY_DELAY_S, VALIDATOR_ERRORS, FailureLog, Pool
 from .response import Answer, Status, decode_answers
 
+T = TypeVar("T")
 R = TypeVar("R")
 # Given an item's index, the endpoint and its answer, returns the item's result or None to ask again.
 Judge = Callable[[int, int, Answer], R | None]
@@ -18,7 +19,12 @@ MAX_RETRY_DELAY_S = 1.0
 
 
 def resolve_items(
-    pool: Pool, path: str, items: list[bytes], judge_answer: Judge[R], max_poll_count: int = 1
+    pool: Pool,
+    path: str,
+    items: list[T],
+    encode_items: Callable[[list[T]], bytes],
+    judge_answer: Judge[R],
+    max_poll_count: int = 1,
 ) -> list[R]:
     """A validator is polled again only if it finalized transfers of this client during the last poll.
 
@@ -33,7 +39,7 @@ def resolve_items(
         poll_count, previous_slot = poll_count + 1, pool.receipt_slots[endpoint]
         known_number = pool.genesis.configuration.number
         try:
-            body = b"".join(items[item] for item in unresolved)
+            body = encode_items([items[item] for item in unresolved])
             response = pool.fetch_body(endpoint, path, body)
             answers = decode_answers(response, len(unresolved), pool.genesis.configuration_proofs)
             if any(answer.status == Status.REJECTED for answer in answers):

@@ -4,6 +4,7 @@ import json
 import os
 import ssl
 import tomllib
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from os import PathLike
@@ -14,7 +15,7 @@ from .client import Client
 from .genesis import Genesis
 from .history import load_configurations
 from .pool import UnavailableError
-from .transfer import MembershipError, SignedTransfer, Transfer
+from .transfer import MembershipError, SignedTransfer, Transfer, sign_transfers
 
 CONFIGURATION_TIMEOUT_S = 5
 
@@ -66,15 +67,16 @@ class Network:
             raise ValueError(f"{path} or its key_file lacks the field {error}") from error
 
     def sign_transfer(self, transfer: Transfer) -> SignedTransfer:
-        """If the known configuration refuses a member or the key, the validators are asked for a later one."""
-        if transfer.debtor_member not in self.secret_keys:
-            raise ValueError(f"no key for debtor_member {transfer.debtor_member} is configured")
-        secret_key = self.secret_keys[transfer.debtor_member]
+        return self.sign_transfers([transfer])[0]
+
+    def sign_transfers(self, transfers: Iterable[Transfer]) -> list[SignedTransfer]:
+        """Sign in bundles. If the known configuration refuses a member or key, validators are asked for a later one."""
+        transfers = list(transfers)
         with suppress(MembershipError):
-            return transfer.sign(self.genesis, secret_key)
+            return sign_transfers(self.genesis, transfers, self.secret_keys)
         with suppress(UnavailableError), self.create_client(timeout_s=CONFIGURATION_TIMEOUT_S) as client:
             client.fetch_configuration()
-        return transfer.sign(self.genesis, secret_key)
+        return sign_transfers(self.genesis, transfers, self.secret_keys)
 
     def create_client(self, *, timeout_s: float = 60) -> Client:
         return Client(self.genesis, self.urls, tls=self.tls, timeout_s=timeout_s)

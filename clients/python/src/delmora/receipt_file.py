@@ -7,6 +7,7 @@ from os import PathLike
 from typing import TextIO
 from uuid import UUID
 
+from .bundle import Bundle
 from .codec import Reader, VerificationError, decode_hex, require
 from .genesis import Genesis
 from .history import add_proofs
@@ -24,13 +25,27 @@ INCLUSION_ONLY = (
 def format_transfer(transfer: SignedTransfer) -> Json:
     body = transfer.decode_body()
     texts = {"id": str(body.id), "amount_minor": str(body.amount_minor), "signature": transfer.signature.hex()}
-    return asdict(body) | texts
+    document = asdict(body) | texts
+    if bundle := transfer.bundle:
+        document["bundle"] = {
+            "signature": bundle.signature.hex(),
+            "transfer_count": bundle.transfer_count,
+            "index": transfer.bundle_index,
+            "path": [node.hex() for node in bundle.build_proof([transfer.bundle_index])],
+        }
+    return document
 
 
 def parse_transfer(document: Json) -> SignedTransfer:
-    signature = decode_hex(document.pop("signature"), 64)
+    signature, fields = decode_hex(document.pop("signature"), 64), document.pop("bundle", None)
     document |= {"id": UUID(document["id"]), "amount_minor": int(document["amount_minor"], 10)}
-    return SignedTransfer(Transfer(**document).encode(), signature)
+    body = Transfer(**document).encode()
+    if fields is None:
+        return SignedTransfer(body, signature)
+    index, path = fields["index"], [decode_hex(node, 32) for node in fields["path"]]
+    bundle = Bundle.from_proof(fields["transfer_count"], {index: body}, path, decode_hex(fields["signature"], 64))
+    require(signature == bundle.build_tag(index), "signature is not the bundle tag that the fields and bundle yield")
+    return SignedTransfer.from_bundle(bundle, index, body)
 
 
 def write_receipts(file: TextIO, proofs: Iterable[tuple[SignedTransfer, Receipt]]) -> None:

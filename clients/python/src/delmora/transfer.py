@@ -5,7 +5,9 @@ import secrets
 import struct
 import time
 import unicodedata
-from dataclasses import dataclass, field
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field, replace
 from functools import lru_cache
 from typing import Self
 from uuid import UUID
@@ -13,7 +15,8 @@ from uuid import UUID
 from iso4217 import Currency
 from nacl.signing import SigningKey
 
-from .codec import Reader, VerificationError, compute_hash, encode_text, is_signature_valid
+from .bundle import MAX_BUNDLE_TRANSFERS, Bundle, is_run
+from .codec import Reader, VerificationError, compute_hash, encode_text, is_signature_valid, require
 from .deadline import check_deadline, compute_deadline_ms, compute_default_expiry_ms
 from .genesis import Genesis
 
@@ -105,7 +108,13 @@ class Transfer:
 
     def sign(self, genesis: Genesis, secret_key: bytes) -> "SignedTransfer":
         """Sign with the debtor's 32-byte Ed25519 seed. Without a deadline, the transfer expires within an hour."""
-        body, key = self.encode(), load_signing_key(secret_key)
+        return sign_transfers(genesis, [self], {self.debtor_member: secret_key})[0]
+
+    def encode_for_signing(self, genesis: Genesis, secret_keys: Mapping[int, bytes]) -> bytes:
+        """Return the body with a deadline, or raise ValueError if validators would refuse it."""
+        if self.debtor_member not in secret_keys:
+            raise ValueError(f"no key for debtor_member {self.debtor_member} is configured")
+        body, key = self.encode(), load_signing_key(secret_keys[self.debtor_member])
         if self.currency not in CURRENCY_CODES:
             raise ValueError(f"currency {self.currency!r} is not a current ISO 4217 code")
         if (deadline_ms := compute_deadline_ms(genesis, body[4:20], self.expires_at_ms)) is None:
@@ -116,7 +125,7 @@ class Transfer:
             raise MembershipError(f"secret_key is not the key of debtor_member {self.debtor_member}")
         if cause := find_member_defect(genesis, self.debtor_member, self.creditor_member):
             raise MembershipError(cause)
-        return SignedTransfer(body, key.sign(DOMAIN + genesis.network_id + body).signature)
+        return body
 
 
 def find_body_end(data: bytes, offset: int) -> int:
@@ -127,6 +136,10 @@ def find_body_end(data: bytes, offset: int) -> int:
         return end + 2 + (data[end] << 8 | data[end + 1])
     except IndexError:
         raise VerificationError(f"data ends at {len(data)} bytes, inside a transfer") from None
+
+
+def read_body(reader: Reader) -> bytes:
+    return reader.read_bytes(find_body_end(reader.data, reader.offset) - reader.offset)
 
 
 @dataclass(frozen=True, slots=True)
@@ -193,21 +206,96 @@ class EncodedBody:
 
 @dataclass(frozen=True, slots=True)
 class SignedTransfer(EncodedBody):
-    """A transfer in wire form."""
+    """A transfer in wire form. With a `bundle`, which holds the debtor's signature, `signature` is its bundle tag."""
 
     signature: bytes
+    bundle: Bundle | None = field(default=None, compare=False, repr=False)
+    bundle_index: int = field(default=0, compare=False, repr=False)
+
+    @classmethod
+    def from_bundle(cls, bundle: Bundle, index: int, body: bytes) -> Self:
+        return cls(body, bundle.build_tag(index), bundle, index)
+
+    @classmethod
+    def read_item(cls, reader: Reader) -> list[Self]:
+        """Read a singly signed transfer, or a run of a bundle."""
+        if not is_run(reader):
+            return [cls(read_body(reader), reader.read_bytes(64))]
+        bundle, bodies = Bundle.read_run(reader, read_body)
+        return [cls.from_bundle(bundle, index, body) for index, body in bodies.items()]
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        return cls(reader.read_bytes(find_body_end(reader.data, reader.offset) - reader.offset), reader.read_bytes(64))
+        transfers = cls.read_item(reader)
+        require(len(transfers) == 1, "a run has several transfers, expected one")
+        return transfers[0]
+
+    @classmethod
+    def decode(cls, data: bytes) -> Self:
+        transfer = cls.read(reader := Reader(data))
+        reader.require_end()
+        return transfer
+
+    def encode(self) -> bytes:
+        """Return the bytes to store for a retry."""
+        return encode_transfers([self])
 
     def find_defect(self, genesis: Genesis) -> str | None:
         """Return why the latest proved configuration does not admit these bytes, if so. Another one may."""
         if cause := find_member_defect(genesis, self.debtor_member, self.creditor_member):
             return cause
         configuration, message = genesis.configuration, DOMAIN + genesis.network_id + self.body
-        if not is_signature_valid(configuration.member_keys[self.debtor_member], message, self.signature):
+        if self.bundle:
+            message = self.bundle.build_signed_message(genesis.network_id)
+        signature = (self.bundle or self).signature
+        if not is_signature_valid(configuration.member_keys[self.debtor_member], message, signature):
             return f"the signature is not by the current key of debtor_member {self.debtor_member}"
         if configuration.protocol_version > 1 and self.get_deadline_ms(genesis) is None:
             return "the transfer has no deadline; set expires_at_ms or use a UUIDv7 id"
         return None
+
+
+def sign_transfers(
+    genesis: Genesis, transfers: Iterable[Transfer], secret_keys: Mapping[int, bytes]
+) -> list[SignedTransfer]:
+    """Like `Transfer.sign` for each transfer, with one signature for up to 128 transfers of a debtor."""
+    bodies: list[bytes] = []
+    positions: defaultdict[int, list[int]] = defaultdict(list)
+    for transfer in transfers:
+        bodies.append(transfer.encode_for_signing(genesis, secret_keys))
+        positions[transfer.debtor_member].append(len(bodies) - 1)
+    bundle_size = MAX_BUNDLE_TRANSFERS if genesis.configuration.protocol_version > 1 else 1
+    signed: dict[int, SignedTransfer] = {}
+    for debtor, debtor_positions in positions.items():
+        key = load_signing_key(secret_keys[debtor])
+        for start in range(0, len(debtor_positions), bundle_size):
+            chunk = debtor_positions[start : start + bundle_size]
+            signed.update(zip(chunk, sign_bodies(genesis, [bodies[position] for position in chunk], key), strict=True))
+    return [signed[position] for position in range(len(bodies))]
+
+
+def sign_bodies(genesis: Genesis, bodies: list[bytes], key: SigningKey) -> list[SignedTransfer]:
+    """Compute one signature. That of a lone body is a single one, which is shorter."""
+    if len(bodies) == 1:
+        return [SignedTransfer(bodies[0], key.sign(DOMAIN + genesis.network_id + bodies[0]).signature)]
+    bundle = Bundle.from_proof(len(bodies), dict(enumerate(bodies)), [], b"")
+    bundle = replace(bundle, signature=key.sign(bundle.build_signed_message(genesis.network_id)).signature)
+    return [SignedTransfer.from_bundle(bundle, index, body) for index, body in enumerate(bodies)]
+
+
+def encode_transfers(transfers: Iterable[SignedTransfer]) -> bytes:
+    """Concatenate `transfers`, with adjacent ones of a bundle as one run."""
+    runs: list[list[SignedTransfer]] = []
+    for transfer in transfers:
+        last = runs[-1][-1] if runs and transfer.bundle else None
+        if last and transfer.bundle is last.bundle and transfer.bundle_index > last.bundle_index:
+            runs[-1].append(transfer)
+        else:
+            runs.append([transfer])
+    parts: list[bytes] = []
+    for run in runs:
+        if bundle := run[0].bundle:
+            parts += bundle.encode_run_head([item.bundle_index for item in run]), *(item.body for item in run)
+        else:
+            parts += run[0].body, run[0].signature
+    return b"".join(parts)

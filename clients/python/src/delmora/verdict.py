@@ -71,7 +71,8 @@ def verify_submission(genesis: Genesis, answer: Answer, submitted: SignedTransfe
         is_earlier = timestamp_ms <= deadline_ms
     if applied.is_same_payment(submitted):
         if is_covered or verify_repeat(genesis, answer, submitted) is not None:
-            return Result(Status.FINALIZED, SignedTransfer(applied.body, receipt.get_signature()), receipt)
+            require(receipt.get_signature() == applied.signature, "the applied signature is not the receipt's")
+            return Result(Status.FINALIZED, applied, receipt)
     elif (
         (is_covered and is_earlier)
         or verify_repeat(genesis, answer, submitted) == Outcome.CONFLICT

@@ -1,0 +1,88 @@
+"""Bundles: one signature on the Merkle root of several bodies."""
+
+from collections.abc import Callable, Collection, Iterator, Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import pairwise
+from typing import Self
+
+from .codec import Reader, compute_domain_hash, compute_hash, encode_text, require
+
+MAX_BUNDLE_TRANSFERS = 128
+BUNDLE_DOMAIN = encode_text("delmora/v2/bundle")
+NODE_TAG, RUN_MARKER, TAG_SUFFIX = b"\x0d", b"\x01", b"\xff" * 31
+
+
+def is_run(reader: Reader) -> bool:
+    return reader.data.startswith(RUN_MARKER, reader.offset + 32)
+
+
+def iterate_proof_positions(transfer_count: int, indexes: Collection[int]) -> Iterator[tuple[int, int]]:
+    """Yield the height and index of each sibling that the leaves at `indexes` do not yield."""
+    for height in range((transfer_count - 1).bit_length()):
+        missing = sorted({index ^ 1 for index in indexes}.difference(indexes))
+        yield from ((height, index) for index in missing if index <= transfer_count - 1 >> height)
+        indexes = {index // 2 for index in indexes}
+
+
+@dataclass(frozen=True, eq=False)
+class Bundle:
+    """`levels` holds the known nodes of each height by index, from the leaves to the root."""
+
+    transfer_count: int
+    levels: list[dict[int, bytes]] = field(repr=False)
+    signature: bytes
+
+    @classmethod
+    def from_proof(cls, transfer_count: int, bodies: dict[int, bytes], hashes: list[bytes], signature: bytes) -> Self:
+        is_in_range = min(bodies, default=-1) >= 0 and max(bodies) < transfer_count <= MAX_BUNDLE_TRANSFERS
+        require(is_in_range, f"a bundle's transfer_count {transfer_count} or one of its indexes is out of range")
+        positions = list(iterate_proof_positions(transfer_count, bodies))
+        require(len(hashes) == len(positions), f"a bundle's proof has {len(hashes)} hashes, expected {len(positions)}")
+        levels = [{index: compute_hash(body) for index, body in bodies.items()}]
+        levels += [{} for _ in range((transfer_count - 1).bit_length())]
+        for (height, index), node in zip(positions, hashes, strict=True):
+            levels[height][index] = node
+        for nodes, parents in pairwise(levels):
+            for index, left in nodes.items():
+                if index % 2 == 0:
+                    right = nodes.get(index + 1)
+                    parents[index // 2] = compute_hash(NODE_TAG + left + right) if right else left
+        return cls(transfer_count, levels, signature)
+
+    @classmethod
+    def read_run(cls, reader: Reader, read_body: Callable[[Reader], bytes]) -> tuple[Self, dict[int, bytes]]:
+        """Return the bundle and the run's bodies by index."""
+        root, (_, transfer_count, hash_count) = reader.read_bytes(32), reader.read_bytes(3)
+        signature = reader.read_bytes(64)
+        bitmap = int.from_bytes(reader.read_bytes((transfer_count + 7) // 8), "little")
+        hashes = [reader.read_bytes(32) for _ in range(hash_count)]
+        bodies = {index: read_body(reader) for index in range(bitmap.bit_length()) if bitmap >> index & 1}
+        bundle = cls.from_proof(transfer_count, bodies, hashes, signature)
+        require(bundle.get_root() == root, "a bundle's bodies and proof do not lead to its root")
+        return bundle, bodies
+
+    def get_root(self) -> bytes:
+        return self.levels[-1][0]
+
+    def build_signed_message(self, network_id: bytes) -> bytes:
+        return BUNDLE_DOMAIN + network_id + self.get_root() + self.transfer_count.to_bytes()
+
+    @cached_property
+    def id(self) -> bytes:
+        content = self.get_root() + self.transfer_count.to_bytes() + self.signature
+        return compute_domain_hash("delmora/v2/bundle-id", content)
+
+    def build_tag(self, index: int) -> bytes:
+        """Return the 64 bytes that replace the signature in the transfer's batch leaf and receipt."""
+        return self.id + index.to_bytes() + TAG_SUFFIX
+
+    def build_proof(self, indexes: Collection[int]) -> list[bytes]:
+        return [self.levels[height][index] for height, index in iterate_proof_positions(self.transfer_count, indexes)]
+
+    def encode_run_head(self, indexes: Sequence[int]) -> bytes:
+        """Return the bytes that precede the bodies at the ascending `indexes`."""
+        hashes = self.build_proof(indexes)
+        counts = bytes([self.transfer_count, len(hashes)])
+        bitmap = sum(1 << index for index in indexes).to_bytes((self.transfer_count + 7) // 8, "little")
+        return b"".join([self.get_root(), RUN_MARKER, counts, self.signature, bitmap, *hashes])
