@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use delmora_types::api::{Health, StatementPage, Status};
-use delmora_types::governance::ConfigurationProof;
+use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, ChainState, Checkpoint, FinalizedBlock, HistoryAnswer, HistoryQuery, IndexEntry,
     MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, Transfer, TransferKey,
@@ -41,6 +41,10 @@ pub trait Backend: Send + Sync + 'static {
     ///
     /// This call never refuses: the admission quotas bound the bytes outstanding.
     fn submit(&self, transfers: Vec<Transfer>, persisted: oneshot::Sender<()>);
+
+    /// Puts a checked record into a block (G2). It is not durable, so its sender repeats it until
+    /// it is executed.
+    fn submit_record(&self, _record: GovernanceRecord) {}
 
     /// Returns the Unix times at which the next batches are expected to be sealed. An inaccurate
     /// time costs clients latency, never correctness.

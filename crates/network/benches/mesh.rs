@@ -288,7 +288,20 @@ fn run_validator(options: &Options, index: usize) -> Result<()> {
     };
     let initial_memory_mb = read_peak_memory_mb("self")?;
     let key = dealt.validator_keys[index].get_secret_key();
-    let network = Network::start_with_listener(listener, &config, &dealt.genesis, key, handler)?;
+    let own_index = dealt
+        .genesis
+        .get_validators()
+        .iter()
+        .find(|info| info.public_key == key.get_public_key())
+        .expect("the key is dealt")
+        .index;
+    let network = Network::start_with_listener(
+        listener,
+        &config,
+        delmora_network::Topology::from_genesis(&dealt.genesis, own_index),
+        key,
+        handler,
+    )?;
     let read_cpu_clocks = || -> Result<_> {
         Ok((
             read_cpu_ms(ClockId::CLOCK_PROCESS_CPUTIME_ID)?,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
-use delmora_types::{Genesis, PublicKey};
+use delmora_types::ValidatorIndex;
 use serde::{Deserialize, Serialize};
 
 /// The `[network]` table of the validator configuration.
@@ -16,27 +16,28 @@ pub struct Config {
     /// The local address of outgoing connections. By default the kernel selects it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source_ip: Option<IpAddr>,
-    /// `host:port` overrides of genesis addresses, keyed by decimal validator index.
+    /// `host:port` overrides of the configuration's addresses, keyed by decimal validator index.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peer_addresses: BTreeMap<String, String>,
 }
 
 impl Config {
-    /// Returns the `host:port` of every validator, with the overrides applied.
-    pub(crate) fn get_addresses(&self, genesis: &Genesis) -> Result<Vec<String>, StartError> {
-        let validators = genesis.get_validators();
-        let mut addresses: Vec<_> = validators.iter().map(|info| info.address.clone()).collect();
-        for (key, address) in &self.peer_addresses {
-            let entry = key
-                .parse()
-                .ok()
-                .and_then(|index: usize| addresses.get_mut(index));
-            *entry.ok_or_else(|| StartError::UnknownPeerIndex {
-                key: key.clone(),
-                validator_count: validators.len(),
-            })? = address.clone();
-        }
-        Ok(addresses)
+    /// Validates `peer_addresses`. An index may be that of a validator that joins later.
+    pub(crate) fn parse_overrides(&self) -> Result<BTreeMap<ValidatorIndex, String>, StartError> {
+        let parse_entry = |(key, address): (String, String)| {
+            let index = ValidatorIndex(key.parse().map_err(|_| StartError::InvalidPeerIndex(key))?);
+            match address.rsplit_once(':') {
+                Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {
+                    Ok((index, address))
+                }
+                _ => Err(StartError::InvalidAddress { index, address }),
+            }
+        };
+        self.peer_addresses
+            .clone()
+            .into_iter()
+            .map(parse_entry)
+            .collect()
     }
 }
 
@@ -52,15 +53,15 @@ pub fn get_max_message_bytes(max_block_bytes: usize) -> usize {
 /// The reason why a [`Network`](crate::Network) did not start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
-    /// The local key is not a validator key in genesis.
-    #[error("public key {0} does not belong to a validator in genesis")]
-    UnknownKey(PublicKey),
     /// A key of `peer_addresses` is not a validator index.
-    #[error("network.peer_addresses key {key:?} is not a validator index below {validator_count}")]
-    UnknownPeerIndex { key: String, validator_count: usize },
+    #[error("network.peer_addresses key {0:?} is not a validator index")]
+    InvalidPeerIndex(String),
     /// A validator address is malformed.
     #[error("address {address:?} of validator {index} is not in host:port format")]
-    InvalidAddress { index: usize, address: String },
+    InvalidAddress {
+        index: ValidatorIndex,
+        address: String,
+    },
     /// `listen` or `source_ip` cannot be bound.
     #[error("cannot bind network.{parameter} {address}: {cause}")]
     Bind {

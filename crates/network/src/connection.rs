@@ -28,7 +28,7 @@ pub(crate) struct Connection {
     deferred_input: Vec<u8>,
     /// The own greeting, until it is encrypted.
     unsent_greeting: Option<Greeting>,
-    has_received_greeting: bool,
+    pub has_received_greeting: bool,
     is_readable: bool,
     is_writable: bool,
     is_read_closed: bool,
@@ -109,7 +109,7 @@ impl Connection {
                     let available_bytes = plaintext.len();
                     let message = self
                         .decoder
-                        .decode_message(&mut plaintext, shared.max_message_bytes)?;
+                        .decode_message(&mut plaintext, shared.get_max_message_bytes())?;
                     let consumed_bytes = available_bytes - plaintext.len();
                     reader.consume(consumed_bytes);
                     if let Some(payload) = message {

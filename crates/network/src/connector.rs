@@ -8,18 +8,17 @@ use std::io::{self, ErrorKind};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use delmora_types::ValidatorIndex;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use slab::Slab;
 
-use crate::Lane;
 use crate::handshake::Handshake;
 use crate::handshake_limit::HandshakeLimit;
 use crate::link::LinkId;
 use crate::resolver::Resolver;
 use crate::socket::start_connect;
 use crate::tls::TlsContext;
+use crate::{Lane, Topology};
 
 /// Tokens below `FIRST_HANDSHAKE_TOKEN` are link indexes.
 pub(crate) const FIRST_HANDSHAKE_TOKEN: usize = 1 << 24;
@@ -30,7 +29,7 @@ const SOCKET_INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 /// would repeat a SYN only after 1 s.
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// The delay after a peer refuses an attempt. It can be long, because a starting peer dials.
-const REFUSAL_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 /// The period of `run_timers` while a link is down or a handshake is pending.
 const TIMER_PERIOD: Duration = Duration::from_millis(50);
 /// Accepted handshakes permitted at once, and per `TIMER_PERIOD`, beyond one per link.
@@ -48,7 +47,8 @@ pub(crate) struct Authenticated {
 
 #[derive(Clone, Default)]
 struct DialState {
-    /// `None` while the link is up.
+    is_dialed: bool,
+    /// `None` while the link is up or is not dialed.
     next_dial_at: Option<Instant>,
     /// Keys of the pending handshakes that dial this link.
     attempts: Vec<usize>,
@@ -81,18 +81,10 @@ impl Connector {
         tls: TlsContext,
         resolver: Resolver,
         source_ip: Option<IpAddr>,
-        own_index: ValidatorIndex,
-        validator_count: usize,
     ) -> io::Result<Self> {
         registry.register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
         let now = Instant::now();
-        let dial_states: Vec<_> = LinkId::iter_all(validator_count)
-            .map(|link| DialState {
-                next_dial_at: (link.peer != own_index).then_some(now),
-                attempts: Vec::new(),
-            })
-            .collect();
-        let max_accepted_count = dial_states.len() + SPARE_HANDSHAKE_COUNT;
+
         Ok(Self {
             registry,
             listener,
@@ -100,16 +92,40 @@ impl Connector {
             resolver,
             source_ip,
             handshakes: Slab::new(),
-            max_accepted_count,
-            handshake_limit: HandshakeLimit::new(max_accepted_count),
-            dial_states,
-            is_unreachable: vec![false; validator_count],
+            max_accepted_count: 0,
+            handshake_limit: HandshakeLimit::new(0),
+            dial_states: Vec::new(),
+            is_unreachable: Vec::new(),
             accepted_counts: HashMap::new(),
             period_accept_count: 0,
             has_accept_backlog: false,
             timer_deadline: Some(now),
             next_warning_at: now,
         })
+    }
+
+    /// Accepts the peers of `topology`, and starts or stops dialing each.
+    pub fn set_topology(&mut self, topology: &Topology, is_up: impl Fn(LinkId) -> bool) {
+        let index_count = topology.get_index_count().max(self.is_unreachable.len());
+        self.is_unreachable.resize(index_count, false);
+        self.dial_states
+            .resize(index_count * Lane::ALL.len(), DialState::default());
+        self.max_accepted_count = topology.peers.len() * Lane::ALL.len() + SPARE_HANDSHAKE_COUNT;
+        self.handshake_limit = HandshakeLimit::new(self.max_accepted_count);
+        self.tls.set_peers(topology);
+        for peer in &topology.peers {
+            self.resolver
+                .set_address(peer.identity.index, &peer.identity.address);
+        }
+        for (link, state) in LinkId::iter_all(index_count).zip(&mut self.dial_states) {
+            state.is_dialed = link.peer != topology.own_index
+                && topology
+                    .find_peer(link.peer)
+                    .is_some_and(|peer| peer.is_dialed);
+            state.next_dial_at = (state.is_dialed && !is_up(link))
+                .then(|| state.next_dial_at.unwrap_or_else(Instant::now));
+        }
+        self.timer_deadline = Some(Instant::now());
     }
 
     /// Returns when `run_timers` has work, or `None` while all links are up.
@@ -157,7 +173,8 @@ impl Connector {
 
     /// Starts dialing `link` within one `TIMER_PERIOD` of `start_time`.
     pub fn start_dialing(&mut self, link: LinkId, start_time: Instant) {
-        self.dial_states[link.to_index()].next_dial_at = Some(start_time);
+        let state = &mut self.dial_states[link.to_index()];
+        state.next_dial_at = state.is_dialed.then_some(start_time);
         self.arm_timer();
     }
 
@@ -329,8 +346,7 @@ impl Connector {
         if let Some(link) = dialed_link {
             self.is_unreachable[link.peer.to_usize()] = true;
             if !is_path_failure(error) {
-                self.dial_states[link.to_index()].next_dial_at =
-                    Some(Instant::now() + REFUSAL_DELAY);
+                self.start_dialing(link, Instant::now() + REFUSAL_DELAY);
             }
         }
         if error.kind() == ErrorKind::InvalidData {

@@ -1,10 +1,10 @@
 //! Traffic counters per lane and region scope.
 
-use delmora_types::{Genesis, ValidatorIndex};
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use delmora_types::ValidatorIndex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
 
-use crate::Lane;
 use crate::link::LinkId;
+use crate::{Lane, Topology};
 
 /// Whether a peer is in the local validator's region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,24 +42,13 @@ pub struct Counters {
 
 #[derive(Debug)]
 pub(crate) struct CounterTable {
-    peer_scopes: Vec<Scope>,
+    /// In index order.
+    regional_peers: RwLock<Vec<ValidatorIndex>>,
     rows: Mutex<Vec<Counters>>,
 }
 
 impl CounterTable {
-    pub fn new(genesis: &Genesis, own_index: ValidatorIndex) -> Self {
-        let validators = genesis.get_validators();
-        let own_region = &validators[own_index.to_usize()].region;
-        let peer_scopes = validators
-            .iter()
-            .map(|info| {
-                if info.region == *own_region {
-                    Scope::Region
-                } else {
-                    Scope::CrossRegion
-                }
-            })
-            .collect();
+    pub fn new() -> Self {
         let rows = Lane::ALL.into_iter().flat_map(|lane| {
             Scope::ALL.map(|scope| Counters {
                 lane,
@@ -73,14 +62,28 @@ impl CounterTable {
             })
         });
         Self {
-            peer_scopes,
+            regional_peers: RwLock::default(),
             rows: Mutex::new(rows.collect()),
         }
     }
 
+    pub fn set_regions(&self, topology: &Topology) {
+        let own_region = topology
+            .find_peer(topology.own_index)
+            .map(|peer| &peer.identity.region);
+        let peers = topology
+            .peers
+            .iter()
+            .filter(|peer| Some(&peer.identity.region) == own_region);
+        *self.regional_peers.write() = peers.map(|peer| peer.identity.index).collect();
+    }
+
     /// Locks the counters to which the traffic of `link` is added.
     pub fn lock_row(&self, link: LinkId) -> MappedMutexGuard<'_, Counters> {
-        let scope = self.peer_scopes[link.peer.to_usize()];
+        let scope = match self.regional_peers.read().binary_search(&link.peer) {
+            Ok(_) => Scope::Region,
+            Err(_) => Scope::CrossRegion,
+        };
         let row_index = link.lane as usize * Scope::ALL.len() + scope as usize;
         MutexGuard::map(self.rows.lock(), |rows| &mut rows[row_index])
     }

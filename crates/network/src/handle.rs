@@ -1,10 +1,10 @@
 //! The state shared between the network thread and senders.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use delmora_types::{Genesis, ValidatorIndex};
+use delmora_types::ValidatorIndex;
 use mio::Waker;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -13,12 +13,12 @@ use crate::greeting::Greeting;
 use crate::link::{LinkId, ReadyLinks};
 use crate::peer_state::{PeerCounters, PeerState};
 use crate::send_queue::{PushOutcome, SendQueue};
-use crate::{Counters, Lane, Outgoing, get_max_message_bytes};
+use crate::{Counters, Lane, Outgoing, Topology};
 
-/// State sync sends a block with every member's statement head in one message.
-const STATE_BYTES_PER_MEMBER: usize = 128;
+const PAGE_PEER_COUNT: usize = 128;
+const PAGE_COUNT: usize = (u16::MAX as usize + 1) / PAGE_PEER_COUNT;
 
-/// A message exceeded [`get_max_message_bytes`] and was not sent.
+/// A message exceeded [`crate::get_max_message_bytes`] and was not sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{} message of {payload_bytes} bytes exceeds the limit of {limit_bytes} bytes", lane.as_str())]
 pub struct MessageTooLarge {
@@ -27,46 +27,53 @@ pub struct MessageTooLarge {
     pub limit_bytes: usize,
 }
 
+#[derive(Debug, Default)]
+struct PeerEntry {
+    state: Mutex<PeerState>,
+    queues: [Mutex<SendQueue>; Lane::ALL.len()],
+}
+
 #[derive(Debug)]
 pub(crate) struct SharedState {
     pub own_index: ValidatorIndex,
-    pub validator_count: usize,
-    pub max_message_bytes: usize,
+    pub topology: Mutex<Arc<Topology>>,
+    max_message_bytes: AtomicUsize,
     pub ready_links: Arc<ReadyLinks>,
     pub counters: CounterTable,
     pub connected_peer_count: AtomicUsize,
     pub is_stopping: AtomicBool,
     process_id: u64,
-    peers: Vec<Mutex<PeerState>>,
-    queues: Vec<Mutex<SendQueue>>,
+    /// By validator index. A page is allocated at its first use.
+    pages: Vec<OnceLock<Vec<PeerEntry>>>,
 }
 
 impl SharedState {
-    pub fn new(genesis: &Genesis, own_index: ValidatorIndex, waker: Waker) -> Self {
-        let validator_count = genesis.get_validator_count();
-        let max_block_bytes = genesis.get_parameters().max_block_bytes;
-        let state_bytes =
-            get_max_message_bytes(genesis.get_members().len() * STATE_BYTES_PER_MEMBER);
-        let max_message_bytes =
-            get_max_message_bytes(max_block_bytes).max(max_block_bytes + state_bytes);
+    pub fn new(topology: Topology, waker: Waker) -> Self {
         Self {
-            own_index,
-            validator_count,
-            max_message_bytes,
+            own_index: topology.own_index,
+            max_message_bytes: topology.get_max_message_bytes().into(),
+            topology: Mutex::new(Arc::new(topology)),
             ready_links: Arc::new(ReadyLinks::new(waker)),
-            counters: CounterTable::new(genesis, own_index),
+            counters: CounterTable::new(),
             connected_peer_count: AtomicUsize::new(0),
             is_stopping: AtomicBool::new(false),
             process_id: rand::random(),
-            peers: (0..validator_count).map(|_| Mutex::default()).collect(),
-            queues: LinkId::iter_all(validator_count)
-                .map(|link| Mutex::new(SendQueue::new(link.lane, max_message_bytes)))
-                .collect(),
+            pages: (0..PAGE_COUNT).map(|_| OnceLock::new()).collect(),
         }
     }
 
+    pub fn get_max_message_bytes(&self) -> usize {
+        self.max_message_bytes.load(Ordering::Relaxed)
+    }
+
+    fn get_entry(&self, peer: ValidatorIndex) -> &PeerEntry {
+        let create_page = || (0..PAGE_PEER_COUNT).map(|_| PeerEntry::default()).collect();
+        &self.pages[peer.to_usize() / PAGE_PEER_COUNT].get_or_init(create_page)
+            [peer.to_usize() % PAGE_PEER_COUNT]
+    }
+
     pub fn lock_peer(&self, peer: ValidatorIndex) -> MutexGuard<'_, PeerState> {
-        self.peers[peer.to_usize()].lock()
+        self.get_entry(peer).state.lock()
     }
 
     pub fn build_greeting(&self, peer: ValidatorIndex) -> Greeting {
@@ -92,7 +99,7 @@ impl SharedState {
     }
 
     pub fn lock_queue(&self, link: LinkId) -> MutexGuard<'_, SendQueue> {
-        self.queues[link.to_index()].lock()
+        self.get_entry(link.peer).queues[link.lane as usize].lock()
     }
 }
 
@@ -122,7 +129,7 @@ impl Handle {
             payload,
         } in messages
         {
-            let (payload_bytes, limit_bytes) = (payload.len(), shared.max_message_bytes);
+            let (payload_bytes, limit_bytes) = (payload.len(), shared.get_max_message_bytes());
             if payload_bytes > limit_bytes {
                 result = Err(MessageTooLarge {
                     lane,
@@ -132,11 +139,13 @@ impl Handle {
                 continue;
             }
             for peer in recipients {
-                if peer == shared.own_index || peer.to_usize() >= shared.validator_count {
+                if peer == shared.own_index {
                     continue;
                 }
                 let link = LinkId { lane, peer };
-                let outcome = shared.lock_queue(link).push_message(&payload);
+                let outcome = shared
+                    .lock_queue(link)
+                    .push_message(lane, &payload, limit_bytes);
                 match outcome {
                     PushOutcome::Scheduled => scheduled_links.push(link),
                     PushOutcome::Appended => {}
@@ -146,6 +155,16 @@ impl Handle {
         }
         shared.ready_links.add_links(&scheduled_links);
         result
+    }
+
+    /// Links with the peers of `topology`, and closes the links to all others.
+    pub fn set_topology(&self, topology: Topology) {
+        // The limit never falls, since a peer may still send what an earlier one allowed.
+        self.0
+            .max_message_bytes
+            .fetch_max(topology.get_max_message_bytes(), Ordering::Relaxed);
+        *self.0.topology.lock() = Arc::new(topology);
+        self.0.ready_links.wake_thread();
     }
 
     /// Closes all lanes to `peer`, and neither dials nor accepts it for `duration`.
@@ -160,8 +179,12 @@ impl Handle {
 
     /// Returns the counters of every validator, by index. Those of the local validator are zero.
     pub fn get_peer_counters(&self) -> Vec<PeerCounters> {
-        let peers = self.0.peers.iter();
-        peers.map(|state| state.lock().get_counters()).collect()
+        let peers = (0..=u16::MAX)
+            .map(ValidatorIndex)
+            .take(self.0.topology.lock().get_index_count());
+        peers
+            .map(|peer| self.0.lock_peer(peer).get_counters())
+            .collect()
     }
 
     /// Returns the counters of every lane and scope.

@@ -25,6 +25,7 @@ mod socket;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod topology;
 
 pub use config::{Config, StartError, get_max_message_bytes};
 pub use counters::{Counters, Scope};
@@ -33,3 +34,4 @@ pub use message::{Event, Lane, Outgoing};
 pub use network::Network;
 pub use peer_state::PeerCounters;
 pub use permit::Permit;
+pub use topology::{Peer, Topology};

@@ -36,7 +36,7 @@ impl Lane {
 /// A message to send. Its recipients share one copy of the payload.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Outgoing {
-    /// The local validator and unknown indexes are skipped.
+    /// The local validator is skipped.
     pub recipients: Vec<ValidatorIndex>,
     pub lane: Lane,
     pub payload: Bytes,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 
-use delmora_types::{Genesis, SecretKey};
+use delmora_types::SecretKey;
 use mio::{Poll, Waker};
 
 use crate::connector::Connector;
@@ -13,7 +13,7 @@ use crate::handle::SharedState;
 use crate::reactor::{Reactor, WAKER_TOKEN};
 use crate::resolver::{Resolver, create_system_lookup};
 use crate::tls::TlsContext;
-use crate::{Config, Event, Handle, StartError, socket};
+use crate::{Config, Event, Handle, StartError, Topology, socket};
 
 /// Owns the network thread. Dropping it closes all connections and discards queued messages.
 #[derive(Debug)]
@@ -23,13 +23,13 @@ pub struct Network {
 }
 
 impl Network {
-    /// Binds `config.listen` and connects to every other validator in `genesis`. Also raises the
+    /// Binds `config.listen` and connects to the peers of `topology`. Also raises the
     /// process's soft limit on file descriptors to the hard limit.
     ///
     /// `handler` runs on the network thread and must not block. It may call [`Handle::send_messages`].
     pub fn start(
         config: &Config,
-        genesis: &Genesis,
+        topology: Topology,
         secret_key: &SecretKey,
         handler: impl FnMut(Vec<Event>) + Send + 'static,
     ) -> Result<Self, StartError> {
@@ -38,23 +38,17 @@ impl Network {
             address: config.listen.to_string(),
             cause,
         })?;
-        Self::start_with_listener(listener, config, genesis, secret_key, handler)
+        Self::start_with_listener(listener, config, topology, secret_key, handler)
     }
 
     /// Like [`Network::start`], but accepts on `listener` and ignores `config.listen`.
     pub fn start_with_listener(
         listener: TcpListener,
         config: &Config,
-        genesis: &Genesis,
+        topology: Topology,
         secret_key: &SecretKey,
         handler: impl FnMut(Vec<Event>) + Send + 'static,
     ) -> Result<Self, StartError> {
-        let public_key = secret_key.get_public_key();
-        let own_info = genesis
-            .get_validators()
-            .iter()
-            .find(|info| info.public_key == public_key);
-        let own_index = own_info.ok_or(StartError::UnknownKey(public_key))?.index;
         if let Some(ip) = config.source_ip {
             socket::create_socket(ip, Some(ip)).map_err(|cause| StartError::Bind {
                 parameter: "source_ip",
@@ -69,16 +63,14 @@ impl Network {
         let connector = Connector::new(
             poll.registry().try_clone()?,
             socket::prepare_listener(listener)?,
-            TlsContext::new(genesis, secret_key)?,
+            TlsContext::new(&topology, secret_key)?,
             Resolver::new(
-                config.get_addresses(genesis)?,
+                config.parse_overrides()?,
                 create_system_lookup(config.source_ip),
-            )?,
+            ),
             config.source_ip,
-            own_index,
-            genesis.get_validator_count(),
         )?;
-        let shared = Arc::new(SharedState::new(genesis, own_index, waker));
+        let shared = Arc::new(SharedState::new(topology, waker));
         let reactor = Reactor::new(poll, connector, Arc::clone(&shared));
         let thread = thread::Builder::new()
             .name("network".into())

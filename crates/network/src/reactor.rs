@@ -9,12 +9,12 @@ use mio::{Events, Poll, Token};
 
 use crate::connection::{CHUNK_BYTES, Connection};
 use crate::connector::{
-    Authenticated, Connector, FIRST_HANDSHAKE_TOKEN, LISTENER_TOKEN, is_path_failure,
+    Authenticated, Connector, FIRST_HANDSHAKE_TOKEN, LISTENER_TOKEN, REFUSAL_DELAY, is_path_failure,
 };
 use crate::handle::SharedState;
 use crate::link::LinkId;
 use crate::permit::ReceiveWindow;
-use crate::{Event, Lane};
+use crate::{Event, Lane, Topology};
 
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
 const POLL_EVENT_COUNT: usize = 256;
@@ -38,6 +38,8 @@ pub(crate) struct Reactor {
     poll: Poll,
     connector: Connector,
     shared: Arc<SharedState>,
+    /// The topology that `links` and `connector` reflect.
+    topology: Arc<Topology>,
     links: Vec<Link>,
     /// The links to serve in the next turn.
     runnable_links: Vec<LinkId>,
@@ -48,22 +50,42 @@ pub(crate) struct Reactor {
 
 impl Reactor {
     pub fn new(poll: Poll, connector: Connector, shared: Arc<SharedState>) -> Self {
-        let links = LinkId::iter_all(shared.validator_count).map(|link| Link {
-            connection: None,
-            window: ReceiveWindow::new(link, Arc::clone(&shared.ready_links)),
-            dialed_at: None,
-            needs_reset: false,
-            has_timed_out: false,
-        });
-        Self {
+        let topology = shared.topology.lock().clone();
+        let mut reactor = Self {
             poll,
             connector,
-            links: links.collect(),
+            topology,
+            links: Vec::new(),
             shared,
             runnable_links: Vec::new(),
             events: Vec::new(),
             read_buffer: vec![0; CHUNK_BYTES],
             write_buffer: Vec::new(),
+        };
+        reactor.apply_topology();
+        reactor
+    }
+
+    fn apply_topology(&mut self) {
+        let topology = Arc::clone(&self.topology);
+        for link in LinkId::iter_all(topology.get_index_count()).skip(self.links.len()) {
+            self.links.push(Link {
+                connection: None,
+                window: ReceiveWindow::new(link, Arc::clone(&self.shared.ready_links)),
+                dialed_at: None,
+                needs_reset: false,
+                has_timed_out: false,
+            });
+        }
+        self.shared.counters.set_regions(&topology);
+        self.connector.set_topology(&topology, |id| {
+            self.links[id.to_index()].connection.is_some()
+        });
+        for id in (0..self.links.len()).map(LinkId::from_index) {
+            if topology.find_peer(id.peer).is_none() && self.is_up(id) {
+                self.close_link(id, &io::Error::other("the peer left the topology"));
+                self.runnable_links.push(id);
+            }
         }
     }
 
@@ -72,6 +94,11 @@ impl Reactor {
         let mut poll_events = Events::with_capacity(POLL_EVENT_COUNT);
         while !self.shared.is_stopping.load(Ordering::Acquire) {
             self.wait_for_readiness(&mut poll_events);
+            let topology = self.shared.topology.lock().clone();
+            if !Arc::ptr_eq(&topology, &self.topology) {
+                self.topology = topology;
+                self.apply_topology();
+            }
             let mut links = self.shared.ready_links.take_links();
             links.append(&mut self.runnable_links);
             links.sort_unstable();
@@ -178,7 +205,7 @@ impl Reactor {
             started_at,
         } = authenticated;
         if self.shared.lock_peer(id.peer).is_banned() {
-            return self.start_dialing(id);
+            return self.start_dialing(id, Duration::ZERO);
         }
         let link = &mut self.links[id.to_index()];
         let is_simultaneous = link
@@ -226,13 +253,23 @@ impl Reactor {
             tracing::debug!(peer = %id.peer, lane = id.lane.as_str(), %error, "lane disconnected");
         }
         self.update_queues(id);
-        self.start_dialing(id);
+        // In TLS 1.3 a dialer learns only after its handshake that the peer does not know its key yet.
+        let is_refused =
+            !connection.has_received_greeting && error.kind() == io::ErrorKind::InvalidData;
+        self.start_dialing(
+            id,
+            if is_refused {
+                REFUSAL_DELAY
+            } else {
+                Duration::ZERO
+            },
+        );
     }
 
-    fn start_dialing(&mut self, id: LinkId) {
+    fn start_dialing(&mut self, id: LinkId, delay: Duration) {
         let banned_until = self.shared.lock_peer(id.peer).banned_until;
         self.connector
-            .start_dialing(id, banned_until.unwrap_or_else(Instant::now));
+            .start_dialing(id, banned_until.unwrap_or_else(Instant::now) + delay);
     }
 
     /// Opens or closes the peer's queues. All lanes queue while the consensus lane is up, so that

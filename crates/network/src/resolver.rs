@@ -1,6 +1,7 @@
 //! Peer addresses. Lookups block, so each runs on a thread of its own, and a name that is slow to
 //! resolve delays no other.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,8 +9,6 @@ use std::{io, thread};
 
 use delmora_types::ValidatorIndex;
 use parking_lot::Mutex;
-
-use crate::StartError;
 
 /// The least time between the end of a name's lookup and the start of its next one.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(500);
@@ -33,34 +32,43 @@ struct Entry {
 }
 
 pub(crate) struct Resolver {
-    entries: Vec<Arc<Mutex<Entry>>>,
+    entries: BTreeMap<ValidatorIndex, Arc<Mutex<Entry>>>,
+    overrides: BTreeMap<ValidatorIndex, String>,
     lookup: Lookup,
 }
 
 impl Resolver {
-    /// Validates `addresses`, which are `host:port` by validator index.
-    pub fn new(addresses: Vec<String>, lookup: Lookup) -> Result<Self, StartError> {
-        let mut entries = Vec::new();
-        for (index, address) in addresses.into_iter().enumerate() {
-            let parts = address.rsplit_once(':');
-            if !parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok()) {
-                return Err(StartError::InvalidAddress { index, address });
-            }
-            let literal = address.parse().ok();
-            entries.push(Arc::new(Mutex::new(Entry {
-                name: address,
+    pub fn new(overrides: BTreeMap<ValidatorIndex, String>, lookup: Lookup) -> Self {
+        Self {
+            entries: BTreeMap::new(),
+            overrides,
+            lookup,
+        }
+    }
+
+    /// Sets the `host:port` of `peer`, unless it has an override. A malformed one never resolves.
+    pub fn set_address(&mut self, peer: ValidatorIndex, address: &str) {
+        let name = self.overrides.get(&peer).map_or(address, String::as_str);
+        if self
+            .entries
+            .get(&peer)
+            .is_none_or(|entry| entry.lock().name != name)
+        {
+            let literal = name.parse().ok();
+            let entry = Entry {
+                name: name.to_owned(),
                 candidates: Vec::from_iter(literal),
                 next_lookup_at: literal.is_none().then(Instant::now),
                 dial_count: 0,
-            })));
+            };
+            self.entries.insert(peer, Arc::new(Mutex::new(entry)));
         }
-        Ok(Self { entries, lookup })
     }
 
     /// Returns the address for the next dial, rotating through the addresses of a host name, and
     /// starts a lookup of that name if one is due.
     pub fn select_address(&self, peer: ValidatorIndex) -> Option<SocketAddr> {
-        let shared_entry = &self.entries[peer.to_usize()];
+        let shared_entry = self.entries.get(&peer)?;
         let mut entry = shared_entry.lock();
         if (entry.next_lookup_at).is_some_and(|time| time <= Instant::now()) {
             match self.spawn_lookup(entry.name.clone(), Arc::clone(shared_entry)) {
@@ -113,7 +121,10 @@ mod tests {
             Ok(vec![address])
         });
         let names = ["blocked-0:7000", "blocked-1:7000", "responsive:7000"];
-        let resolver = Resolver::new(names.map(String::from).into(), lookup).unwrap();
+        let mut resolver = Resolver::new(BTreeMap::new(), lookup);
+        for (peer, name) in (0..).zip(names) {
+            resolver.set_address(ValidatorIndex(peer), name);
+        }
         wait_until("only the third name is resolved", || {
             let addresses = [0, 1, 2].map(|peer| resolver.select_address(ValidatorIndex(peer)));
             addresses == [None, None, Some(address)] && lookup_count.load(Ordering::Relaxed) == 2

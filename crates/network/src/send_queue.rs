@@ -23,31 +23,26 @@ pub(crate) enum PushOutcome {
 
 /// After an overflow the queue keeps what it holds and drops every new message until it has
 /// drained. The peer thus receives a prefix, and one `Reset` covers the whole gap.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct SendQueue {
     messages: VecDeque<Bytes>,
     queued_bytes: usize,
-    limit_bytes: usize,
+
     is_open: bool,
     has_overflowed: bool,
 }
 
 impl SendQueue {
-    /// Creates a closed queue.
-    pub fn new(lane: Lane, max_message_bytes: usize) -> Self {
+    pub fn push_message(
+        &mut self,
+        lane: Lane,
+        payload: &Bytes,
+        max_message_bytes: usize,
+    ) -> PushOutcome {
         let message_count = if lane == Lane::Sync { 4 } else { 2 };
-        Self {
-            messages: VecDeque::new(),
-            queued_bytes: 0,
-            limit_bytes: message_count * (max_message_bytes + MESSAGE_OVERHEAD_BYTES),
-            is_open: false,
-            has_overflowed: false,
-        }
-    }
-
-    pub fn push_message(&mut self, payload: &Bytes) -> PushOutcome {
         let queued_bytes = self.queued_bytes + payload.len() + MESSAGE_OVERHEAD_BYTES;
-        self.has_overflowed |= queued_bytes > self.limit_bytes;
+        self.has_overflowed |=
+            queued_bytes > message_count * (max_message_bytes + MESSAGE_OVERHEAD_BYTES);
         if !self.is_open || self.has_overflowed {
             return PushOutcome::Dropped;
         }

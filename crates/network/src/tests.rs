@@ -5,3 +5,4 @@ mod delivery;
 pub(crate) mod harness;
 mod recovery;
 mod rejection;
+mod topology;

@@ -1,4 +1,4 @@
-//! TLS 1.3 with raw Ed25519 public keys (RFC 7250) taken from genesis.
+//! TLS 1.3 with raw Ed25519 public keys (RFC 7250) taken from the configuration.
 //!
 //! The ALPN identifier holds the protocol version, the `network_id` and the lane. It is part of
 //! the handshake transcript, which both sides sign.
@@ -7,7 +7,8 @@ use std::collections::HashMap;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use delmora_types::{Genesis, PublicKey, SecretKey, ValidatorIndex};
+use delmora_types::{PublicKey, SecretKey, ValidatorIndex};
+use parking_lot::RwLock;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::aws_lc_rs::{self, cipher_suite, kx_group};
@@ -22,8 +23,8 @@ use rustls::{
     DistinguishedName, Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
 };
 
-use crate::Lane;
 use crate::link::LinkId;
+use crate::{Lane, Topology};
 
 /// The version of the framing and of the peer messages. Different versions do not connect.
 const PROTOCOL_VERSION: u32 = 2;
@@ -41,23 +42,19 @@ pub(crate) struct TlsContext {
 }
 
 impl TlsContext {
-    pub fn new(genesis: &Genesis, secret_key: &SecretKey) -> Result<Self, Error> {
+    pub fn new(topology: &Topology, secret_key: &SecretKey) -> Result<Self, Error> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![kx_group::X25519],
             ..aws_lc_rs::default_provider()
         });
         let own_key = secret_key.get_public_key();
-        let peers = genesis
-            .get_validators()
-            .iter()
-            .filter(|info| info.public_key != own_key);
         let verifier = Arc::new(PeerVerifier {
-            peers: peers
-                .map(|info| (encode_public_key(&info.public_key), info.index))
-                .collect(),
+            own_key,
+            peers: RwLock::default(),
             algorithms: provider.signature_verification_algorithms,
         });
+        verifier.set_peers(topology);
         let identity = create_identity(&own_key, secret_key)?;
 
         let mut client_config = ClientConfig::builder_with_provider(Arc::clone(&provider))
@@ -76,7 +73,7 @@ impl TlsContext {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
         server_config.session_storage = Arc::new(NoServerSessionStorage {});
         server_config.send_tls13_tickets = 0;
-        let network_id = genesis.get_network_id();
+        let network_id = topology.network_id;
         server_config.alpn_protocols = Lane::ALL
             .map(|lane| format!("delmora/{PROTOCOL_VERSION}/{network_id}/{}", lane.as_str()).into())
             .into();
@@ -86,6 +83,10 @@ impl TlsContext {
             server_config: server_config.into(),
             verifier,
         })
+    }
+
+    pub fn set_peers(&self, topology: &Topology) {
+        self.verifier.set_peers(topology);
     }
 
     pub fn create_client_session(&self, lane: Lane) -> Result<Connection, Error> {
@@ -135,16 +136,26 @@ fn encode_public_key(key: &PublicKey) -> Vec<u8> {
     [PUBLIC_KEY_PREFIX, &key.0].concat()
 }
 
-/// Accepts exactly the keys of the other validators in genesis.
+/// Accepts exactly the keys of the other validators in the topology.
 #[derive(Debug)]
 struct PeerVerifier {
-    peers: HashMap<Vec<u8>, ValidatorIndex>,
+    own_key: PublicKey,
+    peers: RwLock<HashMap<Vec<u8>, ValidatorIndex>>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl PeerVerifier {
+    fn set_peers(&self, topology: &Topology) {
+        let identities = topology.peers.iter().map(|peer| &peer.identity);
+        let others = identities
+            .filter(|peer| peer.public_key != self.own_key && peer.index != topology.own_index);
+        *self.peers.write() = others
+            .map(|peer| (encode_public_key(&peer.public_key), peer.index))
+            .collect();
+    }
+
     fn find_peer(&self, key: &CertificateDer<'_>) -> Result<ValidatorIndex, Error> {
-        let peer = self.peers.get(key.as_ref()).copied();
+        let peer = self.peers.read().get(key.as_ref()).copied();
         peer.ok_or(CertificateError::UnknownIssuer.into())
     }
 }

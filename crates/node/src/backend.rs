@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use delmora_api::{Backend, BackendError};
 use delmora_types::api::{Health, PeerStatus, StatementPage, Status, ValidatorState};
+use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
     Assertion, ChainState, Checkpoint, FinalizedBlock, HistoryAnswer, HistoryQuery, IndexEntry,
     MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, Transfer, TransferKey,
@@ -80,6 +81,12 @@ impl Backend for RuntimeBackend {
             transfers,
             persisted,
         });
+    }
+
+    fn list_configuration_proofs(&self, after: u64, max_count: usize) -> Vec<ConfigurationProof> {
+        self.state
+            .reader
+            .list_configuration_proofs(after, max_count)
     }
 
     fn get_seal_times_ms(&self) -> Vec<u64> {

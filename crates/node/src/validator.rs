@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use delmora_api::{Api, Limits, Server};
 use delmora_core::Setup;
-use delmora_network::Network;
+use delmora_network::{Network, Topology};
 use delmora_persistence::{Recovered, recover_replica};
 use delmora_storage::{DataDirectory, Ledger, LedgerOptions, WalOptions};
 use delmora_types::{Genesis, GenesisVerifier, ValidatorKeys, Verifier};
@@ -88,7 +88,12 @@ impl Validator {
         let mut threads = Threads::default();
         let verifier: Arc<dyn Verifier> = Arc::new(GenesisVerifier::new(&genesis));
         let handler = start_ingress(&mut threads, &setup, &verifier, &state, &inbox)?;
-        let network = Network::start(&config.network, &genesis, keys.get_secret_key(), handler)?;
+        let network = Network::start(
+            &config.network,
+            Topology::from_genesis(&genesis, setup.index),
+            keys.get_secret_key(),
+            handler,
+        )?;
 
         state.network.get_or_init(|| network.get_handle());
         let backend = Arc::new(RuntimeBackend {

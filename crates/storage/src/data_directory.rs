@@ -15,7 +15,7 @@ use crate::error::WithPath;
 use crate::{Directory, DiskFileSystem, OpenMode, Result, StorageError};
 
 const IDENTITY_FILE: &str = "identity.json";
-const TEMPORARY_IDENTITY_FILE: &str = "identity.tmp";
+
 /// The version of the directory layout. A release refuses a higher one.
 pub(crate) const LAYOUT_VERSION: u32 = 2;
 /// A killed process holds its lock until its last thread has exited, so a restart waits up to 2 s.
@@ -47,12 +47,7 @@ impl Identity {
     /// Replaces the file atomically and durably.
     pub fn save(&self, root: &Directory) -> Result<()> {
         let text = serde_json::to_string_pretty(self).expect("an identity is encodable") + "\n";
-        let file = root.create_file(TEMPORARY_IDENTITY_FILE)?;
-        file.write_at(0, text.as_bytes())?;
-        file.set_length(text.len() as u64)?;
-        file.sync_data()?;
-        root.rename_file(TEMPORARY_IDENTITY_FILE, IDENTITY_FILE)?;
-        root.sync_entries()
+        root.replace_file(IDENTITY_FILE, text.as_bytes())
     }
 }
 

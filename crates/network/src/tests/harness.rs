@@ -11,7 +11,7 @@ use delmora_link_proxy::{Destination, LinkProxy, ProxyConfig, get_source_ip};
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::{Parameters, ValidatorIndex};
 
-use crate::{Config, Counters, Event, Handle, Lane, Network, Outgoing, StartError};
+use crate::{Config, Counters, Event, Handle, Lane, Network, Outgoing, StartError, Topology};
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a test waits to conclude that no event arrives.
@@ -107,7 +107,7 @@ impl Cluster {
         let network = Network::start_with_listener(
             self.listeners[index].try_clone()?,
             config,
-            &dealt.genesis,
+            Topology::from_genesis(&dealt.genesis, ValidatorIndex(index as u16)),
             dealt.validator_keys[index].get_secret_key(),
             move |events| drop(sender.send(events)),
         )?;

@@ -5,12 +5,12 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use delmora_link_proxy::get_source_ip;
-use delmora_types::SecretKey;
+use delmora_types::{SecretKey, ValidatorIndex};
 
 use super::harness::*;
 use crate::socket::create_socket;
 use crate::tls::TlsContext;
-use crate::{Event, Lane, Network, get_max_message_bytes};
+use crate::{Event, Lane, Network, Topology, get_max_message_bytes};
 
 fn connect_from(source_node: usize, address: SocketAddr) -> TcpStream {
     let socket = create_socket(address.ip(), Some(get_source_ip(source_node))).unwrap();
@@ -32,7 +32,11 @@ fn assert_closed(mut stream: &TcpStream) {
 /// Completes a handshake on the consensus lane as the owner of `key`, and sends a greeting and
 /// `plaintext`.
 fn send_plaintext(cluster: &Cluster, stream: &mut TcpStream, key: &SecretKey, plaintext: &[u8]) {
-    let context = TlsContext::new(&cluster.dealt.genesis, key).unwrap();
+    let context = TlsContext::new(
+        &Topology::from_genesis(&cluster.dealt.genesis, ValidatorIndex(4)),
+        key,
+    )
+    .unwrap();
     let mut session = context.create_client_session(Lane::Consensus).unwrap();
     session.writer().write_all(b"\0\0\0\x09process1\0").unwrap();
     session.writer().write_all(plaintext).unwrap();
@@ -148,9 +152,9 @@ fn invalid_configuration_is_named() {
     let genesis = &cluster.dealt.genesis;
     for (key, address, expected) in [
         (
-            "4",
+            "65536",
             "localhost:1",
-            r#"key "4" is not a validator index below 4"#,
+            r#"key "65536" is not a validator index"#,
         ),
         (
             "1",
@@ -166,17 +170,17 @@ fn invalid_configuration_is_named() {
             .unwrap();
         assert!(error.to_string().contains(expected), "{error}");
     }
-    let mut config = cluster.build_config(0);
+    let config = cluster.build_config(0);
     let own_key = cluster.dealt.validator_keys[0].get_secret_key();
-    let error = Network::start(&config, genesis, own_key, drop).unwrap_err();
+    let error = Network::start(
+        &config,
+        Topology::from_genesis(genesis, ValidatorIndex(0)),
+        own_key,
+        drop,
+    )
+    .unwrap_err();
     assert!(
         error.to_string().contains("cannot bind network.listen"),
-        "{error}"
-    );
-    config.listen.set_port(0);
-    let error = Network::start(&config, genesis, &SecretKey::from_seed([9; 32]), drop).unwrap_err();
-    assert!(
-        error.to_string().contains("does not belong to a validator"),
         "{error}"
     );
 }

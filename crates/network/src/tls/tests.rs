@@ -10,7 +10,11 @@ fn deal_keys(seed: u64) -> DealtNetwork {
 }
 
 fn create_context(dealt: &DealtNetwork, index: usize) -> TlsContext {
-    TlsContext::new(&dealt.genesis, dealt.validator_keys[index].get_secret_key()).unwrap()
+    TlsContext::new(
+        &Topology::from_genesis(&dealt.genesis, ValidatorIndex(index as u16)),
+        dealt.validator_keys[index].get_secret_key(),
+    )
+    .unwrap()
 }
 
 /// Returns an identity that presents validator `index`'s public key but signs with another key.
@@ -58,7 +62,11 @@ fn both_ends_identify_the_peer_and_lane() {
 fn key_outside_genesis_and_own_key_are_rejected() {
     let dealt = deal_keys(1);
     let validator = create_context(&dealt, 0);
-    let outsider = TlsContext::new(&dealt.genesis, &SecretKey::from_seed([9; 32])).unwrap();
+    let outsider = TlsContext::new(
+        &Topology::from_genesis(&dealt.genesis, ValidatorIndex(4)),
+        &SecretKey::from_seed([9; 32]),
+    )
+    .unwrap();
     let expected = Err(CertificateError::UnknownIssuer.into());
     assert_eq!(connect_contexts(&outsider, &validator), expected);
     assert_eq!(connect_contexts(&validator, &outsider), expected);

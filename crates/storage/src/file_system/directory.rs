@@ -117,6 +117,17 @@ impl Directory {
         self.file_system.rename_file(&from, &to).with_path(&to)
     }
 
+    /// Atomically and durably creates or replaces the file `name`.
+    pub fn replace_file(&self, name: &str, content: &[u8]) -> Result<()> {
+        let temporary_name = format!("{name}.tmp");
+        let file = self.create_file(&temporary_name)?;
+        file.write_at(0, content)?;
+        file.set_length(content.len() as u64)?;
+        file.sync_data()?;
+        self.rename_file(&temporary_name, name)?;
+        self.sync_entries()
+    }
+
     /// Removes the file `name` if it exists. Open handles stay valid.
     pub fn remove_file(&self, name: &str) -> Result<()> {
         let path = self.get_file_path(name);

@@ -2,6 +2,7 @@
 
 mod assertions;
 mod background;
+mod configuration_proofs;
 mod index;
 mod reader;
 mod shared;
@@ -13,6 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use background::BackgroundTask;
+use configuration_proofs::ProofStore;
+use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, ExecutedBlock, FinalizedBlock, Genesis, Slot,
 };
@@ -113,6 +116,7 @@ impl Ledger {
                 unsynced_blocks: VecDeque::new(),
             }),
             sync_error: Mutex::default(),
+            proofs: ProofStore::open(root),
             archive,
             options,
             genesis: genesis.clone(),
@@ -169,6 +173,12 @@ impl Ledger {
         }
         self.shared.reserve_index_memory()?;
         let executed = self.execute_block(&certified.block)?;
+        // G6. No later state can yield this proof, so it is durable before the block.
+        let parent = self.shared.get_state();
+        let governance = parent.get_governance();
+        if let Some(proof) = governance.build_proof(header, &certified.certificate) {
+            self.store_proof(governance.get_configurations()[0].get_number() + 1, &proof)?;
+        }
         let finalized = Arc::new(executed.to_finalized(certified.certificate));
         (self.shared.index).insert_slot((&executed.state).into(), &executed.index_updates);
         let state = Arc::new(executed.state);
@@ -177,6 +187,11 @@ impl Ledger {
         tail.state = state;
         tail.unsynced_blocks.push_back(finalized.clone());
         Ok(finalized)
+    }
+
+    /// Durably stores the verified proof of configuration `number`.
+    pub fn store_proof(&mut self, number: u64, proof: &ConfigurationProof) -> Result<()> {
+        self.shared.proofs.store_proof(number, proof)
     }
 
     /// Atomically and durably advances to the verified `state` of a later slot, whose block is `tip`.

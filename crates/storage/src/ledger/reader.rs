@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use delmora_types::governance::ConfigurationProof;
 use delmora_types::{ChainLink, ChainState, FinalizedBlock, Gap, GapContent, Slot};
 
 use super::shared::Shared;
@@ -68,6 +69,15 @@ impl LedgerReader {
                 .or_else(|| get_recent_hash(range.last)),
         });
         key_lists.chain(blocks).collect()
+    }
+
+    /// Returns at most `max_count` consecutive proofs, from that of configuration `after + 1` (G6).
+    pub fn list_configuration_proofs(
+        &self,
+        after: u64,
+        max_count: usize,
+    ) -> Vec<ConfigurationProof> {
+        self.0.proofs.list_proofs(after, max_count)
     }
 
     /// Returns the block of `slot`.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use delmora_types::{ChainLink, ChainState, FinalizedBlock, Genesis, Hash, Slot};
 use parking_lot::{Mutex, RwLock};
 
+use super::configuration_proofs::ProofStore;
 use crate::archive::Archive;
 use crate::index::DiskIndex;
 use crate::statements::StatementIndex;
@@ -37,6 +38,7 @@ pub(super) struct Shared {
     pub archive: Arc<Archive>,
     pub statements: StatementIndex,
     pub options: LedgerOptions,
+    pub proofs: ProofStore,
     pub genesis: Genesis,
     /// Last, so that the lock is released after the index has closed.
     pub data_directory: DataDirectory,

@@ -143,7 +143,10 @@ impl Flooder {
         let network = wait_until("the peer port is free", || {
             Network::start(
                 &config.network,
-                &genesis,
+                delmora_network::Topology::from_genesis(
+                    &genesis,
+                    keys.find_index(&genesis).unwrap(),
+                ),
                 keys.get_secret_key(),
                 handler.clone(),
             )
