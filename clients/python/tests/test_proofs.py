@@ -21,7 +21,7 @@ def fetch_answer(devnet, transfer):
         return answer if answer.receipt or answer.absence else None
 
     pool = Pool(devnet.genesis, devnet.urls[:1], None, 60)
-    return resolve_items(pool, "/v1/transfers?timeout_ms=1000", [transfer.body + transfer.signature], accept_proved)[0]
+    return resolve_items(pool, "/v1/transfers?timeout_ms=1000", [transfer.encode()], b"".join, accept_proved)[0]
 
 
 def test_vector_verifies_and_no_byte_of_its_receipt_can_change():
