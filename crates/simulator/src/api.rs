@@ -96,9 +96,9 @@ impl Api {
             answers.push(answer);
             let is_new = answer == Answer::Pending && !is_pending;
             if is_new {
-                *pending_bytes += transfer.as_bytes().len();
+                *pending_bytes += transfer.as_ref().get_charged_size();
                 self.pending
-                    .insert(key, (member, transfer.as_bytes().len()));
+                    .insert(key, (member, transfer.as_ref().get_charged_size()));
             }
             is_new
         });

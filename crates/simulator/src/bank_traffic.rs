@@ -146,9 +146,10 @@ impl Simulation {
             else {
                 continue;
             };
-            let bank = &self.banks.banks[index];
+            let bank = &mut self.banks.banks[index];
             let request = match request {
                 Request::Submit(ids) => {
+                    bank.bundle_unsent(&self.keyring, &ids);
                     ApiRequest::Submit(ids.iter().map(|id| bank.transfers[id].0.clone()).collect())
                 }
                 Request::Status => ApiRequest::Status,

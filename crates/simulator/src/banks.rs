@@ -5,7 +5,7 @@ use std::time::Duration;
 use delmora_client::failover::{
     Failover, FailoverConfig, FailoverStrategy, Failure, Response, TransferId,
 };
-use delmora_types::{MemberId, Slot, Transfer, TransferBody, ValidatorIndex};
+use delmora_types::{MemberId, Slot, Transfer, TransferBody, UnsignedBundle, ValidatorIndex};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -44,6 +44,28 @@ pub(crate) struct Bank {
     pub transfers: FxHashMap<TransferId, (Transfer, usize)>,
     /// The virtual time of the earliest scheduled timer task.
     pub timer_ms: u64,
+    /// The first transfer that is in no bundle yet, if the bank signs bundles.
+    first_unbundled: Option<TransferId>,
+}
+
+impl Bank {
+    /// Replaces the signatures of those of `ids` that are sent for the first time.
+    pub fn bundle_unsent(&mut self, keyring: &Keyring, ids: &[TransferId]) {
+        let is_unsent = |id: &&TransferId| self.first_unbundled.is_some_and(|first| **id >= first);
+        let unsent: Vec<_> = ids.iter().filter(is_unsent).collect();
+        for ids in unsent.chunks(UnsignedBundle::MAX_TRANSFERS) {
+            self.first_unbundled = Some(TransferId(ids[ids.len() - 1].0 + 1));
+            if ids.len() > 1 {
+                let bodies =
+                    Vec::from_iter(ids.iter().map(|id| self.transfers[id].0.as_ref().to_body()));
+                for (id, transfer) in ids.iter().zip(keyring.sign_bundle(&bodies)) {
+                    self.transfers
+                        .entry(**id)
+                        .and_modify(|entry| entry.0 = transfer);
+                }
+            }
+        }
+    }
 }
 
 pub(crate) struct Banks {
@@ -105,6 +127,8 @@ impl Banks {
                 failover,
                 transfers: FxHashMap::default(),
                 timer_ms: u64::MAX,
+                first_unbundled: (scenario.bank_load.is_some_and(|load| load.has_bundles))
+                    .then_some(TransferId(0)),
             }
         };
         Self {

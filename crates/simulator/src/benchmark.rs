@@ -92,6 +92,9 @@ pub struct BenchmarkOptions {
     /// Banks hedge late transfers instead of probing their validator after each seal.
     #[arg(long)]
     pub hedge: bool,
+    /// Banks sign bundles instead of single transfers.
+    #[arg(long)]
+    pub bundles: bool,
     /// What the Byzantine validators do from the start, separated by commas.
     #[arg(long, value_delimiter = ',')]
     pub misbehaviors: Vec<Misbehavior>,
@@ -168,6 +171,7 @@ impl BenchmarkOptions {
             },
             resend_after_ms: (self.benchmark == Benchmark::RetryStorm).then_some(RESEND_AFTER_MS),
             transfers_per_second: self.rate.into(),
+            has_bundles: self.bundles,
             failing_validators: frozen | cut,
             strategy: if self.hedge {
                 FailoverStrategy::Hedge

@@ -53,6 +53,8 @@ pub struct BankLoad {
     /// its third after twice this time.
     pub resend_after_ms: Option<u64>,
     pub strategy: FailoverStrategy,
+    /// Banks sign the transfers of a request together.
+    pub has_bundles: bool,
     /// Validators that will fail, and so are no bank's validator in another region.
     pub failing_validators: ValidatorSet,
 }
@@ -66,6 +68,7 @@ impl Default for BankLoad {
             transfer_bytes: 200,
             bulk_transfers_per_second: 0,
             resend_after_ms: None,
+            has_bundles: false,
             strategy: FailoverStrategy::default(),
             failing_validators: ValidatorSet::default(),
         }
