@@ -50,11 +50,6 @@ impl Genesis {
     }
 }
 
-impl Parameters {
-    /// The highest `max_block_bytes` that any configuration can have.
-    pub const MAX_BLOCK_BYTES: usize = 16_000_000;
-}
-
 impl Deref for Genesis {
     type Target = Configuration;
 

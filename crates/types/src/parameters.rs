@@ -43,6 +43,8 @@ pub struct Parameters {
 impl Parameters {
     /// The default of `deduplication_window_ms`: 72 hours.
     pub const DEFAULT_DEDUPLICATION_WINDOW_MS: u64 = 72 * HOUR_MS;
+    /// The highest `max_block_bytes` that any configuration can have.
+    pub const MAX_BLOCK_BYTES: usize = 16_000_000;
 
     /// Returns the default parameters of a network that starts at `genesis_time_ms`.
     pub const fn new(genesis_time_ms: u64) -> Self {
@@ -92,7 +94,7 @@ impl Parameters {
         check_range(
             "max_block_bytes",
             self.max_block_bytes as u64,
-            256..=16_000_000,
+            256..=Self::MAX_BLOCK_BYTES as u64,
         )?;
         check_range("window", self.window, 2..=64)?;
         check_range(

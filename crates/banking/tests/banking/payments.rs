@@ -283,6 +283,7 @@ async fn a_config_file_resolves_relative_paths_and_checks_the_key() {
         delmora_banking::submit::collect_secret_keys(&load_config("wrong.json").unwrap(), &rows)
             .err()
             .unwrap()
+            .root_cause()
             .to_string()
             .contains("not the key of member 2")
     );
