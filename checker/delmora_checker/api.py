@@ -49,7 +49,7 @@ class RecordIndex:
                 self.block_events.append(event)
             case "submission" if not event["forged"]:
                 self.valid_transfers += event["transfers"]
-            case "results":
+            case "results" if not event["forged"]:
                 for transfer, result in zip(event["transfers"], event["results"], strict=False):
                     if result["status"] == "pending":
                         self.pending_origins.setdefault(transfer["signature"], set()).add(event["validator"])

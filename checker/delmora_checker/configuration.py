@@ -7,9 +7,20 @@ from pathlib import Path
 from typing import Self
 
 from nacl.exceptions import BadSignatureError
-from nacl.signing import VerifyKey
+from nacl.signing import SigningKey, VerifyKey
 
-from .encodings import Certificate, Domain, Header, Json, Signatures, compute_hash, encode_text
+from .batches import BUNDLE_NODE_TAG, Bundle, SignedBody, compute_bundle_path
+from .encodings import (
+    Certificate,
+    Domain,
+    Header,
+    Json,
+    Signatures,
+    compute_hash,
+    compute_merkle_root,
+    encode_text,
+    encode_transfer_body,
+)
 from .execution import compute_committed_chain_hash
 
 PARAMETERS = struct.Struct(">QQQQIQ")
@@ -110,9 +121,31 @@ class Configuration:
     def encode_signed_message(self, domain: Domain, payload: bytes) -> bytes:
         return domain.tag + self.network_id + payload
 
-    def is_signed_by_debtor(self, body: bytes, signature: bytes) -> bool:
+    def sign_transfer(self, transfer: Json, key: SigningKey) -> Json:
+        message = self.encode_signed_message(Domain.TRANSFER, encode_transfer_body(transfer))
+        return transfer | {"signature": key.sign(message).signature.hex()}
+
+    def sign_bundle(self, transfers: list[Json], key: SigningKey) -> list[Json]:
+        leaves = [compute_hash(encode_transfer_body(transfer)) for transfer in transfers]
+        unsigned = Bundle(compute_merkle_root(leaves, BUNDLE_NODE_TAG), len(leaves), b"")
+        message = self.encode_signed_message(Domain.BUNDLE, unsigned.encode_payload())
+        bundle = unsigned._replace(signature=key.sign(message).signature)
+        fields = {"signature": bundle.signature.hex(), "transfer_count": len(leaves)}
+        signed = []
+        for index, transfer in enumerate(transfers):
+            position = {"index": index, "path": [node.hex() for node in compute_bundle_path(leaves, index)]}
+            signed.append(
+                transfer | {"signature": bundle.compute_tag(index).hex(), "bundle": fields | position}
+            )
+        return signed
+
+    def is_signed_by_debtor(self, transfer: SignedBody) -> bool:
+        body, signature, bundle = transfer
+        domain, payload = Domain.TRANSFER, body
+        if bundle:
+            domain, payload, signature = Domain.BUNDLE, bundle.encode_payload(), bundle.signature
         public_key = self.debtor_keys.get(int.from_bytes(body[:4]))
-        return is_valid_signature(public_key, self.encode_signed_message(Domain.TRANSFER, body), signature)
+        return is_valid_signature(public_key, self.encode_signed_message(domain, payload), signature)
 
     def find_signature_error(self, domain: Domain, payload: bytes, signatures: Signatures) -> str | None:
         """A commit certificate requires a quorum, and every other `domain` f + 1 validators."""

@@ -8,7 +8,8 @@ from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
 
-from .encodings import Header, Reader, compute_batch_digest, compute_batches_root
+from .batches import compute_batch_digest
+from .encodings import Header, Reader, compute_batches_root
 
 WAL_MAGIC = b"DWAL"
 WAL_HEADER = struct.Struct(">4sIQQQQQQ")

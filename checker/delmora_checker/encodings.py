@@ -2,7 +2,6 @@
 
 import struct
 import uuid
-from collections.abc import Iterator
 from dataclasses import dataclass
 from enum import Enum, IntEnum
 from hashlib import sha256
@@ -18,7 +17,6 @@ TRANSFER_PREFIX = struct.Struct(">I16sIQ3sQ")
 EXPIRY_OFFSET = TRANSFER_PREFIX.size - 8
 EXECUTION_SUMMARY = struct.Struct(">32s32s32sQ32s32sQ")
 INDEX_UPDATE = struct.Struct(">20sQ16sQ")
-RECORD_BATCH_PREFIX = bytes(35)
 
 
 class Outcome(IntEnum):
@@ -36,6 +34,8 @@ class Domain(Enum):
     CHECKPOINT = "delmora/v1/checkpoint"
     GENESIS = "delmora/v2/genesis"
     CONFIGURATION = "delmora/v2/configuration"
+    BUNDLE = "delmora/v2/bundle"
+    BUNDLE_ID = "delmora/v2/bundle-id"
     CHAIN = "delmora/v2/chain"
     EXECUTION = "delmora/v2/execution"
     EXECUTION_ROOT = "delmora/v2/execution-root"
@@ -124,20 +124,6 @@ def encode_key(transfer: Json) -> bytes:
     return struct.pack(">I", transfer["debtor_member"]) + uuid.UUID(transfer["id"]).bytes
 
 
-def split_batch(batch: bytes) -> Iterator[tuple[bytes, bytes]]:
-    """Yields each transfer's body and signature. A truncated batch raises ValueError or IndexError."""
-    start = len(batch) if batch.startswith(RECORD_BATCH_PREFIX) else 0
-    while start < len(batch):
-        end = start + TRANSFER_PREFIX.size
-        end += 1 + batch[end]
-        end += 1 + batch[end]
-        end += 2 + (batch[end] << 8) + batch[end + 1]
-        if end + SIGNATURE_BYTES > len(batch):
-            raise ValueError(f"the transfer at offset {start} exceeds its batch")
-        yield batch[start:end], batch[end : end + SIGNATURE_BYTES]
-        start = end + SIGNATURE_BYTES
-
-
 def compute_merkle_root(nodes: list[bytes], tag: bytes) -> bytes:
     if not nodes:
         return compute_hash(b"\x04")
@@ -149,14 +135,6 @@ def compute_merkle_root(nodes: list[bytes], tag: bytes) -> bytes:
 
 def compute_transfer_leaf(body: bytes, signature: bytes) -> bytes:
     return sha256(b"\x00" + sha256(body).digest() + signature).digest()
-
-
-def compute_batch_digest(batch: bytes) -> bytes:
-    if not batch:
-        raise ValueError("a batch has no transfers")
-    if batch.startswith(RECORD_BATCH_PREFIX):
-        return compute_hash(b"\x0b" + batch.removeprefix(RECORD_BATCH_PREFIX))
-    return compute_merkle_root([compute_transfer_leaf(*transfer) for transfer in split_batch(batch)], b"\x01")
 
 
 def compute_batches_root(digests: list[bytes]) -> bytes:

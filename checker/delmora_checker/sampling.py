@@ -5,7 +5,8 @@ import random
 from itertools import chain, islice
 
 from .api import RecordingClient
-from .encodings import KEY_BYTES, FinalizedBlock, split_batch
+from .batches import SignedBody, split_batch
+from .encodings import KEY_BYTES, FinalizedBlock
 from .record import get_time_ms, read_block_bytes
 
 RECENT_BLOCK_COUNT = 16
@@ -14,8 +15,8 @@ MAX_SEARCH_AGE_MS = 60_000
 MAX_STATEMENT_SLOTS = 16
 
 
-def sample_chain_transfers(client: RecordingClient, count: int) -> list[tuple[bytes, bytes]]:
-    """Returns the bodies and signatures of up to `count` transfers of one old or recent recorded block."""
+def sample_chain_transfers(client: RecordingClient, count: int) -> list[SignedBody]:
+    """Returns up to `count` transfers of one old or recent recorded block."""
     if not (events := client.index.block_events):
         return []
     event = random.choice(random.choice([events, events[-RECENT_BLOCK_COUNT:]]))
@@ -31,14 +32,14 @@ def sample_chain_transfers(client: RecordingClient, count: int) -> list[tuple[by
 
 async def look_up_chain_keys(client: RecordingClient, validator: int) -> None:
     """Looks up recorded keys, and adjacent keys that are absent."""
-    if keys := [body[:KEY_BYTES] for body, _ in sample_chain_transfers(client, KEYS_PER_LOOKUP)]:
+    if keys := [body[:KEY_BYTES] for body, *_ in sample_chain_transfers(client, KEYS_PER_LOOKUP)]:
         adjacent_keys = [key[:-1] + bytes([key[-1] ^ 1]) for key in keys[::10]]
         await client.look_up_slots(validator, keys + adjacent_keys)
 
 
 async def sample_statement(client: RecordingClient, validator: int, to_slot: int) -> None:
     """Requests the statement of a recorded transfer's debtor, or of any member, which may be idle."""
-    debtors = [int.from_bytes(body[:4]) for body, _ in sample_chain_transfers(client, 1)]
+    debtors = [int.from_bytes(body[:4]) for body, *_ in sample_chain_transfers(client, 1)]
     member = random.choice([*debtors, random.choice(client.genesis.members)])
     from_slot = max(to_slot - random.randrange(MAX_STATEMENT_SLOTS), 1)
     await client.fetch_statement(validator, member, from_slot, to_slot)

@@ -1,4 +1,4 @@
-"""The checker's own transfers: fresh, resent, replayed, re-signed, conflicting, expiring and forged ones."""
+"""Own transfers: fresh, bundled, resent, replayed, re-signed, conflicting, expiring and forged ones."""
 
 import asyncio
 import json
@@ -11,13 +11,14 @@ from pathlib import Path
 from nacl.signing import SigningKey
 
 from .api import RecordingClient
-from .encodings import Domain, Json, decode_transfer, encode_transfer_body
+from .encodings import Json, decode_transfer
 from .record import get_time_ms
 from .sampling import sample_chain_transfers
 
 SUBMIT_TIMEOUT_MS = 4000
 RESEND_TIMEOUT_MS = 1000
 BANK_COUNT = 4
+MAX_BUNDLE_SIZE = 12
 VALIDATORS_PER_BANK = 3
 DEFINITE_STATUSES = ("finalized", "conflict", "expired")
 
@@ -66,8 +67,7 @@ class Workload:
             "remittance": "€" * random.choice([0, 5, 100]),
             **fields,
         }
-        message = self.genesis.encode_signed_message(Domain.TRANSFER, encode_transfer_body(transfer))
-        return transfer | {"signature": self.key.sign(message).signature.hex()}
+        return self.genesis.sign_transfer(transfer, self.key)
 
     def _choose_time_ms(self, min_windows: float, max_windows: float) -> int:
         """Returns a time between `min_windows` and `max_windows` deduplication windows from now."""
@@ -81,6 +81,7 @@ class Workload:
             self._submit_fresh: 40,
             self._resend_and_poll: 40,
             self._submit_uuid7: 20,
+            self._submit_bundle_subsets: 10,
             self._submit_resigned: 20,
             self._submit_without_valid_deadline: 6,
             self._submit_to_three_validators: 25,
@@ -132,6 +133,7 @@ class Workload:
 
     async def _submit_resigned(self) -> None:
         fields = self._choose_earlier_transfer() | {"expires_at_ms": self._choose_time_ms(0, 0.95)}
+        fields.pop("bundle", None)
         await self._submit([[self.create_transfer(**fields)]])
 
     async def _submit_without_valid_deadline(self) -> None:
@@ -164,11 +166,26 @@ class Workload:
         await self._submit([[self.create_transfer(id=self._choose_earlier_transfer()["id"])]])
 
     async def _submit_chain_repeat(self) -> None:
-        if transfers := sample_chain_transfers(self.client, 2):
-            await self._submit([[decode_transfer(*transfer) for transfer in transfers]])
+        sample = sample_chain_transfers(self.client, 2)
+        if transfers := [
+            decode_transfer(body, signature) for body, signature, bundle in sample if not bundle
+        ]:
+            await self._submit([transfers])
+
+    def _create_bundle(self) -> list[Json]:
+        """The last body is an earlier one, so that a body also occurs under two signatures."""
+        transfers = [self.create_transfer() for _ in range(random.randint(1, MAX_BUNDLE_SIZE - 1))]
+        return self.genesis.sign_bundle([*transfers, self._choose_earlier_transfer()], self.key)
+
+    async def _submit_bundle_subsets(self) -> None:
+        bundle = self._create_bundle()
+        await self._submit([random.sample(bundle, random.randint(1, len(bundle))) for _ in range(2)])
 
     async def _submit_forged(self) -> None:
-        await self._submit([[self.create_transfer() | {"amount_minor": str(10**15)}]], forged=True)
+        # Without its tag, only the bundle's signature reveals the altered body.
+        bundled = {name: value for name, value in self._create_bundle()[0].items() if name != "signature"}
+        transfer = random.choice([self.create_transfer(), bundled])
+        await self._submit([[transfer | {"amount_minor": str(10**15)}]], forged=True)
 
     async def _look_up_earlier_transfer(self) -> None:
         validator = random.randrange(len(self.client.urls))

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from nacl.signing import SigningKey
 
+from delmora_checker.batches import RUN_MARKER, SignedBody, compute_batch_digest
 from delmora_checker.configuration import Configuration, ConfigurationHistory, compute_network_id
 from delmora_checker.encodings import (
     EXECUTION_SUMMARY,
@@ -20,7 +21,6 @@ from delmora_checker.encodings import (
     Json,
     Outcome,
     Signatures,
-    compute_batch_digest,
     compute_batches_root,
     compute_hash,
     encode_key,
@@ -70,6 +70,15 @@ def encode_block(block: FinalizedBlock) -> bytes:
             *block.extensions,
         ]
     )
+
+
+def encode_transfer(transfer: Json) -> bytes:
+    body, signature, bundle = SignedBody.from_json(transfer)
+    if bundle is None:
+        return body + signature
+    index, path = transfer["bundle"]["index"], transfer["bundle"]["path"]
+    prefix = bundle.root + bytes([RUN_MARKER, bundle.transfer_count, len(path)]) + bundle.signature
+    return prefix + bytes([1 << index]) + bytes.fromhex("".join(path)) + body
 
 
 def format_signatures(signatures: Signatures) -> list[Json]:
@@ -141,8 +150,7 @@ class FakeNetwork:
             "debtor_account": "a",
             "creditor_account": "b",
         }
-        message = self.genesis.encode_signed_message(Domain.TRANSFER, encode_transfer_body(transfer))
-        return transfer | {"signature": self.member_key.sign(message).signature.hex()}
+        return self.genesis.sign_transfer(transfer, self.member_key)
 
     def sign_payload(self, domain: Domain, payload: bytes, signer_count: int, slot: int) -> Signatures:
         """Signs with the first `signer_count` validators of `slot`."""
@@ -167,7 +175,7 @@ class FakeNetwork:
             slot * INTERVAL_MS,
             self.get_chain_hash(slot - 1),
         )
-        batch = body + bytes.fromhex(transfer["signature"])
+        batch = encode_transfer(transfer)
         digest = compute_batch_digest(batch)
         header = Header(
             slot, 0, timestamp_ms, compute_batches_root([digest]), self.get_chain_hash(slot - WINDOW)

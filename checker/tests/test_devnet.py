@@ -1,115 +1,26 @@
 """Checks the promises on real validator processes, through kills, pauses, a wiped disk and a halt."""
 
 import json
-import os
 import shutil
 import signal
-import subprocess
-import sys
 import time
-import urllib.request
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
+from contextlib import closing
 from pathlib import Path
 
 import pytest
+from devnet import BINARY, CHECKER, VALIDATOR_COUNT, Devnet, run_checker, wait_until
 
 from delmora_checker.disk import STAGED_BATCH_TAG, TABLE_BYTES, find_stored_slots, read_wal_payloads
 from delmora_checker.durability import parse_blocks
 from delmora_checker.record import get_time_ms
 
-VALIDATOR_COUNT = 7
-DEDUPLICATION_WINDOW_MS = 20_000
-WAIT_TIMEOUT_S = 90
-CHECKER = [sys.executable, "-m", "delmora_checker"]
-PROJECT_DIRECTORY = Path(__file__).parents[1]
-BINARY = os.environ.get("DELMORA_BINARY", str(PROJECT_DIRECTORY.parent / "target/debug/delmora"))
-
-
-def wait_until(condition: Callable[[], bool], description: str) -> None:
-    deadline = time.monotonic() + WAIT_TIMEOUT_S
-    while not condition():
-        assert time.monotonic() < deadline, f"timeout after {WAIT_TIMEOUT_S} s: {description}"
-        time.sleep(0.1)
-
-
-def has_exited(pid: int) -> bool:
-    """A zombie whose other threads have ended holds no file lock."""
-    try:
-        state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
-        return state == "Z" and len(os.listdir(f"/proc/{pid}/task")) == 1
-    except (FileNotFoundError, ProcessLookupError):
-        return True
-
-
-def run_checker(*arguments: object, stdin: str = "") -> subprocess.CompletedProcess[str]:
-    command = [*CHECKER, *map(str, arguments)]
-    return subprocess.run(
-        command, cwd=PROJECT_DIRECTORY, input=stdin, stdout=subprocess.PIPE, text=True, check=False
-    )
-
-
-class Devnet:
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
-        self.processes: list[subprocess.Popen[bytes]] = []
-
-    def start_process(self, *command: object) -> subprocess.Popen[bytes]:
-        self.processes.append(subprocess.Popen(list(map(str, command)), cwd=PROJECT_DIRECTORY))
-        return self.processes[-1]
-
-    def start_network(self) -> None:
-        self.start_process(
-            BINARY,
-            "devnet",
-            "--dir",
-            self.directory,
-            "--validators",
-            VALIDATOR_COUNT,
-            "--deduplication-window-ms",
-            DEDUPLICATION_WINDOW_MS,
-        )
-        manifest = self.directory / "devnet.json"
-        wait_until(manifest.exists, "devnet.json exists")
-        self.validators = json.loads(manifest.read_bytes())["validators"]
-
-    def send_signal(self, signal_number: int, *indexes: int) -> None:
-        for index in indexes:
-            os.kill(self.validators[index]["pid"], signal_number)
-
-    def kill_validators(self, *indexes: int) -> None:
-        self.send_signal(signal.SIGKILL, *indexes)
-        wait_until(lambda: all(has_exited(self.validators[i]["pid"]) for i in indexes), "validators exit")
-
-    def restart_validators(self, *indexes: int) -> None:
-        for index in indexes:
-            self.validators[index]["pid"] = self.start_process(*self.validators[index]["command"]).pid
-
-    def get_status_field(self, index: int, name: str) -> int:
-        """Returns 0 while the validator is unreachable."""
-        try:
-            with urllib.request.urlopen(
-                self.validators[index]["api_url"] + "/v1/status", timeout=5
-            ) as response:
-                return json.load(response)[name]
-        except OSError:
-            return 0
-
-    def wait_for_slots(self, slot_count: int) -> None:
-        """Waits on validator 0, which only the kill of all validators affects."""
-        target_slot = self.get_status_field(0, "finalized_slot") + slot_count
-        wait_until(lambda: self.get_status_field(0, "finalized_slot") >= target_slot, f"slot {target_slot}")
-
 
 @pytest.fixture
 def devnet(tmp_path: Path) -> Iterator[Devnet]:
-    network = Devnet(tmp_path / "devnet")
-    try:
+    with closing(Devnet(tmp_path / "devnet")) as network:
         network.start_network()
         yield network
-    finally:
-        for process in network.processes:
-            process.kill()
-            process.wait()
 
 
 def check_disks(devnet: Devnet, record: Path, damaged_directory: Path) -> None:

@@ -136,6 +136,20 @@ def test_forged_transfer_in_a_block(network: FakeNetwork) -> None:
     assert_only_violation(network.find_violations(), "P6", "forged transfer")
 
 
+@pytest.mark.parametrize(("amount", "labels"), [("1", []), ("2", ["P6"])])
+@pytest.mark.parametrize("index", range(5))
+def test_forged_body_in_a_bundle(network: FakeNetwork, index: int, amount: str, labels: list[str]) -> None:
+    bundle = network.genesis.sign_bundle(list(map(network.create_transfer, range(4, 9))), network.member_key)
+    network.append_block(bundle[index] | {"amount_minor": amount})
+    assert list(network.find_violations()) == labels
+
+
+def test_run_with_a_body_outside_its_bundle(network: FakeNetwork) -> None:
+    network.append_block(*network.genesis.sign_bundle([network.create_transfer(4)], network.member_key))
+    network.blocks[3].batches[0] = network.blocks[3].batches[0].replace(b"EUR", b"USD")
+    assert "do not lead to its root" in network.find_violations()["P3"][0]
+
+
 def test_second_receipt_in_another_slot(network: FakeNetwork) -> None:
     network.append_block(network.create_transfer(1), Outcome.DUPLICATE)
     network.add_receipt(4100, network.create_transfer(1), 4)

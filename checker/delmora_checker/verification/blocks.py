@@ -5,6 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
+from ..batches import compute_batch_digest, split_batch
 from ..configuration import ConfigurationHistory
 from ..encodings import (
     HEADER,
@@ -13,10 +14,8 @@ from ..encodings import (
     FinalizedBlock,
     Json,
     Outcome,
-    compute_batch_digest,
     compute_batches_root,
     compute_merkle_root,
-    split_batch,
 )
 from ..execution import (
     compute_chain_hash,
@@ -91,12 +90,12 @@ def check_block(
     batches = [list(split_batch(batch)) for batch in block.batches]
     bodies: list[bytes] = []
     for transfers in batches:
-        for body, signature in transfers:
-            if (len(bodies) + block.slot) % signature_stride == 0 or body.startswith(own_prefixes):
+        for transfer in transfers:
+            if (len(bodies) + block.slot) % signature_stride == 0 or transfer.body.startswith(own_prefixes):
                 result.verified_signature_count += 1
-                if not configuration.is_signed_by_debtor(body, signature):
+                if not configuration.is_signed_by_debtor(transfer):
                     result.violations.append(("P6", f"has a forged transfer at index {len(bodies)}"))
-            bodies.append(body)
+            bodies.append(transfer.body)
     window_ms = configuration.deduplication_window_ms
     result.candidates = b"".join(
         encode_candidate(body, block.slot, header.timestamp_ms, window_ms) for body in bodies

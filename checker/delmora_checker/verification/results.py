@@ -1,5 +1,6 @@
 """P5 and P6: each result must follow from its proofs, and the whole chain must not contradict it."""
 
+from ..batches import SignedBody
 from ..encodings import KEY_BYTES, Json, Outcome, encode_key, encode_transfer_body
 from ..execution import compute_deadline_ms, compute_fingerprint, compute_retention_ms
 from .chain import Chain
@@ -88,7 +89,7 @@ class ResultChecker:
             elif status == "expired":
                 self._check_absence(history, result.get("absence"))
             elif status == "rejected":
-                self._check_rejection(event, history, bytes.fromhex(transfer["signature"]))
+                self._check_rejection(event, history, SignedBody.from_json(transfer))
             elif status in ("pending", "unknown", "indeterminate"):
                 self._check_unresolved(event, history, status)
             else:
@@ -149,11 +150,10 @@ class ResultChecker:
             not slots, "P6", f"despite its absence certificate, its id took effect in {slots}"
         )
 
-    def _check_rejection(self, event: Json, history: BodyHistory, signature: bytes) -> None:
+    def _check_rejection(self, event: Json, history: BodyHistory, transfer: SignedBody) -> None:
         max_deadline_ms = event["sent_ms"] + self.chain.ledger.window_ms - CLOCK_TOLERANCE_MS
         is_valid = 0 < history.deadline_ms <= max_deadline_ms and all(
-            configuration.is_signed_by_debtor(history.body, signature)
-            for configuration in self.chain.history.configurations
+            configuration.is_signed_by_debtor(transfer) for configuration in self.chain.history.configurations
         )
         self.report.check_condition(not is_valid, "P6", "it is valid")
 
