@@ -92,6 +92,7 @@ async fn a_bulk_lookup_needs_no_block_and_returns_only_applied_content() {
         }
     };
     run_case(Behavior::ForbiddenBlocks).await;
+    run_case(Behavior::SkippedReceipts).await;
     run_case(Behavior::FixedStatus(TransferStatus::Unknown)).await;
 }
 

@@ -1,9 +1,9 @@
 //! A backlog that builds up at every origin during a long halt (D3, D7).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use delmora_simulator::{Crash, Fault, LinkEffect, Scenario, Simulation, ValidatorSet, Verdict};
-use delmora_types::{Slot, ValidatorIndex};
+use delmora_types::Slot;
 
 use crate::support::{Steps, start_network};
 
@@ -33,33 +33,13 @@ fn submit_backlog(simulation: &mut Simulation, origins: ValidatorSet) {
     }
 }
 
-/// D7 limits the batches that are not in the chain. A pool also holds those of its last six finalized
-/// blocks (R8), and of later blocks that its peers have finalized.
 fn get_max_pool_bytes(simulation: &Simulation) -> usize {
-    let get_pool_bytes = |validator: ValidatorIndex| {
-        let slots = simulation
-            .get_lowest_finalized(validator.into())
-            .saturating_sub(6)
-            .next()
-            .0..;
-        let blocks = slots.map_while(|slot| simulation.get_block(Slot(slot)));
-        let sizes: BTreeMap<_, _> = blocks
-            .flat_map(|finalized| finalized.block.get_batches())
-            .map(|batch| (batch.get_digest(), batch.get_byte_size()))
-            .collect();
-        Some(
-            simulation
-                .get_footprint(validator)?
-                .pool_bytes
-                .saturating_sub(sizes.values().sum()),
-        )
-    };
-    simulation
-        .get_all()
-        .iter()
-        .filter_map(get_pool_bytes)
-        .max()
-        .unwrap_or(0)
+    let validators = simulation.get_all();
+    let footprints =
+        (validators.iter()).filter_map(|validator| simulation.get_footprint(validator));
+    footprints.fold(0, |max_bytes, footprint| {
+        footprint.pool_bytes.max(max_bytes)
+    })
 }
 
 /// Halts the network by killing `f + 1` validators, and runs until the backlog is finalized.

@@ -1,6 +1,8 @@
 //! The archive with a simulated cold store: bounded local files, repair of objects, and adoption.
 
-use delmora_storage::{BackgroundTask, DiskFault, Ledger, MemoryFileSystem, StorageError};
+use delmora_storage::{
+    BackgroundTask, DiskFault, IndexOptions, Ledger, MemoryFileSystem, StorageError,
+};
 use delmora_types::Slot;
 use strum::VariantArray;
 
@@ -46,6 +48,25 @@ fn local_archive_does_not_grow_with_the_chain() {
     );
     assert!(!reader.is_slot_local(Slot(984)) && reader.is_slot_local(Slot(985)));
     CHAIN.check_reader(&machine.open_ledger().unwrap().get_reader());
+}
+
+#[test]
+fn segments_that_the_index_has_not_flushed_stay_local() {
+    let machine = Machine::new(MemoryFileSystem::new(1), true);
+    let options = IndexOptions {
+        flush_entry_count: 1_000,
+        flush_slot_count: 100,
+        ..IndexOptions::SMALL
+    };
+    let mut ledger = machine.open_ledger_with(options).unwrap();
+    CHAIN.append_through(&mut ledger, 80).unwrap();
+    run_tasks(&ledger, 2);
+    assert_eq!(count_local_segments(&machine), 10);
+
+    CHAIN.append_through(&mut ledger, 104).unwrap();
+    run_tasks(&ledger, 2);
+    assert_eq!(count_local_segments(&machine), 2);
+    CHAIN.check_reader(&ledger.get_reader());
 }
 
 #[test]

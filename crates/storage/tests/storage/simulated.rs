@@ -162,6 +162,10 @@ impl Machine {
     }
 
     pub fn open_ledger(&self) -> Result<Ledger> {
+        self.open_ledger_with(IndexOptions::SMALL)
+    }
+
+    pub fn open_ledger_with(&self, index: IndexOptions) -> Result<Ledger> {
         let genesis = &self.chain.genesis;
         let (network_id, public_key) = (
             genesis.get_network_id(),
@@ -173,7 +177,7 @@ impl Machine {
             slots_per_segment: SLOTS_PER_SEGMENT,
             min_staged_bytes: 0,
             max_unevicted_bytes: 50_000,
-            index: IndexOptions::SMALL,
+            index,
             ..LedgerOptions::default()
         };
         let cold_store = self
