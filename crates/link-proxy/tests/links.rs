@@ -10,7 +10,7 @@ use socket2::{Domain, Socket, Type};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const SILENCE: Duration = Duration::from_millis(200);
-const NODE_COUNT: usize = 3;
+const HOST_COUNT: usize = 3;
 
 struct Fixture {
     proxy: LinkProxy,
@@ -28,7 +28,7 @@ fn build_config(listeners: &[TcpListener]) -> ProxyConfig {
         });
     let destinations = destinations.collect();
     ProxyConfig {
-        node_count: NODE_COUNT,
+        node_count: HOST_COUNT,
         destinations,
         connection_count: 8,
         worker_command: None,
@@ -38,7 +38,7 @@ fn build_config(listeners: &[TcpListener]) -> ProxyConfig {
 
 impl Fixture {
     fn start() -> Self {
-        let listeners: Vec<_> = (0..NODE_COUNT)
+        let listeners: Vec<_> = (0..HOST_COUNT)
             .map(|_| TcpListener::bind("127.0.0.1:0").unwrap())
             .collect();
         Self {

@@ -13,7 +13,7 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use delmora_link_proxy::{Destination, LinkProxy, ProxyConfig, get_source_ip};
-use delmora_network::{Config, Event, Lane, Network, Outgoing};
+use delmora_network::{Config, Event, Lane, Network, Outgoing, Transport};
 use delmora_types::dealer::deal_network;
 use delmora_types::{Parameters, ValidatorIndex};
 use nix::time::ClockId;
@@ -35,6 +35,9 @@ const COLUMNS: [&str; 10] = [
 
 #[derive(Parser)]
 struct Options {
+    /// Use TCP instead of QUIC. The link proxy implies it.
+    #[arg(long)]
+    tcp: bool,
     #[arg(long, default_value_t = 100)]
     validators: usize,
     /// Messages per second and validator: a third on the batch lane, the rest 200-byte votes.
@@ -269,6 +272,11 @@ fn run_validator(options: &Options, index: usize) -> Result<()> {
     let source_ip = options.proxy_delay_ms.map(|_| get_source_ip(index));
     let config = Config {
         listen: listener.local_addr()?,
+        transport: if options.tcp || source_ip.is_some() {
+            Transport::Tcp
+        } else {
+            Transport::Quic
+        },
         source_ip,
         peer_addresses: Default::default(),
     };

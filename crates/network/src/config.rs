@@ -13,12 +13,28 @@ use serde::{Deserialize, Serialize};
 pub struct Config {
     /// The address on which peer connections are accepted.
     pub listen: SocketAddr,
+    /// The protocol with which peers are dialed. TCP connections are always accepted.
+    #[serde(default)]
+    pub transport: Transport,
     /// The local address of outgoing connections. By default the kernel selects it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source_ip: Option<IpAddr>,
     /// `host:port` overrides of the configuration's addresses, keyed by decimal validator index.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peer_addresses: BTreeMap<String, String>,
+}
+
+/// A protocol for the links between validators.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Transport {
+    /// QUIC on the UDP port of `listen`.
+    #[default]
+    Quic,
+    /// Needs no UDP and less CPU. It is off by default because the kernel's congestion control
+    /// delays bursts, above all under packet loss. Use it where UDP is blocked or rate-limited, or
+    /// behind a TCP proxy. See `journal/peer-transport.md`.
+    Tcp,
 }
 
 impl Config {

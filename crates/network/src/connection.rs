@@ -1,73 +1,54 @@
-//! Non-blocking I/O on an authenticated connection.
+//! Messages on an authenticated stream of either transport.
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
-use std::mem;
 use std::sync::Arc;
+use std::{io, mem};
 
 use bytes::Bytes;
-use mio::net::TcpStream;
 
-use crate::Event;
-use crate::framing::{Decoder, Encoder};
+use crate::framing::{Decoder, Encoder, PREFIX_BYTES};
 use crate::greeting::Greeting;
 use crate::handle::SharedState;
 use crate::link::LinkId;
 use crate::permit::ReceiveWindow;
+use crate::stream::{Sink, Stream};
+use crate::{Event, Lane};
 
 /// The most that one link reads or writes before the other links have their turn. It also bounds
-/// the ciphertext that a blocked connection retains.
+/// the output that a blocked stream retains.
 pub(crate) const CHUNK_BYTES: usize = 128 << 10;
 
 pub(crate) struct Connection {
     link: LinkId,
-    socket: TcpStream,
-    tls: rustls::Connection,
+    stream: Box<dyn Stream>,
     encoder: Encoder,
     decoder: Decoder,
-    /// Ciphertext that was read but not decrypted, because the receive window became full.
-    deferred_input: Vec<u8>,
-    /// The own greeting, until it is encrypted.
+    /// The own greeting, until it is written.
     unsent_greeting: Option<Greeting>,
     pub has_received_greeting: bool,
-    is_readable: bool,
-    is_writable: bool,
-    is_read_closed: bool,
+    is_flushed: bool,
     /// Whether closing the connection may lose a message.
     pub has_sent_messages: bool,
 }
 
 impl Connection {
-    pub fn new(
-        link: LinkId,
-        socket: TcpStream,
-        mut tls: rustls::Connection,
-        greeting: Greeting,
-    ) -> Self {
-        // `send_messages` encrypts at most one chunk ahead of the socket.
-        tls.set_buffer_limit(None);
+    pub fn new(link: LinkId, stream: Box<dyn Stream>, greeting: Greeting) -> Self {
         Self {
             link,
-            socket,
-            tls,
+            stream,
             encoder: Encoder::default(),
             decoder: Decoder::default(),
-            deferred_input: Vec::new(),
             unsent_greeting: Some(greeting),
             has_received_greeting: false,
-            is_readable: true,
-            is_writable: true,
-            is_read_closed: false,
+            is_flushed: false,
             has_sent_messages: false,
         }
     }
 
     pub fn record_readiness(&mut self, event: &mio::event::Event) {
-        self.is_read_closed |= event.is_read_closed() || event.is_error();
-        self.is_readable |= event.is_readable() || self.is_read_closed;
-        self.is_writable |= event.is_writable() || event.is_error();
+        self.stream.record_readiness(event);
     }
 
-    /// Performs at most one socket read and appends the complete messages to `events`.
+    /// Reads at most one chunk and appends the complete messages to `events`.
     /// Returns whether another call can make progress without a new notification.
     pub fn receive_messages(
         &mut self,
@@ -76,123 +57,101 @@ impl Connection {
         buffer: &mut [u8],
         events: &mut Vec<Event>,
     ) -> io::Result<bool> {
-        let deferred_input = mem::take(&mut self.deferred_input);
-        if !self.decrypt_input(&deferred_input, shared, window, events)? || !self.is_readable {
-            return Ok(false);
-        }
-        let byte_count = match self.socket.read(buffer) {
-            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-            Ok(byte_count) => byte_count,
-            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
-            Err(error) => return Err(error),
+        let mut sink = MessageSink {
+            link: self.link,
+            decoder: &mut self.decoder,
+            has_received_greeting: &mut self.has_received_greeting,
+            shared,
+            window,
+            events,
         };
-        // A short read empties a stream socket (epoll(7)), which saves the read that would return
-        // EAGAIN. An end of stream that was signalled together with the data needs that read.
-        self.is_readable = byte_count == buffer.len() || (self.is_read_closed && byte_count > 0);
-        shared.counters.lock_row(self.link).bytes_received += byte_count as u64;
-        Ok(self.decrypt_input(&buffer[..byte_count], shared, window, events)? && self.is_readable)
+        self.stream.read_plaintext(buffer, &mut sink)
     }
 
-    /// Decodes buffered plaintext, then `input`. Returns false if the window became full first.
-    fn decrypt_input(
-        &mut self,
-        mut input: &[u8],
-        shared: &SharedState,
-        window: &Arc<ReceiveWindow>,
-        events: &mut Vec<Event>,
-    ) -> io::Result<bool> {
-        while window.has_space() {
-            let mut reader = self.tls.reader();
-            match reader.fill_buf() {
-                Ok([]) => return Err(ErrorKind::UnexpectedEof.into()),
-                Ok(mut plaintext) => {
-                    let available_bytes = plaintext.len();
-                    let message = self
-                        .decoder
-                        .decode_message(&mut plaintext, shared.get_max_message_bytes())?;
-                    let consumed_bytes = available_bytes - plaintext.len();
-                    reader.consume(consumed_bytes);
-                    if let Some(payload) = message {
-                        events.extend(self.accept_payload(payload, shared, window)?);
-                    }
-                }
-                Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
-                Err(_) if input.is_empty() => return Ok(true),
-                Err(_) => {
-                    self.tls.read_tls(&mut input)?;
-                    self.tls.process_new_packets().map_err(io::Error::other)?;
-                }
+    /// Writes at most one chunk of queued messages, and updates the traffic counters.
+    /// Returns whether another call can make progress without a new notification.
+    pub fn send_messages(&mut self, shared: &SharedState, chunk: &mut Vec<u8>) -> io::Result<bool> {
+        if let Some(greeting) = self.unsent_greeting.take() {
+            self.write_greeting(greeting, chunk)?;
+        }
+        let mut message_count = 0;
+        self.is_flushed = self.stream.flush_output()?;
+        if self.is_flushed {
+            let pop_message = || shared.lock_queue(self.link).pop_message();
+            message_count = self.encoder.fill_chunk(chunk, CHUNK_BYTES, pop_message);
+            if !chunk.is_empty() {
+                self.has_sent_messages = true;
+                self.stream.write_plaintext(chunk)?;
+                self.is_flushed = self.stream.flush_output()?;
             }
         }
-        self.deferred_input = input.to_vec();
-        Ok(false)
+        let traffic = self.stream.take_traffic();
+        let mut counters = shared.counters.lock_row(self.link);
+        counters.messages_sent += message_count;
+        counters.frames_sent += traffic.write_count;
+        counters.bytes_sent += traffic.sent_bytes;
+        counters.bytes_received += traffic.received_bytes;
+        Ok(self.is_flushed && chunk.len() >= CHUNK_BYTES)
     }
 
-    /// Returns the event for `payload`, unless it is the greeting.
-    fn accept_payload(
-        &mut self,
-        payload: Bytes,
-        shared: &SharedState,
-        window: &Arc<ReceiveWindow>,
-    ) -> io::Result<Option<Event>> {
-        let LinkId { peer, lane } = self.link;
-        if !mem::replace(&mut self.has_received_greeting, true) {
+    fn write_greeting(&mut self, greeting: Greeting, chunk: &mut Vec<u8>) -> io::Result<()> {
+        let mut payload = greeting.to_bytes();
+        // Only this lane has bursts beyond the initial window on a transfer's path.
+        if self.link.lane == Lane::Batch && self.stream.needs_warm_up() {
+            payload.resize(CHUNK_BYTES - PREFIX_BYTES, 0);
+        }
+        let mut payload = Some(payload.into());
+        self.encoder
+            .fill_chunk(chunk, CHUNK_BYTES, || payload.take());
+        self.stream.write_plaintext(chunk)
+    }
+
+    /// Returns whether the transport has accepted everything that was written.
+    pub fn is_flushed(&self) -> bool {
+        self.is_flushed
+    }
+}
+
+/// Converts plaintext to events while the receive window has space.
+struct MessageSink<'a> {
+    link: LinkId,
+    decoder: &'a mut Decoder,
+    has_received_greeting: &'a mut bool,
+    shared: &'a SharedState,
+    window: &'a Arc<ReceiveWindow>,
+    events: &'a mut Vec<Event>,
+}
+
+impl MessageSink<'_> {
+    fn accept_payload(&mut self, payload: Bytes) -> io::Result<()> {
+        let (LinkId { peer, lane }, shared) = (self.link, self.shared);
+        if !mem::replace(self.has_received_greeting, true) {
             shared.record_greeting(peer, Greeting::from_bytes(&payload)?);
-            return Ok(None);
+            return Ok(());
         }
         shared.counters.lock_row(self.link).messages_received += 1;
         let counters = &mut shared.lock_peer(peer).counters;
         counters.messages_received += 1;
         counters.bytes_received += payload.len() as u64;
-        let permit = window.acquire_permit(payload.len());
-        Ok(Some(Event::Message {
+        let permit = self.window.acquire_permit(payload.len());
+        self.events.push(Event::Message {
             peer,
             lane,
             payload,
             permit,
-        }))
+        });
+        Ok(())
+    }
+}
+
+impl Sink for MessageSink<'_> {
+    fn has_space(&self) -> bool {
+        self.window.has_space()
     }
 
-    /// Encrypts at most one chunk of queued messages and writes it with one system call.
-    /// Returns whether another call can make progress without a new notification.
-    pub fn send_messages(&mut self, shared: &SharedState, chunk: &mut Vec<u8>) -> io::Result<bool> {
-        if let Some(greeting) = self.unsent_greeting.take() {
-            let mut payload = Some(greeting.to_bytes().into());
-            self.encoder
-                .fill_chunk(chunk, CHUNK_BYTES, || payload.take());
-            self.tls.writer().write_all(chunk)?;
-        }
-        if !self.flush_ciphertext(shared)? {
-            return Ok(false);
-        }
-        let pop_message = || shared.lock_queue(self.link).pop_message();
-        let message_count = self.encoder.fill_chunk(chunk, CHUNK_BYTES, pop_message);
-        if chunk.is_empty() {
-            return Ok(false);
-        }
-        self.has_sent_messages = true;
-        shared.counters.lock_row(self.link).messages_sent += message_count;
-        self.tls.writer().write_all(chunk)?;
-        Ok(self.flush_ciphertext(shared)? && chunk.len() >= CHUNK_BYTES)
-    }
-
-    /// Returns whether the socket has accepted everything that was encrypted.
-    pub fn is_flushed(&self) -> bool {
-        !self.tls.wants_write()
-    }
-
-    fn flush_ciphertext(&mut self, shared: &SharedState) -> io::Result<bool> {
-        while self.is_writable && !self.is_flushed() {
-            match self.tls.write_tls(&mut self.socket) {
-                Ok(byte_count) => {
-                    let mut counters = shared.counters.lock_row(self.link);
-                    counters.frames_sent += 1;
-                    counters.bytes_sent += byte_count as u64;
-                }
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(self.is_flushed())
+    fn consume_plaintext(&mut self, plaintext: &mut &[u8]) -> io::Result<()> {
+        let limit_bytes = self.shared.get_max_message_bytes();
+        let message = self.decoder.decode_message(plaintext, limit_bytes)?;
+        message.map_or(Ok(()), |payload| self.accept_payload(payload))
     }
 }

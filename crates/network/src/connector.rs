@@ -5,25 +5,26 @@
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use mio::net::{TcpListener, TcpStream};
+use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
 use slab::Slab;
 
 use crate::handshake::Handshake;
 use crate::handshake_limit::HandshakeLimit;
 use crate::link::LinkId;
+use crate::quic::SharedEndpoint;
 use crate::resolver::Resolver;
-use crate::socket::start_connect;
+use crate::stream::Stream;
+use crate::tcp::{TlsStream, start_connect};
 use crate::tls::TlsContext;
 use crate::{Lane, Topology};
 
 /// Tokens below `FIRST_HANDSHAKE_TOKEN` are link indexes.
 pub(crate) const FIRST_HANDSHAKE_TOKEN: usize = 1 << 24;
 pub(crate) const LISTENER_TOKEN: Token = Token(usize::MAX - 1);
-const SOCKET_INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
 /// The interval between overlapping connection attempts while a peer does not answer. The kernel
 /// would repeat a SYN only after 1 s.
@@ -36,13 +37,30 @@ const TIMER_PERIOD: Duration = Duration::from_millis(50);
 const SPARE_HANDSHAKE_COUNT: usize = 64;
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
-/// A connection whose peer is authenticated. Its socket is registered under the link's index.
+/// A connection whose peer is authenticated. Its stream is registered under the link's index.
 pub(crate) struct Authenticated {
     pub link: LinkId,
-    pub socket: TcpStream,
-    pub session: rustls::Connection,
+    pub stream: Box<dyn Stream>,
     pub is_dialed: bool,
     pub started_at: Instant,
+}
+
+/// The sources of new streams.
+pub(crate) struct Transports {
+    pub listener: TcpListener,
+    /// `None` if peers are dialed with TCP.
+    pub quic: Option<SharedEndpoint>,
+    pub source_ip: Option<IpAddr>,
+}
+
+impl Transports {
+    fn dial_address(&self, address: SocketAddr, lane: Lane) -> io::Result<Box<dyn Stream>> {
+        if let Some(quic) = &self.quic {
+            return quic.dial_address(address, self.source_ip, lane);
+        }
+        let socket = start_connect(address, self.source_ip)?;
+        Ok(Box::new(TlsStream::new(socket, Some(lane))))
+    }
 }
 
 #[derive(Clone, Default)]
@@ -56,13 +74,12 @@ struct DialState {
 
 pub(crate) struct Connector {
     registry: Registry,
-    listener: TcpListener,
+    transports: Transports,
     tls: TlsContext,
     resolver: Resolver,
-    source_ip: Option<IpAddr>,
     handshakes: Slab<Handshake>,
     dial_states: Vec<DialState>,
-    /// Per peer: whether the last TCP attempt failed. Only the consensus lane is then dialed.
+    /// Per peer: whether the last attempt failed. Only the consensus lane is then dialed.
     is_unreachable: Vec<bool>,
     /// The number of pending accepted handshakes per source address.
     accepted_counts: HashMap<IpAddr, usize>,
@@ -77,20 +94,18 @@ pub(crate) struct Connector {
 impl Connector {
     pub fn new(
         registry: Registry,
-        mut listener: TcpListener,
+        mut transports: Transports,
         tls: TlsContext,
         resolver: Resolver,
-        source_ip: Option<IpAddr>,
     ) -> io::Result<Self> {
-        registry.register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
+        registry.register(&mut transports.listener, LISTENER_TOKEN, Interest::READABLE)?;
         let now = Instant::now();
 
         Ok(Self {
             registry,
-            listener,
+            transports,
             tls,
             resolver,
-            source_ip,
             handshakes: Slab::new(),
             max_accepted_count: 0,
             handshake_limit: HandshakeLimit::new(0),
@@ -193,8 +208,8 @@ impl Connector {
             return;
         };
         state.next_dial_at = Some(now + DIAL_INTERVAL);
-        let result = start_connect(address, self.source_ip)
-            .and_then(|socket| self.insert_handshake(Handshake::new(socket, address, Some(link))));
+        let result = (self.transports.dial_address(address, link.lane))
+            .and_then(|stream| self.insert_handshake(Handshake::new(stream, address, Some(link))));
         if let Err(error) = result {
             self.is_unreachable[link.peer.to_usize()] = true;
             self.log_warning(
@@ -204,22 +219,25 @@ impl Connector {
         }
     }
 
-    /// Accepts pending connections, up to the rate limit.
+    /// Accepts pending TCP connections, up to the rate limit.
     pub fn accept_connections(&mut self) {
         self.has_accept_backlog = true;
         self.arm_timer();
         while self.period_accept_count < self.max_accepted_count {
             self.period_accept_count += 1;
-            let result = self.listener.accept().and_then(|(socket, address)| {
-                if !self
-                    .handshake_limit
-                    .is_allowed(address.ip(), Instant::now())
-                {
-                    return Ok(());
-                }
-                self.evict_excess_handshake();
-                self.insert_handshake(Handshake::new(socket, address, None))
-            });
+            let result = self
+                .transports
+                .listener
+                .accept()
+                .and_then(|(socket, address)| {
+                    if !self
+                        .handshake_limit
+                        .is_allowed(address.ip(), Instant::now())
+                    {
+                        return Ok(());
+                    }
+                    self.insert_accepted_stream(Box::new(TlsStream::new(socket, None)), address)
+                });
             match result {
                 Ok(()) => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
@@ -229,6 +247,36 @@ impl Connector {
                 Err(error) => return self.log_warning(format_args!("cannot accept"), &error),
             }
         }
+    }
+
+    /// Accepts pending QUIC connections up to the rate limit. The others repeat their requests.
+    pub fn accept_requests(&mut self, quic: &SharedEndpoint) {
+        for request in std::iter::from_fn(|| quic.lock_endpoint().pop_request()) {
+            self.arm_timer();
+            let (address, now) = (request.get_address(), Instant::now());
+            if self.period_accept_count >= self.max_accepted_count
+                || !self.handshake_limit.is_allowed(address.ip(), now)
+            {
+                quic.lock_endpoint().ignore_request(request);
+                continue;
+            }
+            self.period_accept_count += 1;
+            let result = (quic.accept_request(request))
+                .and_then(|stream| self.insert_accepted_stream(stream, address));
+            if let Err(error) = result {
+                self.handshake_limit.charge_handshake(address.ip(), now);
+                self.log_failure(address, &error);
+            }
+        }
+    }
+
+    fn insert_accepted_stream(
+        &mut self,
+        stream: Box<dyn Stream>,
+        address: SocketAddr,
+    ) -> io::Result<()> {
+        self.evict_excess_handshake();
+        self.insert_handshake(Handshake::new(stream, address, None))
     }
 
     /// At the limit, closes the oldest accepted handshake of the address that has the most, so
@@ -253,8 +301,7 @@ impl Connector {
     fn insert_handshake(&mut self, mut handshake: Handshake) -> io::Result<()> {
         let entry = self.handshakes.vacant_entry();
         let token = Token(FIRST_HANDSHAKE_TOKEN + entry.key());
-        self.registry
-            .register(&mut handshake.socket, token, SOCKET_INTEREST)?;
+        handshake.stream.register_token(&self.registry, token)?;
         match handshake.dialed_link {
             Some(link) => self.dial_states[link.to_index()].attempts.push(entry.key()),
             None => {
@@ -271,7 +318,7 @@ impl Connector {
     fn remove_handshake(&mut self, key: usize) -> Handshake {
         let handshake = self.handshakes.remove(key);
         let ip = handshake.address.ip();
-        if handshake.dialed_link.is_none() && handshake.received_bytes > 0 {
+        if handshake.dialed_link.is_none() && handshake.stream.has_handshake_input() {
             self.handshake_limit.charge_handshake(ip, Instant::now());
         }
         if let Some(link) = handshake.dialed_link {
@@ -293,21 +340,18 @@ impl Connector {
         }
     }
 
-    /// Handles readiness of the handshake socket with `token`. Dialing stops for a returned link.
+    /// Handles readiness of the handshake with `token`. Dialing stops for a returned link.
     pub fn advance_handshake(&mut self, token: Token) -> Option<Authenticated> {
         let key = token.0 - FIRST_HANDSHAKE_TOKEN;
         let handshake = self.handshakes.get_mut(key)?;
         let result = handshake.advance_handshake(&self.tls).and_then(|link| {
             if let Some(link) = link {
                 let token = Token(link.to_index());
-                self.registry
-                    .reregister(&mut handshake.socket, token, SOCKET_INTEREST)?;
+                handshake.stream.register_token(&self.registry, token)?;
             }
             Ok(link)
         });
-        let connected_link = handshake
-            .dialed_link
-            .filter(|_| handshake.session.is_some());
+        let connected_link = handshake.dialed_link.filter(|_| handshake.is_connected());
         let authenticated_link = match result {
             Ok(link) => link,
             Err(error) => {
@@ -321,8 +365,7 @@ impl Connector {
         authenticated_link?;
         self.dial_states[link.to_index()].next_dial_at = None;
         let Handshake {
-            socket,
-            session,
+            stream,
             dialed_link,
             started_at,
             ..
@@ -330,8 +373,7 @@ impl Connector {
         let is_dialed = dialed_link.is_some();
         Some(Authenticated {
             link,
-            socket,
-            session: *session?,
+            stream,
             is_dialed,
             started_at,
         })
@@ -349,6 +391,10 @@ impl Connector {
                 self.start_dialing(link, Instant::now() + REFUSAL_DELAY);
             }
         }
+        self.log_failure(address, error);
+    }
+
+    fn log_failure(&mut self, address: SocketAddr, error: &io::Error) {
         if error.kind() == ErrorKind::InvalidData {
             let context = format_args!(
                 "handshake with {address} failed (compare genesis, keys, addresses and versions)"

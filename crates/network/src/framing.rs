@@ -4,7 +4,7 @@ use std::{io, mem};
 
 use bytes::{Buf, Bytes};
 
-const PREFIX_BYTES: usize = size_of::<u32>();
+pub(crate) const PREFIX_BYTES: usize = size_of::<u32>();
 
 /// Serializes messages into chunks of bounded size.
 #[derive(Default)]

@@ -22,7 +22,7 @@ impl Greeting {
         [&self.process_id.to_be_bytes()[..], &flag].concat()
     }
 
-    /// Ignores trailing bytes, which a later version may add.
+    /// Ignores trailing bytes, which are padding or belong to a later version.
     pub fn from_bytes(bytes: &[u8]) -> io::Result<Self> {
         let Some((process_id, [flag, ..])) = bytes.split_first_chunk() else {
             let message = format!("greeting has {} bytes, expected at least 9", bytes.len());

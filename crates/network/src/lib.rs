@@ -1,6 +1,6 @@
 //! Mutually authenticated TLS 1.3 links between validators, carrying opaque messages.
 //!
-//! Each pair of validators shares one bidirectional TCP connection per [`Lane`]. One thread
+//! Each pair of validators shares one QUIC or TCP connection per [`Lane`]. One thread
 //! performs all socket I/O. A link is reliable and FIFO while it is up, and every possible loss
 //! is followed by [`Event::Reset`] (R5). `docs/network.md` lists the limits and timeouts.
 
@@ -18,16 +18,18 @@ mod message;
 mod network;
 mod peer_state;
 mod permit;
+mod quic;
 mod reactor;
 mod resolver;
 mod send_queue;
-mod socket;
+mod stream;
+mod tcp;
 #[cfg(test)]
 mod tests;
 mod tls;
 mod topology;
 
-pub use config::{Config, StartError, get_max_message_bytes};
+pub use config::{Config, StartError, Transport, get_max_message_bytes};
 pub use counters::{Counters, Scope};
 pub use handle::{Handle, MessageTooLarge};
 pub use message::{Event, Lane, Outgoing};

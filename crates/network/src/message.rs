@@ -8,7 +8,7 @@ use crate::Permit;
 /// The memory charged for a queued message in addition to its payload.
 pub(crate) const MESSAGE_OVERHEAD_BYTES: usize = 128;
 
-/// A traffic class with its own TCP connection, send queue and receive window per peer.
+/// A traffic class with its own connection, send queue and receive window per peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
     /// Proposals, votes, certificates and statuses.

@@ -14,6 +14,7 @@ use crate::connector::{
 use crate::handle::SharedState;
 use crate::link::LinkId;
 use crate::permit::ReceiveWindow;
+use crate::quic::{FIRST_UDP_TOKEN, SharedEndpoint};
 use crate::{Event, Lane, Topology};
 
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
@@ -37,6 +38,7 @@ struct Link {
 pub(crate) struct Reactor {
     poll: Poll,
     connector: Connector,
+    quic: Option<SharedEndpoint>,
     shared: Arc<SharedState>,
     /// The topology that `links` and `connector` reflect.
     topology: Arc<Topology>,
@@ -49,11 +51,17 @@ pub(crate) struct Reactor {
 }
 
 impl Reactor {
-    pub fn new(poll: Poll, connector: Connector, shared: Arc<SharedState>) -> Self {
+    pub fn new(
+        poll: Poll,
+        connector: Connector,
+        quic: Option<SharedEndpoint>,
+        shared: Arc<SharedState>,
+    ) -> Self {
         let topology = shared.topology.lock().clone();
         let mut reactor = Self {
             poll,
             connector,
+            quic,
             topology,
             links: Vec::new(),
             shared,
@@ -99,23 +107,46 @@ impl Reactor {
                 self.topology = topology;
                 self.apply_topology();
             }
+            self.receive_datagrams();
             let mut links = self.shared.ready_links.take_links();
             links.append(&mut self.runnable_links);
             links.sort_unstable();
             links.dedup();
             for lane_links in links.chunk_by(|left, right| left.lane == right.lane) {
                 lane_links.iter().for_each(|&link| self.serve_link(link));
+                self.send_datagrams();
                 if !self.events.is_empty() {
                     handler(mem::take(&mut self.events));
                 }
             }
             self.connector.run_timers(Instant::now());
+            self.send_datagrams();
+        }
+    }
+
+    fn receive_datagrams(&mut self) {
+        let Some(quic) = self.quic.clone() else {
+            return;
+        };
+        quic.lock_endpoint().receive_datagrams();
+        self.connector.accept_requests(&quic);
+        for token in std::iter::from_fn(|| quic.lock_endpoint().pop_ready_token()) {
+            self.handle_stream_readiness(token, None);
+        }
+    }
+
+    fn send_datagrams(&self) {
+        if let Some(quic) = &self.quic {
+            quic.lock_endpoint().send_datagrams();
         }
     }
 
     fn wait_for_readiness(&mut self, poll_events: &mut Events) {
         let timeout = if self.runnable_links.is_empty() {
-            let deadline = self.connector.get_timer_deadline();
+            let quic_deadline = (self.quic.iter()).map(|quic| quic.lock_endpoint().get_deadline());
+            let deadline = quic_deadline
+                .chain(self.connector.get_timer_deadline())
+                .min();
             deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()))
         } else {
             Some(Duration::ZERO)
@@ -132,18 +163,27 @@ impl Reactor {
             match event.token() {
                 WAKER_TOKEN => {}
                 LISTENER_TOKEN => self.connector.accept_connections(),
-                Token(index) if index < FIRST_HANDSHAKE_TOKEN => {
-                    if let Some(connection) = &mut self.links[index].connection {
-                        connection.record_readiness(event);
-                        self.runnable_links.push(LinkId::from_index(index));
+                Token(FIRST_UDP_TOKEN..) => {
+                    if let Some(quic) = &self.quic {
+                        quic.lock_endpoint().record_readiness(event);
                     }
                 }
-                token => {
-                    if let Some(authenticated) = self.connector.advance_handshake(token) {
-                        self.install_connection(authenticated);
-                    }
-                }
+                token => self.handle_stream_readiness(token, Some(event)),
             }
+        }
+    }
+
+    /// `event` is that of the stream's own socket, which a QUIC stream does not have.
+    fn handle_stream_readiness(&mut self, token: Token, event: Option<&mio::event::Event>) {
+        if token.0 >= FIRST_HANDSHAKE_TOKEN {
+            if let Some(authenticated) = self.connector.advance_handshake(token) {
+                self.install_connection(authenticated);
+            }
+        } else if let Some(connection) = &mut self.links[token.0].connection {
+            if let Some(event) = event {
+                connection.record_readiness(event);
+            }
+            self.runnable_links.push(LinkId::from_index(token.0));
         }
     }
 
@@ -199,8 +239,7 @@ impl Reactor {
     fn install_connection(&mut self, authenticated: Authenticated) {
         let Authenticated {
             link: id,
-            socket,
-            session,
+            stream,
             is_dialed,
             started_at,
         } = authenticated;
@@ -219,7 +258,7 @@ impl Reactor {
         let greeting = self.shared.build_greeting(id.peer);
         let previous = link
             .connection
-            .replace(Box::new(Connection::new(id, socket, session, greeting)));
+            .replace(Box::new(Connection::new(id, stream, greeting)));
         if id.lane == Lane::Consensus {
             if previous.is_none() {
                 self.shared

@@ -3,6 +3,8 @@
 mod backpressure;
 mod delivery;
 pub(crate) mod harness;
+mod packet_relay;
+mod quic;
 mod recovery;
 mod rejection;
 mod topology;

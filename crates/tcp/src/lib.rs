@@ -4,7 +4,10 @@
 mod linux;
 
 #[cfg(target_os = "linux")]
-pub use linux::{grow_receive_buffer, limit_unsent_bytes, measure_queues};
+pub use linux::{
+    grow_receive_buffer, limit_unsent_bytes, measure_queues, needs_warm_up, prefer_bbr,
+    shorten_loss_recovery,
+};
 
 /// Does nothing: only Linux can grow a receive buffer without disabling its autotuning.
 #[cfg(not(target_os = "linux"))]
@@ -17,6 +20,14 @@ pub fn grow_receive_buffer<S>(_socket: &S) -> std::io::Result<()> {
 pub fn limit_unsent_bytes<S>(_socket: &S, _byte_count: usize) -> std::io::Result<()> {
     Ok(())
 }
+
+/// Does nothing on this system.
+#[cfg(not(target_os = "linux"))]
+pub fn prefer_bbr<S>(_socket: &S) {}
+
+/// Does nothing on this system.
+#[cfg(not(target_os = "linux"))]
+pub fn shorten_loss_recovery<S>(_socket: &S) {}
 
 /// Fails: only Linux reports a socket's memory.
 #[cfg(not(target_os = "linux"))]

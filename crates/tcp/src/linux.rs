@@ -3,7 +3,7 @@
 use std::io;
 use std::os::fd::AsFd;
 
-use nix::sys::socket::{getsockopt, setsockopt};
+use nix::sys::socket::{getsockopt, setsockopt, sockopt};
 use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 
 use crate::QueueSizes;
@@ -32,6 +32,57 @@ sockopt_impl!(
     libc::SO_MEMINFO,
     [u32; libc::SK_MEMINFO_WMEM_QUEUED as usize + 1]
 );
+sockopt_impl!(
+    ConnectionInfo,
+    GetOnly,
+    libc::IPPROTO_TCP,
+    libc::TCP_INFO,
+    [u32; ROUND_TRIP_FIELD_INDEX + 1]
+);
+sockopt_impl!(
+    MinRetransmissionTimeoutUs,
+    SetOnly,
+    libc::IPPROTO_TCP,
+    TCP_RTO_MIN_US,
+    usize
+);
+sockopt_impl!(
+    MaxAckDelayUs,
+    SetOnly,
+    libc::IPPROTO_TCP,
+    TCP_DELACK_MAX_US,
+    usize
+);
+
+// From `linux/tcp.h`, since Linux 6.15.
+const TCP_RTO_MIN_US: libc::c_int = 45;
+const TCP_DELACK_MAX_US: libc::c_int = 46;
+
+/// The index of `tcpi_rtt` in `struct tcp_info`, in 32-bit words.
+const ROUND_TRIP_FIELD_INDEX: usize = 17;
+
+/// Retransmits the last packet of a burst 20 ms after its acknowledgement was due, instead of 200 ms.
+/// Kernels before 6.15 lack these options and keep their default.
+pub fn shorten_loss_recovery(socket: &impl AsFd) {
+    let _ = setsockopt(socket, MinRetransmissionTimeoutUs, &20_000);
+    let _ = setsockopt(socket, MaxAckDelayUs, &8_000);
+}
+
+/// Selects BBR, which keeps its window through idle periods and random loss, where CUBIC does not.
+/// An unprivileged process may select it if the kernel has it loaded. Otherwise the default remains.
+pub fn prefer_bbr(socket: &impl AsFd) {
+    let _ = setsockopt(socket, sockopt::TcpCongestion, &"bbr".into());
+}
+
+/// Returns whether a new connection should send a burst, so that BBR measures the path's capacity
+/// instead of the application's mean rate. Short paths and other algorithms gain nothing from it.
+pub fn needs_warm_up(socket: &impl AsFd) -> bool {
+    const MIN_ROUND_TRIP_US: u32 = 30_000;
+    let is_long_path = getsockopt(socket, ConnectionInfo)
+        .is_ok_and(|fields| fields[ROUND_TRIP_FIELD_INDEX] >= MIN_ROUND_TRIP_US);
+    let is_bbr = getsockopt(socket, sockopt::TcpCongestion).is_ok_and(|name| name == "bbr");
+    is_long_path && is_bbr
+}
 
 /// Makes writes block while `byte_count` bytes wait to be sent. Bytes in flight are not limited,
 /// so throughput does not depend on the round trip.
@@ -62,8 +113,6 @@ pub fn grow_receive_buffer(socket: &impl AsFd) -> io::Result<()> {
 mod tests {
     use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
-
-    use nix::sys::socket::sockopt;
 
     use super::*;
 

@@ -11,7 +11,9 @@ use delmora_link_proxy::{Destination, LinkProxy, ProxyConfig, get_source_ip};
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::{Parameters, ValidatorIndex};
 
-use crate::{Config, Counters, Event, Handle, Lane, Network, Outgoing, StartError, Topology};
+use crate::{
+    Config, Counters, Event, Handle, Lane, Network, Outgoing, StartError, Topology, Transport,
+};
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a test waits to conclude that no event arrives.
@@ -49,10 +51,22 @@ pub struct Cluster {
     pub dealt: DealtNetwork,
     pub proxy: LinkProxy,
     listeners: Vec<TcpListener>,
+    transport: Transport,
 }
 
 impl Cluster {
     pub fn new() -> Self {
+        Self::with_transport(Transport::Tcp)
+    }
+
+    pub fn iter_transports() -> impl Iterator<Item = Self> {
+        [Transport::Tcp, Transport::Quic]
+            .into_iter()
+            .map(Self::with_transport)
+    }
+
+    /// QUIC bypasses the proxy.
+    pub fn with_transport(transport: Transport) -> Self {
         let listeners: Vec<_> = (0..VALIDATOR_COUNT)
             .map(|_| TcpListener::bind("127.0.0.1:0").unwrap())
             .collect();
@@ -72,8 +86,13 @@ impl Cluster {
             seed: 1,
         })
         .unwrap();
+        let addresses = match transport {
+            Transport::Tcp => proxy.get_listen_addresses().to_vec(),
+            Transport::Quic => listeners.iter().flat_map(TcpListener::local_addr).collect(),
+        };
         Self {
-            dealt: deal_test_network(1, proxy.get_listen_addresses()),
+            dealt: deal_test_network(1, &addresses),
+            transport,
             proxy,
             listeners,
         }
@@ -87,7 +106,8 @@ impl Cluster {
     pub fn build_config(&self, index: usize) -> Config {
         Config {
             listen: self.get_direct_address(index),
-            source_ip: Some(get_source_ip(index)),
+            transport: self.transport,
+            source_ip: (self.transport == Transport::Tcp).then(|| get_source_ip(index)),
             peer_addresses: Default::default(),
         }
     }

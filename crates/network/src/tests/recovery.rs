@@ -8,23 +8,24 @@ use crate::{Event, Lane};
 
 #[test]
 fn messages_for_a_stopped_peer_are_dropped() {
-    let cluster = Cluster::new();
-    let [mut survivor, stopped] = cluster.start_connected();
-    let peer_index = stopped.index;
-    drop(stopped);
-    survivor.wait_for_event(
-        |event| matches!(event, Event::Disconnected { peer } if *peer == peer_index),
-    );
-    assert_eq!(survivor.handle.get_connected_peer_count(), 0);
-    survivor.send_messages(peer_index, Lane::Consensus, ["stale".into()]);
+    for cluster in Cluster::iter_transports() {
+        let [mut survivor, stopped] = cluster.start_connected();
+        let peer_index = stopped.index;
+        drop(stopped);
+        survivor.wait_for_event(
+            |event| matches!(event, Event::Disconnected { peer } if *peer == peer_index),
+        );
+        assert_eq!(survivor.handle.get_connected_peer_count(), 0);
+        survivor.send_messages(peer_index, Lane::Consensus, ["stale".into()]);
 
-    let mut restarted = cluster.start_validator(1);
-    for validator in [&mut survivor, &mut restarted] {
-        validator.wait_for_event(|event| matches!(event, Event::Reset { .. }));
+        let mut restarted = cluster.start_validator(1);
+        for validator in [&mut survivor, &mut restarted] {
+            validator.wait_for_event(|event| matches!(event, Event::Reset { .. }));
+        }
+        survivor.send_messages(peer_index, Lane::Consensus, ["fresh".into()]);
+        restarted.expect_message(survivor.index, Lane::Consensus, b"fresh");
+        assert_eq!(survivor.handle.get_connected_peer_count(), 1);
     }
-    survivor.send_messages(peer_index, Lane::Consensus, ["fresh".into()]);
-    restarted.expect_message(survivor.index, Lane::Consensus, b"fresh");
-    assert_eq!(survivor.handle.get_connected_peer_count(), 1);
 }
 
 #[test]
@@ -123,24 +124,25 @@ fn timed_out_lane_retains_nothing_while_the_consensus_lane_stays_up() {
 
 #[test]
 fn banned_peer_is_disconnected_until_its_ban_ends() {
-    let cluster = Cluster::new();
-    let [mut local, mut banned] = cluster.start_connected();
-    local.handle.ban_peer(banned.index, Duration::from_secs(1));
-    wait_until("the ban ends", || {
-        !local.handle.get_peer_counters()[1].is_banned
-    });
-    exchange_on_all_lanes(&mut local, &mut banned, b"after the ban");
+    for cluster in Cluster::iter_transports() {
+        let [mut local, mut banned] = cluster.start_connected();
+        local.handle.ban_peer(banned.index, Duration::from_secs(1));
+        wait_until("the ban ends", || {
+            !local.handle.get_peer_counters()[1].is_banned
+        });
+        exchange_on_all_lanes(&mut local, &mut banned, b"after the ban");
 
-    local.handle.ban_peer(banned.index, 10 * TIMEOUT);
-    wait_until("the peer is disconnected", || {
-        local.handle.get_connected_peer_count() == 0
-    });
-    while local.receive_event(SILENCE).is_some() {}
-    banned.wait_for_event(|event| matches!(event, Event::Reset { .. }));
-    banned.send_messages(local.index, Lane::Consensus, ["during the ban".into()]);
-    local.assert_no_event();
-    let counters = local.handle.get_peer_counters()[1];
-    assert_eq!((counters.is_banned, counters.ban_count), (true, 2));
+        local.handle.ban_peer(banned.index, 10 * TIMEOUT);
+        wait_until("the peer is disconnected", || {
+            local.handle.get_connected_peer_count() == 0
+        });
+        while local.receive_event(SILENCE).is_some() {}
+        banned.wait_for_event(|event| matches!(event, Event::Reset { .. }));
+        banned.send_messages(local.index, Lane::Consensus, ["during the ban".into()]);
+        local.assert_no_event();
+        let counters = local.handle.get_peer_counters()[1];
+        assert_eq!((counters.is_banned, counters.ban_count), (true, 2));
+    }
 }
 
 #[test]

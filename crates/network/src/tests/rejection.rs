@@ -8,7 +8,7 @@ use delmora_link_proxy::get_source_ip;
 use delmora_types::{SecretKey, ValidatorIndex};
 
 use super::harness::*;
-use crate::socket::create_socket;
+use crate::tcp::create_socket;
 use crate::tls::TlsContext;
 use crate::{Event, Lane, Network, Topology, get_max_message_bytes};
 
@@ -91,22 +91,23 @@ fn wrong_key_and_non_tls_input_produce_no_event() {
 
 #[test]
 fn same_keys_on_another_network_do_not_connect() {
-    let cluster = Cluster::new();
-    // Other addresses give another `network_id`.
-    let other = deal_test_network(
-        1,
-        &[0, 1, 2, 3].map(|index| cluster.get_direct_address(index)),
-    );
-    assert_eq!(
-        other.validator_keys[1].get_public_key(),
-        cluster.dealt.validator_keys[1].get_public_key()
-    );
-    let mut validator = cluster.start_validator(0);
-    let mut foreign = cluster
-        .start_with_config(1, &cluster.build_config(1), &other)
-        .unwrap();
-    validator.assert_no_event();
-    foreign.assert_no_event();
+    for cluster in Cluster::iter_transports() {
+        // Other addresses give another `network_id`.
+        let other = deal_test_network(
+            1,
+            &[0, 1, 2, 3].map(|index| cluster.get_direct_address(index)),
+        );
+        assert_eq!(
+            other.validator_keys[1].get_public_key(),
+            cluster.dealt.validator_keys[1].get_public_key()
+        );
+        let mut validator = cluster.start_validator(0);
+        let mut foreign = cluster
+            .start_with_config(1, &cluster.build_config(1), &other)
+            .unwrap();
+        validator.assert_no_event();
+        foreign.assert_no_event();
+    }
 }
 
 #[test]

@@ -9,9 +9,8 @@ use nix::sys::socket::{setsockopt, sockopt};
 use nix::{libc, setsockopt_impl, sockopt_impl};
 use socket2::{Domain, SockRef, Socket, Type};
 
-/// A connection is closed when data remains unacknowledged, or the peer's TCP window remains
-/// zero, for this duration. Redialing then replaces the kernel's exponential backoff.
-const USER_TIMEOUT: Duration = Duration::from_secs(6);
+use crate::stream::ACKNOWLEDGEMENT_TIMEOUT;
+
 /// The cap on the retransmission interval. This is the lowest value that Linux accepts.
 const MAX_RETRANSMISSION_TIMEOUT_MS: usize = 1000;
 /// The unsent data that the kernel buffers per connection; the rest stays in the shared queue.
@@ -64,14 +63,17 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
     delmora_tcp::grow_receive_buffer(stream)?;
-    socket.set_tcp_user_timeout(Some(USER_TIMEOUT))?;
+    delmora_tcp::shorten_loss_recovery(stream);
+    delmora_tcp::prefer_bbr(stream);
+    // The timeout also applies while the peer's TCP window is zero.
+    socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     socket.set_tcp_thin_linear_timeouts(true)?;
     // Closing sends RST: the peer learns of it even behind a full buffer, and no orphaned socket
     // retains unsent data.
     socket.set_linger(Some(Duration::ZERO))?;
     match setsockopt(stream, TcpRtoMaxMs, &MAX_RETRANSMISSION_TIMEOUT_MS) {
-        // On older kernels only `USER_TIMEOUT` bounds the backoff.
+        // On older kernels only `ACKNOWLEDGEMENT_TIMEOUT` bounds the backoff.
         Ok(()) | Err(nix::Error::ENOPROTOOPT) => Ok(()),
         Err(error) => Err(error.into()),
     }
