@@ -65,6 +65,7 @@ impl EndpointState {
 }
 
 /// An open status or proof request.
+#[derive(Clone)]
 struct Probe {
     endpoint: EndpointIndex,
     request: Request,
@@ -184,17 +185,32 @@ impl Endpoints {
         if self.probes.values().any(is_equal) || !outbox.poll_timer(due_at) {
             return false;
         }
-        let id = outbox.send_request(endpoint, request.clone());
-        outbox.counters.probe_count += 1;
-        self.probes.insert(
-            id,
+        let sent_at = outbox.now;
+        self.start_probe(
             Probe {
                 endpoint,
                 request,
-                sent_at: outbox.now,
+                sent_at,
             },
+            outbox,
         );
         true
+    }
+
+    fn start_probe(&mut self, probe: Probe, outbox: &mut Outbox) {
+        let id = outbox.send_request(probe.endpoint, probe.request.clone());
+        outbox.counters.probe_count += 1;
+        self.probes.insert(id, probe);
+    }
+
+    /// Repeats the open status request to `endpoint`, with the same timeout. If a packet was lost,
+    /// the next one makes TCP retransmit it at once, where the kernel's timer can take 200 ms.
+    pub fn repeat_status_request(&mut self, endpoint: EndpointIndex, outbox: &mut Outbox) {
+        let is_open =
+            |probe: &&Probe| probe.endpoint == endpoint && probe.request == Request::Status;
+        if let Some(probe) = self.probes.values().find(is_open).cloned() {
+            self.start_probe(probe, outbox);
+        }
     }
 
     /// Ends the probes that have timed out, and returns the endpoints that it disconnected.

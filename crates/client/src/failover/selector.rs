@@ -293,6 +293,10 @@ impl Selector {
             .route
             .silent_since
             .is_some_and(|since| outbox.poll_timer(since + timeout));
+        if is_silent && !self.route.searches.contains_key(&Symptom::Silent) {
+            self.endpoints
+                .repeat_status_request(self.route.endpoint, outbox);
+        }
         self.update_search(outbox.now, Symptom::Silent, is_silent, None);
     }
 

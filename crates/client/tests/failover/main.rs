@@ -317,3 +317,12 @@ fn overload_is_retried_at_the_same_validator() {
         ((0, 0), 1)
     );
 }
+
+#[test]
+fn a_lost_probe_moves_nothing() {
+    let mut network = Network::start("aab", FailoverStrategy::Probe, 1000);
+    network.loses_next_probe = true;
+    network.run_for(3000);
+    assert!(!network.loses_next_probe);
+    assert_eq!(network.count_moves(), (0, 0));
+}

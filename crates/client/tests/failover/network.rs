@@ -44,6 +44,8 @@ pub struct Network {
     pub failover: Failover,
     pub behaviors: Vec<Behavior>,
     pub is_halted: bool,
+    /// The next probe of the home validator is retransmitted after 210 ms, or with the next request.
+    pub loses_next_probe: bool,
     /// The time from a seal to the slot's finalization.
     pub agreement_ms: u64,
     /// How many transfers of one validator a slot takes.
@@ -74,6 +76,7 @@ impl Network {
             }),
             behaviors: vec![Behavior::Honest; regions.len()],
             is_halted: false,
+            loses_next_probe: false,
             agreement_ms: 270,
             batch_capacity: usize::MAX,
             interval_ms,
@@ -248,7 +251,18 @@ impl Network {
                     endpoint,
                     request,
                 } => {
-                    let arrival_ms = self.now_ms + self.one_way_ms[endpoint];
+                    let mut arrival_ms = self.now_ms + self.one_way_ms[endpoint];
+                    for open in
+                        (self.requests.values_mut()).filter(|open| open.endpoint == endpoint)
+                    {
+                        open.arrival_ms = open.arrival_ms.min(arrival_ms);
+                    }
+                    if endpoint == 0
+                        && request == Request::Status
+                        && std::mem::take(&mut self.loses_next_probe)
+                    {
+                        arrival_ms += 210;
+                    }
                     self.requests.insert(
                         id,
                         OpenRequest {
