@@ -1,5 +1,6 @@
 //! Link identifiers, and the list through which other threads wake the network thread.
 
+use std::collections::BTreeSet;
 use std::mem;
 
 use delmora_types::ValidatorIndex;
@@ -38,6 +39,13 @@ impl LinkId {
     }
 }
 
+/// Removes repeats and sorts by lane only, because the core lists the most urgent recipients first.
+pub(crate) fn prioritize_links(links: &mut Vec<LinkId>) {
+    let mut listed = BTreeSet::new();
+    links.retain(|link| listed.insert(*link));
+    links.sort_by_key(|link| link.lane);
+}
+
 /// Links that have new messages to send or new space in their receive window.
 #[derive(Debug)]
 pub(crate) struct ReadyLinks {
@@ -72,5 +80,17 @@ impl ReadyLinks {
         if let Err(error) = self.waker.wake() {
             tracing::error!(%error, "cannot wake the network thread");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn recipients_keep_their_order_within_a_lane() {
+        let mut links = [7, 1, 6, 7, 4, 0].map(LinkId::from_index).to_vec();
+        prioritize_links(&mut links);
+        assert_eq!(links, [6, 0, 7, 1, 4].map(LinkId::from_index));
     }
 }

@@ -12,7 +12,7 @@ use crate::connector::{
     Authenticated, Connector, FIRST_HANDSHAKE_TOKEN, LISTENER_TOKEN, REFUSAL_DELAY, is_path_failure,
 };
 use crate::handle::SharedState;
-use crate::link::LinkId;
+use crate::link::{LinkId, prioritize_links};
 use crate::permit::ReceiveWindow;
 use crate::quic::{FIRST_UDP_TOKEN, SharedEndpoint};
 use crate::{Event, Lane, Topology};
@@ -110,8 +110,7 @@ impl Reactor {
             self.receive_datagrams();
             let mut links = self.shared.ready_links.take_links();
             links.append(&mut self.runnable_links);
-            links.sort_unstable();
-            links.dedup();
+            prioritize_links(&mut links);
             for lane_links in links.chunk_by(|left, right| left.lane == right.lane) {
                 lane_links.iter().for_each(|&link| self.serve_link(link));
                 self.send_datagrams();
