@@ -36,6 +36,7 @@ pub(super) struct ProvisionedRate {
 #[derive(Clone, Default)]
 struct Sample {
     started_at: Option<Instant>,
+    updated_at: Option<Instant>,
     acknowledged_bytes: u64,
     lost_bytes: u64,
 }
@@ -67,11 +68,16 @@ impl ProvisionedRate {
         if Some(sent_at) <= self.reduced_at {
             return;
         }
-        self.sample.acknowledged_bytes += byte_count;
-        let started_at = *self.sample.started_at.get_or_insert(now);
-        if self.sample.acknowledged_bytes >= MIN_SAMPLE_BYTES && sent_at >= started_at {
+        // An acknowledgement reports its losses last, and they belong to the same sample.
+        let is_complete = self.sample.acknowledged_bytes >= MIN_SAMPLE_BYTES
+            && self.sample.started_at <= Some(sent_at)
+            && self.sample.updated_at < Some(now);
+        if is_complete {
             self.scale_rate(1.25);
         }
+        self.sample.acknowledged_bytes += byte_count;
+        self.sample.started_at.get_or_insert(now);
+        self.sample.updated_at = Some(now);
     }
 }
 

@@ -95,7 +95,8 @@ fn same_keys_on_another_network_do_not_connect() {
         // Other addresses give another `network_id`.
         let other = deal_test_network(
             1,
-            &[0, 1, 2, 3].map(|index| cluster.get_direct_address(index)),
+            &[0, 1, 2, 3]
+                .map(|index| format!("localhost:{}", cluster.get_direct_address(index).port())),
         );
         assert_eq!(
             other.validator_keys[1].get_public_key(),
