@@ -246,7 +246,7 @@ impl Connection {
         }
         let stream = socket.connect(address).await?;
         delmora_tcp::grow_receive_buffer(&stream)?;
-        delmora_tcp::shorten_loss_recovery(&stream);
+        delmora_tcp::tune_for_bursts(&stream);
         Ok(stream)
     }
 }

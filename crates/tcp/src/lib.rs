@@ -5,8 +5,7 @@ mod linux;
 
 #[cfg(target_os = "linux")]
 pub use linux::{
-    grow_receive_buffer, limit_unsent_bytes, measure_queues, needs_warm_up, prefer_bbr,
-    shorten_loss_recovery,
+    grow_receive_buffer, limit_unsent_bytes, measure_queues, needs_warm_up, tune_for_bursts,
 };
 
 /// Does nothing: only Linux can grow a receive buffer without disabling its autotuning.
@@ -23,11 +22,7 @@ pub fn limit_unsent_bytes<S>(_socket: &S, _byte_count: usize) -> std::io::Result
 
 /// Does nothing on this system.
 #[cfg(not(target_os = "linux"))]
-pub fn prefer_bbr<S>(_socket: &S) {}
-
-/// Does nothing on this system.
-#[cfg(not(target_os = "linux"))]
-pub fn shorten_loss_recovery<S>(_socket: &S) {}
+pub fn tune_for_bursts<S>(_socket: &S) {}
 
 /// Fails: only Linux reports a socket's memory.
 #[cfg(not(target_os = "linux"))]

@@ -61,17 +61,14 @@ const TCP_DELACK_MAX_US: libc::c_int = 46;
 /// The index of `tcpi_rtt` in `struct tcp_info`, in 32-bit words.
 const ROUND_TRIP_FIELD_INDEX: usize = 17;
 
-/// Retransmits the last packet of a burst 20 ms after its acknowledgement was due, instead of 200 ms.
-/// Kernels before 6.15 lack these options and keep their default.
-pub fn shorten_loss_recovery(socket: &impl AsFd) {
+/// Tunes `socket` for bursts on a path that may lose packets. Each option needs no privilege, and
+/// the default remains where the kernel lacks it (`journal/peer-transport.md`).
+pub fn tune_for_bursts(socket: &impl AsFd) {
+    // BBR keeps its window through idle periods and random loss, where CUBIC does not.
+    let _ = setsockopt(socket, sockopt::TcpCongestion, &"bbr".into());
+    // By default the last packet of a burst is retransmitted only after 200 ms.
     let _ = setsockopt(socket, MinRetransmissionTimeoutUs, &20_000);
     let _ = setsockopt(socket, MaxAckDelayUs, &8_000);
-}
-
-/// Selects BBR, which keeps its window through idle periods and random loss, where CUBIC does not.
-/// An unprivileged process may select it if the kernel has it loaded. Otherwise the default remains.
-pub fn prefer_bbr(socket: &impl AsFd) {
-    let _ = setsockopt(socket, sockopt::TcpCongestion, &"bbr".into());
 }
 
 /// Returns whether a new connection should send a burst, so that BBR measures the path's capacity

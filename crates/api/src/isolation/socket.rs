@@ -43,7 +43,7 @@ pub(crate) struct Socket {
 impl Socket {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        delmora_tcp::shorten_loss_recovery(&stream);
+        delmora_tcp::tune_for_bursts(&stream);
         delmora_tcp::limit_unsent_bytes(&stream, MAX_UNSENT_BYTES)?;
         let state = SocketState {
             stream: Some(stream),

@@ -63,8 +63,7 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
     delmora_tcp::grow_receive_buffer(stream)?;
-    delmora_tcp::shorten_loss_recovery(stream);
-    delmora_tcp::prefer_bbr(stream);
+    delmora_tcp::tune_for_bursts(stream);
     // The timeout also applies while the peer's TCP window is zero.
     socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
