@@ -55,8 +55,8 @@ fn recipients_and_scopes_are_respected() {
         for (before, after) in initial_counters.iter().zip(sender.handle.get_counters()) {
             let expected = match (after.lane, after.scope) {
                 (Lane::Batch, Scope::Region) => (1, 1, 0),
-                // Both messages share a write, and validator 3 is disconnected.
-                (Lane::Batch, Scope::CrossRegion) => (2, 1, 1),
+                // Both messages share a write, and validators 3 and 999 are disconnected.
+                (Lane::Batch, Scope::CrossRegion) => (2, 1, 2),
                 _ => (0, 0, 0),
             };
             let difference = (
