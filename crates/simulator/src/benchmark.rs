@@ -63,6 +63,8 @@ pub enum Placement {
     Spread,
     /// us-east, then us-west.
     Regional,
+    /// In us-east and eu-west, pairs that collect together, or are a relay and its standby.
+    Paired,
     Random,
 }
 
@@ -150,6 +152,17 @@ fn select_by_region(scenario: &Scenario, count: usize) -> ValidatorSet {
         .collect()
 }
 
+/// Returns `count` validators of us-east and eu-west, each half a region's cycle from its partner.
+fn select_pairs(scenario: &Scenario, count: usize) -> ValidatorSet {
+    let regions =
+        [0, 2].map(|region| Vec::from_iter(scenario.get_region_validators(region).iter()));
+    let select_validator = |index: usize| {
+        let members = &regions[index / 2 % 2];
+        members[(1 + index / 4 + index % 2 * members.len() / 2) % members.len()]
+    };
+    (0..count).map(select_validator).collect()
+}
+
 /// Returns the transfers a second that full blocks hold.
 fn compute_capacity(scenario: &Scenario) -> u64 {
     let block_count = scenario.parameters.max_block_bytes / BankLoad::default().transfer_bytes;
@@ -198,6 +211,7 @@ impl BenchmarkOptions {
         let byzantine = match self.placement {
             Placement::Spread => (1..count + 1).into(),
             Placement::Regional => select_by_region(&scenario, count),
+            Placement::Paired => select_pairs(&scenario, count),
             Placement::Random => scenario
                 .get_validators()
                 .draw_members(count, &mut SmallRng::seed_from_u64(self.seed)),

@@ -19,7 +19,9 @@ mod offer_omitter;
 mod omitter;
 mod premature_timeouts;
 mod proposal_hider;
+mod silent_collector;
 mod slow_history;
+mod slow_origin;
 mod stale_lock;
 mod useless_block;
 mod window_replayer;
@@ -122,6 +124,14 @@ pub enum Misbehavior {
     SilentRelay,
     /// Sends its batches only to their target's leader.
     LeaderOnlyOrigin,
+    /// Sends its batches up to 1.25 s late.
+    SlowOrigin,
+    /// Votes, but sends no certificate, checkpoint or execution vote.
+    SilentCollector,
+    /// Sends prepare votes, but no commit vote or timeout.
+    CommitAbstainer,
+    /// Proposes the usual batches and one more, which it sends 400 ms late.
+    StallingLeader,
     /// Proposes the transfers of [`crate::Scenario::attacks_window`], with late timestamps.
     WindowReplayer,
 }
@@ -200,6 +210,10 @@ impl Misbehavior {
             Self::RelayRepeater => Box::new(JunkOrigin::new(Junk::RelayRepeats)),
             Self::SilentRelay => Box::new(OfferOmitter::Forwarded),
             Self::LeaderOnlyOrigin => Box::new(OfferOmitter::Own),
+            Self::SlowOrigin => Box::new(slow_origin::SlowOrigin::default()),
+            Self::SilentCollector => Box::new(silent_collector::SilentCollector),
+            Self::CommitAbstainer => Box::new(Omitter::new(&[CommitVote, Timeout], 100)),
+            Self::StallingLeader => Box::new(UselessBlock::new(Contents::ExtraLateBatch)),
             Self::WindowReplayer => Box::new(window_replayer::WindowReplayer),
             Self::Garbler => Box::new(garbler::Garbler),
         })

@@ -1,4 +1,4 @@
-//! Proposes on time, but a block without the honest origins' batches.
+//! Proposes on time, but a block that is empty or cannot be prepared in time.
 
 use std::collections::VecDeque;
 
@@ -17,6 +17,8 @@ pub(super) enum Contents {
     UnavailableBatch,
     /// A batch of one replayed transfer, sent after `LATE_BATCH_DELAY_MS`.
     LateBatch,
+    /// The same, after the original batches.
+    ExtraLateBatch,
 }
 
 pub(super) struct UselessBlock {
@@ -41,7 +43,7 @@ impl UselessBlock {
         match self.contents {
             Contents::Nothing => None,
             Contents::UnavailableBatch => Some(block_hash),
-            Contents::LateBatch => {
+            Contents::LateBatch | Contents::ExtraLateBatch => {
                 let transfer = self.last_offered.as_ref()?.iter().next()?.to_transfer();
                 let batch = Batch::from_transfers(&[transfer.clone(), transfer]).ok()?;
                 self.late_batches
@@ -65,7 +67,13 @@ impl Behavior for UselessBlock {
             let block_hash = proposal.manifest.get_block_hash();
             let digests = match self.replacement.take() {
                 Some((replaced_hash, digests)) if replaced_hash == block_hash => digests,
-                _ => Vec::from_iter(self.create_digest(actor.now_ms, block_hash)),
+                _ => {
+                    let mut digests = proposal.manifest.get_digests().to_vec();
+                    digests.retain(|_| matches!(self.contents, Contents::ExtraLateBatch));
+                    let extra = self.create_digest(actor.now_ms, block_hash);
+                    digests.extend(extra.filter(|digest| !digests.contains(digest)));
+                    digests
+                }
             };
             self.replacement = Some((block_hash, digests.clone()));
             message = actor.sign_proposal(
