@@ -236,7 +236,11 @@ impl Wal {
     /// Starts a segment in the lowest free file, so that the highest files drain after a burst.
     fn start_segment(&mut self) -> Result<()> {
         let last_number = self.files.len() - 1;
-        let free_number = (0..last_number).find(|&number| self.is_file_free(number));
+        let mut is_free = vec![true; self.files.len()];
+        for segment in &self.segments {
+            is_free[segment.file_number] = false;
+        }
+        let free_number = is_free[..last_number].iter().position(|is_free| *is_free);
         if free_number.is_none() {
             self.grow_pool()?;
         }
