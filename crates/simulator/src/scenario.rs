@@ -17,16 +17,16 @@ const GENESIS_DELAY_MS: u64 = 500;
 /// The network sizes that seeds draw, and their percentages. Cost grows faster than the square of
 /// the size, and at `3f + 1` quorums intersect in exactly one honest validator.
 const VALIDATOR_COUNT_WEIGHTS: [(usize, u32); 10] = [
-    (4, 64),
+    (4, 47),
     (5, 8),
     (6, 4),
     (7, 16),
-    (8, 1),
-    (9, 1),
-    (10, 2),
-    (11, 1),
-    (12, 1),
-    (MAX_DRAWN_VALIDATOR_COUNT, 2),
+    (8, 4),
+    (9, 3),
+    (10, 9),
+    (11, 2),
+    (12, 2),
+    (MAX_DRAWN_VALIDATOR_COUNT, 5),
 ];
 const MAX_DRAWN_VALIDATOR_COUNT: usize = 13;
 const DEFAULT_MEMBER_COUNT: usize = 4;
