@@ -159,7 +159,10 @@ impl Context {
 
     /// Returns the current inputs of the timing policy.
     pub fn get_timing(&self) -> Timing {
+        let next = self.chain.get_schedule(self.chain.get_finalized().next());
+        let start_ms = next.map_or(0, |schedule| self.to_monotonic_ms(schedule.start_ms));
         Timing {
+            is_after_halt: !self.peers.is_quorum_reachable_since(start_ms),
             delays: self.peers.get_delays(),
             overdue_slot_count: self.get_overdue_slot_count(),
         }

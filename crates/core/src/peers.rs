@@ -221,6 +221,11 @@ impl Peers {
         self.quorum_reachable_since_ms.is_some()
     }
 
+    pub fn is_quorum_reachable_since(&self, time_ms: u64) -> bool {
+        self.quorum_reachable_since_ms
+            .is_some_and(|since_ms| since_ms <= time_ms)
+    }
+
     /// Returns the time after which `peer` is unresponsive unless another message arrives.
     fn get_silence_deadline_ms(&self, peer: ValidatorIndex) -> u64 {
         let limit_ms = self.get_status_period_ms() + self.delays.get_silence_slack_ms();

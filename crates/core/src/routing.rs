@@ -46,6 +46,27 @@ fn iter_collectors(
         .flatten()
 }
 
+/// Returns this collector's share of the other regions. Each validator has one remote collector,
+/// since those of its region can withhold certificates without making the slot late elsewhere.
+fn list_remote_recipients(context: &Context, slot: Slot) -> Vec<ValidatorIndex> {
+    let regions = context.committee.get_regions();
+    let collectors: Vec<_> = (regions.iter())
+        .flat_map(|members| iter_collectors(context, members, slot))
+        .collect();
+    let mut recipients = Vec::new();
+    for members in regions {
+        let mut remote = collectors.clone();
+        remote.retain(|collector| !members.contains(collector));
+        let offset = slot.0 as usize % remote.len().max(1);
+        for (member, collector) in members.iter().zip(remote.iter().cycle().skip(offset)) {
+            if *collector == context.own_index {
+                recipients.push(*member);
+            }
+        }
+    }
+    recipients
+}
+
 impl Router {
     /// Returns the recipients of this validator's votes, timeouts and coin shares for `slot`.
     pub fn get_vote_recipients(context: &Context, slot: Slot) -> Vec<ValidatorIndex> {
@@ -62,7 +83,7 @@ impl Router {
         recipients
     }
 
-    /// Returns whether this validator passes the certificates that it assembles to its region.
+    /// Returns whether this validator passes the certificates that it assembles to its peers.
     pub fn is_collector(context: &Context, slot: Slot) -> bool {
         let members = context.committee.get_region_members(context.own_index);
         context.config.vote_routing == VoteRouting::Collectors
@@ -84,7 +105,9 @@ impl Router {
             .last_late_slot
             .is_none_or(|late_slot| late_slot + timing::CERTIFICATE_BROADCAST_SLOTS < slot)
         {
-            return context.get_region_peers();
+            let mut recipients = context.get_region_peers();
+            recipients.extend(list_remote_recipients(context, slot));
+            return recipients;
         }
         let (mut recipients, regional) = (context.get_all_peers(), context.get_region_peers());
         recipients.sort_by_cached_key(|peer| !regional.contains(peer));

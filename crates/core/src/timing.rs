@@ -75,7 +75,7 @@ const ESCALATION_SLACK_MS: u64 = 150;
 /// For this many slots after a late one, collectors send their certificates to all peers.
 pub(crate) const CERTIFICATE_BROADCAST_SLOTS: u64 = 1_200;
 const BACKLOG_ALLOWANCE_MS_PER_SLOT: u64 = 15;
-/// Failed leaders alone can make this many slots overdue, and then must not gain time by it.
+/// The backlog of a halt needs no allowance up to this many slots.
 const MAX_STALLED_SLOTS: u64 = 8;
 const HALT_ALLOWANCE_MS_PER_SLOT: u64 = 50;
 /// A halt has ended once a slot is complete this soon after its start (L6).
@@ -280,6 +280,9 @@ pub(crate) struct Timing {
     pub delays: Delays,
     /// How many more unfinalized slots have started than in a healthy network.
     pub overdue_slot_count: u64,
+    /// A quorum was unreachable after the oldest of them started. `f` validators can make slots
+    /// overdue, but cannot cause this.
+    pub is_after_halt: bool,
 }
 
 impl Timing {
@@ -296,6 +299,9 @@ impl Timing {
     /// Returns extra time for a view while validators fetch and verify the backlog of a halt.
     /// A leader that is down does not get it, because L4 times it out.
     pub fn get_halt_allowance_ms(self) -> u64 {
+        if !self.is_after_halt {
+            return 0;
+        }
         self.overdue_slot_count.saturating_sub(MAX_STALLED_SLOTS) * HALT_ALLOWANCE_MS_PER_SLOT
     }
 
@@ -310,14 +316,19 @@ impl Timing {
         };
         let proposal_ms =
             network_ms.max(2 * view.recent_proposal_ms) + entry_ms + self.get_halt_allowance_ms();
-        let round_ms = self.delays.quorum_round_trip_ms + ROUND_SLACK_MS;
-        let rounds_ms = match view.phase {
-            ViewPhase::Proposal => return proposal_ms,
-            ViewPhase::PrepareCertificate => round_ms,
-            ViewPhase::CommitCertificate => 2 * round_ms,
-        };
-        // A voter may have to request a batch from the leader.
-        (proposal_ms + hop_ms + rounds_ms).max(2 * view.recent_commit_ms)
+        // Without `f` voters, the farthest one is needed, and may have to request a batch from the
+        // leader. Its four hops take up to three quorum round trips.
+        let round_trip_ms = self.delays.quorum_round_trip_ms;
+        let hops_ms = (3 * round_trip_ms).max(2 * hop_ms + round_trip_ms);
+        let prepare_ms =
+            (proposal_ms - hop_ms + hops_ms + ROUND_SLACK_MS).max(view.recent_commit_ms * 3 / 2);
+        match view.phase {
+            ViewPhase::Proposal => proposal_ms,
+            ViewPhase::PrepareCertificate => prepare_ms,
+            ViewPhase::CommitCertificate => {
+                (prepare_ms + round_trip_ms + ROUND_SLACK_MS).max(2 * view.recent_commit_ms)
+            }
+        }
     }
 
     /// D5: returns how long collectors may take before a message is sent to all.
@@ -328,7 +339,7 @@ impl Timing {
     /// D5: returns whether a slot that is certified at `age_ms` can have waited for an escalation,
     /// and not for the end of a halt.
     pub fn is_slot_late(self, age_ms: u64) -> bool {
-        age_ms > self.get_escalation_delay_ms() && self.overdue_slot_count <= MAX_STALLED_SLOTS
+        age_ms > self.get_escalation_delay_ms() && !self.is_after_halt
     }
 
     /// D2: returns how long a relay gathers offers.

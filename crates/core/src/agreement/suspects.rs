@@ -17,7 +17,7 @@ const MIN_MEDIAN_BATCH_COUNT: usize = 8;
 
 #[derive(Clone, Copy)]
 struct BlockSize {
-    /// `None` unless a leader view decided the block.
+    /// `None` unless view 0 decided the block. Later slots may have taken a backup's batches (D3).
     leader: Option<ValidatorIndex>,
     batch_count: usize,
     byte_count: usize,
@@ -60,7 +60,7 @@ impl Suspects {
             .take(certificate.view.0 as usize)
             .collect();
         failed.extend(self.add_size(BlockSize {
-            leader: (certificate.view != View::DECISION).then_some(block.get_header().proposer),
+            leader: (certificate.view == View(0)).then_some(block.get_header().proposer),
             batch_count: block.get_batches().len(),
             byte_count: block.get_byte_size(),
         }));

@@ -107,6 +107,7 @@ impl Instance {
             outbox.count_event(Event::LockAdopted);
         }
         self.retain_winner_blocks(&context.committee, store);
+        store.fetcher.clear_sources(self.slot);
         let view = certificate.view.next();
         (self.view, self.entry) = (view, Some(certificate));
         self.own_votes

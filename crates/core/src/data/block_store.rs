@@ -296,8 +296,12 @@ impl DataStore {
                 Content::Invalid => byte_count += max_block_bytes,
                 Content::Missing => {
                     self.pool.add_demand(digest, demand);
-                    self.fetcher
-                        .add_fetch(slot, Item::Batch(*digest), None, fetch_from_ms);
+                    self.fetcher.add_fetch(
+                        slot,
+                        Item::Batch(*digest),
+                        Some(demand.quota_owner),
+                        fetch_from_ms,
+                    );
                 }
             }
         }

@@ -15,6 +15,7 @@ use crate::timers::Timer;
 use crate::timing::{self, FetchAttempt};
 use crate::{Event, Message};
 
+#[derive(Clone, Copy)]
 struct Fetch {
     source: Option<ValidatorIndex>,
     attempt: u32,
@@ -46,12 +47,25 @@ impl Fetcher {
         now_ms: u64,
     ) {
         let delay_ms = timing::get_first_request_delay_ms(item);
-        let fetch = self.fetches.entry((slot, item)).or_insert(Fetch {
+        let new_fetch = Fetch {
             source,
             attempt: 0,
             due_ms: now_ms + delay_ms,
-        });
+        };
+        let fetch = self.fetches.entry((slot, item)).or_insert(new_fetch);
+        if fetch.source.is_none() && source.is_some() {
+            *fetch = new_fetch;
+        }
         self.next_due_ms = self.next_due_ms.min(fetch.due_ms);
+    }
+
+    /// Lets the next view's proposer restart each batch fetch of `slot`, without the backoff that an
+    /// earlier proposer caused by withholding the batch.
+    pub fn clear_sources(&mut self, slot: Slot) {
+        let items = (slot, Item::Certificate)..(slot.next(), Item::Certificate);
+        for ((_, item), fetch) in self.fetches.range_mut(items) {
+            fetch.source.take_if(|_| matches!(item, Item::Batch(_)));
+        }
     }
 
     pub fn is_fetching(&self, slot: Slot, item: Item) -> bool {
@@ -137,7 +151,8 @@ fn select_peers(
         .collect()
 }
 
-/// Returns a peer that claims to hold `item`. Requests for a batch spread over all its proposers.
+/// Returns a peer that claims to hold `item`. Repeated requests for a batch spread over all its
+/// proposers.
 fn select_source(
     context: &Context,
     pool: &Pool,
@@ -147,7 +162,7 @@ fn select_source(
 ) -> Option<ValidatorIndex> {
     let offset = context.own_index.to_usize() + slot.0 as usize + fetch.attempt as usize / 2;
     let source = match item {
-        Item::Batch(digest) => pool.select_source(&digest, offset),
+        Item::Batch(digest) if fetch.attempt > 1 => pool.select_source(&digest, offset),
         _ => fetch.source,
     };
     source.filter(|source| *source != context.own_index)
