@@ -79,6 +79,7 @@ impl Submitter {
             (0..pool.connections.len()).map(|endpoint| pool.get_region(endpoint).to_owned());
         let failover = Failover::new(FailoverConfig {
             regions: regions.collect(),
+            max_block_bytes: pool.verifier.get_genesis().get_parameters().max_block_bytes,
             slot_interval: Duration::from_millis(
                 pool.verifier
                     .get_genesis()

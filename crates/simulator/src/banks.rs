@@ -117,6 +117,7 @@ impl Banks {
                     .map(|validator| scenario.get_region(*validator).to_string())
                     .collect(),
                 slot_interval: Duration::from_millis(scenario.parameters.slot_interval_ms),
+                max_block_bytes: scenario.parameters.max_block_bytes,
                 submit_timeout: SUBMIT_TIMEOUT,
                 strategy: scenario
                     .bank_load

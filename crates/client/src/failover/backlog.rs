@@ -142,6 +142,22 @@ impl Backlog {
         self.entries.first_key_value()?.1.waiting_since
     }
 
+    pub fn get_first_submitted_at(&self) -> Option<Time> {
+        Some(self.entries.first_key_value()?.1.submitted_at)
+    }
+
+    /// Returns since when the active validator's second oldest request waits.
+    pub fn get_second_waiting_since(&self) -> Option<Time> {
+        let is_active = |submission: &&Submission| matches!(submission.role, Role::Active { .. });
+        Some(
+            self.submissions
+                .values()
+                .filter(is_active)
+                .nth(1)?
+                .waiting_since,
+        )
+    }
+
     /// Returns when the first queued transfer was submitted, if flow control permits a request.
     pub fn find_sendable_time(&self) -> Option<Time> {
         let has_capacity =

@@ -21,6 +21,8 @@ pub struct FailoverConfig {
     pub regions: Vec<String>,
     /// The network's slot interval.
     pub slot_interval: Duration,
+    /// The network's block size limit.
+    pub max_block_bytes: usize,
     /// How long a transfer is retried.
     pub submit_timeout: Duration,
     /// How the onset of a failure is handled.
@@ -49,7 +51,7 @@ impl Failover {
     /// Returns a state machine whose first poll connects to the validators.
     pub fn new(config: FailoverConfig) -> Self {
         assert!(!config.regions.is_empty(), "regions is empty");
-        let timing = Timing::new(config.slot_interval);
+        let timing = Timing::new(config.slot_interval, config.max_block_bytes);
         Self {
             timing,
             submit_timeout: config.submit_timeout,
@@ -248,6 +250,8 @@ impl Failover {
             self.send_queued(planned_wake_at);
             let demand = Demand {
                 waiting_since: self.backlog.get_waiting_since(),
+                second_waiting_since: self.backlog.get_second_waiting_since(),
+                submitted_at: self.backlog.get_first_submitted_at(),
                 open_bytes: self.backlog.open_bytes,
             };
             if !self.selector.poll_route(demand, &mut self.outbox) {

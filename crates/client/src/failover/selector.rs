@@ -47,6 +47,10 @@ struct Search {
 pub(super) struct Demand {
     /// Since when the oldest transfer waits for its validator.
     pub waiting_since: Option<Time>,
+    /// When the oldest transfer was submitted.
+    pub submitted_at: Option<Time>,
+    /// Since when a second request waits.
+    pub second_waiting_since: Option<Time>,
     pub open_bytes: usize,
 }
 
@@ -200,7 +204,7 @@ impl Selector {
         self.detect_silence(demand.open_bytes, outbox);
         self.detect_stall(waiting_since, outbox);
         self.detect_lag(outbox.now, is_late);
-        self.detect_overdue_transfer(waiting_since.filter(|_| is_late), demand.open_bytes, outbox);
+        self.detect_overdue_transfer(waiting_since.filter(|_| is_late), demand, outbox);
         let Some((symptom, replacement)) = self.poll_searches(demand.open_bytes, outbox) else {
             return false;
         };
@@ -357,20 +361,27 @@ impl Selector {
     fn detect_overdue_transfer(
         &mut self,
         late_since: Option<Time>,
-        open_bytes: usize,
+        demand: Demand,
         outbox: &mut Outbox,
     ) {
         let is_established = outbox.now >= self.route.started_at + self.timing.get_late_threshold();
         if late_since.is_none() && is_established {
             self.halt_duration = Duration::ZERO;
         }
-        let timeout = if self.latency > self.timing.get_late_threshold() {
-            self.timing
-                .get_slow_validator_timeout(self.halt_duration, open_bytes)
-        } else {
-            self.timing.get_overdue_timeout(self.halt_duration)
+        let timeout = self
+            .timing
+            .get_overdue_timeout(self.halt_duration, demand.open_bytes);
+        let mut has_waited = |since: Option<Time>, duration| {
+            since.is_some_and(|since| outbox.poll_timer(since + duration))
         };
-        let is_overdue = late_since.is_some_and(|since| outbox.poll_timer(since + timeout));
+        let threshold = self.timing.get_late_threshold();
+        let is_overdue = has_waited(late_since, timeout)
+            && (self.latency > threshold
+                || has_waited(demand.second_waiting_since, threshold)
+                || has_waited(
+                    demand.submitted_at,
+                    self.timing.get_single_request_timeout(),
+                ));
         self.update_search(outbox.now, Symptom::Overdue, is_overdue, None);
     }
 
@@ -431,7 +442,7 @@ impl Selector {
         match symptom {
             Symptom::Stalled => self.latency = self.get_stall_timeout(),
             Symptom::Overdue => {
-                self.halt_duration = self.timing.get_overdue_timeout(self.halt_duration)
+                self.halt_duration = 2 * (self.halt_duration + self.timing.slot_interval)
             }
             Symptom::Failed | Symptom::Silent | Symptom::Lagging => {}
         }

@@ -112,11 +112,13 @@ pub(crate) fn get_read_avoidance_period(failure: Failure) -> Duration {
 #[derive(Clone, Copy)]
 pub(super) struct Timing {
     pub slot_interval: Duration,
+    max_block_bytes: usize,
 }
 
 impl Timing {
-    pub fn new(slot_interval: Duration) -> Self {
+    pub fn new(slot_interval: Duration, max_block_bytes: usize) -> Self {
         Self {
+            max_block_bytes,
             slot_interval: slot_interval.max(MIN_SLOT_INTERVAL),
         }
     }
@@ -139,19 +141,16 @@ impl Timing {
     }
 
     /// Returns how long one transfer may wait while the validator resolves others. The backlog of a
-    /// halt takes about as long to clear as `halt_duration`.
-    pub fn get_overdue_timeout(self, halt_duration: Duration) -> Duration {
-        28 * self.slot_interval + 2 * halt_duration
+    /// halt takes about as long to clear as `halt_duration`, and the bank's own `open_bytes` get at
+    /// least 3/8 of each block.
+    pub fn get_overdue_timeout(self, halt_duration: Duration, open_bytes: usize) -> Duration {
+        let backlog_slots = open_bytes as f64 / (self.max_block_bytes * 3 / 8).max(1) as f64;
+        self.slot_interval.mul_f64(6.0 + backlog_slots) + 2 * halt_duration
     }
 
-    /// The same while the validator's other results are late too. The bank's own `open_bytes` get at
-    /// least 3 MB a second of block space.
-    pub fn get_slow_validator_timeout(
-        self,
-        halt_duration: Duration,
-        open_bytes: usize,
-    ) -> Duration {
-        8 * self.slot_interval + Duration::from_micros(open_bytes as u64 / 3) + 2 * halt_duration
+    /// Returns the least age at which the only late request causes a failover, which delays all others.
+    pub fn get_single_request_timeout(self) -> Duration {
+        22 * self.slot_interval
     }
 
     /// Returns how long the active validator can still cancel a failover, after a standby took

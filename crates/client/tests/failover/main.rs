@@ -171,7 +171,7 @@ fn a_lying_validator_delays_a_transfer_by_a_bounded_time() {
             (Behavior::Answering(Answer::Pending, None), 1900),
             (Behavior::Answering(Answer::Overloaded, None), 1900),
             (Behavior::Inflating, 6000),
-            (Behavior::Censoring(id), 8000),
+            (Behavior::Censoring(id), 6500),
         ][index];
         network.behaviors[0] = behavior;
         network.run_for(9000);

@@ -71,6 +71,7 @@ impl Network {
             failover: Failover::new(FailoverConfig {
                 regions: regions.chars().map(String::from).collect(),
                 slot_interval: Duration::from_millis(SLOT_MS),
+                max_block_bytes: 2_000_000,
                 submit_timeout: Duration::from_secs(60),
                 strategy,
             }),

@@ -21,14 +21,51 @@ fn measure_latency(arguments: &str) -> BenchmarkReport {
 /// Requires `max_p99_ms` from 10 s after the attack starts, and no transfer over 10 s.
 fn check_attack(misbehaviors: &str, max_p99_ms: u64) {
     for placement in ["spread", "regional"] {
-        let report = measure_latency(&format!(
-            "healthy --duration-s 14 --misbehaviors {misbehaviors} --placement {placement}"
-        ));
-        assert!(
-            report.settled.p99_ms <= max_p99_ms && report.overall.max_ms <= 10_000,
-            "{placement}\n{report}"
-        );
+        check_placed_attack(misbehaviors, placement, max_p99_ms);
     }
+}
+
+fn check_placed_attack(misbehaviors: &str, placement: &str, max_p99_ms: u64) {
+    let report = measure_latency(&format!(
+        "healthy --duration-s 14 --misbehaviors {misbehaviors} --placement {placement}"
+    ));
+    assert!(
+        report.settled.p99_ms <= max_p99_ms && report.overall.max_ms <= 10_000,
+        "{placement}\n{report}"
+    );
+}
+
+#[test]
+fn overdue_slots_do_not_give_attackers_the_deadlines_of_a_halt() {
+    check_placed_attack(
+        "unavailable-block,abstainer,premature-timeouts",
+        "regional",
+        1_500,
+    );
+}
+
+#[test]
+fn honest_leaders_succeed_when_the_farthest_voter_must_fetch() {
+    check_placed_attack(
+        "silent-relay,silent-collector,abstainer,premature-timeouts",
+        "paired",
+        1_500,
+    );
+}
+
+#[test]
+fn views_that_stall_after_their_prepare_certificate_cost_little_latency() {
+    check_placed_attack("stalling-leader,commit-abstainer", "paired", 1_500);
+}
+
+#[test]
+fn banks_leave_origins_that_delay_all_batches() {
+    check_placed_attack("slow-origin", "paired", 1_500);
+}
+
+#[test]
+fn banks_leave_origins_that_lose_some_batches() {
+    check_placed_attack("leader-only-origin", "regional", 1_500);
 }
 
 #[test]

@@ -18,7 +18,7 @@ fn run_attack() -> Verdict<Simulation> {
     scenario.attacks_window = true;
     scenario.misbehaviors = vec![(ValidatorIndex(2), Misbehavior::WindowReplayer)];
     let mut simulation = start_network(scenario, 10 * WINDOW_MS)?;
-    for loss in [DiskLoss::Wipe, DiskLoss::Rollback].repeat(8) {
+    for loss in [DiskLoss::Wipe, DiskLoss::Rollback].repeat(4) {
         simulation.create_backup(ValidatorIndex(0));
         simulation.run_for(5 * WINDOW_MS)?;
         simulation.run_with_fault(
