@@ -30,7 +30,7 @@ impl Behavior for WindowReplayer {
         }
         let transfers: Vec<_> = actor
             .resigned_transfers
-            .choose_multiple(actor.random, 8)
+            .choose_multiple(actor.random, 24)
             .cloned()
             .collect();
         if let Ok(batch) = Batch::from_transfers(&transfers) {
