@@ -83,6 +83,9 @@ pub struct BenchmarkOptions {
     pub max_block_bytes: usize,
     #[arg(long, default_value_t = delmora_core::Config::default().seal_margin_ms)]
     pub seal_margin_ms: u64,
+    /// Multiplies every CPU cost, as on saturated machines.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=1_000))]
+    pub cpu_cost_factor: u64,
     /// Seconds of load from the onset of the faults.
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(10..))]
     pub duration_s: u64,
@@ -197,6 +200,7 @@ impl BenchmarkOptions {
             .configs
             .iter_mut()
             .for_each(|config| config.seal_margin_ms = self.seal_margin_ms);
+        scenario.cpu_cost_factor = self.cpu_cost_factor;
         scenario.is_traced = self.trace;
         if self.benchmark == Benchmark::Asynchrony {
             scenario.parameters.backup_views = 0;

@@ -74,8 +74,8 @@ pub(crate) fn get_index_load_us(key_count: u64) -> u64 {
 /// Two cores, each with a FIFO queue. The foreground core receives, verifies, handles and sends
 /// messages. The background core runs jobs, admission and execution.
 pub(crate) struct Processor {
-    /// Otherwise all work takes no time.
-    is_limited: bool,
+    /// Multiplies every cost. At 0, all work takes no time.
+    cost_factor: u64,
     foreground_idle_us: u64,
     background_idle_us: u64,
     history_idle_us: u64,
@@ -85,9 +85,9 @@ pub(crate) struct Processor {
 }
 
 impl Processor {
-    pub fn new(is_limited: bool) -> Self {
+    pub fn new(cost_factor: u64) -> Self {
         Self {
-            is_limited,
+            cost_factor,
             foreground_idle_us: 0,
             background_idle_us: 0,
             history_idle_us: 0,
@@ -97,7 +97,7 @@ impl Processor {
     }
 
     fn charge_time(&mut self, cost_us: u64) -> u64 {
-        let charged_us = if self.is_limited { cost_us } else { 0 };
+        let charged_us = self.cost_factor * cost_us;
         self.busy_us += charged_us;
         charged_us
     }
@@ -121,7 +121,7 @@ impl Processor {
         let cost_us = self
             .charge_time(byte_count / HISTORY_BYTES_PER_US + key_count * KEY_LIST_US_PER_TRANSFER);
         let start_us = self.history_idle_us.max(now_ms * 1_000);
-        if self.is_limited {
+        if self.cost_factor > 0 {
             self.history_idle_us = start_us + cost_us.max(byte_count / HISTORY_BUDGET_BYTES_PER_US);
         }
         (start_us + cost_us) / 1_000 - now_ms

@@ -100,6 +100,8 @@ pub struct Scenario {
     pub uses_real_storage: bool,
     /// Each honest validator has two cores and each validator 1 Gbit/s, instead of no limit.
     pub charges_costs: bool,
+    /// Multiplies every CPU cost.
+    pub cpu_cost_factor: u64,
     /// The regions have the delays of the reference setting instead of drawn ones.
     pub uses_reference_delays: bool,
     /// Replaces the random submissions.
@@ -171,6 +173,7 @@ impl Scenario {
             shares_verification: validator_count > MAX_DRAWN_VALIDATOR_COUNT,
             uses_real_storage: true,
             charges_costs: false,
+            cpu_cost_factor: 1,
             uses_reference_delays: false,
             bank_load: None,
             max_region_delay_ms: 60,

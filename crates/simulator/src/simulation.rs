@@ -78,7 +78,9 @@ fn create_nodes(scenario: &Scenario, random: &mut SmallRng) -> Vec<Node> {
                 .collect(),
             peers,
             clock_skew_ms: random.random_range(-max_skew_ms..=max_skew_ms),
-            processor: Processor::new(scenario.charges_costs && is_honest),
+            processor: Processor::new(
+                u64::from(scenario.charges_costs && is_honest) * scenario.cpu_cost_factor,
+            ),
             disk: Disk::new(random.random()),
             cold_disk: MemoryFileSystem::new(random.random()),
             backup: None,
