@@ -14,6 +14,7 @@ use crate::backend::{Backend, BackendError};
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::{Permit, WorkClass};
+use crate::transfers::path_search::PathSearches;
 
 /// About 2.5 s of the reference load, which covers the retries of a client failover.
 const RECENT_BLOCK_BYTES: usize = 8 << 20;
@@ -67,6 +68,7 @@ impl<T> BlockCache<T> {
 
 /// The finalized prefix as clients may see it (P3).
 pub(crate) struct Chain {
+    pub path_searches: PathSearches,
     backend: Arc<dyn Backend>,
     finalized_slot: watch::Sender<Slot>,
     recent_blocks: Mutex<BlockCache<RecentBlock>>,
@@ -77,6 +79,7 @@ pub(crate) struct Chain {
 impl Chain {
     pub fn new(backend: Arc<dyn Backend>, finalized_slot: Slot) -> Self {
         Self {
+            path_searches: PathSearches::default(),
             backend,
             finalized_slot: watch::Sender::new(finalized_slot),
             recent_blocks: BlockCache::new(RECENT_BLOCK_BYTES),

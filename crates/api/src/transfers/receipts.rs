@@ -1,23 +1,20 @@
 //! The receipts of finalized transfers (R7).
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_types::{
-    FinalizedBlock, Outcome, ReceiptBuilder, ReceiptPaths, Slot, Transfer, TransferKey,
-};
+use delmora_types::{ReceiptPaths, Slot};
 use tokio::time::timeout;
 
 use super::answer::Answer;
+use super::path_search::PathSearch;
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::memory::Priority;
 use crate::isolation::scheduler::WorkClass;
 use crate::slot_proofs::load_slot_proof;
 use crate::state::State;
-
-/// The indices of the answers that have each key.
-type AnswerIndices = HashMap<TransferKey, Vec<usize>>;
 
 /// How long a request waits for the blocks and proofs of its receipts.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -76,26 +73,32 @@ async fn attach_slot_receipts(
     slot: Slot,
     indices: &[usize],
 ) -> Result<(), ApiError> {
-    let mut unread = AnswerIndices::new();
+    let mut unread = Vec::new();
     for &index in indices {
         let answer = &answers[index];
         if answer.result.slot == Some(slot)
             && answer.paths.is_none()
             && let Some(key) = answer.get_key()
         {
-            unread.entry(key).or_default().push(index);
+            unread.push((key, index));
         }
     }
     let mut byte_count = 0;
     if !unread.is_empty() {
-        let job = move |finalized: std::sync::Arc<_>| build_paths(&finalized, unread);
-        let (found, _) = state.chain.process_block(caller, slot, class, job).await?;
-        for (indices, paths, transfer) in found? {
-            for index in indices {
-                byte_count += transfer.as_bytes().len();
-                answers[index].paths = paths.clone();
-                answers[index].result.transfer = Some(transfer.clone());
-            }
+        let keys = unread.iter().map(|(key, _)| *key);
+        let search = state.chain.path_searches.join_search(slot, keys);
+        run_search(state, caller, class, slot, &search).await?;
+        let found = search.found.wait().await;
+        for (key, index) in unread {
+            let (paths, transfer) = found.get(&key).cloned().ok_or_else(|| {
+                ApiError::storage_failure(
+                    &format!("build a receipt from slot {slot}"),
+                    "the index names a transfer that the block does not apply",
+                )
+            })?;
+            byte_count += transfer.as_bytes().len();
+            answers[index].paths = Some(paths);
+            answers[index].result.transfer = Some(transfer);
         }
     }
     let proof = load_slot_proof(state, caller, slot).await?;
@@ -121,32 +124,19 @@ async fn attach_slot_receipts(
     Ok(())
 }
 
-/// An applied transfer with its paths, and the indices of the answers that need them.
-type FoundTransfer = (Vec<usize>, Option<ReceiptPaths>, Transfer);
-
-fn build_paths(
-    finalized: &FinalizedBlock,
-    mut unread: AnswerIndices,
-) -> Result<Vec<FoundTransfer>, ApiError> {
-    let builder = ReceiptBuilder::new(finalized);
-    let mut found = Vec::with_capacity(unread.len());
-    for (block_index, (transfer, outcome)) in finalized.iter_outcomes().enumerate() {
-        if outcome == Outcome::Applied
-            && let Some(indices) = unread.remove(&transfer.get_key())
-        {
-            found.push((
-                indices,
-                builder.build_paths(block_index),
-                transfer.to_transfer(),
-            ));
-            if unread.is_empty() {
-                return Ok(found);
-            }
-        }
+/// Requests race to run `search`, so that none waits in the queues of another client.
+async fn run_search(
+    state: &State,
+    caller: &Caller,
+    class: WorkClass,
+    slot: Slot,
+    search: &Arc<PathSearch>,
+) -> Result<(), ApiError> {
+    let job_search = search.clone();
+    let job = move |finalized: Arc<_>| job_search.search_block(&finalized);
+    tokio::select! {
+        biased;
+        _ = search.found.wait() => Ok(()),
+        result = state.chain.process_block(caller, slot, class, job) => result.map(drop),
     }
-    let slot = finalized.link.slot;
-    Err(ApiError::storage_failure(
-        &format!("build a receipt from slot {slot}"),
-        "the index names a transfer that the block does not apply",
-    ))
 }

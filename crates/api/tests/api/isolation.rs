@@ -72,6 +72,51 @@ async fn a_poll_storm_on_a_hung_archive_is_refused_and_blocks_no_submission() {
 }
 
 #[tokio::test]
+async fn queued_requests_for_receipts_share_one_read_of_each_block() {
+    const QUEUED_COUNT: usize = 30;
+    let old = Fixture::start().await;
+    // The cache of archived blocks holds only one of these.
+    let blocks = [0..300, 300..600, 600..900].map(|ids| old.sign_large_transfers(ids));
+    for transfers in &blocks {
+        old.finalize_block(transfers);
+    }
+    let limits = Limits {
+        max_queued_jobs_per_connection: QUEUED_COUNT,
+        ..Limits::default()
+    };
+    let fixture = Fixture::start_unready(old.backend.clone(), limits, None).await;
+    fixture.api.set_ready();
+    // This caches the slots' proofs, whose reads count too.
+    for transfers in &blocks {
+        fixture.look_up_transfer(&transfers[0]).await;
+    }
+    fixture.backend.block_read_count.store(0, Ordering::Relaxed);
+    let hung_archive = fixture.backend.archive_lock.write().await;
+    let client = build_http2_client();
+    let send_lookup = |transfer| {
+        let url = format!("{}{}", fixture.url, build_lookup_path(transfer));
+        client.get(url).send()
+    };
+    let (unknown, mut lookups) = (fixture.sign_transfers(0, [900]), FuturesUnordered::new());
+    for index in 0..=QUEUED_COUNT {
+        lookups.push(tokio::spawn(send_lookup(
+            &blocks[index % blocks.len()][index],
+        )));
+        // This empties the connection's queue for the index.
+        send_lookup(&unknown[0]).await.unwrap();
+    }
+    // The refusal of one request shows that all others wait for their blocks.
+    let refused = lookups.next().await.unwrap().unwrap().unwrap();
+    assert_eq!(refused.status(), 429);
+    drop(hung_archive);
+    for response in join_all(lookups).await {
+        assert_eq!(response.unwrap().unwrap().status(), 200);
+    }
+    let read_count = fixture.backend.block_read_count.load(Ordering::Relaxed);
+    assert!(read_count <= blocks.len(), "{read_count} reads");
+}
+
+#[tokio::test]
 async fn a_hung_cold_store_blocks_no_read_of_a_local_block() {
     let old = Fixture::start().await;
     for id in 0..20 {
