@@ -29,3 +29,18 @@ A transfer that misses its slot waits 250 ms more, so a miss rate of 1% sets the
 | Margin 35 ms | 384 / 552 | Two cores |
 
 One-core machines are limited by their network tunnels, which share the core, so they hid the gain.
+
+### The margin and the gathering against their floors
+
+The floor of the margin is one regional hop and the verification of the last batches, about 3 ms (calculated). `simulate bench healthy --seal-margin-ms M` with 100 validators, one run each:
+
+| Margin, ms | Gathering, ms | p50 / p99 ms | Cores | Batches that missed their slot |
+|---|---|---|---|---|
+| 20 (default) | 5 (default) | 366 / 535 | 11.9 | 0 |
+| 20 | 2 | 366 / 534 | 12.1 | 0 |
+| 20 | 0 | 366 / 534 | 12.2 | 1 |
+| 12 | 5 | 359 / 529 | 12.3 | 12 |
+| 6 | 5 | 358 / 527 | 12.6 | 20 |
+| 3 | 0 | 357 / 525 | 13.0 | 16 |
+
+The gathering lies within the margin and costs nothing. Both at their floors gain 10 ms for 9% more CPU. The defaults stay: batches begin to miss at 12 ms although the simulator has only 1 ms of jitter.

@@ -67,6 +67,11 @@ impl Accounts {
             .min(self.max_block_bytes);
     }
 
+    /// Returns the bytes of `origin` that a recent block has applied on average.
+    pub fn get_throughput_bytes(&self, origin: ValidatorIndex) -> usize {
+        self.get(origin).applied_bytes / (APPLIED_DECAY_SLOTS - 1)
+    }
+
     pub fn is_wasteful(&self, origin: ValidatorIndex) -> bool {
         self.get(origin).wasted_bytes > self.max_block_bytes / TOLERATED_FRACTION
     }
@@ -82,7 +87,7 @@ impl Accounts {
         let get_excess = |account: &Account| {
             account
                 .usage_bytes
-                .saturating_sub(factor * account.applied_bytes / 2)
+                .saturating_sub(factor * account.applied_bytes * 3 / 4)
         };
         let excesses = self.accounts.iter().map(get_excess);
         is_below_share(get_excess(self.get(origin)), excesses, factor * limit_bytes)

@@ -41,12 +41,16 @@ impl FlowControl {
     }
 
     /// Returns the bytes that may be sealed for one target, apart from its closing batch.
-    pub fn get_target_limit_bytes(&self, context: &Context) -> usize {
+    pub fn get_target_limit_bytes(&self, context: &Context, pool: &Pool) -> usize {
         let parameters = context.get_parameters();
         let elapsed_slots =
             (context.now.monotonic_ms - self.slow_start_ms) / parameters.slot_interval_ms;
         let limit_bytes =
             parameters.max_block_bytes >> SLOW_START_SHIFT.saturating_sub(elapsed_slots);
+        // Origins that fill the pool restart slow start at will, so it begins above the throughput.
+        let limit_bytes = limit_bytes
+            .max(2 * pool.accounts.get_throughput_bytes(context.own_index))
+            .min(parameters.max_block_bytes);
         limit_bytes.min(self.congestion_limit_bytes.unwrap_or(usize::MAX))
     }
 

@@ -131,7 +131,7 @@ impl Origin {
             offers.push(sealed.offer.clone());
         }
         let mut sent_bytes = self.clock.sealed_bytes.iter().sum();
-        let limit_bytes = self.flow_control.get_target_limit_bytes(context);
+        let limit_bytes = self.flow_control.get_target_limit_bytes(context, pool);
         for is_bulk in [false, true] {
             // Bulk transfers get what the others leave of the limit.
             while self.backlog.get_byte_count(is_bulk) > get_batch_bytes(context)

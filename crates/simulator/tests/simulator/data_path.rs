@@ -99,9 +99,11 @@ fn blocks_stay_full_of_new_transfers_while_a_retry_storm_clears() -> Verdict {
     Ok(())
 }
 
+/// At full scale, because the client's window and timeouts assume the reference block.
 #[test]
 fn a_bulk_bank_fills_the_blocks_and_delays_no_other() -> Verdict {
-    let report = run_benchmark(&parse_options("overload --duration-s 10"))?;
+    let arguments = "bench overload --duration-s 10 --validators 13".split(' ');
+    let report = run_benchmark(&BenchmarkOptions::parse_from(arguments))?;
     assert!(
         report.goodput_share >= 0.85 && report.settled.p99_ms <= 750,
         "{report}"

@@ -1,0 +1,34 @@
+# Charging peers for their work
+
+## Problem
+
+One validator that sent each peer 2,000 invalid coins a second halted a network of four. Each coin cost a pairing, all peers shared one FIFO queue, and a rejection was only logged.
+Forged batches were charged to nobody, and a relay multiplied 5 MB/s of repeats into 116 MB/s.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A fixed rate for each peer | Not built. 33 rates must fit a third of a core, so 10 ms a second each; an honest peer needs about 8 in coin views (calculated). |
+| Fair queueing alone | Not built. Honest peers go first, but flooders keep three threads busy on two cores. |
+| The `f` heaviest peers share a rate beyond the usage of the next one (chosen, D8) | One of any `f + 1` peers is honest, so a load that all share is never limited. |
+| A cost for each message type | Not built. It needs decoding first, and every new type needs a figure. Signatures and hashes grow with the size. A pairing does not, but a valid coin is cached and an invalid one bans. |
+| Verify a relayed envelope late, with the transfers | Removed. Until then a forged target or origin took effect. Verifying on arrival left the simulator's `healthy` at 3.7 cores and 357 / 522 ms with 31 validators. |
+
+A ban needs proof against the peer itself. A relay answers for the envelope and the origin for the transfers, and an unknown message type may come from a later release.
+The simulator fails any run in which an honest validator is banned.
+
+## Measurements
+
+`cargo bench -p delmora --bench flood -- --validators 7 --rate 5000 --duration-s 6`, one run each: two flooders send each validator up to 20,000 messages or 25 MB a second.
+The figures are the whole CPU seconds of the five honest processes. The load average was above 80 on 32 cores, and the p99 without a flood was 3 to 9 s, so that run says nothing about latency.
+
+| Flood | CPU seconds |
+|---|---|
+| None, with the two stopped | 5 |
+| Invalid coins; forged batches | 5; 6 |
+| Any other kind, valid or invalid | 5 to 11 |
+| Valid offers of replayed transfers | 20 |
+
+A second run, at a load average of 58 to 88, had a p99 of 650 ms without a flood, 0.9 s with coins, 5.3 s with valid offers and 5.8 s with attestation requests. Flooders that were banned at once gave up to 2.5 s,
+so it is inconclusive too. The rise of the p99 on a quiet machine is not measured.
