@@ -7,6 +7,7 @@ use delmora_types::{CertifiedBlock, Genesis, Hash, Parameters, Signer, Slot, Val
 
 use crate::agreement::{ChainQuality, Suspects, ViewDurations};
 use crate::chain::Chain;
+use crate::data::JobDurations;
 use crate::job::Task;
 use crate::local_clock::LocalClock;
 use crate::outbox::Outbox;
@@ -29,6 +30,7 @@ pub(crate) struct Context {
     pub chain: Chain,
     pub peers: Peers,
     pub view_durations: ViewDurations,
+    pub job_durations: JobDurations,
     pub chain_quality: ChainQuality,
     pub suspects: Suspects,
     /// The last slot that was certified late, perhaps because collectors withheld certificates (D5).
@@ -51,6 +53,7 @@ impl Context {
             local_clock: LocalClock::new(now),
             now,
             chain,
+            job_durations: JobDurations::default(),
             view_durations: ViewDurations::default(),
             chain_quality: ChainQuality::default(),
             suspects: Suspects::default(),
@@ -62,7 +65,11 @@ impl Context {
     /// Records that the ledger is handed the next block of the chain.
     pub fn record_delivery(&mut self, certified: &CertifiedBlock) {
         let header = certified.block.get_header();
-        let delay_ms = self.get_slot_age_ms(header.slot).unwrap_or(u64::MAX);
+        // Saturation counts as a halt, in which no leader is judged (L6).
+        let delay_ms = self
+            .get_slot_age_ms(header.slot)
+            .filter(|_| !self.get_timing().is_saturated())
+            .unwrap_or(u64::MAX);
         self.suspects.record_block(
             certified,
             self.chain.get_leaders(header.slot),
@@ -162,6 +169,7 @@ impl Context {
         let next = self.chain.get_schedule(self.chain.get_finalized().next());
         let start_ms = next.map_or(0, |schedule| self.to_monotonic_ms(schedule.start_ms));
         Timing {
+            verification_ms: self.job_durations.get_duration_ms(self.now.monotonic_ms),
             is_after_halt: !self.peers.is_quorum_reachable_since(start_ms),
             delays: self.peers.get_delays(),
             overdue_slot_count: self.get_overdue_slot_count(),

@@ -78,6 +78,13 @@ const BACKLOG_ALLOWANCE_MS_PER_SLOT: u64 = 15;
 /// The backlog of a halt needs no allowance up to this many slots.
 const MAX_STALLED_SLOTS: u64 = 8;
 const HALT_ALLOWANCE_MS_PER_SLOT: u64 = 50;
+/// Above either of these, machines are saturated. A full verification job takes 10 to 30 ms.
+const MAX_UNSATURATED_VERIFICATION_MS: u64 = 75;
+const MAX_UNSATURATED_QUEUEING_MS: u64 = 20;
+/// A slow verification job is forgotten at 1 ms in this many.
+pub(crate) const VERIFICATION_DECAY_DIVISOR: u64 = 8;
+/// A longer job may have spanned a pause of the process.
+pub(crate) const MAX_REMEMBERED_VERIFICATION_MS: u64 = 1_000;
 /// A halt has ended once a slot is complete this soon after its start (L6).
 pub(crate) const RECOVERED_SLOT_DELAY_MS: u64 = 1_000;
 
@@ -283,9 +290,25 @@ pub(crate) struct Timing {
     /// A quorum was unreachable after the oldest of them started. `f` validators can make slots
     /// overdue, but cannot cause this.
     pub is_after_halt: bool,
+    /// How long this validator's own verification jobs take. Quotas (D4) keep peers from raising it.
+    pub verification_ms: u64,
 }
 
 impl Timing {
+    /// Returns whether this machine, or most others, cannot keep up. Late views and small blocks
+    /// are then no fault of their leaders.
+    pub fn is_saturated(self) -> bool {
+        self.verification_ms > MAX_UNSATURATED_VERIFICATION_MS
+            || self.delays.queueing_delay_ms > MAX_UNSATURATED_QUEUEING_MS
+    }
+
+    /// Returns extra time for a vote, whose block can wait for several verification jobs.
+    fn get_verification_allowance_ms(self) -> u64 {
+        4 * self
+            .verification_ms
+            .saturating_sub(MAX_UNSATURATED_VERIFICATION_MS)
+    }
+
     /// Returns extra time for waits while many overdue slots compete for the same machines.
     fn get_backlog_allowance_ms(self) -> u64 {
         self.overdue_slot_count * BACKLOG_ALLOWANCE_MS_PER_SLOT
@@ -296,10 +319,11 @@ impl Timing {
         self.delays.get_processing_allowance_ms() + self.get_backlog_allowance_ms()
     }
 
-    /// Returns extra time for a view while validators fetch and verify the backlog of a halt.
+    /// Returns extra time for a view while validators fetch and verify the backlog of a halt or of
+    /// saturation.
     /// A leader that is down does not get it, because L4 times it out.
     pub fn get_halt_allowance_ms(self) -> u64 {
-        if !self.is_after_halt {
+        if !self.is_after_halt && !self.is_saturated() {
             return 0;
         }
         self.overdue_slot_count.saturating_sub(MAX_STALLED_SLOTS) * HALT_ALLOWANCE_MS_PER_SLOT
@@ -320,8 +344,11 @@ impl Timing {
         // leader. Its four hops take up to three quorum round trips.
         let round_trip_ms = self.delays.quorum_round_trip_ms;
         let hops_ms = (3 * round_trip_ms).max(2 * hop_ms + round_trip_ms);
-        let prepare_ms =
-            (proposal_ms - hop_ms + hops_ms + ROUND_SLACK_MS).max(view.recent_commit_ms * 3 / 2);
+        let prepare_ms = (proposal_ms - hop_ms
+            + hops_ms
+            + ROUND_SLACK_MS
+            + self.get_verification_allowance_ms())
+        .max(view.recent_commit_ms * 3 / 2);
         match view.phase {
             ViewPhase::Proposal => proposal_ms,
             ViewPhase::PrepareCertificate => prepare_ms,
@@ -333,7 +360,10 @@ impl Timing {
 
     /// D5: returns how long collectors may take before a message is sent to all.
     pub fn get_escalation_delay_ms(self) -> u64 {
-        2 * self.delays.quorum_round_trip_ms + ESCALATION_SLACK_MS + self.get_load_allowance_ms()
+        2 * self.delays.quorum_round_trip_ms
+            + ESCALATION_SLACK_MS
+            + self.get_load_allowance_ms()
+            + self.get_verification_allowance_ms()
     }
 
     /// D5: returns whether a slot that is certified at `age_ms` can have waited for an escalation,

@@ -74,7 +74,10 @@ impl Simulation {
                 let delay_ms = match &request {
                     ApiRequest::Submit(transfers) => {
                         let processor = &mut self.nodes[validator.to_usize()].processor;
-                        processor.run_background(now_ms, cost::get_admission_us(transfers.len()))
+                        processor.run_background(
+                            now_ms,
+                            cost::get_admission_us(transfers.len()) / self.scenario.cpu_cost_factor,
+                        )
                     }
                     _ => 0,
                 };

@@ -83,7 +83,7 @@ pub struct BenchmarkOptions {
     pub max_block_bytes: usize,
     #[arg(long, default_value_t = delmora_core::Config::default().seal_margin_ms)]
     pub seal_margin_ms: u64,
-    /// Multiplies every CPU cost, as on saturated machines.
+    /// Multiplies every CPU cost but admission, as on saturated machines.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=1_000))]
     pub cpu_cost_factor: u64,
     /// Seconds of load from the onset of the faults.

@@ -100,7 +100,7 @@ pub struct Scenario {
     pub uses_real_storage: bool,
     /// Each honest validator has two cores and each validator 1 Gbit/s, instead of no limit.
     pub charges_costs: bool,
-    /// Multiplies every CPU cost.
+    /// Multiplies every CPU cost but admission, which would saturate only the largest banks' validators.
     pub cpu_cost_factor: u64,
     /// The regions have the delays of the reference setting instead of drawn ones.
     pub uses_reference_delays: bool,

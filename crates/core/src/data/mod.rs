@@ -22,7 +22,7 @@ pub(crate) use self::pool::Pool;
 pub(crate) use self::relay::Relay;
 pub(crate) use self::seal_clock::get_seal_ms;
 pub(crate) use self::selection::select_batches;
-pub(crate) use self::verification::Verification;
+pub(crate) use self::verification::{JobDurations, Verification};
 use crate::Setup;
 use crate::recovery::Fetcher;
 

@@ -22,7 +22,29 @@ const EARLY_SYNC_BYTES: usize = 128 * 1_024;
 
 #[derive(Default)]
 pub(crate) struct Verification {
-    running_job_count: usize,
+    /// When each running job started, oldest first.
+    started_ms: Vec<u64>,
+    /// When the slowest recent job will be forgotten.
+    forgotten_ms: u64,
+}
+
+/// How long verification takes at this validator, an input of the timing policy (D6).
+#[derive(Clone, Copy, Default)]
+pub(crate) struct JobDurations {
+    oldest_started_ms: Option<u64>,
+    forgotten_ms: u64,
+}
+
+impl JobDurations {
+    /// Returns the age of the oldest running job, or the decayed duration of a finished one if longer.
+    pub fn get_duration_ms(self, now_ms: u64) -> u64 {
+        let finished_ms =
+            self.forgotten_ms.saturating_sub(now_ms) / timing::VERIFICATION_DECAY_DIVISOR;
+        finished_ms.max(
+            self.oldest_started_ms
+                .map_or(0, |started_ms| now_ms - started_ms),
+        )
+    }
 }
 
 /// Returns whether this validator is the expected proposer of a slot that has unverified batches.
@@ -35,6 +57,13 @@ fn is_about_to_propose(context: &Context, store: &DataStore) -> bool {
 }
 
 impl Verification {
+    pub fn get_job_durations(&self) -> JobDurations {
+        JobDurations {
+            oldest_started_ms: self.started_ms.first().copied(),
+            forgotten_ms: self.forgotten_ms,
+        }
+    }
+
     /// Returns the time by which a batch for `target` that arrives now should be in a job.
     pub(super) fn get_deadline_ms(context: &Context, target: Slot) -> u64 {
         let leader = (context.select_responsive_leader(target)).unwrap_or(context.own_index);
@@ -54,13 +83,13 @@ impl Verification {
     }
 
     pub fn start_jobs(&mut self, context: &Context, store: &mut DataStore, outbox: &mut Outbox) {
-        while self.running_job_count < MAX_RUNNING_JOBS {
+        while self.started_ms.len() < MAX_RUNNING_JOBS {
             let queue = &store.pool.verification_queue;
             let Some(earliest_ms) = queue.values().copied().min() else {
                 return outbox.timers.cancel_timer(Timer::Verification);
             };
             let queued_count = store.pool.queued_transfer_count;
-            if self.running_job_count > 0
+            if !self.started_ms.is_empty()
                 && queued_count < MIN_PARALLEL_JOB_TRANSFERS
                 && !is_about_to_propose(context, store)
             {
@@ -110,7 +139,7 @@ impl Verification {
             }
         }
         if !batches.is_empty() {
-            self.running_job_count += 1;
+            self.started_ms.push(now_ms);
             outbox.count_event(Event::VerificationStarted);
             context.start_job(
                 outbox,
@@ -131,8 +160,17 @@ impl Verification {
         verdicts: &[BatchVerdict],
         started_ms: u64,
     ) {
-        self.running_job_count -= 1;
-        outbox.observe_stage(Stage::Verification, context.now.monotonic_ms - started_ms);
+        self.started_ms.remove(
+            self.started_ms
+                .partition_point(|other_ms| *other_ms < started_ms),
+        );
+        let duration_ms = context.now.monotonic_ms - started_ms;
+        self.forgotten_ms = self.forgotten_ms.max(
+            context.now.monotonic_ms
+                + duration_ms.min(timing::MAX_REMEMBERED_VERIFICATION_MS)
+                    * timing::VERIFICATION_DECAY_DIVISOR,
+        );
+        outbox.observe_stage(Stage::Verification, duration_ms);
         // In a halt, batches are sealed for slots that are further ahead.
         let retain_through = context.get_retention_slot() + context.get_overdue_slot_count();
         let mut logged_bytes = 0;

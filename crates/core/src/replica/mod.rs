@@ -66,6 +66,7 @@ impl Replica {
     /// Runs every rule that the inputs since the last call or the passing of time has enabled.
     pub fn poll_output(&mut self, now: Now) -> Output {
         self.context.set_time(now);
+        self.context.job_durations = self.verification.get_job_durations();
         let local_now = self.context.get_local_now();
         if self.context.peers.refresh_aggregates(local_now) {
             self.mark_all_slots_dirty();

@@ -114,6 +114,18 @@ fn timeouts_of_silent_validators_do_not_force_coin_views() {
 }
 
 #[test]
+fn uniformly_slow_validators_keep_the_fast_path() {
+    let command = "bench healthy --validators 22 --duration-s 14 --cpu-cost-factor 16";
+    let report = run_benchmark(&BenchmarkOptions::parse_from(command.split(' '))).unwrap();
+    let [fast_count, backup_count, coin_count] = report.slot_counts;
+    assert!(report.overall.p50_ms > 750, "not saturated: {report}");
+    assert!(
+        20 * backup_count <= fast_count && coin_count + report.overall.unfinished_count == 0,
+        "{report}"
+    );
+}
+
+#[test]
 fn the_onset_of_a_region_outage_is_short() {
     let report = measure_latency("region-outage --duration-s 10");
     assert!(
