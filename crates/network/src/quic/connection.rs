@@ -23,6 +23,7 @@ pub(super) struct QuicConnection {
     pub socket_index: usize,
     pub token: Option<Token>,
     pub traffic: Traffic,
+    pub has_answered: bool,
     pub is_authenticated: bool,
     error: Option<ConnectionError>,
     send_stream: Option<StreamId>,
@@ -43,6 +44,7 @@ struct Counts {
 impl QuicConnection {
     pub fn new(protocol: quinn_proto::Connection, socket_index: usize) -> Self {
         Self {
+            has_answered: protocol.side().is_server(),
             protocol,
             socket_index,
             token: None,
@@ -58,7 +60,9 @@ impl QuicConnection {
 
     /// Drains the protocol's events, and returns whether the owner may be able to make progress.
     pub fn poll_readiness(&mut self) -> bool {
-        let mut is_ready = false;
+        // A Retry packet causes no event, but shows that the peer is reachable.
+        let mut is_ready =
+            self.traffic.received_bytes > 0 && !mem::replace(&mut self.has_answered, true);
         while let Some(event) = self.protocol.poll() {
             is_ready = true;
             if let Event::ConnectionLost { reason } = event {

@@ -158,7 +158,7 @@ impl Endpoint {
             return;
         };
         let (protocol, now) = (&mut entry.connection.protocol, Instant::now());
-        if protocol.stats().udp_rx.datagrams > 0 {
+        if entry.connection.has_answered {
             protocol.close(now, 0u32.into(), Bytes::new());
             self.write_buffer.clear();
             let transmit = protocol.poll_transmit(now, 1, &mut self.write_buffer);

@@ -75,8 +75,7 @@ impl Stream for QuicStream {
 
     fn is_connected(&self) -> bool {
         let mut endpoint = self.endpoint.lock_endpoint();
-        let protocol = &endpoint.get_connection(self.handle).protocol;
-        protocol.side().is_server() || protocol.stats().udp_rx.datagrams > 0
+        endpoint.get_connection(self.handle).has_answered
     }
 
     fn has_handshake_input(&self) -> bool {

@@ -154,3 +154,26 @@ fn occupied_udp_port_is_named() {
         "{error}"
     );
 }
+
+#[test]
+fn full_flow_control_window_resumes_without_a_reconnection() {
+    let cluster = Cluster::with_transport(Transport::Quic);
+    let [mut sender, mut receiver] = cluster.start_connected();
+    sender.send_messages(receiver.index, Lane::Sync, [build_payload(0, 1 << 20)]);
+    let unprocessed = receiver.receive_event(TIMEOUT).unwrap();
+    // Separate small writes fragment the receiver's buffer, and the large ones fill it.
+    let get_size = |sequence| if sequence < 3000 { 200 } else { 3_000_000 };
+    let payloads: Vec<_> = (0..3002)
+        .map(|sequence| build_payload(sequence, get_size(sequence)))
+        .collect();
+    for payload in &payloads {
+        sender.send_messages(receiver.index, Lane::Sync, [payload.clone()]);
+        thread::sleep(Duration::from_micros(100));
+    }
+    receiver.assert_no_event();
+    drop(unprocessed);
+    for payload in &payloads {
+        receiver.expect_message(sender.index, Lane::Sync, payload);
+    }
+    sender.assert_no_event();
+}
