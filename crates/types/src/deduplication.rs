@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::hash::BuildHasher;
 
+use ahash::AHashMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -259,7 +260,7 @@ impl Deduplicator<'_> {
     ) -> Result<Deduplicated, I::Error> {
         let transfer_count = self.block.get_transfer_count();
         let mut keys = Vec::with_capacity(transfer_count);
-        let mut key_indexes = HashMap::with_capacity(transfer_count);
+        let mut key_indexes = AHashMap::with_capacity(transfer_count);
         let assign_key_index = |transfer: TransferRef<'_>| {
             let deadline_ms = self.check_deadline(transfer)?;
             let key_index = key_indexes

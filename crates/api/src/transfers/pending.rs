@@ -3,10 +3,11 @@
 //! Admission inserts a transfer first and looks it up in the index afterwards. A block published
 //! before the insertion is therefore found by the lookup, and a later one finds the entry.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ahash::AHashMap;
 use delmora_types::api::TransferStatus::{Expired, Overloaded};
 use delmora_types::{
     AbsenceClaim, ChainState, Configuration, FinalizedBlock, Fingerprints, IndexEntry, Outcome,
@@ -99,7 +100,7 @@ pub(crate) struct PendingTable {
 }
 
 struct Inner {
-    entries: HashMap<TransferKey, Vec<Arc<PendingTransfer>>>,
+    entries: AHashMap<TransferKey, Vec<Arc<PendingTransfer>>>,
     deadlines: BTreeSet<DeadlineKey>,
     quota: Quota,
     finalized_slot: Slot,
@@ -120,7 +121,7 @@ impl PendingTable {
     pub fn new(limits: &Limits, tip: &ChainState, pending_bytes: Gauge) -> Self {
         let configuration = tip.get_configuration().clone();
         let inner = Mutex::new(Inner {
-            entries: HashMap::new(),
+            entries: AHashMap::new(),
             deadlines: BTreeSet::new(),
             quota: Quota::new(limits, configuration.get_members().len()),
             finalized_slot: tip.get_link().slot,
