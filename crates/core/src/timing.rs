@@ -245,6 +245,7 @@ impl Delays {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ViewPhase {
     Proposal,
+    Batches,
     PrepareCertificate,
     CommitCertificate,
 }
@@ -344,16 +345,17 @@ impl Timing {
         // leader. Its four hops take up to three quorum round trips.
         let round_trip_ms = self.delays.quorum_round_trip_ms;
         let hops_ms = (3 * round_trip_ms).max(2 * hop_ms + round_trip_ms);
-        let prepare_ms = (proposal_ms - hop_ms
+        let batches_ms = (proposal_ms - hop_ms
             + hops_ms
             + ROUND_SLACK_MS
             + self.get_verification_allowance_ms())
         .max(view.recent_commit_ms * 3 / 2);
         match view.phase {
             ViewPhase::Proposal => proposal_ms,
-            ViewPhase::PrepareCertificate => prepare_ms,
+            ViewPhase::Batches => batches_ms,
+            ViewPhase::PrepareCertificate => batches_ms + ROUND_SLACK_MS,
             ViewPhase::CommitCertificate => {
-                (prepare_ms + round_trip_ms + ROUND_SLACK_MS).max(2 * view.recent_commit_ms)
+                (batches_ms + round_trip_ms + 2 * ROUND_SLACK_MS).max(2 * view.recent_commit_ms)
             }
         }
     }

@@ -97,8 +97,10 @@ impl Instance {
             .contains_key(&(self.view, VoteKind::Prepare(leader)))
         {
             ViewPhase::CommitCertificate
-        } else if self.current.candidates.contains_key(&leader) {
+        } else if self.has_voted(self.view, VoteKind::Prepare(leader)) {
             ViewPhase::PrepareCertificate
+        } else if self.current.candidates.contains_key(&leader) {
+            ViewPhase::Batches
         } else {
             ViewPhase::Proposal
         };

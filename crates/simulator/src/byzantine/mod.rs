@@ -130,7 +130,7 @@ pub enum Misbehavior {
     SilentCollector,
     /// Sends prepare votes, but no commit vote or timeout.
     CommitAbstainer,
-    /// Proposes the usual batches and one more, which it sends 400 ms late.
+    /// Proposes the usual batches and one more, which it sends 450 ms late.
     StallingLeader,
     /// Proposes the transfers of [`crate::Scenario::attacks_window`], with late timestamps.
     WindowReplayer,

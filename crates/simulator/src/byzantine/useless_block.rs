@@ -9,6 +9,8 @@ use super::{Actor, Behavior};
 use crate::ValidatorSet;
 
 const LATE_BATCH_DELAY_MS: u64 = 400;
+/// In the reference setting, this misses the deadline of one region only.
+const STALLING_DELAY_MS: u64 = 450;
 
 #[derive(Clone, Copy)]
 pub(super) enum Contents {
@@ -17,7 +19,7 @@ pub(super) enum Contents {
     UnavailableBatch,
     /// A batch of one replayed transfer, sent after `LATE_BATCH_DELAY_MS`.
     LateBatch,
-    /// The same, after the original batches.
+    /// The original batches and such a batch, sent after `STALLING_DELAY_MS`.
     ExtraLateBatch,
 }
 
@@ -46,8 +48,12 @@ impl UselessBlock {
             Contents::LateBatch | Contents::ExtraLateBatch => {
                 let transfer = self.last_offered.as_ref()?.iter().next()?.to_transfer();
                 let batch = Batch::from_transfers(&[transfer.clone(), transfer]).ok()?;
+                let delay_ms = match self.contents {
+                    Contents::ExtraLateBatch => STALLING_DELAY_MS,
+                    _ => LATE_BATCH_DELAY_MS,
+                };
                 self.late_batches
-                    .push_back((now_ms + LATE_BATCH_DELAY_MS, batch.clone()));
+                    .push_back((now_ms + delay_ms, batch.clone()));
                 Some(batch.get_digest())
             }
         }
