@@ -9,9 +9,12 @@ use delmora_types::{Outcome, Slot, ValidatorIndex};
 use crate::support::{Steps, create_scenario, start_network};
 
 const WINDOW_MS: u64 = 4_000;
+/// The attack is random, so one run can miss the edge that a rule guards.
+const RUN_COUNT: u64 = 4;
 
-fn run_attack() -> Verdict<Simulation> {
+fn run_attack(run_index: u64) -> Verdict<Simulation> {
     let mut scenario = create_scenario();
+    scenario.seed = scenario.seed.wrapping_add(run_index);
     scenario.parameters.deduplication_window_ms = Some(WINDOW_MS);
     scenario.parameters.window = 4;
     scenario.index_options = IndexOptions::SMALL;
@@ -35,7 +38,8 @@ fn run_attack() -> Verdict<Simulation> {
 
 #[test]
 fn no_answer_is_contradicted_at_the_edges_of_the_window() -> Verdict {
-    let simulation = run_attack()?;
+    (1..RUN_COUNT).try_for_each(|run_index| run_attack(run_index).map(drop))?;
+    let simulation = run_attack(0)?;
     let blocks = (1..).map_while(|slot| simulation.get_block(Slot(slot)));
     for outcome in [
         Outcome::Duplicate,
@@ -75,7 +79,7 @@ fn removing_any_rule_of_the_window_contradicts_an_answer() {
     ];
     let is_undetected = |mutation: &WindowMutation| {
         ENABLED_MUTATION.set(Some(*mutation));
-        let violation = run_attack().err();
+        let violation = (0..RUN_COUNT).find_map(|run_index| run_attack(run_index).err());
         ENABLED_MUTATION.set(None);
         violation.is_none_or(|violation| violation.invariant != Invariant::ExactlyOnce)
     };
