@@ -64,3 +64,11 @@ on a saturated machine (load average 37 to 88), one `region-outage` run each had
 - A status cannot show that an unheard validator has recovered. Returning with all transfers would repeat the onset, so one transfer tests it first.
 - Rejected on paper: hedging one transfer and moving only on its receipt. It takes two latencies after the timeout, over 2 s.
 - If only one of ten endpoints is connected, finding it takes up to 9 s: the standbys rotate every 2 s, and a long search resembles a halt.
+
+## A budget for moves
+
+With 100 validators on one saturated machine without AVX-512, three runs of 20 s had 563 to 901 failovers and up to 1.2 million resubmitted transfers, where the
+version 1 client had 37 to 133. Some standby always looks better for a moment, and every move resends all open transfers to a network that is already too slow.
+
+Once a client has tried each of its validators without a timely result, it now stays for 4 s, and twice as long after each further move, up to 32 s. A failed request
+still moves it at once. The first version reset the count at any timely result, and still moved 15 times a minute in the test. It is now reset after 3 s without a late transfer.

@@ -13,9 +13,9 @@ use super::endpoints::Endpoints;
 use super::message::{Action, EndpointIndex, Failure, HOME, Time};
 use super::outbox::Outbox;
 use super::timing::{
-    COLD_RESPONSE_TIME, COMPARISON_INTERVAL, IDLE_PROBE_INTERVAL, LAG_SLOT_COUNT, SEAL_PROBE_DELAY,
-    SLOT_TOLERANCE, STALL_SLOT_COUNT, Timing, estimate_latency, get_retry_delay,
-    get_silence_timeout, get_transmission_time,
+    COLD_RESPONSE_TIME, COMPARISON_INTERVAL, IDLE_PROBE_INTERVAL, LAG_SLOT_COUNT, RECOVERY_PERIOD,
+    SEAL_PROBE_DELAY, SLOT_TOLERANCE, STALL_SLOT_COUNT, Timing, estimate_latency, get_move_backoff,
+    get_retry_delay, get_silence_timeout, get_transmission_time,
 };
 
 /// What the active validator is suspected of.
@@ -82,6 +82,10 @@ pub(super) struct Selector {
     latency: Duration,
     /// The longest time without a result since transfers were last on time.
     halt_duration: Duration,
+    /// The moves away from a slow validator since transfers were last on time.
+    move_count: usize,
+    /// When a transfer was last seen to be late.
+    late_at: Time,
 }
 
 impl Selector {
@@ -93,6 +97,8 @@ impl Selector {
             standbys: Vec::new(),
             latency: 2 * timing.slot_interval,
             halt_duration: Duration::ZERO,
+            move_count: 0,
+            late_at: Time::ZERO,
         }
     }
 
@@ -200,6 +206,11 @@ impl Selector {
         self.update_standbys(outbox);
         let is_late = waiting_since
             .is_some_and(|since| outbox.poll_timer(since + self.timing.get_late_threshold()));
+        if is_late {
+            self.late_at = outbox.now;
+        } else if outbox.now >= self.late_at.max(self.route.started_at) + RECOVERY_PERIOD {
+            self.move_count = 0;
+        }
         self.send_periodic_probes(waiting_since, is_late, outbox);
         self.detect_silence(demand.open_bytes, outbox);
         self.detect_stall(waiting_since, outbox);
@@ -391,8 +402,13 @@ impl Selector {
         open_bytes: usize,
         outbox: &mut Outbox,
     ) -> Option<(Symptom, EndpointIndex)> {
+        let earliest_move_at =
+            self.route.started_at + get_move_backoff(self.move_count, self.endpoints.states.len());
         let (now, active, endpoints) = (outbox.now, self.route.endpoint, &mut self.endpoints);
         for (&symptom, search) in &mut self.route.searches {
+            if symptom != Symptom::Failed && !outbox.poll_timer(earliest_move_at) {
+                continue;
+            }
             let search_time = now - search.started_at;
             let reconnection = (symptom == Symptom::Failed).then_some(active);
             for candidate in self.standbys.iter().copied().chain(reconnection) {
@@ -450,6 +466,7 @@ impl Selector {
         previous.needs_trial |= !matches!(symptom, Symptom::Failed | Symptom::Silent);
         if symptom != Symptom::Failed {
             previous.start_avoidance(now);
+            self.move_count += 1;
         }
         self.endpoints.states[replacement].response_time = Some(COLD_RESPONSE_TIME);
         self.start_route(now, replacement);

@@ -108,6 +108,18 @@ pub(crate) fn get_read_avoidance_period(failure: Failure) -> Duration {
     })
 }
 
+/// The network counts as recovered after this long without a late transfer or a move.
+pub(super) const RECOVERY_PERIOD: Duration = Duration::from_secs(3);
+
+/// Returns the least time on a slow validator after `move_count` moves without a timely result. Once
+/// every validator has been tried, the network itself is slow, and each move only adds to its load.
+pub(super) fn get_move_backoff(move_count: usize, endpoint_count: usize) -> Duration {
+    match move_count.checked_sub(endpoint_count.max(3) - 1) {
+        Some(excess) => Duration::from_secs(4 << excess.min(3)),
+        None => Duration::ZERO,
+    }
+}
+
 /// The timeouts that depend on the slot interval.
 #[derive(Clone, Copy)]
 pub(super) struct Timing {

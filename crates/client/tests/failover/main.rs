@@ -326,3 +326,18 @@ fn a_lost_probe_moves_nothing() {
     assert!(!network.loses_next_probe);
     assert_eq!(network.count_moves(), (0, 0));
 }
+
+#[test]
+fn moves_become_rare_while_every_validator_is_slow() {
+    let (mut network, mut random) = (Network::start("aab", Probe, 7), StdRng::seed_from_u64(1));
+    for _ in 0..100 {
+        network.behaviors.fill(Behavior::Lagging(2000));
+        network.behaviors[random.random_range(0..3)] = Behavior::Frozen;
+        network.run_for(600);
+    }
+    let failover_count = network.failover.get_counters().failover_count;
+    assert!((1..=6).contains(&failover_count), "{failover_count}");
+    network.behaviors.fill(Behavior::Honest);
+    network.drain_transfers();
+    assert!(network.abandoned.is_empty());
+}
