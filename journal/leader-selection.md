@@ -50,6 +50,6 @@ Of the remaining peak, up to 163,000 messages are batches that the region fetche
 
 ## Weaknesses
 
-- `unavailable-block,abstainer,premature-timeouts` with seed 2 has a p99 of 4,121 ms, and its slowest transfer takes 9.6 s. The cause is not confirmed. Probably the attack makes enough slots overdue to look like a halt, in which deadlines grow and nobody becomes a suspect.
+- Combinations of mocks did far worse than each alone: see [combined-attacks.md](combined-attacks.md).
 - An attacker that behaves in view 0 and fails only as a backup of another attacker defeats the choice of tried backups, once in 2,400 slots for each of its validators.
 - A leader that includes over a third of the usual bytes and batches is no suspect. Nor is anyone judged by size below eight batches a block.
