@@ -46,6 +46,22 @@ def test_statement_lists_a_range_and_then_follows_the_chain(devnet, expected):
             next(client.follow_statement(1 << 31))
 
 
+def test_true_transfers_before_the_range_are_refused(devnet, start_proxy, expected):
+    """A bank that resumes its statement would credit them twice."""
+    bodies = []
+
+    def replay_first_statement(body):
+        if body.startswith(b"{"):
+            return body
+        bodies.append(body)
+        return bodies[0]
+
+    with Client(devnet.genesis, [start_proxy(replay_first_statement)], timeout_s=0) as client:
+        assert list_entries(client.follow_statement(CREDITOR, expected[0][1], expected[2][1])) == expected[:3]
+        with pytest.raises(UnavailableError, match="outside the range"):
+            next(client.follow_statement(CREDITOR, expected[2][1], expected[2][1]))
+
+
 def omit_entries(frames, index):
     return frames[:index] + frames[index + 1 :]
 

@@ -93,7 +93,7 @@ class StatementStream(FrameStream):
             require(byte_count <= limit, f"more than {limit} bytes have no proof")
             if (tag := frame.read_byte()) == ENTRIES_FRAME:
                 entries, step = read_entries(frame)
-                require(entries.slot <= to_slot, f"slot {entries.slot} is after the range")
+                require(from_slot <= entries.slot <= to_slot, f"slot {entries.slot} is outside the range")
                 require(entries.first_number == HEAD.unpack(head)[0] + 1, f"numbers skip before slot {entries.slot}")
                 head = append_step(head, step)
                 slots.append(entries)
