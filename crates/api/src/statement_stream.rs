@@ -8,7 +8,7 @@ use delmora_types::api::{
     HeadProof, StatementFrame, StatementPage, StatementRange, StatementSlot, StatementStart,
     encode_frame,
 };
-use delmora_types::{BodyLocation, Sibling, Slot, StatementHead};
+use delmora_types::{BodyLocation, MemberId, Sibling, Slot, StatementHead};
 use tokio::time::Instant;
 
 use crate::block_stream::encode_json_line;
@@ -16,7 +16,7 @@ use crate::body_writer::BodyWriter;
 use crate::error::ApiError;
 use crate::format::Format;
 use crate::isolation::connection::Caller;
-use crate::isolation::memory::Priority;
+use crate::isolation::memory::{Priority, Reservation};
 use crate::isolation::scheduler::WorkClass;
 use crate::slot_proofs::load_slot_proof;
 use crate::state::State;
@@ -29,6 +29,8 @@ const PROOF_INTERVAL: Duration = Duration::from_millis(900);
 const PROOF_INTERVAL_BYTES: usize = 1 << 20;
 /// A page with more transfers is hashed or encoded on a blocking thread.
 const MAX_INLINE_TRANSFER_COUNT: usize = 128;
+/// The charge for a page that is read ahead, until its size is known.
+const READ_AHEAD_BYTES: usize = 1 << 20;
 
 pub(crate) struct StatementStream {
     state: Arc<State>,
@@ -39,6 +41,9 @@ pub(crate) struct StatementStream {
     last_number: u64,
     /// Encoded frames that are not written yet.
     output: Vec<u8>,
+    /// The size of the bodies since the last proof.
+    unproved_bytes: usize,
+    proved_at: Instant,
 }
 
 fn append_frame(output: &mut Vec<u8>, format: Format, frame: &StatementFrame) {
@@ -76,6 +81,75 @@ fn check_range(
     }
 }
 
+/// Reads a prefix of the published slots `first..=last`. Followers share the sorting of a recent block.
+async fn load_page(
+    state: &State,
+    caller: &Caller,
+    member: MemberId,
+    first: Slot,
+    last: Slot,
+) -> Result<StatementPage, ApiError> {
+    let Some(recent) = state.chain.get_recent_block(first) else {
+        return (state.chain)
+            .read_slot(caller, first, move |backend, first| {
+                backend.read_statement_page(member, first, last)
+            })
+            .await;
+    };
+    let locations = recent
+        .body_locations
+        .get_or_init(|| BodyLocation::list_all(&recent.block));
+    let slot = StatementSlot::from_block(&recent.block, locations, member);
+    Ok(StatementPage {
+        slots: Vec::from_iter(slot),
+        last_slot: first,
+    })
+}
+
+/// Waits for the slot after `slot`, and reads its page. No page spans the end of `range`.
+async fn load_next_page(
+    state: &State,
+    caller: &Caller,
+    range: StatementRange,
+    slot: Slot,
+) -> Result<StatementPage, ApiError> {
+    state.chain.wait_for_slot(slot.next()).await;
+    let finalized_slot = state.chain.get_finalized_slot();
+    let last_slot =
+        (range.to.filter(|to| slot < *to)).map_or(finalized_slot, |to| to.min(finalized_slot));
+    load_page(state, caller, range.member, slot.next(), last_slot).await
+}
+
+/// Like [`load_next_page`], but only for a stored page of `range`, and only if the client has spare memory.
+async fn read_page_ahead(
+    state: &State,
+    caller: &Caller,
+    range: StatementRange,
+    slot: Slot,
+) -> Result<Option<(StatementPage, Reservation)>, ApiError> {
+    if slot >= state.chain.get_finalized_slot()
+        || range.to.is_some_and(|to| slot >= to)
+        || state.chain.get_recent_block(slot.next()).is_some()
+    {
+        return Ok(None);
+    }
+    let reservation = caller.connection.memory.start_reservation();
+    if reservation
+        .add_bytes(READ_AHEAD_BYTES, Priority::Cache)
+        .is_err()
+    {
+        return Ok(None);
+    }
+    // Boxed, so that a follower of the chain is not charged for this future.
+    let page = Box::pin(load_next_page(state, caller, range, slot)).await?;
+    reservation.set_bytes(count_page_bytes(&page.slots));
+    Ok(Some((page, reservation)))
+}
+
+fn count_page_bytes(slots: &[StatementSlot]) -> usize {
+    slots.iter().map(StatementSlot::count_bytes).sum()
+}
+
 impl StatementStream {
     /// Validates `range` and prepares the start frame. It waits for the slot that this frame proves.
     pub async fn open(
@@ -94,6 +168,8 @@ impl StatementStream {
             format,
             last_number: 0,
             output: Vec::new(),
+            unproved_bytes: 0,
+            proved_at: Instant::now(),
         };
         let start = StatementStart {
             version: StatementStart::VERSION,
@@ -125,7 +201,8 @@ impl StatementStream {
             head = stored.0;
         }
         while slot < last_slot {
-            let page = self.load_page(slot.next(), last_slot).await?;
+            let member = self.range.member;
+            let page = load_page(&self.state, &self.caller, member, slot.next(), last_slot).await?;
             slot = page.last_slot;
             let append_slots = move |slots: Vec<StatementSlot>| {
                 slots
@@ -157,26 +234,6 @@ impl StatementStream {
             .await
     }
 
-    /// Reads a prefix of the published slots `first..=last`. Followers share the sorting of a recent block.
-    async fn load_page(&self, first: Slot, last: Slot) -> Result<StatementPage, ApiError> {
-        let (chain, member) = (&self.state.chain, self.range.member);
-        let Some(recent) = chain.get_recent_block(first) else {
-            return chain
-                .read_slot(&self.caller, first, move |backend, first| {
-                    backend.read_statement_page(member, first, last)
-                })
-                .await;
-        };
-        let locations = recent
-            .body_locations
-            .get_or_init(|| BodyLocation::list_all(&recent.block));
-        let slot = StatementSlot::from_block(&recent.block, locations, member);
-        Ok(StatementPage {
-            slots: Vec::from_iter(slot),
-            last_slot: first,
-        })
-    }
-
     async fn process_page<T: Send + 'static>(
         &self,
         StatementPage { slots, last_slot }: StatementPage,
@@ -187,10 +244,7 @@ impl StatementStream {
             return Ok(job(slots));
         }
         let reservation = self.caller.connection.memory.start_reservation();
-        reservation.add_bytes(
-            slots.iter().map(StatementSlot::count_bytes).sum(),
-            Priority::Admission,
-        )?;
+        reservation.add_bytes(count_page_bytes(&slots), Priority::Admission)?;
         let class = match last_slot == self.state.chain.get_finalized_slot() {
             true => WorkClass::Tip,
             false => WorkClass::Query,
@@ -200,55 +254,69 @@ impl StatementStream {
 
     /// Writes the whole response. After the range it continues with steps, up to the next proof.
     pub async fn write_frames(mut self, body: BodyWriter) -> Result<(), ApiError> {
-        let (state, caller, format) = (self.state.clone(), self.caller.clone(), self.format);
-        let (mut slot, to) = (
-            self.range.from.saturating_sub(1),
-            self.range.to.unwrap_or(Slot(u64::MAX)),
-        );
-        let (mut unproved_bytes, mut proved_at) = (0, Instant::now());
+        let (state, caller, range) = (self.state.clone(), self.caller.clone(), self.range);
+        let (mut slot, mut next_page) = (range.from.saturating_sub(1), None);
+        let to = range.to.unwrap_or(Slot(u64::MAX));
+        self.flush_output(&body).await?;
         loop {
-            self.flush_output(&body).await?;
-            state.chain.wait_for_slot(slot.next()).await;
-            let finalized_slot = state.chain.get_finalized_slot();
-            let last_slot = if slot < to {
-                to.min(finalized_slot)
-            } else {
-                finalized_slot
+            let page = match next_page.map(|(page, _reservation)| page) {
+                Some(page) => page,
+                None => load_next_page(&state, &caller, range, slot).await?,
             };
-            let page = self.load_page(slot.next(), last_slot).await?;
             slot = page.last_slot;
-            unproved_bytes += page
-                .slots
-                .iter()
-                .map(StatementSlot::count_bytes)
-                .sum::<usize>();
-            self.encode_page(page, slot <= to).await?;
-            let is_proof_due = slot >= to
-                || (unproved_bytes > 0 && slot == finalized_slot)
-                || unproved_bytes >= PROOF_INTERVAL_BYTES
-                || proved_at.elapsed() >= PROOF_INTERVAL;
-            if is_proof_due && let Some((_, path)) = self.load_head(slot).await? {
-                if self.output.len() >= CHUNK_BYTES {
-                    self.flush_output(&body).await?;
-                }
-                let slot_proof = load_slot_proof(&state, &caller, slot).await?.value;
-                append_frame(
-                    &mut self.output,
-                    format,
-                    &StatementFrame::Proof(HeadProof { path, slot_proof }),
-                );
-                if slot >= to {
-                    break;
-                }
-                (unproved_bytes, proved_at) = (0, Instant::now());
+            let (read_result, is_proved) = tokio::join!(
+                read_page_ahead(&state, &caller, range, slot),
+                self.write_page(page, to, &body)
+            );
+            if is_proved? && slot >= to {
+                break;
             }
+            next_page = read_result?;
         }
         let end = StatementFrame::End(load_slot_proof(&state, &caller, to).await?.value);
-        append_frame(&mut self.output, format, &end);
+        append_frame(&mut self.output, self.format, &end);
         self.flush_output(&body).await
     }
 
-    /// Replaces the empty `output` by the frames of `page`.
+    /// Writes `page`, and returns whether a proof follows it. The range ends at `to`.
+    ///
+    /// A client can use no frame before its proof, so less than a chunk stays buffered until then.
+    async fn write_page(
+        &mut self,
+        page: StatementPage,
+        to: Slot,
+        body: &BodyWriter,
+    ) -> Result<bool, ApiError> {
+        let slot = page.last_slot;
+        let is_tip = slot == self.state.chain.get_finalized_slot();
+        self.unproved_bytes += count_page_bytes(&page.slots);
+        self.encode_page(page, slot <= to).await?;
+        if self.output.len() >= CHUNK_BYTES {
+            self.flush_output(body).await?;
+        }
+        let is_proof_due = slot >= to
+            || (self.unproved_bytes > 0 && is_tip)
+            || self.unproved_bytes >= PROOF_INTERVAL_BYTES
+            || self.proved_at.elapsed() >= PROOF_INTERVAL;
+        if !is_proof_due {
+            return Ok(false);
+        }
+        let Some((_, path)) = self.load_head(slot).await? else {
+            return Ok(false);
+        };
+        let slot_proof = load_slot_proof(&self.state, &self.caller, slot)
+            .await?
+            .value;
+        // The event that completes this proof also wakes all other followers and the slot's receipts.
+        self.caller.connection.jobs.yield_to_requests().await?;
+        let frame = StatementFrame::Proof(HeadProof { path, slot_proof });
+        append_frame(&mut self.output, self.format, &frame);
+        (self.unproved_bytes, self.proved_at) = (0, Instant::now());
+        self.flush_output(body).await?;
+        Ok(true)
+    }
+
+    /// Appends the frames of `page` to `output`.
     async fn encode_page(
         &mut self,
         mut page: StatementPage,
@@ -258,9 +326,8 @@ impl StatementStream {
             slot.first_number = self.last_number + 1;
             self.last_number += slot.transfers.len() as u64;
         }
-        let format = self.format;
+        let (format, mut output) = (self.format, std::mem::take(&mut self.output));
         let encode_slots = move |slots: Vec<StatementSlot>| {
-            let mut output = Vec::new();
             for slot in slots {
                 let frame = match is_in_range {
                     true => StatementFrame::Entries(slot),
