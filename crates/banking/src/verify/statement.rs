@@ -28,7 +28,7 @@ pub enum PaymentStatus {
     Paid,
     /// It lists none, and covers the row's whole validity. The row never takes effect.
     NotPaid,
-    /// The same on an upgraded network, whose slots of protocol version 1 could apply any expiry.
+    /// The same for the validity since an upgrade. The slots of protocol version 1 could apply any expiry.
     NotPaidSinceUpgrade,
     /// It lists none, but lacks a part of the validity or belongs to neither party.
     NotCovered,
@@ -129,10 +129,10 @@ pub fn verify_statement(
         statement.is_complete(),
         "the statement has no end line, so it is truncated"
     );
-    let window_ms = verifier
-        .get_configuration()
-        .get_parameters()
-        .get_deduplication_window_ms();
+    let configuration = verifier.get_configuration();
+    let window_ms = configuration.get_parameters().get_deduplication_window_ms();
+    let has_first_version_2_slot =
+        first_slot.saturating_sub(1) == configuration.get_last_version_1_slot();
     let judge_row = |row: Row| {
         let is_covered = row
             .unsigned
@@ -140,7 +140,8 @@ pub fn verify_statement(
             .get_deadline_ms(window_ms)
             .is_some_and(|deadline_ms| {
                 row.has_party(member)
-                    && times.start.0 <= deadline_ms.saturating_sub(window_ms)
+                    && (has_first_version_2_slot
+                        || times.start.0 <= deadline_ms.saturating_sub(window_ms))
                     && deadline_ms < times.end.0
             });
         let paid_slot = paid_slots[&row.get_key()];
