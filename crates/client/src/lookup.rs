@@ -168,7 +168,7 @@ async fn request_lookups(
     let verify_signatures = || {
         for (key, result) in keys.iter().zip(&mut results) {
             if let Some(receipt) = &mut result.receipt {
-                pool.verifier.accept_slot_proof(receipt)?;
+                pool.verifier.accept_slot_proof(&mut receipt.slot_proof)?;
             }
             // Without the expiry, the certificate may be about another body than the caller's.
             result.absence.take_if(|_| key.expires_at_ms.is_none());

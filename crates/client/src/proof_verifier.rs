@@ -147,32 +147,23 @@ impl ProofVerifier {
         self.verify_slot_proof(receipt)
     }
 
-    /// Leaves `receipt` with a verified slot proof. If one of the same results is cached, it replaces
-    /// the receipt's, whose signatures are then neither checked nor kept.
-    pub(crate) fn accept_slot_proof(&self, receipt: &mut Receipt) -> Result<()> {
-        let mut cached = self.lock_cache_entry(receipt);
+    /// Leaves `proof` verified. If one of the same results is cached, it replaces `proof`, whose
+    /// signatures are then neither checked nor kept. Each validator sends other signatures.
+    pub(crate) fn accept_slot_proof(&self, proof: &mut Arc<SlotProof>) -> Result<()> {
+        let mut cached = self.lock_cache_entry(proof);
         match &*cached {
-            Some(proof)
-                if proof.header == receipt.header
-                    && proof.get_outcomes_root() == receipt.get_outcomes_root() =>
+            Some(cached)
+                if cached.header == proof.header
+                    && cached.get_outcomes_root() == proof.get_outcomes_root() =>
             {
-                receipt.slot_proof = proof.clone();
+                *proof = cached.clone();
             }
             _ => {
-                self.verify_signatures(receipt)?;
-                *cached = Some(receipt.slot_proof.clone());
+                self.verify_signatures(proof)?;
+                *cached = Some(proof.clone());
             }
         }
         Ok(())
-    }
-
-    /// Replaces `proof` by a cached one of the same block and commitment, which needs no further check.
-    pub(crate) fn substitute_cached_proof(&self, proof: &mut Arc<SlotProof>) {
-        if let Some(cached) = &*self.lock_cache_entry(proof)
-            && (cached.header, cached.get_commitment()) == (proof.header, proof.get_commitment())
-        {
-            *proof = cached.clone();
-        }
     }
 
     /// Returns what `result` proves about `submitted`. See [`Self::accept_slot_proof`].
@@ -182,7 +173,7 @@ impl ProofVerifier {
         result: &mut TransferResult,
     ) -> Result<Option<Verdict>> {
         if let Some(receipt) = &mut result.receipt {
-            self.accept_slot_proof(receipt)?;
+            self.accept_slot_proof(&mut receipt.slot_proof)?;
         }
         result.verify(submitted.as_ref(), self)
     }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use delmora_types::Parameters;
 use delmora_types::api::{
-    EvidenceVerifier, StatementFrame, StatementPart, StatementRange, StatementVerifier,
+    EvidenceVerifier, HeadProof, StatementFrame, StatementPart, StatementRange, StatementStart,
+    StatementVerifier,
 };
 use http::StatusCode;
 use tokio::time::Instant;
@@ -114,10 +115,13 @@ impl StatementFollower {
             let mut frame: StatementFrame = stream
                 .read_item(Parameters::MAX_BLOCK_BYTES + (1 << 20))
                 .await?;
-            if let StatementFrame::Proof(proof) = &mut frame {
-                self.pool
-                    .verifier
-                    .substitute_cached_proof(&mut proof.slot_proof);
+            if let StatementFrame::Start(StatementStart { slot_proof, .. })
+            | StatementFrame::Proof(HeadProof { slot_proof, .. })
+            | StatementFrame::End(slot_proof) = &mut frame
+            {
+                proof_verifier
+                    .accept_slot_proof(slot_proof)
+                    .map_err(RequestError::from_invalid)?;
             }
             let part = self
                 .verifier

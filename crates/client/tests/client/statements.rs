@@ -90,3 +90,20 @@ async fn a_bounded_statement_ends_and_an_unknown_member_has_none() {
         "{result:?}"
     );
 }
+
+#[tokio::test]
+async fn other_signatures_of_a_verified_slot_are_replaced_in_every_frame() {
+    let network = MockNetwork::start(4).await;
+    network.wait_for_block(Slot(3)).await;
+    let client = start_client_with(&network, |config| {
+        config.endpoints.truncate(1);
+        config.read_timeout = Duration::ZERO;
+    });
+    let read_part = async || {
+        let mut follower = client.follow_statement(MemberId(1), Slot(3), Some(Slot(3)));
+        follower.next_part().await.unwrap().unwrap()
+    };
+    let expected = read_part().await;
+    network.set_behavior(0, Behavior::ShortCertificates);
+    assert_eq!(read_part().await, expected);
+}
