@@ -5,6 +5,7 @@ mod admission;
 mod authority;
 mod backend;
 mod blocks;
+mod bundles;
 mod certificates;
 mod client_limits;
 mod deduplication;

@@ -100,6 +100,16 @@ fn blocks_stay_full_of_new_transfers_while_a_retry_storm_clears() -> Verdict {
 }
 
 /// At full scale, because the client's window and timeouts assume the reference block.
+/// Single signatures would fill the blocks at 4,000 transfers a second.
+#[test]
+fn bundles_carry_more_than_the_capacity_of_single_signatures() -> Verdict {
+    let mut options = parse_options("healthy --duration-s 10 --bundles");
+    options.rate = 4_400;
+    let report = run_benchmark(&options)?;
+    assert!(report.goodput_share > 1.0, "{report}");
+    Ok(())
+}
+
 #[test]
 fn a_bulk_bank_fills_the_blocks_and_delays_no_other() -> Verdict {
     let arguments = "bench overload --duration-s 10 --validators 13".split(' ');

@@ -17,7 +17,7 @@ const MIN_COMMONWARE_BATCH_SIZE: usize = 6;
 const MIN_ZEBRA_BATCH_SIZE: usize = 2;
 
 /// `DELMORA_DISABLE_IFMA=1` selects the backend of CPUs without AVX-512 IFMA. It is off because that
-/// backend takes four times the CPU; set it to estimate the cost on such a CPU, or to rule out the
+/// backend takes three times the CPU; set it to estimate the cost on such a CPU, or to rule out the
 /// faster library. See `journal/bundles.md`.
 static IS_IFMA_DISABLED: LazyLock<bool> =
     LazyLock::new(|| std::env::var_os("DELMORA_DISABLE_IFMA").is_some_and(|value| value == "1"));
