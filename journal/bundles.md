@@ -56,7 +56,7 @@ which no batch size reduces. `ed25519-simd` requires IFMA, and the commonware li
 
 | Setting | Result |
 |---|---|
-| 100 machines, 1,500-byte packets, 150,000 a second | 22,969 finalized a second, and 13 validators were still behind at the end |
+| 100 machines, 1,500-byte packets, 150,000 a second | 22,969 finalized a second. Twelve validators were still behind at the end, and 16 slots were not audited |
 | The same, 75,000 a second | 61,994 a second, p50 1.5 s, and one validator was behind |
 | Four validators and the generator on 32 shared cores | 137,717 a second with p99 5.7 s; 55,547 in a second run, whose generator lagged 0.8 s |
 | The same on eight cores, which were saturated | 36,839 to 90,430 a second in six runs |
