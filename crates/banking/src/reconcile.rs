@@ -6,7 +6,7 @@ use std::io::Write;
 use anyhow::{Context, Result};
 use delmora_client::Error;
 use delmora_types::currency::get_decimal_count;
-use delmora_types::{EncodedBody, MemberId, Outcome, Slot, Transfer, TransferRef};
+use delmora_types::{MemberId, Outcome, Slot, Transfer, TransferRef};
 
 use crate::amount::{describe_amount, format_amount};
 pub use crate::comparison::{Comparison, ComparisonCounts};
@@ -14,7 +14,7 @@ use crate::export::Coverage;
 use crate::network::Network;
 use crate::output::OutputKind;
 use crate::range::{Range, RangeReader};
-use crate::statement::StatementReader;
+use crate::statement::{StatementReader, list_unsigned_transfers};
 
 /// The CSV file of [`Positions::write_csv`].
 pub const POSITIONS_OUTPUT: OutputKind = OutputKind {
@@ -215,11 +215,7 @@ pub async fn reconcile_member(
     let mut positions = Positions::default();
     while let Some(part) = next_part {
         for slot in reader.select_slots(&part) {
-            let transfers: Vec<_> = slot
-                .transfers
-                .iter()
-                .map(EncodedBody::to_unsigned_transfer)
-                .collect();
+            let transfers = list_unsigned_transfers(slot);
             add_slot(
                 (slot.slot, slot.timestamp_ms),
                 transfers.iter().map(Transfer::as_ref),

@@ -90,6 +90,10 @@ impl StatementReader {
     }
 }
 
+pub(crate) fn list_unsigned_transfers(slot: &StatementSlot) -> Vec<Transfer> {
+    Vec::from_iter(slot.transfers.iter().map(EncodedBody::to_unsigned_transfer))
+}
+
 /// Writes the statement of `member` over `range`. When `stop` completes, it ends validly after the current part.
 ///
 /// JSON Lines needs contiguous slots, so for a time range it includes the slots around the bounds.
@@ -118,11 +122,7 @@ pub async fn export_statement(
             }
             ExportFormat::Csv => {
                 for slot in reader.select_slots(&part) {
-                    let transfers: Vec<_> = slot
-                        .transfers
-                        .iter()
-                        .map(EncodedBody::to_unsigned_transfer)
-                        .collect();
+                    let transfers = list_unsigned_transfers(slot);
                     let transfers = transfers.iter().map(Transfer::as_ref);
                     write_csv_rows(
                         slot.slot,
