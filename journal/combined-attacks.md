@@ -58,6 +58,7 @@ At a factor of 24 the load exceeds the capacity, and banks resubmit more than th
 
 ## Weaknesses
 
+- `retry-storm --validators 40 --outage-s 30 --duration-s 55` cleared in 17.7 s on `0e0612d` and in 31.2 s on `c479b1f`. These changes are the likely cause, but the range holds others and was not bisected.
 - Voters fetch what relays or origins withhold from the leader alone. At 100 validators their last votes come after 600 to 750 ms, probably because of its uplink, so honest leaders still fail. No deadline fixes that. Erasure-coded repair, or proposing only batches with availability acknowledgements, would; neither is built.
 - A bank's timeout grows by twice the latest stall, so an attack that stalls the chain also lets origins hold transfers longer.
 - At 31 validators, banks with a Byzantine home reached 2,405 under `unavailable-block,replayer,batch-copier,relay-repeater,echo-delayer`, and the others 985. This is not diagnosed.
