@@ -102,3 +102,9 @@ The median validator used 73 to 93 with TCP and 118 to 143 with QUIC, so **the c
 Segmentation offload, `recvmmsg` and one acknowledgement per 16 packets are in use; their gains were not separated. Rounding
 timers to 4 ms saved no wake-ups (675 against 661 a second) and was removed. A validator still sends about 500 acknowledgements
 for 300 writes a second, because most messages are alone on their link. Delaying them to the next slot would delay loss recovery as much.
+
+## The default is TCP after all
+
+QUIC was made the default on the healthy and loss runs above, before any run with a halt. On 100 machines it then never cleared the backlog of a 20 s halt: 10 s after
+the heal a validator received 75 MB/s, had no idle time and dropped 75% of its datagrams, while its senders kept retransmitting. Over TCP the same run decided its
+window 7 s after the heal. The two tie without loss, so the default is the one that cannot collapse.

@@ -28,12 +28,12 @@ pub struct Config {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Transport {
-    /// QUIC on the UDP port of `listen`.
-    #[default]
+    /// QUIC on the UDP port of `listen`. At 1% packet loss its median latency is about 100 ms lower.
+    /// It is off by default because it overran its receivers after a halt of 100 validators. Use it on
+    /// lossy links whose receivers have CPU to spare. See `journal/peer-transport.md`.
     Quic,
-    /// Needs no UDP, and about 15% less CPU in the validator. It is off by default because the kernel's congestion control
-    /// delays bursts, above all under packet loss. Use it where UDP is blocked or rate-limited, or
-    /// behind a TCP proxy. See `journal/peer-transport.md`.
+    /// TCP with per-socket congestion control and warm windows.
+    #[default]
     Tcp,
 }
 
