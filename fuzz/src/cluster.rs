@@ -7,6 +7,7 @@ use std::sync::Arc;
 use delmora_core::{
     Action, Config, Ingress, Input, Message, Now, Record, Replica, Restorer, Setup,
 };
+use delmora_types::Configuration;
 use delmora_types::*;
 
 use crate::fixtures::{GENESIS_TIME_MS, NETWORK};
@@ -63,6 +64,10 @@ fn are_equal(left: &[u8], right: &[u8]) -> bool {
 struct HashVerifier;
 
 impl Verifier for HashVerifier {
+    fn bind_configuration(&self, _: &Configuration) -> Arc<dyn Verifier> {
+        Arc::new(Self)
+    }
+
     fn verify_batch(&self, claims: &[Claim<'_>], transfers: &[TransferRef<'_>]) -> bool {
         let is_valid = |claim: &Claim<'_>| {
             let expected = HashSigner(claim.signer).compute_signature(claim.message);
@@ -145,13 +150,20 @@ impl Cluster {
         }
         let start_node = |index: u16| {
             let setup = Setup {
+                verifier: Arc::new(HashVerifier),
+                secret_key: Arc::new(
+                    NETWORK.validator_keys[usize::from(index)]
+                        .get_secret_key()
+                        .clone(),
+                ),
+                bootstrap_peers: Vec::new(),
                 genesis: Arc::new(NETWORK.genesis.clone()),
                 index: ValidatorIndex(index),
                 signer: Arc::new(HashSigner(ValidatorIndex(index))),
                 config: config.clone(),
                 nonce: [index as u8; 32],
             };
-            let ingress = Ingress::new(&setup, Arc::new(HashVerifier));
+            let ingress = Ingress::new(&setup);
             let (replica, _) = Restorer::new(setup, &state, None, now).finish(false, |_| true);
             Node {
                 ingress,
@@ -200,6 +212,7 @@ impl Cluster {
                 let input = Input::Submit {
                     id: self.submission_count,
                     transfers: vec![transfer],
+                    configuration: Configuration::clone(&NETWORK.genesis),
                 };
                 self.inputs.push_back((0, input));
             }
@@ -217,7 +230,7 @@ impl Cluster {
         };
         for (_, result) in node
             .ingress
-            .verify(vec![(sender, message)], node.ledger.state.get_link().slot)
+            .verify(vec![(sender, message)], node.replica.get_membership())
         {
             self.inputs
                 .extend(result.map(|message| (index, Input::Message(sender, message))));
@@ -252,7 +265,7 @@ impl Cluster {
                 }
                 Action::RunJob(job) => {
                     self.inputs
-                        .push_back((index, Input::JobDone(job.compute_result(&HashVerifier))));
+                        .push_back((index, Input::JobDone(job.compute_result())));
                 }
                 Action::Finalize { block, .. } => self.execute_block(index, block),
                 _ => {}
@@ -269,7 +282,13 @@ impl Cluster {
             .or_insert(link.chain_hash);
         assert_eq!(link.chain_hash, expected, "fork in slot {}", link.slot);
         self.inputs.extend([
-            (index, Input::Executed(finalized.into())),
+            (
+                index,
+                Input::Executed(
+                    finalized.into(),
+                    self.nodes[index].ledger.state.clone().into(),
+                ),
+            ),
             (index, Input::Archived(link.slot)),
         ]);
     }

@@ -46,7 +46,12 @@ impl Backend for HaltedBackend {
         String::new()
     }
 
-    fn submit(&self, _: Vec<Transfer>, persisted: oneshot::Sender<()>) {
+    fn submit(
+        &self,
+        _: Vec<Transfer>,
+        _: &delmora_types::Configuration,
+        persisted: oneshot::Sender<()>,
+    ) {
         let _ = persisted.send(());
     }
 

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use delmora_types::api::{Health, StatementPage, Status};
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
-    Assertion, ChainState, Checkpoint, FinalizedBlock, HistoryAnswer, HistoryQuery, IndexEntry,
-    MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, Transfer, TransferKey,
+    Assertion, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer, HistoryQuery,
+    IndexEntry, MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, Transfer,
+    TransferKey,
 };
 use tokio::sync::oneshot;
 
@@ -36,11 +37,17 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns all metrics in the OpenMetrics text format.
     fn render_metrics(&self) -> String;
 
-    /// Takes verified transfers and keeps each until it appears in a finalized block or expires.
+    /// Takes transfers that are valid under `configuration`, and keeps each until it appears in a
+    /// finalized block, expires or loses its key.
     /// Signals `persisted` once they are on disk, and drops it if the write fails.
     ///
     /// This call never refuses: the admission quotas bound the bytes outstanding.
-    fn submit(&self, transfers: Vec<Transfer>, persisted: oneshot::Sender<()>);
+    fn submit(
+        &self,
+        transfers: Vec<Transfer>,
+        configuration: &Configuration,
+        persisted: oneshot::Sender<()>,
+    );
 
     /// Puts a checked record into a block (G2). It is not durable, so its sender repeats it until
     /// it is executed.

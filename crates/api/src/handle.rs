@@ -63,6 +63,11 @@ impl Api {
         self.state.is_ready.store(true, Ordering::Release);
     }
 
+    /// Closes the transfer and block endpoints of a validator that has left the validator set (G5).
+    pub fn set_retired(&self) {
+        self.state.is_ready.store(false, Ordering::Release);
+    }
+
     /// Completes the receipts of a decided block, which need not be published yet.
     pub fn publish_execution_certificate(&self, certificate: ExecutionCertificate) {
         self.state.proof_cache.insert_certificate(certificate);
@@ -76,9 +81,17 @@ impl Api {
         // In this order, a transfer that has left the pending table has a readable block.
         self.state.chain.append_block(block.clone());
         let (backend, pending) = (&self.state.backend, &self.state.admitter.pending);
-        let early_transfers = pending.resolve_block(&block, &backend.get_chain_state());
-        if !early_transfers.is_empty() {
-            backend.submit(early_transfers, tokio::sync::oneshot::channel().0);
+        let tip = backend.get_chain_state();
+        let early_transfers = pending.resolve_block(&block, &tip);
+        // The signatures of a block under an earlier configuration may be revoked.
+        if !early_transfers.is_empty()
+            && tip.get_configuration().get_first_slot() <= block.link.slot
+        {
+            backend.submit(
+                early_transfers,
+                tip.get_configuration(),
+                tokio::sync::oneshot::channel().0,
+            );
         }
     }
 }

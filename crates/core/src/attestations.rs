@@ -1,6 +1,7 @@
 //! Attestations (R9): gathers `f + 1` signatures on an assertion, and signs those of peers.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use delmora_types::{Assertion, Hash, Signature, ValidatorIndex, build_attestation_message};
 
@@ -8,12 +9,14 @@ use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::timers::Timer;
 use crate::timing::{ATTESTATION_TIMEOUT_MS, get_attestation_pause_ms};
-use crate::{Action, Event, Message};
+use crate::{Action, Committee, Event, Message};
 
 /// Limit on one validator's open assertions, both where they originate and where they are checked.
 const MAX_OPEN_ASSERTIONS: usize = 16;
 
 struct OwnRequest {
+    /// All signers belong to this one set.
+    committee: Arc<Committee>,
     deadline_ms: u64,
     signatures: BTreeMap<ValidatorIndex, Signature>,
 }
@@ -60,29 +63,33 @@ impl Attestations {
             });
         }
         let request = OwnRequest {
+            committee: context.committee.clone(),
             deadline_ms: context.now.monotonic_ms + ATTESTATION_TIMEOUT_MS,
             signatures: BTreeMap::new(),
         };
         self.own_requests.insert(digest, request);
         outbox.send_message(
-            context.get_all_validators(),
+            context.committee.iter_validators().collect(),
             Message::AttestationRequest(assertion),
         );
     }
 
     pub fn handle_attestation(
         &mut self,
-        context: &Context,
         outbox: &mut Outbox,
         signer: ValidatorIndex,
         digest: Hash,
         signature: Signature,
     ) {
-        let Some(request) = self.own_requests.get_mut(&digest) else {
+        let Some(request) = self
+            .own_requests
+            .get_mut(&digest)
+            .filter(|request| request.committee.has_validator(signer))
+        else {
             return;
         };
         request.signatures.insert(signer, signature);
-        if request.signatures.len() > context.genesis.get_max_faults() {
+        if request.signatures.len() > request.committee.get_max_faults() {
             outbox.count_event(Event::AssertionAttested);
             let request = self.own_requests.remove(&digest);
             let signatures = request.map(|request| request.signatures.into_iter().collect());

@@ -1,12 +1,10 @@
 //! The finalized prefix, and the window, slot times and leaders that follow from it (S4-S6).
 
 use std::collections::VecDeque;
-use std::mem;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use delmora_types::{
-    ChainLink, ChainState, Configuration, Hash, Header, LeaderSchedule, Slot, ValidatorIndex, View,
-};
+use delmora_types::{ChainLink, ChainState, Hash, Slot, ValidatorIndex, View};
 
 /// What the finalized chain fixes for one slot of the window.
 #[derive(Clone, Copy, Debug)]
@@ -29,15 +27,13 @@ pub(crate) struct Chain {
     tip: ChainLink,
     /// One entry per slot of the window, from `tip.slot + 1`.
     schedules: VecDeque<Schedule>,
-    leaders: LeaderSchedule,
-    /// The headers of the delivered slots above `tip`.
-    unexecuted_headers: VecDeque<Header>,
+    pub state: Arc<ChainState>,
     /// The highest slot handed to the ledger, which is at or above `tip.slot`.
     pub delivered: Slot,
 }
 
 impl Chain {
-    pub fn new(state: &ChainState) -> Self {
+    pub fn new(state: Arc<ChainState>) -> Self {
         let (configuration, tip) = (state.get_configuration(), state.get_link());
         let parameters = configuration.get_parameters();
         let initial = (tip.slot.0..parameters.window).map(|index| Schedule {
@@ -48,45 +44,22 @@ impl Chain {
         Self {
             tip,
             schedules: initial.chain(links.map(Schedule::from)).collect(),
-            leaders: state.get_leaders().clone(),
-            unexecuted_headers: VecDeque::new(),
+            state,
             delivered: tip.slot,
         }
     }
 
-    /// R11: continues from `state`, and keeps the deliveries above it.
-    pub fn skip_to(&mut self, state: &ChainState) {
-        self.unexecuted_headers
-            .retain(|header| header.slot > state.get_link().slot);
+    /// Continues from `state`, and keeps the deliveries above it.
+    pub fn set_state(&mut self, state: Arc<ChainState>) {
         *self = Self {
             delivered: self.delivered,
-            unexecuted_headers: mem::take(&mut self.unexecuted_headers),
             ..Self::new(state)
         };
     }
 
-    /// Records that the ledger is handed the block with `header`.
-    pub fn record_delivery(&mut self, header: Header) {
-        self.delivered = header.slot;
-        self.unexecuted_headers.push_back(header);
-    }
-
-    pub fn append(&mut self, configuration: &Configuration, link: ChainLink) {
-        let header = self
-            .unexecuted_headers
-            .pop_front()
-            .filter(|header| header.slot == link.slot)
-            .expect("slots are executed in the order of their delivery");
-        let schedule = self.schedules.pop_front().expect("the window is not empty");
-        self.leaders
-            .append_block(configuration, &header, schedule.start_ms);
-        self.schedules.push_back((&link).into());
-        self.tip = link;
-    }
-
     /// Returns the leaders of `slot` in view order (S6), or none outside the window.
     pub fn get_leaders(&self, slot: Slot) -> &[ValidatorIndex] {
-        self.leaders.get_leaders(slot)
+        self.state.get_leaders().get_leaders(slot)
     }
 
     /// Returns `None` for a coin view, and outside the window.

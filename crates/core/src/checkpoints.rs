@@ -5,36 +5,34 @@ use delmora_types::{Checkpoint, Slot, ValidatorIndex, build_checkpoint_message};
 use crate::context::Context;
 use crate::message::CheckpointVote;
 use crate::outbox::Outbox;
+use crate::validator_table::ValidatorTable;
 use crate::{Action, Message};
 
+#[derive(Default)]
 pub(crate) struct Checkpoints {
     /// The latest vote of each validator.
-    votes: Vec<Option<CheckpointVote>>,
+    votes: ValidatorTable<Option<CheckpointVote>>,
     highest: Option<Checkpoint>,
 }
 
 impl Checkpoints {
-    pub fn new(validator_count: usize) -> Self {
-        Self {
-            votes: vec![None; validator_count],
-            highest: None,
-        }
-    }
-
     fn is_new(&self, slot: Slot) -> bool {
         self.highest
             .as_ref()
             .is_none_or(|highest| highest.slot < slot)
     }
 
-    /// Returns the own vote for the finalized slot, signing it on first use.
-    pub fn sign_own_vote(&mut self, context: &Context, outbox: &mut Outbox) -> Message {
+    /// Returns the own vote for the finalized slot, signing it on first use, if it is a validator of that slot.
+    pub fn sign_own_vote(&mut self, context: &Context, outbox: &mut Outbox) -> Option<Message> {
         let (slot, chain_hash) = (
             context.chain.get_finalized(),
             context.chain.get_tip().chain_hash,
         );
-        let cached = self.votes[context.own_index.to_usize()].filter(|vote| vote.slot == slot);
-        Message::CheckpointVote(cached.unwrap_or_else(|| {
+        if !context.membership.is_signer(context.own_index, slot) {
+            return None;
+        }
+        let cached = self.votes[context.own_index].filter(|vote| vote.slot == slot);
+        Some(Message::CheckpointVote(cached.unwrap_or_else(|| {
             let message = build_checkpoint_message(&context.network_id, slot, &chain_hash);
             let vote = CheckpointVote {
                 slot,
@@ -43,7 +41,7 @@ impl Checkpoints {
             };
             self.handle_vote(context, outbox, context.own_index, vote);
             vote
-        }))
+        })))
     }
 
     pub fn get_highest(&self) -> Option<Message> {
@@ -57,25 +55,22 @@ impl Checkpoints {
         sender: ValidatorIndex,
         vote: CheckpointVote,
     ) {
-        self.votes[sender.to_usize()] = Some(vote);
+        self.votes[sender] = Some(vote);
         let CheckpointVote {
             slot, chain_hash, ..
         } = vote;
         if !self.is_new(slot) {
             return;
         }
-        let signatures = context
-            .committee
-            .iter_validators()
-            .zip(&self.votes)
-            .filter_map(|(signer, vote)| {
-                let vote = vote
-                    .as_ref()
-                    .filter(|vote| vote.slot == slot && vote.chain_hash == chain_hash)?;
-                Some((signer, vote.signature))
-            });
+        let committee = context.get_committee(slot);
+        let signatures = committee.iter_validators().filter_map(|signer| {
+            let vote = self.votes[signer]
+                .as_ref()
+                .filter(|vote| vote.slot == slot && vote.chain_hash == chain_hash)?;
+            Some((signer, vote.signature))
+        });
         let signatures: Vec<_> = signatures.collect();
-        if signatures.len() > context.genesis.get_max_faults() {
+        if signatures.len() > committee.get_max_faults() {
             let signatures = signatures.into_iter().collect();
             self.handle_checkpoint(
                 outbox,

@@ -2,25 +2,24 @@
 
 use std::mem;
 
-use delmora_types::{Genesis, ValidatorIndex};
+use delmora_types::ValidatorIndex;
 
 use crate::local_clock::get_wall_offset_ms;
-use crate::{Now, timing};
+use crate::validator_table::ValidatorTable;
+use crate::{Committee, Now, timing};
 
 pub(crate) struct CalibratedClock {
     /// Each peer's local clock minus the own monotonic clock, and when that was measured.
-    samples: Vec<Option<(i64, u64)>>,
-    min_sample_count: usize,
+    samples: ValidatorTable<Option<(i64, u64)>>,
     offset_ms: i64,
     /// `offset_ms` has come from a median at least once.
     is_calibrated: bool,
 }
 
 impl CalibratedClock {
-    pub fn new(genesis: &Genesis, now: Now) -> Self {
+    pub fn new(now: Now) -> Self {
         Self {
-            samples: vec![None; genesis.get_validator_count()],
-            min_sample_count: 2 * genesis.get_max_faults() + 1,
+            samples: ValidatorTable::default(),
             offset_ms: get_wall_offset_ms(now.wall_ms, now.monotonic_ms),
             is_calibrated: false,
         }
@@ -37,13 +36,17 @@ impl CalibratedClock {
 
     /// Records that the local clock of `peer` was `wall_ms` at the own `monotonic_ms`.
     pub fn record_sample(&mut self, peer: ValidatorIndex, wall_ms: u64, monotonic_ms: u64) {
-        self.samples[peer.to_usize()] =
-            Some((get_wall_offset_ms(wall_ms, monotonic_ms), monotonic_ms));
+        self.samples[peer] = Some((get_wall_offset_ms(wall_ms, monotonic_ms), monotonic_ms));
     }
 
     /// Returns whether the offset was corrected.
-    pub fn calibrate_offset(&mut self, now: Now, status_period_ms: u64) -> bool {
-        let offset_ms = self.estimate_offset_ms(now, status_period_ms);
+    pub fn calibrate_offset(
+        &mut self,
+        now: Now,
+        committee: &Committee,
+        own_index: ValidatorIndex,
+    ) -> bool {
+        let offset_ms = self.estimate_offset_ms(now, committee, own_index);
         let is_corrected = offset_ms.abs_diff(self.offset_ms) >= timing::CLOCK_HYSTERESIS_MS;
         if is_corrected {
             self.offset_ms = offset_ms;
@@ -52,16 +55,25 @@ impl CalibratedClock {
     }
 
     /// The median of `2f + 1` or more clocks lies between two honest clocks.
-    fn estimate_offset_ms(&mut self, now: Now, status_period_ms: u64) -> i64 {
+    fn estimate_offset_ms(
+        &mut self,
+        now: Now,
+        committee: &Committee,
+        own_index: ValidatorIndex,
+    ) -> i64 {
         let own_offset_ms = get_wall_offset_ms(now.wall_ms, now.monotonic_ms);
-        let max_age_ms = timing::CLOCK_SAMPLE_PERIODS * status_period_ms;
-        let samples = self.samples.iter().flatten().copied();
+        let max_age_ms = timing::CLOCK_SAMPLE_PERIODS
+            * timing::get_status_period_ms(committee.get_validator_count());
+        let min_sample_count = 2 * committee.get_max_faults() + 1;
+        let samples = committee
+            .iter_validators()
+            .filter_map(|peer| self.samples[peer]);
         let fresh_samples =
             samples.filter(|(_, sampled_ms)| now.monotonic_ms - sampled_ms <= max_age_ms);
         let mut offsets_ms: Vec<_> = fresh_samples.map(|(offset_ms, _)| offset_ms).collect();
-        offsets_ms.push(own_offset_ms);
+        offsets_ms.extend(committee.has_validator(own_index).then_some(own_offset_ms));
         let current_ms = self.offset_ms;
-        if offsets_ms.len() < self.min_sample_count {
+        if offsets_ms.len() < min_sample_count {
             return if self.is_calibrated {
                 current_ms
             } else {
@@ -76,7 +88,7 @@ impl CalibratedClock {
             .filter(|offset_ms| is_distant(*offset_ms))
             .count();
         let was_calibrated = mem::replace(&mut self.is_calibrated, true);
-        if was_calibrated && is_distant(median_ms) && support_count < self.min_sample_count {
+        if was_calibrated && is_distant(median_ms) && support_count < min_sample_count {
             current_ms
         } else {
             median_ms

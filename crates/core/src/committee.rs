@@ -1,48 +1,65 @@
-//! Roles that follow from genesis alone: coin winners and regional rotations.
+//! One configuration with its verifier, and the roles that follow from it: coin winners and regions.
 
+use std::fmt;
+use std::ops::Deref;
 use std::sync::Arc;
 
-use delmora_types::{Coin, Genesis, Hash, ValidatorIndex, View};
+use delmora_types::{Batch, Coin, Configuration, Hash, ValidatorIndex, Verifier, View};
 
-/// The validator set, arranged by region.
-#[derive(Clone, Debug)]
+/// The validators of one configuration.
+#[derive(Clone)]
 pub struct Committee {
-    genesis: Arc<Genesis>,
+    configuration: Configuration,
+    pub verifier: Arc<dyn Verifier>,
     regions: Vec<Vec<ValidatorIndex>>,
-    /// For each validator, its region and its index in that region.
-    locations: Vec<(usize, usize)>,
+}
+
+impl Deref for Committee {
+    type Target = Configuration;
+
+    fn deref(&self) -> &Configuration {
+        &self.configuration
+    }
+}
+
+impl fmt::Debug for Committee {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Committee({})", self.get_number())
+    }
 }
 
 impl Committee {
-    pub fn new(genesis: Arc<Genesis>) -> Self {
-        let regions = genesis.list_regions();
-        let mut locations = vec![(0, 0); genesis.get_validator_count()];
-        for (region, members) in regions.iter().enumerate() {
-            for (index, validator) in members.iter().enumerate() {
-                locations[validator.to_usize()] = (region, index);
-            }
-        }
+    /// `verifier` may be that of any configuration.
+    pub fn new(configuration: &Configuration, verifier: &dyn Verifier) -> Self {
         Self {
-            genesis,
-            regions,
-            locations,
+            configuration: configuration.clone(),
+            verifier: verifier.bind_configuration(configuration),
+            regions: configuration.list_regions(),
         }
     }
 
-    pub fn get_genesis(&self) -> &Genesis {
-        &self.genesis
+    /// S2: returns whether `batch` is valid here, given that it is valid under `verified`.
+    pub(crate) fn accepts_batch(&self, batch: &Batch, verified: &Configuration) -> bool {
+        self.get_number() == verified.get_number()
+            || batch
+                .iter()
+                .all(|transfer| self.accepts_transfer(transfer, verified))
+    }
+
+    /// Returns whether this release implements the protocol version.
+    pub fn is_supported(&self) -> bool {
+        self.get_protocol_version() <= Configuration::MAX_PROTOCOL_VERSION
     }
 
     pub fn iter_validators(&self) -> impl Iterator<Item = ValidatorIndex> + '_ {
-        self.genesis
-            .get_validators()
+        self.get_validators()
             .iter()
             .map(|validator| validator.index)
     }
 
     /// Returns whether `view` is view 0 or a backup view.
     pub fn is_leader_view(&self, view: View) -> bool {
-        view.0 <= self.genesis.get_parameters().backup_views
+        view.0 <= self.get_parameters().backup_views
     }
 
     /// Returns the proposer that `coin` elects (C3). The modulo bias is below 2^-112.
@@ -51,26 +68,16 @@ impl Committee {
         let value = digest[..16]
             .iter()
             .fold(0, |value, byte| value << 8 | u128::from(*byte));
-        ValidatorIndex((value % self.genesis.get_validator_count() as u128) as u16)
+        self.get_validators()[(value % self.get_validator_count() as u128) as usize].index
     }
 
     /// Returns the coin views from the first through `view`.
     pub fn iter_coin_views(&self, view: View) -> impl Iterator<Item = View> + use<> {
-        (self.genesis.get_parameters().backup_views + 1..=view.0).map(View)
+        (self.get_parameters().backup_views + 1..=view.0).map(View)
     }
 
     /// Returns the members of each region.
     pub fn get_regions(&self) -> &[Vec<ValidatorIndex>] {
         &self.regions
-    }
-
-    /// Returns the index of `validator`'s region, and its index in that region.
-    pub fn get_location(&self, validator: ValidatorIndex) -> (usize, usize) {
-        self.locations[validator.to_usize()]
-    }
-
-    /// Returns the members of `validator`'s region.
-    pub fn get_region_members(&self, validator: ValidatorIndex) -> &[ValidatorIndex] {
-        &self.regions[self.get_location(validator).0]
     }
 }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use delmora_types::{Genesis, Signer, ValidatorIndex};
+use delmora_types::governance::Participant;
+use delmora_types::{Genesis, SecretKey, Signer, ValidatorIndex, Verifier};
 use serde::{Deserialize, Serialize};
 
 /// How votes, timeouts and coin shares reach the validators that need their certificate.
@@ -66,6 +67,16 @@ pub enum Mutation {
     AcceptOmittedKeyList,
     /// R12: no entry is expected to outlive its block by more than one deduplication window.
     FetchOneWindowOfKeyLists,
+    /// S2: a batch that was verified under one configuration is valid under all.
+    KeepRevokedBatches,
+    /// G3: a validator signs for slots whose configuration omits it.
+    SignAsNonMember,
+    /// G3: a slot's quorum is that of the genesis.
+    KeepGenesisQuorum,
+    /// G5: a validator may be stopped before the new set has the chain.
+    RetireAtOnce,
+    /// G5: retired validators count towards the finalized slot that `f + 1` report.
+    CountRetiredStatuses,
 }
 
 /// The `[consensus]` section of a validator's configuration.
@@ -125,6 +136,12 @@ pub struct Setup {
     pub genesis: Arc<Genesis>,
     pub index: ValidatorIndex,
     pub signer: Arc<dyn Signer>,
+    /// The verifier of any configuration.
+    pub verifier: Arc<dyn Verifier>,
+    /// Signs and decrypts in a key generation (G4).
+    pub secret_key: Arc<SecretKey>,
+    /// Untrusted sources of configuration proofs (G6).
+    pub bootstrap_peers: Vec<Participant>,
     pub config: Config,
     /// Random and different at every start: the rejoin nonce (R6.1) and the seed of peer selection.
     pub nonce: [u8; 32],

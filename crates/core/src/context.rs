@@ -3,17 +3,23 @@
 
 use std::sync::Arc;
 
-use delmora_types::{CertifiedBlock, Genesis, Hash, Parameters, Signer, Slot, ValidatorIndex};
+use delmora_types::{
+    Batch, CertifiedBlock, ChainState, Genesis, Hash, Parameters, SecretKey, Signer, Slot,
+    ValidatorIndex,
+};
 
 use crate::agreement::{ChainQuality, Suspects, ViewDurations};
 use crate::chain::Chain;
 use crate::data::JobDurations;
 use crate::job::Task;
+use crate::key_generation::CoinShares;
 use crate::local_clock::LocalClock;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::timing::Timing;
-use crate::{Action, Committee, Config, Job, Now, Record, Setup, Stage};
+use crate::{
+    Action, Committee, Config, Job, Membership, Mutation, Now, Record, Role, Setup, Stage,
+};
 
 /// Records that belong to no slot are retained this many slots, and logged again if still needed.
 const RETENTION_SLOTS: u64 = 16;
@@ -22,7 +28,13 @@ pub(crate) struct Context {
     pub own_index: ValidatorIndex,
     pub genesis: Arc<Genesis>,
     pub network_id: Hash,
+    pub membership: Membership,
+    /// See [`Membership::get_current`]. A rule of one slot uses [`Self::get_committee`].
     pub committee: Arc<Committee>,
+    pub secret_key: Arc<SecretKey>,
+    pub coin_shares: CoinShares,
+    /// The stores have reported that they have no gap.
+    pub has_all_history: bool,
     pub signer: Arc<dyn Signer>,
     pub config: Config,
     pub now: Now,
@@ -41,13 +53,17 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(setup: Setup, chain: Chain, now: Now) -> Self {
-        let committee = Arc::new(Committee::new(setup.genesis.clone()));
+        let membership = Membership::new(&setup, &chain.state);
         Self {
             own_index: setup.index,
             network_id: setup.genesis.get_network_id(),
-            peers: Peers::new(committee.clone(), setup.index, now),
+            peers: Peers::new(&membership, &setup, now),
             genesis: setup.genesis,
-            committee,
+            committee: membership.get_current().clone(),
+            membership,
+            secret_key: setup.secret_key,
+            coin_shares: CoinShares::default(),
+            has_all_history: false,
             signer: setup.signer,
             config: setup.config,
             local_clock: LocalClock::new(now),
@@ -74,11 +90,11 @@ impl Context {
             certified,
             self.chain.get_leaders(header.slot),
             delay_ms,
-            self.genesis.get_max_faults(),
+            self.committee.get_max_faults(),
         );
         self.chain_quality
-            .record_block(&self.genesis, header.proposer);
-        self.chain.record_delivery(*header);
+            .record_block(&self.committee, header.proposer);
+        self.chain.delivered = header.slot;
     }
 
     /// Returns the time since `slot` started, or `None` outside the window.
@@ -90,7 +106,49 @@ impl Context {
     }
 
     pub fn get_parameters(&self) -> &Parameters {
-        self.genesis.get_parameters()
+        self.committee.get_parameters()
+    }
+
+    /// Returns the committee of a slot of the window (G3).
+    pub fn get_committee(&self, slot: Slot) -> &Arc<Committee> {
+        self.membership.get_committee(slot)
+    }
+
+    pub fn get_quorum(&self, slot: Slot) -> usize {
+        if self.config.is_mutated(Mutation::KeepGenesisQuorum) {
+            return self.genesis.get_quorum();
+        }
+        self.get_committee(slot).get_quorum()
+    }
+
+    /// S2: returns whether `batch`, which is valid under `verified`, is valid in `slot`.
+    pub fn is_batch_valid(&self, batch: &Batch, verified: &Committee, slot: Slot) -> bool {
+        self.get_committee(slot).accepts_batch(batch, verified)
+            || self.config.is_mutated(Mutation::KeepRevokedBatches)
+    }
+
+    pub fn set_state(&mut self, state: Arc<ChainState>) {
+        self.membership.set_state(&self.chain.state, &state);
+        self.chain.set_state(state);
+    }
+
+    /// Returns whether `validator` takes part in a key generation that is in progress (G4).
+    pub fn is_participant(&self, validator: ValidatorIndex) -> bool {
+        let change = self.chain.state.get_governance().get_validator_change();
+        change.is_some_and(|change| {
+            change
+                .get_participants()
+                .iter()
+                .any(|participant| participant.index == validator)
+        })
+    }
+
+    /// Returns whether the handover of this validator has ended, so that peers serve it no new slot (G5).
+    pub fn is_excluded(&self) -> bool {
+        matches!(
+            self.membership.get_role(self.own_index),
+            Some(Role::Retired { .. })
+        )
     }
 
     pub fn set_time(&mut self, now: Now) {
@@ -138,6 +196,9 @@ impl Context {
         self.signs_above.is_some_and(|floor| slot > floor)
             && self.chain.get_window().contains(&slot)
             && slot > self.peers.get_honest_finalized()
+            && self.get_committee(slot).is_supported()
+            && (self.get_committee(slot).has_validator(self.own_index)
+                || self.config.is_mutated(Mutation::SignAsNonMember))
     }
 
     /// Logs a proposal, vote or timeout of `slot`.
@@ -198,19 +259,22 @@ impl Context {
         leaders.find(|leader| self.peers.is_responsive(*leader))
     }
 
+    /// Returns the validators that vote, join or hand over.
     pub fn get_all_validators(&self) -> Vec<ValidatorIndex> {
-        self.committee.iter_validators().collect()
+        self.membership.get_active().to_vec()
     }
 
     pub fn get_all_peers(&self) -> Vec<ValidatorIndex> {
-        self.committee
-            .iter_validators()
+        self.membership
+            .get_active()
+            .iter()
+            .copied()
             .filter(|peer| *peer != self.own_index)
             .collect()
     }
 
     pub fn get_region_peers(&self) -> Vec<ValidatorIndex> {
-        let members = self.committee.get_region_members(self.own_index);
+        let members = self.membership.get_region_members(self.own_index);
         members
             .iter()
             .copied()

@@ -124,7 +124,7 @@ impl ExecutionVotes {
             state.votes.insert(sender, vote);
             let matching = (state.votes.iter())
                 .filter(|(_, vote)| (vote.block_hash, vote.chain_hash) == (block_hash, chain_hash));
-            if matching.clone().count() > context.genesis.get_max_faults() {
+            if matching.clone().count() > context.get_committee(slot).get_max_faults() {
                 let signatures = matching
                     .map(|(signer, vote)| (*signer, vote.signature))
                     .collect();
@@ -160,7 +160,7 @@ impl ExecutionVotes {
         let is_anchored = slot + context.get_parameters().window <= context.chain.get_finalized();
         if is_anchored
             || slot > context.chain.get_window_end()
-            || context.genesis.get_protocol_version() < 2
+            || context.committee.get_protocol_version() < 2
         {
             return;
         }
@@ -184,6 +184,7 @@ impl SlotState {
         };
         if self.candidate != Some(block_hash)
             || slot + MAX_LAG_SLOTS <= context.peers.get_honest_finalized()
+            || !context.membership.is_signer(context.own_index, slot)
             || self.voted.replace(block_hash) == Some(block_hash)
         {
             return;

@@ -4,6 +4,9 @@ use std::collections::VecDeque;
 
 use delmora_types::ValidatorIndex;
 
+use crate::order_statistics::select_nth_highest;
+use crate::validator_table::ValidatorTable;
+
 /// Usage decays with this time constant, so a steady peer's usage equals its bytes per second.
 const DECAY_TIME_MS: u64 = 1_000;
 /// Usage decays in steps of at least this time.
@@ -22,82 +25,77 @@ pub(crate) fn is_below_share(
 }
 
 /// The recent usage of each peer. One peer alone may use the whole rate.
+#[derive(Default)]
 pub(crate) struct FairShare {
-    bytes_per_second: usize,
-    /// Only this many peers are limited: the heaviest ones, by what they use beyond the next.
-    limited_count: usize,
-    usage_bytes: Vec<usize>,
+    pub bytes_per_second: usize,
+    /// Validator sets with their `f`. Usage is free up to what `f + 1` validators of one set reach.
+    pub sets: Vec<(Vec<ValidatorIndex>, usize)>,
+    usage_bytes: ValidatorTable<usize>,
     decayed_ms: u64,
 }
 
 impl FairShare {
-    pub fn new(peer_count: usize, limited_count: usize, bytes_per_second: usize) -> Self {
-        Self {
-            bytes_per_second,
-            limited_count,
-            usage_bytes: vec![0; peer_count],
-            decayed_ms: 0,
-        }
-    }
-
     pub fn decay_usage(&mut self, now_ms: u64) {
         let elapsed_ms = now_ms.saturating_sub(self.decayed_ms);
         if elapsed_ms >= DECAY_STEP_MS {
             self.decayed_ms = now_ms;
             let remaining_ms = DECAY_TIME_MS.saturating_sub(elapsed_ms);
-            for usage_bytes in &mut self.usage_bytes {
+            for usage_bytes in &mut self.usage_bytes.values {
                 *usage_bytes = (*usage_bytes as u64 * remaining_ms / DECAY_TIME_MS) as usize;
             }
         }
     }
 
     pub fn get_usage_bytes(&self, peer: ValidatorIndex) -> usize {
-        self.usage_bytes[peer.to_usize()]
+        self.usage_bytes[peer]
     }
 
     /// Returns whether `peer` may be charged once more, by any amount.
     pub fn has_budget(&self, peer: ValidatorIndex) -> bool {
         let own_bytes = self.get_usage_bytes(peer);
-        if own_bytes * self.limited_count < self.bytes_per_second {
+        if own_bytes * self.usage_bytes.values.len() < self.bytes_per_second {
             return true;
         }
-        let mut usage_bytes = self.usage_bytes.clone();
-        let baseline_index = usage_bytes.len().checked_sub(self.limited_count + 1);
-        let baseline_bytes =
-            baseline_index.map_or(0, |index| *usage_bytes.select_nth_unstable(index).1);
+        let get_baseline = |(validators, max_faults): &(Vec<ValidatorIndex>, usize)| {
+            select_nth_highest(
+                validators.iter().map(|peer| self.usage_bytes[*peer]),
+                *max_faults,
+            )
+        };
+        let baseline_bytes = self.sets.iter().map(get_baseline).max().unwrap_or(0);
         let get_excess = |byte_count: usize| byte_count.saturating_sub(baseline_bytes);
-        let excesses = usage_bytes.into_iter().map(get_excess);
+        let excesses = self.usage_bytes.values.iter().copied().map(get_excess);
         is_below_share(get_excess(own_bytes), excesses, self.bytes_per_second)
     }
 
     pub fn charge_bytes(&mut self, peer: ValidatorIndex, byte_count: usize) {
-        self.usage_bytes[peer.to_usize()] += byte_count;
+        self.usage_bytes[peer] += byte_count;
     }
 }
 
 /// One FIFO queue per peer. The peer with the least recent usage goes first, and one that is over
 /// its share waits. Nothing is dropped, so the caller bounds the queues.
 pub struct FairQueue<T> {
-    share: FairShare,
+    pub(crate) share: FairShare,
     /// Charged for each item on top of its bytes.
     overhead_bytes: usize,
-    queues: Vec<VecDeque<(T, usize)>>,
+    queues: ValidatorTable<VecDeque<(T, usize)>>,
     /// The peers whose queue is not empty.
     waiting_peers: Vec<ValidatorIndex>,
 }
 
 impl<T> FairQueue<T> {
-    pub(crate) fn new(share: FairShare, overhead_bytes: usize) -> Self {
+    pub(crate) fn new(overhead_bytes: usize) -> Self {
         Self {
-            queues: share.usage_bytes.iter().map(|_| VecDeque::new()).collect(),
-            share,
+            queues: ValidatorTable::default(),
+            share: FairShare::default(),
             overhead_bytes,
             waiting_peers: Vec::new(),
         }
     }
 
     pub fn push_item(&mut self, peer: ValidatorIndex, item: T, byte_count: usize) {
-        let queue = &mut self.queues[peer.to_usize()];
+        let queue = &mut self.queues[peer];
         if queue.is_empty() {
             self.waiting_peers.push(peer);
         }
@@ -106,7 +104,7 @@ impl<T> FairQueue<T> {
 
     /// Removes the newest item of `peer` as long as it satisfies `predicate`.
     pub fn remove_newest_while(&mut self, peer: ValidatorIndex, predicate: impl Fn(&T) -> bool) {
-        let queue = &mut self.queues[peer.to_usize()];
+        let queue = &mut self.queues[peer];
         while queue.pop_back_if(|(item, _)| predicate(item)).is_some() {
             if queue.is_empty() {
                 self.waiting_peers.retain(|waiting| *waiting != peer);
@@ -123,7 +121,7 @@ impl<T> FairQueue<T> {
         let peers = self.waiting_peers.iter().copied().enumerate();
         let (index, peer) = (peers.min_by_key(|(_, peer)| self.share.get_usage_bytes(*peer)))
             .filter(|(_, peer)| self.share.has_budget(*peer))?;
-        let queue = &mut self.queues[peer.to_usize()];
+        let queue = &mut self.queues[peer];
         let (item, charge_bytes) = queue.pop_front().expect("a waiting peer has an item");
         if queue.is_empty() {
             queue.shrink_to(IDLE_CAPACITY);
@@ -155,7 +153,12 @@ mod tests {
         limited_count: usize,
         rates: [u64; COUNT],
     ) -> [u64; COUNT] {
-        let mut queue = FairQueue::new(FairShare::new(COUNT, limited_count, 100 * ITEM_BYTES), 0);
+        let mut queue = FairQueue::new(0);
+        queue.share.bytes_per_second = 100 * ITEM_BYTES;
+        queue.share.sets = vec![(
+            (0..COUNT as u16).map(ValidatorIndex).collect(),
+            limited_count,
+        )];
         let mut served_counts = [0; COUNT];
         for now_ms in 0..100_000 {
             for index in (0..COUNT).filter(|index| now_ms * rates[*index] % 1_000 < rates[*index]) {
@@ -183,7 +186,8 @@ mod tests {
 
     #[test]
     fn a_light_peer_overtakes_a_backlog() {
-        let mut queue = FairQueue::new(FairShare::new(2, 2, 100 * ITEM_BYTES), 0);
+        let mut queue = FairQueue::new(0);
+        queue.share.bytes_per_second = 100 * ITEM_BYTES;
         (0..3).for_each(|item| queue.push_item(ValidatorIndex(0), item, ITEM_BYTES));
         assert_eq!(queue.pop_item(0), Some(0));
         queue.push_item(ValidatorIndex(1), 9, ITEM_BYTES);

@@ -3,9 +3,11 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
-    Assertion, Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, ExecutionCertificate,
-    FinalizedBlock, Gap, Hash, IndexUpdate, SignatureSet, Slot, Transfer, ValidatorIndex,
+    Assertion, Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, Configuration,
+    ExecutionCertificate, FinalizedBlock, Gap, Hash, IndexUpdate, SignatureSet, Slot, Transfer,
+    ValidatorIndex,
 };
 
 use crate::message::SyncRequest;
@@ -39,7 +41,11 @@ pub enum Input {
     Submit {
         id: u64,
         transfers: Vec<Transfer>,
+        /// The configuration under which they were verified. It is or was in force.
+        configuration: Configuration,
     },
+    /// A record that the driver has checked (G2). It is not logged.
+    SubmitRecord(GovernanceRecord),
     /// Every record up to this [`Output::sync`] request is on disk. It implies all earlier requests.
     Synced(SyncId),
     JobDone(JobResult),
@@ -53,7 +59,7 @@ pub enum Input {
     /// The result of an [`Action::CheckAssertion`]: the assertion's digest if it holds.
     AssertionChecked(Option<Hash>),
     /// The ledger executed the next [`Action::Finalize`].
-    Executed(Arc<FinalizedBlock>),
+    Executed(Arc<FinalizedBlock>, Arc<ChainState>),
     /// The archive is fsynced through this slot, which was reported `Executed` before.
     Archived(Slot),
     /// The ledger has durably performed the [`Action::InstallState`] with this state.
@@ -103,6 +109,10 @@ pub enum Action {
     },
     /// After the earlier [`Action::Finalize`], skip to this state and report [`Input::StateInstalled`].
     InstallState(Box<VerifiedState>),
+    /// Durably store the proof of the configuration with this number (G6).
+    StoreProof(u64, Box<ConfigurationProof>),
+    /// End the process. The replica does nothing further.
+    Stop(StopReason),
     /// Store this and report [`Input::Restored`]. One runs at a time, and it must not wait for execution.
     Restore(Restoration),
     /// Send `peer` the result of [`crate::build_sync_reply`]. The request may be dropped.
@@ -131,6 +141,30 @@ pub enum Action {
         stage: Stage,
         duration_ms: u64,
     },
+}
+
+/// Why a validator cannot continue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StopReason {
+    #[error(
+        "slot {slot} runs protocol version {version}, and this release implements at most {}; start a newer release",
+        Configuration::MAX_PROTOCOL_VERSION
+    )]
+    UnsupportedVersion { version: u32, slot: Slot },
+    #[error(
+        "validator_index {0} is not the index of key_file on the chain; see `delmora configuration show`"
+    )]
+    WrongIndex(ValidatorIndex),
+    #[error("bootstrap_peers: validator {0} has another public_key on the chain")]
+    FalseBootstrapPeer(ValidatorIndex),
+}
+
+/// The progress of a validator that has left the validator set (G5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retirement {
+    HandingOver,
+    /// It may be stopped.
+    Complete,
 }
 
 /// A state that the finalized chain commits to, and the block that yielded it (R11).
@@ -166,13 +200,15 @@ pub struct Report {
     /// The calibrated clock minus the wall clock.
     pub clock_offset_ms: i64,
     pub is_quorum_reachable: bool,
-    /// One entry per validator, this one included.
+    pub retirement: Option<Retirement>,
+    /// One entry per validator of the current configuration.
     pub peers: Vec<PeerReport>,
 }
 
 /// What this validator knows of another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PeerReport {
+    pub validator: ValidatorIndex,
     /// The finalized slot in its latest status.
     pub finalized: Slot,
     /// Time since that status arrived.

@@ -1,10 +1,16 @@
 //! Cryptographic work that runs off the consensus thread.
 
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
-    Batch, Coin, CoinShare, Hash, Slot, ValidatorIndex, Verifier, View, find_invalid,
+    Batch, ChainState, Coin, CoinShare, Hash, SecretKey, Slot, ValidatorIndex, View, find_invalid,
 };
 
+use crate::Committee;
 use crate::message::build_coin_message;
+use crate::recovery::{ProvedConfigurations, verify_proofs};
 
 /// A self-contained computation. The driver calls [`Job::compute_result`].
 #[derive(Debug)]
@@ -18,12 +24,29 @@ pub(crate) enum Task {
     VerifyBatches {
         /// One group for each origin.
         groups: Vec<Vec<Batch>>,
+        /// The configurations of the window.
+        committees: Vec<Arc<Committee>>,
         started_ms: u64,
         /// This validator is about to propose some of the batches.
         is_for_proposal: bool,
     },
+    VerifyProofs {
+        previous: Arc<Committee>,
+        proofs: Vec<ConfigurationProof>,
+    },
+    ListActions {
+        state: Arc<ChainState>,
+        validator: ValidatorIndex,
+        secret_key: Arc<SecretKey>,
+    },
+    CheckRecords {
+        state: Arc<ChainState>,
+        sender: ValidatorIndex,
+        records: Vec<GovernanceRecord>,
+    },
     CombineCoin {
         slot: Slot,
+        committee: Arc<Committee>,
         view: View,
         shares: Vec<(ValidatorIndex, CoinShare)>,
     },
@@ -35,8 +58,13 @@ pub struct JobResult(pub(crate) Completion);
 
 #[derive(Clone, Debug)]
 pub(crate) enum Completion {
+    ProofsVerified(ProvedConfigurations),
+    ActionsListed(Vec<GovernanceRecord>),
+    RecordsChecked(ValidatorIndex, Vec<GovernanceRecord>),
     BatchesVerified {
         verdicts: Vec<BatchVerdict>,
+        /// The highest configuration that the verdicts cover.
+        configuration_number: u64,
         started_ms: u64,
     },
     /// The coin, or the senders of the invalid shares.
@@ -47,11 +75,19 @@ pub(crate) enum Completion {
     },
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct BatchVerdict {
     pub digest: Hash,
-    /// `None` if it was not checked, because an earlier batch of its group is invalid.
-    pub is_valid: Option<bool>,
+    pub validity: Validity,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Validity {
+    Valid(Arc<Committee>),
+    /// Under every configuration of the window.
+    Invalid,
+    /// An earlier batch of its group has failed.
+    Unchecked,
 }
 
 impl Job {
@@ -62,6 +98,9 @@ impl Job {
                 is_for_proposal, ..
             } => is_for_proposal,
             Task::CombineCoin { .. } => true,
+            Task::VerifyProofs { .. } | Task::ListActions { .. } | Task::CheckRecords { .. } => {
+                false
+            }
         }
     }
 
@@ -75,17 +114,56 @@ impl Job {
     }
 
     /// Performs the computation.
-    pub fn compute_result(self, verifier: &dyn Verifier) -> JobResult {
+    pub fn compute_result(self) -> JobResult {
         JobResult(match self.task {
             Task::VerifyBatches {
-                groups, started_ms, ..
+                groups,
+                committees,
+                started_ms,
+                ..
             } => Completion::BatchesVerified {
-                verdicts: verify_groups(&groups, verifier),
+                configuration_number: committees[committees.len() - 1].get_number(),
+                verdicts: verify_groups(&groups, committees),
                 started_ms,
             },
-            Task::CombineCoin { slot, view, shares } => {
+            Task::VerifyProofs { previous, proofs } => {
+                Completion::ProofsVerified(verify_proofs(&previous, proofs))
+            }
+            Task::ListActions {
+                state,
+                validator,
+                secret_key,
+            } => {
+                let change = state.get_governance().get_validator_change().into_iter();
+                let actions = change
+                    .flat_map(|change| change.list_due_actions(&self.network_id, &secret_key));
+                Completion::ActionsListed(
+                    actions
+                        .map(|action| action.sign(&self.network_id, validator, &secret_key))
+                        .collect(),
+                )
+            }
+            Task::CheckRecords {
+                state,
+                sender,
+                mut records,
+            } => {
+                records.retain(|record| {
+                    state
+                        .get_governance()
+                        .check_record(state.get_link().slot.next(), record.clone())
+                        .is_ok()
+                });
+                Completion::RecordsChecked(sender, records)
+            }
+            Task::CombineCoin {
+                slot,
+                committee,
+                view,
+                shares,
+            } => {
                 let message = build_coin_message(&self.network_id, slot, view);
-                let result = verifier.combine_coin(&message, &shares);
+                let result = committee.verifier.combine_coin(&message, &shares);
                 Completion::CoinCombined { slot, view, result }
             }
         })
@@ -94,7 +172,18 @@ impl Job {
 
 /// Checks all signatures at once. If that fails, it finds only the first invalid batch of each group,
 /// which is enough to ban its origin.
-fn verify_groups(groups: &[Vec<Batch>], verifier: &dyn Verifier) -> Vec<BatchVerdict> {
+fn verify_groups(groups: &[Vec<Batch>], mut committees: Vec<Arc<Committee>>) -> Vec<BatchVerdict> {
+    committees.dedup_by(|later, earlier| later.get_members() == earlier.get_members());
+    let verifier = &committees[0].verifier;
+    let try_later_members = |batch: &Batch| {
+        let transfers: Vec<_> = batch.iter().collect();
+        let committee = committees[1..]
+            .iter()
+            .find(|committee| committee.verifier.verify_batch(&[], &transfers));
+        committee
+            .cloned()
+            .map_or(Validity::Invalid, Validity::Valid)
+    };
     let verify = |batches: &mut dyn Iterator<Item = &Batch>| {
         verifier.verify_batch(&[], &batches.flat_map(Batch::iter).collect::<Vec<_>>())
     };
@@ -120,7 +209,11 @@ fn verify_groups(groups: &[Vec<Batch>], verifier: &dyn Verifier) -> Vec<BatchVer
         }
         verdicts.extend(group.iter().enumerate().map(|(index, batch)| BatchVerdict {
             digest: batch.get_digest(),
-            is_valid: (index <= valid_count).then_some(index < valid_count),
+            validity: match index.cmp(&valid_count) {
+                Ordering::Less => Validity::Valid(committees[0].clone()),
+                Ordering::Equal => try_later_members(batch),
+                Ordering::Greater => Validity::Unchecked,
+            },
         }));
     }
     verdicts

@@ -20,7 +20,9 @@ mod fair_share;
 mod ingress;
 mod interface;
 mod job;
+mod key_generation;
 mod local_clock;
+mod membership;
 pub mod message;
 mod order_statistics;
 mod outbox;
@@ -31,6 +33,7 @@ mod replica;
 mod routing;
 mod timers;
 mod timing;
+mod validator_table;
 
 pub use committee::Committee;
 pub use config::{BatchRouting, Config, Mutation, Setup, VoteRouting};
@@ -38,9 +41,11 @@ pub use event::{Event, Stage};
 pub use fair_share::FairQueue;
 pub use ingress::{Ingress, Rejection, ReplyCredits, Verified};
 pub use interface::{
-    Action, Footprint, Input, Now, Output, PeerReport, Report, Restoration, SyncId, VerifiedState,
+    Action, Footprint, Input, Now, Output, PeerReport, Report, Restoration, Retirement, StopReason,
+    SyncId, VerifiedState,
 };
 pub use job::{Job, JobResult};
+pub use membership::{Membership, Role};
 pub use message::{Lane, Message};
 pub use record::{LogEntry, Record, RejoinState};
 pub use recovery::{History, build_sync_reply};

@@ -10,7 +10,8 @@ use crate::clock::CalibratedClock;
 use crate::message::{Echo, Status};
 use crate::order_statistics::select_nth_highest;
 use crate::timing::{self, Delays};
-use crate::{Committee, Now, PeerReport};
+use crate::validator_table::ValidatorTable;
+use crate::{Committee, Membership, Mutation, Now, PeerReport, Setup};
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -28,7 +29,7 @@ struct Peer {
     base_round_trip_ms: Option<u64>,
     /// The latest sample's excess over that.
     queueing_delay_ms: u64,
-    /// It counts in [`Peers::responsive_count`].
+    /// As of the last [`Peers::refresh_aggregates`].
     was_responsive: bool,
 }
 
@@ -41,33 +42,67 @@ impl Peer {
 pub(crate) struct Peers {
     committee: Arc<Committee>,
     own_index: ValidatorIndex,
-    peers: Vec<Peer>,
+    membership: Membership,
+    counts_retired: bool,
+    peers: ValidatorTable<Peer>,
     now_ms: u64,
     /// The time of the last [`Peers::refresh_aggregates`] that recomputed the fields below.
     refreshed_ms: u64,
     is_stale: bool,
     pub clock: CalibratedClock,
     delays: Delays,
-    responsive_count: usize,
+
     quorum_reachable_since_ms: Option<u64>,
     honest_finalized: Slot,
 }
 
 impl Peers {
-    pub fn new(committee: Arc<Committee>, own_index: ValidatorIndex, now: Now) -> Self {
+    pub fn new(membership: &Membership, setup: &Setup, now: Now) -> Self {
         Self {
-            peers: vec![Peer::default(); committee.get_genesis().get_validator_count()],
-            clock: CalibratedClock::new(committee.get_genesis(), now),
-            committee,
-            own_index,
+            peers: ValidatorTable::default(),
+            clock: CalibratedClock::new(now),
+            committee: membership.get_current().clone(),
+            membership: membership.clone(),
+            counts_retired: setup.config.is_mutated(Mutation::CountRetiredStatuses),
+            own_index: setup.index,
             now_ms: now.monotonic_ms,
             refreshed_ms: now.monotonic_ms,
             is_stale: false,
             delays: Delays::default(),
-            responsive_count: 1,
+
             quorum_reachable_since_ms: None,
             honest_finalized: Slot(0),
         }
+    }
+
+    pub fn set_membership(&mut self, membership: &Membership) {
+        let current = membership.get_current();
+        if current.get_coin_public_key() != self.committee.get_coin_public_key() {
+            // The earlier set may have retired long ago, and then its claims beyond its own slots are void.
+            self.honest_finalized = self
+                .honest_finalized
+                .min(current.get_first_slot().saturating_sub(1));
+        }
+        (self.committee, self.membership, self.is_stale) =
+            (current.clone(), membership.clone(), true);
+    }
+
+    /// Iterates over the connected peers of any role.
+    pub fn iter_statuses(&self) -> impl Iterator<Item = (ValidatorIndex, &Status)> {
+        self.membership
+            .iter_peers()
+            .filter_map(|(peer, _)| Some((peer.index, self.get_status(peer.index)?)))
+    }
+
+    /// Returns the highest slot that `f + 1` validators of `committee` report as finalized.
+    fn select_finalized(&self, committee: &Committee) -> Slot {
+        let statuses = self
+            .iter_statuses()
+            .filter(|(peer, _)| committee.has_validator(*peer) || self.counts_retired);
+        select_nth_highest(
+            statuses.map(|(_, status)| status.finalized),
+            committee.get_max_faults(),
+        )
     }
 
     pub fn set_time(&mut self, now_ms: u64) {
@@ -75,24 +110,24 @@ impl Peers {
     }
 
     pub fn get_status_period_ms(&self) -> u64 {
-        timing::get_status_period_ms(self.peers.len())
+        timing::get_status_period_ms(self.committee.get_validator_count())
     }
 
     pub fn record_message(&mut self, peer: ValidatorIndex) {
-        self.peers[peer.to_usize()].last_message_ms = Some(self.now_ms);
+        self.peers[peer].last_message_ms = Some(self.now_ms);
     }
 
     pub fn record_link_reset(&mut self, peer: ValidatorIndex) {
-        self.peers[peer.to_usize()].reset_ms = self.now_ms;
+        self.peers[peer].reset_ms = self.now_ms;
     }
 
     /// Returns the time before which messages on the link to `peer` may have been lost.
     pub fn get_reset_ms(&self, peer: ValidatorIndex) -> u64 {
-        self.peers[peer.to_usize()].reset_ms
+        self.peers[peer].reset_ms
     }
 
     pub fn record_link_closed(&mut self, peer: ValidatorIndex) {
-        let peer = &mut self.peers[peer.to_usize()];
+        let peer = &mut self.peers[peer];
         (peer.last_message_ms, peer.status) = (None, None);
         self.is_stale = true;
     }
@@ -100,9 +135,9 @@ impl Peers {
     /// Returns whether to probe `sender`, because its round trip is unknown or seems to have grown.
     pub fn record_status(&mut self, sender: ValidatorIndex, status: Status) -> bool {
         let now_ms = self.now_ms;
-        let get_region = |validator| self.committee.get_location(validator).0;
+        let get_region = |validator| self.membership.get_location(validator).0;
         let is_regional = get_region(sender) == get_region(self.own_index);
-        let peer = &mut self.peers[sender.to_usize()];
+        let peer = &mut self.peers[sender];
         peer.status = Some((status, now_ms));
         self.is_stale = true;
         let Some(echo) = status.echo else {
@@ -137,20 +172,19 @@ impl Peers {
             return false;
         }
         (self.is_stale, self.refreshed_ms) = (false, self.now_ms);
-        let genesis = self.committee.get_genesis();
-        let (max_faults, quorum) = (genesis.get_max_faults(), genesis.get_quorum());
+        let quorum = self.committee.get_quorum();
 
-        for peer in self.committee.iter_validators() {
-            self.peers[peer.to_usize()].was_responsive = self.is_responsive(peer);
+        for &peer in self.membership.get_active() {
+            self.peers[peer].was_responsive = self.is_responsive(peer);
         }
         let responsive = self
             .committee
             .iter_validators()
-            .filter(|peer| self.peers[peer.to_usize()].was_responsive);
+            .filter(|peer| self.peers[*peer].was_responsive);
         let mut round_trips_ms: Vec<_> = responsive
             .map(|peer| self.get_round_trip_ms(peer))
             .collect();
-        self.responsive_count = round_trips_ms.len();
+
         let was_paused = idle_ms > self.get_status_period_ms() + timing::SILENCE_SLACK_MS;
         if round_trips_ms.len() < quorum || was_paused {
             self.quorum_reachable_since_ms = None;
@@ -159,16 +193,18 @@ impl Peers {
             self.delays.quorum_round_trip_ms = *round_trips_ms.select_nth_unstable(quorum - 1).1;
         }
 
-        let statuses = self.peers.iter().filter_map(|peer| peer.status);
-        let finalized =
-            select_nth_highest(statuses.map(|(status, _)| status.finalized), max_faults);
+        let finalized = self.select_finalized(&self.committee);
         self.honest_finalized = self.honest_finalized.max(finalized);
-        let delays_ms = self.peers.iter().map(|peer| peer.queueing_delay_ms);
+        let delays_ms = self
+            .committee
+            .iter_validators()
+            .map(|peer| self.peers[peer].queueing_delay_ms);
         self.delays.queueing_delay_ms =
-            select_nth_highest(delays_ms, self.peers.len() / 2).min(timing::MAX_QUEUEING_DELAY_MS);
+            select_nth_highest(delays_ms, self.committee.get_validator_count() / 2)
+                .min(timing::MAX_QUEUEING_DELAY_MS);
 
         self.clock
-            .calibrate_offset(now, self.get_status_period_ms())
+            .calibrate_offset(now, &self.committee, self.own_index)
     }
 
     /// S3: returns the latest time that `2f` peers have reported, until the clock is calibrated.
@@ -176,16 +212,19 @@ impl Peers {
         if self.clock.is_calibrated() {
             return u64::MAX;
         }
-        let statuses = self.peers.iter().filter_map(|peer| peer.status);
+        let statuses = self
+            .committee
+            .iter_validators()
+            .filter_map(|peer| self.peers[peer].status);
         let mut times_ms: Vec<_> = statuses.map(|(status, _)| status.wall_ms).collect();
         times_ms.sort_unstable();
         times_ms.push(u64::MAX);
-        let max_faults = self.committee.get_genesis().get_max_faults();
+        let max_faults = self.committee.get_max_faults();
         times_ms.into_iter().nth_back(2 * max_faults).unwrap_or(0)
     }
 
     pub fn get_echo(&self, peer: ValidatorIndex) -> Option<Echo> {
-        let (status, arrived_ms) = self.peers[peer.to_usize()].status?;
+        let (status, arrived_ms) = self.peers[peer].status?;
         Some(Echo {
             monotonic_ms: status.monotonic_ms,
             held_ms: self.now_ms - arrived_ms,
@@ -193,10 +232,7 @@ impl Peers {
     }
 
     pub fn get_status(&self, peer: ValidatorIndex) -> Option<&Status> {
-        self.peers[peer.to_usize()]
-            .status
-            .as_ref()
-            .map(|(status, _)| status)
+        self.peers[peer].status.as_ref().map(|(status, _)| status)
     }
 
     /// Returns the highest slot that `f + 1` peers, and so an honest one, reported as finalized.
@@ -208,7 +244,7 @@ impl Peers {
         if peer == self.own_index {
             return 0;
         }
-        self.peers[peer.to_usize()]
+        self.peers[peer]
             .get_round_trip_ms()
             .unwrap_or(timing::DEFAULT_ROUND_TRIP_MS)
     }
@@ -229,7 +265,7 @@ impl Peers {
     /// Returns the time after which `peer` is unresponsive unless another message arrives.
     fn get_silence_deadline_ms(&self, peer: ValidatorIndex) -> u64 {
         let limit_ms = self.get_status_period_ms() + self.delays.get_silence_slack_ms();
-        self.peers[peer.to_usize()]
+        self.peers[peer]
             .last_message_ms
             .map_or(0, |last_message_ms| last_message_ms + limit_ms)
     }
@@ -257,7 +293,7 @@ impl Peers {
         let is_slow = self.delays.is_leader_slow(round_trip_ms);
         let suspicion_ms = if is_slow || signs_above.is_none_or(|floor| slot <= floor) {
             0
-        } else if self.peers[leader.to_usize()].last_message_ms < Some(beacon_ms) {
+        } else if self.peers[leader].last_message_ms < Some(beacon_ms) {
             self.get_silence_deadline_ms(leader)
                 .min(beacon_ms + round_trip_ms / 2 + self.delays.get_silence_slack_ms())
         } else {
@@ -287,13 +323,13 @@ impl Peers {
     /// Returns whether to route through `peer`. Silence counts against it only once `is_stable`.
     pub fn is_usable(&self, peer: ValidatorIndex) -> bool {
         self.is_responsive(peer)
-            || (!self.is_stable() && self.peers[peer.to_usize()].last_message_ms.is_some())
+            || (!self.is_stable() && self.peers[peer].last_message_ms.is_some())
     }
 
     /// Returns whether live slots are above the window of `peer`, so that it drops their votes and
     /// batches. The margin allows for the age of its status.
     fn is_far_behind(&self, peer: ValidatorIndex) -> bool {
-        let parameters = self.committee.get_genesis().get_parameters();
+        let parameters = self.committee.get_parameters();
         let margin_slots = self
             .get_status_period_ms()
             .div_ceil(parameters.slot_interval_ms);
@@ -303,13 +339,14 @@ impl Peers {
     }
 
     /// Returns whether a quorum remains without `excluded` and the validators that are known to be down.
-    pub fn has_quorum_without(&self, excluded: impl Iterator<Item = ValidatorIndex>) -> bool {
-        let quorum = self.committee.get_genesis().get_quorum();
-        if !self.is_stable() {
-            return self.peers.len() >= quorum + excluded.count();
-        }
-        let was_responsive = |peer: &ValidatorIndex| self.peers[peer.to_usize()].was_responsive;
-        self.responsive_count >= quorum + excluded.filter(was_responsive).count()
+    pub fn has_quorum_without(
+        &self,
+        committee: &Committee,
+        excluded: impl Iterator<Item = ValidatorIndex>,
+    ) -> bool {
+        let is_live = |peer: &ValidatorIndex| self.peers[*peer].was_responsive || !self.is_stable();
+        committee.iter_validators().filter(is_live).count()
+            >= committee.get_quorum() + excluded.filter(is_live).count()
     }
 
     fn is_stable(&self) -> bool {
@@ -336,8 +373,9 @@ impl Peers {
     }
 
     pub fn get_report(&self, index: ValidatorIndex) -> PeerReport {
-        let peer = &self.peers[index.to_usize()];
+        let peer = &self.peers[index];
         PeerReport {
+            validator: index,
             finalized: peer.status.map_or(Slot(0), |(status, _)| status.finalized),
             status_age_ms: peer.status.map(|(_, arrived_ms)| self.now_ms - arrived_ms),
             is_responsive: self.is_responsive(index),

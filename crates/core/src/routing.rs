@@ -49,7 +49,7 @@ fn iter_collectors(
 /// Returns this collector's share of the other regions. Each validator has one remote collector,
 /// since those of its region can withhold certificates without making the slot late elsewhere.
 fn list_remote_recipients(context: &Context, slot: Slot) -> Vec<ValidatorIndex> {
-    let regions = context.committee.get_regions();
+    let regions = context.get_committee(slot).get_regions();
     let collectors: Vec<_> = (regions.iter())
         .flat_map(|members| iter_collectors(context, members, slot))
         .collect();
@@ -73,7 +73,7 @@ impl Router {
         let mut recipients = match context.config.vote_routing {
             VoteRouting::AllToAll => context.get_all_validators(),
             VoteRouting::Collectors => {
-                let regions = context.committee.get_regions().iter();
+                let regions = context.get_committee(slot).get_regions().iter();
                 regions
                     .flat_map(|members| iter_collectors(context, members, slot))
                     .collect()
@@ -85,17 +85,24 @@ impl Router {
 
     /// Returns whether this validator passes the certificates that it assembles to its peers.
     pub fn is_collector(context: &Context, slot: Slot) -> bool {
-        let members = context.committee.get_region_members(context.own_index);
+        let mut regions = context.get_committee(slot).get_regions().iter();
+        let Some(members) = regions.find(|members| members.contains(&context.own_index)) else {
+            return false;
+        };
         context.config.vote_routing == VoteRouting::Collectors
             && iter_collectors(context, members, slot).any(|peer| peer == context.own_index)
     }
 
     /// Returns whether `peer` collects this validator's votes for `slot`, or gets its certificates.
     pub fn is_vote_route(context: &Context, slot: Slot, peer: ValidatorIndex) -> bool {
-        let members = context.committee.get_region_members(peer);
+        let mut regions = context.get_committee(slot).get_regions().iter();
         context.config.vote_routing == VoteRouting::AllToAll
-            || iter_collectors(context, members, slot)
-                .any(|collector| collector == peer || collector == context.own_index)
+            || regions
+                .find(|members| members.contains(&peer))
+                .is_some_and(|members| {
+                    iter_collectors(context, members, slot)
+                        .any(|collector| collector == peer || collector == context.own_index)
+                })
     }
 
     /// Returns the peers to which a collector passes certificates. If both collectors of a region are

@@ -161,6 +161,11 @@ pub(crate) fn is_sync_reply_fast(latency_ms: u64, round_trip_ms: u64) -> bool {
     latency_ms <= SLOW_START_ROUND_TRIPS * round_trip_ms + SYNC_SLACK_MS / 4
 }
 
+/// G6: returns how long after a request for proofs another peer is asked.
+pub(crate) fn get_proof_timeout_ms(round_trip_ms: u64) -> u64 {
+    SYNC_SLACK_MS + SLOW_START_ROUND_TRIPS * round_trip_ms
+}
+
 pub(crate) fn get_status_period_ms(validator_count: usize) -> u64 {
     (validator_count as u64 * STATUS_SPACING_MS).max(MIN_STATUS_PERIOD_MS)
 }

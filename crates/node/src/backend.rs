@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use delmora_api::{Backend, BackendError};
+use delmora_core::Input;
 use delmora_types::api::{Health, PeerStatus, StatementPage, Status, ValidatorState};
-use delmora_types::governance::ConfigurationProof;
+use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
-    Assertion, ChainState, Checkpoint, FinalizedBlock, HistoryAnswer, HistoryQuery, IndexEntry,
-    MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, Transfer, TransferKey,
+    Assertion, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer, HistoryQuery,
+    IndexEntry, MemberId, Sibling, SignatureSet, Slot, SlotSummary, StatementHead, Transfer,
+    TransferKey,
 };
 use parking_lot::RwLock;
 use prometheus_client::encoding::text;
@@ -31,18 +33,15 @@ impl Backend for RuntimeBackend {
         let link = state.tip.lock().link;
         let connections = state.connections.lock().clone();
         let report = &state.core.lock().report;
-        let peers = (state
-            .genesis
-            .get_validators()
+        let peers = report
+            .peers
             .iter()
-            .zip(&report.peers)
-            .zip(connections))
-        .filter(|((info, _), _)| info.index != state.own_index)
-        .map(|((info, peer), connected)| PeerStatus {
-            validator: info.index,
-            finalized_slot: peer.status_age_ms.map(|_| peer.finalized),
-            connected,
-        });
+            .filter(|peer| peer.validator != state.own_index)
+            .map(|peer| PeerStatus {
+                validator: peer.validator,
+                finalized_slot: peer.status_age_ms.map(|_| peer.finalized),
+                connected: connections.contains(&peer.validator),
+            });
         Status {
             health: None,
             state: if report.is_ready {
@@ -76,8 +75,18 @@ impl Backend for RuntimeBackend {
         body
     }
 
-    fn submit(&self, transfers: Vec<Transfer>, persisted: oneshot::Sender<()>) {
+    fn submit_record(&self, record: GovernanceRecord) {
+        self.inbox.send_input(Input::SubmitRecord(record));
+    }
+
+    fn submit(
+        &self,
+        transfers: Vec<Transfer>,
+        configuration: &Configuration,
+        persisted: oneshot::Sender<()>,
+    ) {
         self.inbox.send_command(Command::Submit {
+            configuration: configuration.clone(),
             transfers,
             persisted,
         });

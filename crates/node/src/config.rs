@@ -5,6 +5,8 @@ use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
 use delmora_storage::{ColdStoreConfig, IndexConfig};
+use delmora_types::ValidatorIndex;
+use delmora_types::governance::Participant;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -17,6 +19,12 @@ pub struct Config {
     pub genesis_file: PathBuf,
     /// This validator's secret keys.
     pub key_file: PathBuf,
+    /// The index of a validator that is not in the genesis.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub validator_index: Option<ValidatorIndex>,
+    /// Current validators, for when none that this validator knows still runs. They are not trusted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bootstrap_peers: Vec<Participant>,
     /// The directory of the WAL, the archive and the transfer index. Created if it is missing.
     pub data_dir: PathBuf,
     /// How fast the scrub reads archived blocks, locally and again in the cold store. Default: 2 MiB.

@@ -1,13 +1,16 @@
 //! The consensus thread: feeds the core and dispatches its output.
 
 use std::collections::HashMap;
+use std::mem;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 
 use delmora_api::Api;
-use delmora_core::{Action, Input, Message, Now, Output, Replica, Restoration};
-use delmora_network::Outgoing;
+use delmora_core::{
+    Action, Input, Membership, Message, Now, Output, Replica, Restoration, Retirement, Role,
+};
+use delmora_network::{Outgoing, Peer, Topology};
 use delmora_persistence::LedgerTask;
 use delmora_types::{Assertion, Hash, SignatureSet, ValidatorIndex};
 use tokio::sync::oneshot;
@@ -75,9 +78,13 @@ impl ConsensusLoop {
             let _task = timer.begin_task();
             let now = self.clock.get_now();
             let output = self.replica.poll_output(now);
+            self.publish_membership();
             self.dispatch_output(output);
             self.publish_snapshot(now);
 
+            if self.state.stop_reason.initialized() {
+                return;
+            }
             let timeout = self
                 .clock
                 .get_time_until(self.replica.get_next_deadline_ms());
@@ -101,13 +108,20 @@ impl ConsensusLoop {
                     }
                     Command::Submit {
                         transfers,
+                        configuration,
                         persisted,
                     } => {
                         self.submission_count += 1;
                         let id = self.submission_count;
                         self.submissions.insert(id, persisted);
-                        self.replica
-                            .handle_input(now, Input::Submit { id, transfers });
+                        self.replica.handle_input(
+                            now,
+                            Input::Submit {
+                                id,
+                                transfers,
+                                configuration,
+                            },
+                        );
                     }
                     Command::RequestAttestations {
                         assertion,
@@ -121,6 +135,20 @@ impl ConsensusLoop {
                     Command::Stop => return,
                 }
             }
+        }
+    }
+
+    fn publish_membership(&self) {
+        let membership = self.replica.get_membership();
+        let previous = mem::replace(&mut *self.state.membership.lock(), membership.clone());
+        if !previous.is_same_roster(membership) {
+            self.sinks
+                .network
+                .set_topology(build_topology(membership, self.state.own_index));
+        }
+        let current = membership.get_current();
+        if current.get_number() != previous.get_current().get_number() {
+            tracing::info!(number = current.get_number(), first_slot = %current.get_first_slot(), "a new configuration is in force");
         }
     }
 
@@ -178,6 +206,10 @@ impl ConsensusLoop {
                 tracing::info!(slot = %verified.tip.link.slot, "skipping to a state from peers");
                 drop(sinks.ledger.send(LedgerTask::InstallState(verified)));
             }
+            Action::StoreProof(number, proof) => {
+                drop(sinks.ledger.send(LedgerTask::StoreProof(number, proof)))
+            }
+            Action::Stop(reason) => _ = self.state.stop_reason.set(reason),
             Action::Restore(restoration) => drop(sinks.repair.send(restoration)),
             Action::ServeHistory { peer, request } => sinks.history.submit_request(peer, request),
             Action::ConfirmSubmission(id) => {
@@ -211,7 +243,13 @@ impl ConsensusLoop {
     }
 
     fn publish_snapshot(&mut self, now: Now) {
-        let has_become_ready = !self.is_ready && self.replica.is_ready();
+        // A joining validator is no origin yet, so it accepts no transfer.
+        let is_member = self
+            .replica
+            .get_membership()
+            .get_current()
+            .has_validator(self.state.own_index);
+        let has_become_ready = !self.is_ready && self.replica.is_ready() && is_member;
         if now.monotonic_ms < self.next_snapshot_ms && !has_become_ready {
             return;
         }
@@ -224,6 +262,12 @@ impl ConsensusLoop {
         }
         let mut published = self.state.core.lock();
         let (previous, report) = (&published.report, &snapshot.report);
+        if let Some(retirement) = report.retirement
+            && report.retirement != previous.retirement
+        {
+            self.sinks.api.set_retired();
+            tracing::info!("{}", describe_retirement(retirement));
+        }
         if report.is_awaiting_floor && !previous.is_awaiting_floor {
             tracing::warn!("state was lost; signing is suspended until a signing floor is set");
         }
@@ -232,6 +276,32 @@ impl ConsensusLoop {
             tracing::warn!(signing_floor = %report.signing_floor, "signing resumes above the floor");
         }
         *published = snapshot;
+    }
+}
+
+pub(crate) fn describe_retirement(retirement: Retirement) -> &'static str {
+    match retirement {
+        Retirement::HandingOver => {
+            "retiring: keep this validator running until a quorum of the new set stores the whole chain"
+        }
+        Retirement::Complete => {
+            "retired: a quorum of the new set stores the whole chain, so this validator may be stopped"
+        }
+    }
+}
+
+pub(crate) fn build_topology(membership: &Membership, own_index: ValidatorIndex) -> Topology {
+    let peers = membership.iter_peers().map(|(identity, role)| Peer {
+        identity: identity.clone(),
+        is_dialed: !matches!(role, Role::Retired { .. }),
+    });
+    let current = membership.get_current();
+    Topology {
+        network_id: current.get_network_id(),
+        own_index,
+        peers: peers.collect(),
+        max_block_bytes: membership.get_max_block_bytes(),
+        member_count: current.get_members().len(),
     }
 }
 

@@ -16,7 +16,7 @@ pub enum Error {
     #[error("cannot load key_file: {0}")]
     Keys(delmora_types::Error),
     /// The keys belong to no validator of the genesis.
-    #[error("key_file {} does not match genesis_file {}: {cause}", key_file.display(), genesis_file.display())]
+    #[error("key_file {} does not match genesis_file {}: {cause}; a validator that joins later needs validator_index", key_file.display(), genesis_file.display())]
     KeyMismatch {
         key_file: PathBuf,
         genesis_file: PathBuf,
@@ -31,6 +31,9 @@ pub enum Error {
     /// The peer listener cannot start.
     #[error(transparent)]
     Network(#[from] delmora_network::StartError),
+    /// The chain has a configuration under which the validator cannot continue.
+    #[error(transparent)]
+    Stopped(#[from] delmora_core::StopReason),
     /// The API listener cannot start.
     #[error(transparent)]
     Api(#[from] delmora_api::BindError),

@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 
 use delmora_core::Report;
 use delmora_types::clock::get_unix_time;
-use delmora_types::{Genesis, Slot};
+use delmora_types::{Configuration, Slot};
 use parking_lot::Mutex;
 
 pub(crate) use self::warnings::{describe_cold_store_failure, get_health, has_duplicate_key};
 use self::warnings::{format_validators, list_unresponsive};
+use crate::consensus::describe_retirement;
 use crate::log_throttle::LogThrottle;
 use crate::state::SharedState;
 use crate::watchdog::TaskTimer;
@@ -117,7 +118,12 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
             .then(|| "duplicate key: more than f peers see two processes with this key".to_owned()),
         (missing_count > 0).then(|| format!("restoring index: {missing_count} slots are missing")),
         describe_signing_floor(report),
-        describe_progress(&state.genesis, report, stall),
+        report
+            .retirement
+            .map(|retirement| describe_retirement(retirement).to_owned()),
+        (report.retirement.is_none() && !state.get_committee().has_validator(state.own_index))
+            .then(|| "joining: this validator is not in the configuration yet".to_owned()),
+        describe_progress(&state.get_committee(), report, stall),
     ];
     let reasons: Vec<_> = reasons.into_iter().flatten().collect();
     (!reasons.is_empty()).then(|| reasons.join("; "))
@@ -159,12 +165,12 @@ pub(crate) fn describe_hung_disk(state: &SharedState) -> Option<String> {
 }
 
 /// Returns the highest slot that `f + 1` validators report, so an honest one has finalized it.
-pub(crate) fn get_network_slot(genesis: &Genesis, report: &Report) -> Slot {
+pub(crate) fn get_network_slot(configuration: &Configuration, report: &Report) -> Slot {
     let mut slots: Vec<_> = report.peers.iter().map(|peer| peer.finalized).collect();
     slots.sort_unstable();
     slots
         .into_iter()
-        .nth_back(genesis.get_max_faults())
+        .nth_back(configuration.get_max_faults())
         .unwrap_or_default()
 }
 
@@ -187,9 +193,13 @@ fn describe_signing_floor(report: &Report) -> Option<String> {
 }
 
 /// `stall` is the time since the last block.
-fn describe_progress(genesis: &Genesis, report: &Report, stall: Duration) -> Option<String> {
-    let parameters = genesis.get_parameters();
-    let (finalized, network_slot) = (report.finalized, get_network_slot(genesis, report));
+fn describe_progress(
+    configuration: &Configuration,
+    report: &Report,
+    stall: Duration,
+) -> Option<String> {
+    let parameters = configuration.get_parameters();
+    let (finalized, network_slot) = (report.finalized, get_network_slot(configuration, report));
     if network_slot > finalized + parameters.window {
         return Some(format!(
             "behind: finalized_slot is {finalized}, peers are at slot {network_slot}"
@@ -200,9 +210,9 @@ fn describe_progress(genesis: &Genesis, report: &Report, stall: Duration) -> Opt
             "halted: no block after slot {finalized} for {} s; {} of {} validators respond, the quorum is {}; not responding: {}",
             stall.as_secs(),
             report.peers.iter().filter(|peer| peer.is_responsive).count(),
-            genesis.get_validator_count(),
-            genesis.get_quorum(),
-format_validators(&list_unresponsive(genesis, report)),
+            configuration.get_validator_count(),
+            configuration.get_quorum(),
+format_validators(&list_unresponsive(configuration, report)),
         )
     })
 }

@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 
 use delmora_core::Input;
 use delmora_network::Permit;
-use delmora_types::{Assertion, SignatureSet, Transfer};
+use delmora_types::{Assertion, Configuration, SignatureSet, Transfer};
 use tokio::sync::oneshot;
 
 /// One entry of the queue.
@@ -19,6 +19,7 @@ pub(crate) enum Command {
     },
     Submit {
         transfers: Vec<Transfer>,
+        configuration: Configuration,
         persisted: oneshot::Sender<()>,
     },
     RequestAttestations {

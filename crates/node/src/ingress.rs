@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 
-use delmora_core::{FairQueue, Ingress, Input, Lane, Rejection, Setup};
+use delmora_core::{FairQueue, Ingress, Input, Lane, Membership, Rejection, Setup};
 use delmora_network::Event;
-use delmora_types::{ValidatorIndex, Verifier};
+use delmora_types::ValidatorIndex;
 use parking_lot::Mutex;
 
 use crate::Error;
@@ -53,17 +53,19 @@ pub fn convert_lane(lane: Lane) -> delmora_network::Lane {
 pub(crate) fn start_ingress(
     threads: &mut Threads,
     setup: &Setup,
-    verifier: &Arc<dyn Verifier>,
+
     state: &Arc<SharedState>,
     inbox: &Inbox,
 ) -> Result<impl FnMut(Vec<Event>) + Send + use<>, Error> {
     let mut lanes = Vec::new();
     for lane in Lane::ALL {
         let (waker, wake_ups) = mpsc::sync_channel(1);
+        let membership = state.membership.lock().clone();
         let worker = LaneWorker {
             lane,
-            queue: lane.create_queue(&setup.genesis),
-            ingress: Ingress::new(setup, Arc::clone(verifier)),
+            queue: lane.create_queue(&membership),
+            membership,
+            ingress: Ingress::new(setup),
             clock: Clock::new(),
             state: Arc::clone(state),
             inbox: inbox.clone(),
@@ -140,6 +142,7 @@ struct LaneWorker {
     lane: Lane,
     queue: FairQueue<Event>,
     ingress: Ingress,
+    membership: Membership,
     clock: Clock,
     state: Arc<SharedState>,
     inbox: Inbox,
@@ -197,11 +200,11 @@ impl LaneWorker {
                     }
                 }
                 Event::Reset { peer } => {
-                    self.state.connections.lock()[peer.to_usize()] = true;
+                    self.state.connections.lock().insert(peer);
                     link_input = Some(Input::LinkReset(peer));
                 }
                 Event::Disconnected { peer } => {
-                    self.state.connections.lock()[peer.to_usize()] = false;
+                    self.state.connections.lock().remove(&peer);
                     link_input = Some(Input::LinkClosed(peer));
                 }
             }
@@ -209,8 +212,11 @@ impl LaneWorker {
                 || permits.len() >= MAX_GROUP_EVENT_COUNT
                 || group_bytes >= get_max_group_bytes(self.lane);
         }
-        let finalized = self.state.get_finalized_slot();
-        for (peer, result) in self.ingress.verify(messages, finalized) {
+        let previous = mem::replace(&mut self.membership, self.state.membership.lock().clone());
+        if !previous.is_same_roster(&self.membership) {
+            self.lane.configure_queue(&mut self.queue, &self.membership);
+        }
+        for (peer, result) in self.ingress.verify(messages, &self.membership) {
             match result {
                 Ok(message) => inputs.push(Input::Message(peer, message)),
                 Err(rejection) => inputs.extend(self.record_rejection(peer, rejection)),

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use delmora_core::{Input, Job};
-use delmora_types::Verifier;
+
 use parking_lot::{Condvar, Mutex};
 
 use crate::Error;
@@ -47,12 +47,7 @@ pub(crate) struct JobPool {
 }
 
 impl JobPool {
-    pub fn start(
-        threads: &mut Threads,
-        verifier: &Arc<dyn Verifier>,
-        inbox: &Inbox,
-        state: &SharedState,
-    ) -> Result<Self, Error> {
+    pub fn start(threads: &mut Threads, inbox: &Inbox, state: &SharedState) -> Result<Self, Error> {
         let pool = Self {
             prefetcher: Prefetcher::start(threads, state.reader.clone())?,
             urgent: Arc::default(),
@@ -60,7 +55,7 @@ impl JobPool {
         };
         let normal_workers = [(&pool.normal, false); NORMAL_WORKER_COUNT];
         for (queue, is_urgent) in normal_workers.into_iter().chain([(&pool.urgent, true)]) {
-            let (queue, verifier, inbox) = (Arc::clone(queue), Arc::clone(verifier), inbox.clone());
+            let (queue, inbox) = (Arc::clone(queue), inbox.clone());
             let timer = state.watchdog.register_thread("jobs");
             threads.spawn_thread("jobs", move || {
                 // On a saturated machine, messages overtake normal jobs, and the waiting batches
@@ -70,7 +65,7 @@ impl JobPool {
                 }
                 while let Some(job) = queue.take_job() {
                     let _task = timer.begin_task();
-                    inbox.send_input(Input::JobDone(job.compute_result(&*verifier)));
+                    inbox.send_input(Input::JobDone(job.compute_result()));
                 }
             })?;
         }

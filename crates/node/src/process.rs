@@ -28,8 +28,7 @@ pub fn run_validator(config: &Config) -> Result<(), Error> {
                 tracing::info!("received SIGHUP");
             }
         });
-        validator.serve_until(async { _ = termination.await }).await;
-        Ok(())
+        validator.serve_until(async { _ = termination.await }).await
     });
     // An abandoned API request must not delay the exit.
     runtime.shutdown_background();

@@ -1,14 +1,18 @@
 //! What the runtime's threads publish for each other, for the API and for the metrics.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use delmora_core::{Event, Footprint, Replica, ReplyCredits, Report};
+use delmora_core::{
+    Committee, Event, Footprint, Membership, Replica, ReplyCredits, Report, StopReason,
+};
 use delmora_storage::LedgerReader;
 use delmora_types::{ChainLink, Checkpoint, Genesis, Slot, ValidatorIndex};
 use parking_lot::Mutex;
 use strum::IntoEnumIterator;
+use tokio::sync::SetOnce;
 
 use crate::health::DiskHealth;
 use crate::metrics::Metrics;
@@ -55,8 +59,10 @@ pub(crate) struct SharedState {
     pub core: Mutex<CoreSnapshot>,
     pub tip: Mutex<Tip>,
     pub checkpoint: Mutex<Option<Checkpoint>>,
-    /// Whether the consensus lane is up, by validator index.
-    pub connections: Mutex<Vec<bool>>,
+    /// The peers whose consensus lane is up.
+    pub connections: Mutex<BTreeSet<ValidatorIndex>>,
+    pub membership: Mutex<Membership>,
+    pub stop_reason: SetOnce<StopReason>,
     /// Set once the network has started.
     pub network: OnceLock<delmora_network::Handle>,
     pub reply_credits: ReplyCredits,
@@ -72,6 +78,7 @@ impl SharedState {
         own_index: ValidatorIndex,
         reader: LedgerReader,
         link: ChainLink,
+        membership: Membership,
     ) -> Self {
         let watchdog = Watchdog::default();
         Self {
@@ -84,8 +91,10 @@ impl SharedState {
                 published_at: Instant::now(),
             }),
             checkpoint: Mutex::default(),
-            reply_credits: ReplyCredits::new(genesis.get_validator_count()),
-            connections: Mutex::new(vec![false; genesis.get_validator_count()]),
+            reply_credits: ReplyCredits::default(),
+            connections: Mutex::default(),
+            membership: Mutex::new(membership),
+            stop_reason: SetOnce::new(),
             network: OnceLock::new(),
             wal_health: Arc::new(
                 DiskHealth::new("WAL").with_timer(watchdog.register_thread("wal")),
@@ -96,6 +105,11 @@ impl SharedState {
             is_stopping: AtomicBool::new(false),
             genesis,
         }
+    }
+
+    /// Returns the latest configuration that is known to be in force.
+    pub fn get_committee(&self) -> Arc<Committee> {
+        self.membership.lock().get_current().clone()
     }
 
     pub fn get_finalized_slot(&self) -> Slot {

@@ -5,16 +5,16 @@ use std::sync::Arc;
 
 use delmora_api::{Api, Limits, Server};
 use delmora_core::Setup;
-use delmora_network::{Network, Topology};
+use delmora_network::Network;
 use delmora_persistence::{Recovered, recover_replica};
 use delmora_storage::{DataDirectory, Ledger, LedgerOptions, WalOptions};
-use delmora_types::{Genesis, GenesisVerifier, ValidatorKeys, Verifier};
+use delmora_types::{Genesis, GenesisVerifier, ValidatorKeys};
 use parking_lot::RwLock;
 
 use crate::attester::start_attester;
 use crate::backend::RuntimeBackend;
 use crate::clock::Clock;
-use crate::consensus::{ConsensusLoop, Sinks};
+use crate::consensus::{ConsensusLoop, Sinks, build_topology};
 use crate::history::HistoryServer;
 use crate::inbox::{Command, Inbox};
 use crate::ingress::start_ingress;
@@ -82,15 +82,16 @@ impl Validator {
             setup.index,
             ledger.get_reader(),
             tip,
+            replica.get_membership().clone(),
         ));
         *state.core.lock() = CoreSnapshot::new(&replica);
 
         let mut threads = Threads::default();
-        let verifier: Arc<dyn Verifier> = Arc::new(GenesisVerifier::new(&genesis));
-        let handler = start_ingress(&mut threads, &setup, &verifier, &state, &inbox)?;
+
+        let handler = start_ingress(&mut threads, &setup, &state, &inbox)?;
         let network = Network::start(
             &config.network,
-            Topology::from_genesis(&genesis, setup.index),
+            build_topology(replica.get_membership(), setup.index),
             keys.get_secret_key(),
             handler,
         )?;
@@ -103,7 +104,7 @@ impl Validator {
         });
         let api = Api::new(
             genesis.clone(),
-            Arc::clone(&verifier),
+            Arc::clone(&setup.verifier),
             backend.clone(),
             Limits::default(),
         );
@@ -121,7 +122,7 @@ impl Validator {
                 state.metrics.wal_bytes.clone(),
                 inbox.clone(),
             )?,
-            jobs: JobPool::start(&mut threads, &verifier, &inbox, &state)?,
+            jobs: JobPool::start(&mut threads, &inbox, &state)?,
             ledger: start_ledger(&mut threads, ledger, &api, &state, &inbox)?,
             attester: start_attester(&mut threads, state.reader.clone(), inbox.clone())?,
             repair: start_repair(&mut threads, state.reader.clone(), inbox.clone())?,
@@ -153,9 +154,9 @@ impl Validator {
         self.server.get_local_address()
     }
 
-    /// Serves the API until `shutdown` completes. Then answers the open requests, stops the core,
+    /// Serves the API until `shutdown` completes or the core stops. Then answers the open requests,
     /// fsyncs the archive and unlocks the data directory.
-    pub async fn serve_until(self, shutdown: impl Future<Output = ()>) {
+    pub async fn serve_until(self, shutdown: impl Future<Output = ()>) -> Result<(), Error> {
         let Self {
             server,
             api,
@@ -164,6 +165,12 @@ impl Validator {
             state,
             inbox,
         } = self;
+        let shutdown = async {
+            tokio::select! {
+                () = shutdown => {}
+                _ = state.stop_reason.wait() => {}
+            }
+        };
         server.serve(api, shutdown).await;
         state.begin_shutdown();
         inbox.send_command(Command::Stop);
@@ -171,14 +178,21 @@ impl Validator {
         threads.join_threads();
 
         tracing::info!(finalized_slot = %state.get_finalized_slot(), "validator stopped");
+        state
+            .stop_reason
+            .get()
+            .map_or(Ok(()), |reason| Err((*reason).into()))
     }
 }
 
 fn load_setup(config: &Config) -> Result<(Setup, Arc<ValidatorKeys>), Error> {
     let genesis = Genesis::load(&config.genesis_file).map_err(Error::Genesis)?;
     let keys = Arc::new(ValidatorKeys::load(&config.key_file).map_err(Error::Keys)?);
-    let index = keys
-        .find_index(&genesis)
+    let joining_index = config
+        .validator_index
+        .filter(|index| !genesis.has_validator(*index));
+    let index = joining_index
+        .map_or_else(|| keys.find_index(&genesis), Ok)
         .map_err(|cause| Error::KeyMismatch {
             key_file: config.key_file.clone(),
             genesis_file: config.genesis_file.clone(),
@@ -190,6 +204,9 @@ fn load_setup(config: &Config) -> Result<(Setup, Arc<ValidatorKeys>), Error> {
         );
     }
     let setup = Setup {
+        verifier: Arc::new(GenesisVerifier::new(&genesis)),
+        secret_key: Arc::new(keys.get_secret_key().clone()),
+        bootstrap_peers: config.bootstrap_peers.clone(),
         genesis: Arc::new(genesis),
         index,
         signer: keys.clone(),

@@ -101,7 +101,8 @@ async fn alert_rules_and_dashboard_use_exported_metrics() {
                 .await
                 .ok()
         })
-        .await;
+        .await
+        .unwrap();
     let mut exported_names = collect_exported_names(&metrics.expect("a slot is finalized"));
     // These exist only with TLS. The API's own tests scrape them.
     exported_names.extend(

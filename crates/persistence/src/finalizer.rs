@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use delmora_core::{Input, VerifiedState};
 use delmora_storage::{Ledger, Result};
-use delmora_types::{Block, CertifiedBlock, ChainLink, FinalizedBlock, Slot};
+use delmora_types::governance::ConfigurationProof;
+use delmora_types::{Block, CertifiedBlock, ChainLink, ChainState, FinalizedBlock, Slot};
 
 /// Withheld blocks share one fsync up to this size.
 const MAX_WITHHELD_BYTES: usize = 8 << 20;
@@ -23,6 +24,8 @@ pub enum LedgerTask {
     Speculate(Block),
     /// The state of a later slot (R11).
     InstallState(Box<VerifiedState>),
+    /// The proof of the configuration with this number (G6).
+    StoreProof(u64, Box<ConfigurationProof>),
 }
 
 /// The methods of [`Ledger`] that a [`Finalizer`] uses. Simulations of a full load substitute a model.
@@ -32,9 +35,19 @@ pub trait BlockStore {
     fn install_state(&mut self, verified: &VerifiedState) -> Result<()>;
     fn sync_archive(&mut self) -> Result<Slot>;
     fn get_durable_slot(&self) -> Slot;
+    fn get_state(&self) -> Arc<ChainState>;
+    fn store_proof(&mut self, number: u64, proof: &ConfigurationProof) -> Result<()>;
 }
 
 impl BlockStore for Ledger {
+    fn get_state(&self) -> Arc<ChainState> {
+        self.get_reader().get_state()
+    }
+
+    fn store_proof(&mut self, number: u64, proof: &ConfigurationProof) -> Result<()> {
+        Ledger::store_proof(self, number, proof)
+    }
+
     fn speculate_block(&mut self, block: &Block) -> Option<ChainLink> {
         Ledger::speculate_block(self, block)
     }
@@ -70,7 +83,7 @@ pub struct LedgerProgress {
 pub struct Finalizer {
     tasks: VecDeque<LedgerTask>,
     /// R1: a block that the WAL does not hold waits for the archive's fsync, as do all later ones.
-    withheld_blocks: Vec<Arc<FinalizedBlock>>,
+    withheld_blocks: Vec<(Arc<FinalizedBlock>, Arc<ChainState>)>,
     /// The last slot reported as [`Input::Archived`].
     archived_slot: Slot,
     progress: LedgerProgress,
@@ -98,7 +111,7 @@ impl Finalizer {
     /// Performs one task or one fsync. After an error, the next call repeats it.
     pub fn run_step(&mut self, store: &mut dyn BlockStore) -> Result<()> {
         let withheld_bytes: usize = (self.withheld_blocks.iter())
-            .map(|finalized| finalized.block.get_byte_size())
+            .map(|(finalized, _)| finalized.block.get_byte_size())
             .sum();
         match self
             .tasks
@@ -106,13 +119,14 @@ impl Finalizer {
             .filter(|_| withheld_bytes < MAX_WITHHELD_BYTES)
         {
             Some(LedgerTask::Finalize { block, is_logged }) => {
-                let finalized = store.append_block(block.clone())?;
+                let finalized = (store.append_block(block.clone())?, store.get_state());
                 if *is_logged && self.withheld_blocks.is_empty() {
                     self.release_block(finalized);
                 } else {
                     self.withheld_blocks.push(finalized);
                 }
             }
+            Some(LedgerTask::StoreProof(number, proof)) => store.store_proof(*number, proof)?,
             Some(LedgerTask::Speculate(block)) => {
                 let block_hash = block.get_block_hash();
                 let link = store.speculate_block(block);
@@ -148,18 +162,18 @@ impl Finalizer {
     }
 
     fn release_durable_blocks(&mut self, durable_slot: Slot) {
-        let count =
-            (self.withheld_blocks).partition_point(|finalized| finalized.link.slot <= durable_slot);
+        let count = (self.withheld_blocks)
+            .partition_point(|(finalized, _)| finalized.link.slot <= durable_slot);
         let durable_blocks: Vec<_> = self.withheld_blocks.drain(..count).collect();
         durable_blocks
             .into_iter()
             .for_each(|finalized| self.release_block(finalized));
     }
 
-    fn release_block(&mut self, finalized: Arc<FinalizedBlock>) {
+    fn release_block(&mut self, (finalized, state): (Arc<FinalizedBlock>, Arc<ChainState>)) {
         self.progress
             .inputs
-            .push(Input::Executed(Arc::clone(&finalized)));
+            .push(Input::Executed(Arc::clone(&finalized), state));
         self.progress.blocks.push(finalized);
     }
 }

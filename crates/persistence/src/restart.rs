@@ -105,6 +105,7 @@ pub fn recover_replica(
         Err(error) => return Err(error.into()),
     };
     let mut restorer = Restorer::new(setup.clone(), &reader.get_state(), last_certificate, now);
+    restorer.restore_proofs(reader.list_configuration_proofs(0, usize::MAX));
     let (mut record_count, mut submitted_keys) = (0_u64, Vec::new());
     let (wal, is_damaged) = recover_wal(directory, ledger, wal_options, |entry| {
         record_count += 1;

@@ -3,10 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use delmora_core::message::{Statement, VoteKind, build_coin_message};
-use delmora_core::{Committee, Message};
+use delmora_core::Message;
+use delmora_core::message::{Statement, VoteKind};
 use delmora_types::{Slot, ValidatorIndex, View};
 
+use crate::chain::Chain;
 use crate::crypto::Keyring;
 
 /// Longer than every leader view's deadline.
@@ -27,7 +28,7 @@ impl Adversary {
     pub fn choose_delay_ms(
         &mut self,
         keyring: &Keyring,
-        committee: &Committee,
+        chain: &Chain,
         sender: ValidatorIndex,
         message: &Message,
     ) -> u64 {
@@ -41,7 +42,9 @@ impl Adversary {
             VoteKind::Commit => false,
         };
         let is_delayed = match message {
-            Message::Proposal(_) if committee.is_leader_view(view) => return LEADER_DELAY_MS,
+            Message::Proposal(_) if chain.get_committee(slot).is_leader_view(view) => {
+                return LEADER_DELAY_MS;
+            }
             Message::Proposal(_) => {
                 let rank = (slot.0.wrapping_add(u64::from(sender.0) + u64::from(view.0))) as usize
                     % keyring.genesis.get_validator_count();
@@ -50,13 +53,9 @@ impl Adversary {
             Message::Vote(vote) => helps_winner(&vote.statement),
             Message::Certificate(certificate) => helps_winner(&certificate.statement),
             Message::CoinShare { .. } => {
-                self.known_winners.entry((slot, view)).or_insert_with(|| {
-                    committee.elect_winner(&keyring.compute_coin(&build_coin_message(
-                        &keyring.genesis.get_network_id(),
-                        slot,
-                        view,
-                    )))
-                });
+                self.known_winners
+                    .entry((slot, view))
+                    .or_insert_with(|| chain.elect_winner(keyring, slot, view));
                 if self.known_winners.len() > MAX_KNOWN_WINNERS {
                     self.known_winners.pop_first();
                 }

@@ -14,8 +14,9 @@ impl Simulation {
         &mut self,
         node: NodeIndex,
         recipients: &[ValidatorIndex],
-        message: Message,
+        mut message: Message,
     ) {
+        self.corrupt_records(node, &mut message);
         let recipients = recipients.iter().copied().collect();
         if self.nodes[node].behaviors.is_empty() {
             self.send_message(node, recipients, message);
@@ -45,7 +46,7 @@ impl Simulation {
                 index,
                 peers,
                 honest_validators: self.scenario.get_honest_validators(),
-                committee: &self.committee,
+                committee: self.chain.get_committee(self.chain.get_tip().next()),
                 signer: &*self.keyring.signers[index.to_usize()],
                 random: &mut self.random,
                 now_ms: self.queue.now_ms,

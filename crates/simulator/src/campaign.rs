@@ -24,6 +24,9 @@ pub struct SeedOptions {
     /// Use Ed25519, BLS and the wire encoding instead of a keyed hash.
     #[arg(long)]
     pub real_crypto: bool,
+    /// Change the configuration in every seed, instead of one in seven.
+    #[arg(long)]
+    pub changes: bool,
     /// Remove one protocol rule, such as ignore-highest-lock.
     #[arg(long)]
     pub mutation: Option<Mutation>,
@@ -38,7 +41,14 @@ fn run_phases(simulation: &mut Simulation, random: &mut SmallRng) -> Verdict {
     } else {
         7_000
     };
-    simulation.run_random_faults(random.random_range(1_500..max_duration_ms))?;
+    let duration_ms = random.random_range(1_500..max_duration_ms);
+    if simulation.get_scenario().changes_configuration {
+        // A change of the validators takes about ten slots and a window.
+        simulation.plan_random_changes(3 * duration_ms);
+        simulation.run_random_faults(3 * duration_ms)?;
+        return simulation.require_reconfiguration();
+    }
+    simulation.run_random_faults(duration_ms)?;
     let quorum = simulation.heal_one_quorum()?;
     simulation.require_progress(quorum)?;
     simulation.require_full_recovery()
@@ -48,6 +58,9 @@ fn run_phases(simulation: &mut Simulation, random: &mut SmallRng) -> Verdict {
 pub fn run_seed(seed: u64, options: SeedOptions) -> Summary {
     let mut random = SmallRng::seed_from_u64(!seed);
     let mut scenario = Scenario::draw(seed, options.validators.map(usize::from), &mut random);
+    if options.changes || seed % 7 == 3 {
+        scenario = scenario.draw_changes(&mut random);
+    }
     (scenario.uses_real_crypto, scenario.is_traced) = (options.real_crypto, options.trace);
     scenario
         .configs

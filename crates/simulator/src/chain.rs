@@ -3,9 +3,11 @@
 
 use std::sync::Arc;
 
+use delmora_core::Committee;
+use delmora_core::message::build_coin_message;
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, ExecutionCertificate, FinalizedBlock,
-    Hash, LeaderSchedule, MemoryLedger, Slot, TransferKey,
+    Hash, LeaderSchedule, MemoryLedger, Slot, TransferKey, ValidatorIndex, View,
 };
 
 use crate::Verdict;
@@ -19,6 +21,8 @@ pub(crate) struct Chain {
     /// The state after each slot from 0.
     states: Vec<ChainState>,
     ledger: MemoryLedger,
+    /// By configuration number.
+    pub committees: Vec<Committee>,
     /// The last undecided block that was executed, and its link.
     speculation: Option<(Hash, ChainLink)>,
     /// Kept apart from `ledger`, so that P6 is not checked by the code that implements it.
@@ -32,6 +36,7 @@ impl Chain {
             blocks: Vec::new(),
             states: vec![ChainState::from_genesis(&keyring.genesis)],
             speculation: None,
+            committees: vec![Committee::new(&keyring.genesis, &*keyring.verifier)],
             ledger: MemoryLedger::new(&keyring.genesis),
             answers: Answers::default(),
         }
@@ -51,6 +56,23 @@ impl Chain {
 
     pub fn get_state(&self, slot: Slot) -> &ChainState {
         &self.states[slot.0 as usize]
+    }
+
+    pub fn get_committee(&self, slot: Slot) -> &Committee {
+        let count = self
+            .committees
+            .partition_point(|committee| committee.get_first_slot() <= slot);
+        &self.committees[count.saturating_sub(1)]
+    }
+
+    /// Returns the winner of a coin view, whether or not any share was released.
+    pub fn elect_winner(&self, keyring: &Keyring, slot: Slot, view: View) -> ValidatorIndex {
+        let (committee, state) = (
+            self.get_committee(slot),
+            self.get_state(self.get_tip().min(slot.saturating_sub(1))),
+        );
+        let message = build_coin_message(&committee.get_network_id(), slot, view);
+        committee.elect_winner(&keyring.compute_coin(committee, state.get_governance(), &message))
     }
 
     pub fn get_link(&self, slot: Slot) -> ChainLink {
@@ -95,7 +117,8 @@ impl Chain {
             certified.block.get_header().slot,
             certified.block.get_block_hash(),
         );
-        let result = certified.verify(&keyring.genesis, &*keyring.verifier);
+        let committee = self.get_committee(slot);
+        let result = certified.verify(committee, &*committee.verifier);
         require!(
             result.is_ok(),
             Validity,
@@ -119,6 +142,11 @@ impl Chain {
             .get_parameters()
             .get_deduplication_window_ms();
         self.answers.record_block(&finalized, window_ms)?;
+        let latest = self.ledger.state.get_governance().get_latest();
+        if latest.get_number() == self.committees.len() as u64 {
+            self.committees
+                .push(Committee::new(latest, &*keyring.verifier));
+        }
         self.states.push(self.ledger.state.clone());
         self.blocks.push(finalized.into());
         Ok(())
@@ -131,7 +159,8 @@ impl Chain {
         certified: &CertifiedBlock,
         max_timestamp_ms: u64,
     ) -> Verdict {
-        let (block, parameters) = (&certified.block, keyring.genesis.get_parameters());
+        let committee = self.get_committee(certified.certificate.slot);
+        let (block, parameters) = (&certified.block, committee.get_parameters());
         let (header, slot) = (block.get_header(), block.get_header().slot);
         let anchor = self
             .get_link(slot.saturating_sub(parameters.window))
@@ -154,7 +183,7 @@ impl Chain {
         );
         let transfers: Vec<_> = block.iter_transfers().collect();
         require!(
-            keyring.verifier.verify_batch(&[], &transfers),
+            committee.verifier.verify_batch(&[], &transfers),
             Validity,
             "slot {slot} has a forged transfer"
         );
@@ -191,11 +220,10 @@ impl Chain {
     }
 
     /// P6. A checkpoint has an honest signer, so its slot is in the chain.
-    pub fn check_checkpoint(&self, keyring: &Keyring, checkpoint: &Checkpoint) -> Verdict {
+    pub fn check_checkpoint(&self, checkpoint: &Checkpoint) -> Verdict {
         let link = self.get_link(checkpoint.slot);
-        let is_valid = checkpoint
-            .verify(&keyring.genesis, &*keyring.verifier)
-            .is_ok()
+        let committee = self.get_committee(checkpoint.slot);
+        let is_valid = checkpoint.verify(committee, &*committee.verifier).is_ok()
             && (link.slot, link.chain_hash) == (checkpoint.slot, checkpoint.chain_hash);
         require!(
             is_valid,

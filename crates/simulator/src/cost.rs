@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use delmora_types::{
-    Block, Claim, Coin, CoinShare, Signature, Signer, TransferRef, ValidatorIndex, Verifier,
-    iter_distinct_signatures,
+    Block, Claim, Coin, CoinSecretShare, CoinShare, Configuration, Signature, Signer, TransferRef,
+    ValidatorIndex, Verifier, iter_distinct_signatures,
 };
 
 use crate::ValidatorSet;
@@ -195,6 +195,10 @@ impl<T: ?Sized> Metered<T> {
 }
 
 impl Signer for Metered<dyn Signer> {
+    fn sign_with_share(&self, share: &CoinSecretShare, message: &[u8]) -> CoinShare {
+        self.0.sign_with_share(share, message)
+    }
+
     fn sign(&self, message: &[u8]) -> Signature {
         self.charge_time(SIGN_US).sign(message)
     }
@@ -206,6 +210,13 @@ impl Signer for Metered<dyn Signer> {
 }
 
 impl Verifier for Metered<dyn Verifier> {
+    fn bind_configuration(&self, configuration: &Configuration) -> Arc<dyn Verifier> {
+        Arc::new(Self(
+            self.0.bind_configuration(configuration),
+            self.1.clone(),
+        ))
+    }
+
     fn verify_batch(&self, claims: &[Claim<'_>], transfers: &[TransferRef<'_>]) -> bool {
         self.charge_time(get_verification_us(
             claims.len() + iter_distinct_signatures(transfers).count(),

@@ -114,7 +114,7 @@ impl Disk {
         validator: ValidatorIndex,
         cold_disk: Option<&MemoryFileSystem>,
     ) -> Result<(DataDirectory, Ledger)> {
-        let public_key = &genesis.get_validators()[validator.to_usize()].public_key;
+        let public_key = &delmora_types::PublicKey([validator.0 as u8; 32]);
         let directory = DataDirectory::open_unlocked(
             self.file_system.get_root(),
             &genesis.get_network_id(),

@@ -3,7 +3,7 @@
 use std::mem;
 use std::rc::Rc;
 
-use delmora_core::{Action, Input, Now, Output, Rejection};
+use delmora_core::{Action, Input, Now, Output, Rejection, StopReason};
 use delmora_persistence::{LedgerTask, WalGroup};
 use delmora_types::ValidatorIndex;
 use rand::Rng;
@@ -145,7 +145,7 @@ impl Simulation {
                     self.handle_messages(node, now, &mut packets)?;
                     let process = self.get_running_process(node);
                     match &*input {
-                        Input::Executed(finalized) => process.executed = finalized.link.slot,
+                        Input::Executed(finalized, _) => process.executed = finalized.link.slot,
                         Input::StateInstalled(state) => process.executed = state.get_link().slot,
                         _ => {}
                     }
@@ -161,6 +161,7 @@ impl Simulation {
             cost_us + self.meter.get_total_us() - start_us,
         );
         processor.close_frames();
+        self.apply_membership(node);
         self.perform_output(node, output)?;
         self.serve_banks(node);
         self.run_behaviors(node, |behavior, actor| behavior.handle_step(actor));
@@ -184,7 +185,7 @@ impl Simulation {
         let executed = process.executed;
         let mut results = process
             .ingress
-            .verify(unverified.collect(), executed)
+            .verify(unverified.collect(), process.replica.get_membership())
             .into_iter();
         for (sender, packet) in packets.drain(..) {
             let result = match packet.verified.get() {
@@ -205,7 +206,10 @@ impl Simulation {
             };
             match result {
                 Ok(message) => {
-                    if self.scenario.shares_verification && Rc::strong_count(&packet) > 1 {
+                    if self.scenario.shares_verification
+                        && Rc::strong_count(&packet) > 1
+                        && mem::discriminant(&*message) == mem::discriminant(&packet.message)
+                    {
                         packet.verified.get_or_init(|| message.clone());
                     }
                     self.run_behaviors(node, |behavior, actor| {
@@ -292,7 +296,7 @@ impl Simulation {
             } => self.ban_peer(node, peer, duration_ms, cause)?,
             Action::RunJob(job) => {
                 let start_us = self.meter.get_total_us();
-                let result = job.compute_result(&*self.keyring.verifier);
+                let result = job.compute_result();
                 let delay_ms = if self.scenario.charges_costs {
                     self.nodes[node]
                         .processor
@@ -328,13 +332,21 @@ impl Simulation {
                     LedgerTask::Finalize { block, is_logged },
                 );
             }
+            Action::StoreProof(number, proof) => {
+                self.submit_ledger_task(node, 0, LedgerTask::StoreProof(number, proof))
+            }
+            Action::Stop(reason) => require!(
+                matches!(reason, StopReason::UnsupportedVersion { .. }),
+                Liveness,
+                "node {node} stops: {reason}"
+            ),
             Action::InstallState(verified) => self.install_state(node, verified)?,
             Action::Restore(restoration) => self.start_restoration(node, restoration)?,
             Action::ServeHistory { peer, request } => self.serve_history(node, peer, request),
             Action::ConfirmSubmission(id) => self.workload.confirm_submission(id),
             Action::PublishCheckpoint(checkpoint) => {
                 self.record_chain_proof(node, checkpoint.slot);
-                self.chain.check_checkpoint(&self.keyring, &checkpoint)?
+                self.chain.check_checkpoint(&checkpoint)?
             }
             Action::Speculate(block) => {
                 // The CPU time is charged once, when the block is finalized.

@@ -3,7 +3,7 @@
 use delmora_types::ValidatorIndex;
 
 use crate::queue::NodeIndex;
-use crate::{Crash, Fault, FaultId, Simulation, ValidatorSet, Verdict};
+use crate::{Crash, Fault, FaultId, RetiredBehavior, Simulation, ValidatorSet, Verdict};
 
 impl Simulation {
     /// Starts `fault`, which lasts until [`Simulation::end_fault`].
@@ -79,6 +79,12 @@ impl Simulation {
     }
 
     pub(crate) fn find_crash(&self, validator: ValidatorIndex) -> Option<Crash> {
+        if self.scenario.retired_behavior == RetiredBehavior::Stop
+            && self.operators.retired.contains(validator)
+        {
+            return Some(Crash::Kill);
+        }
+
         self.iter_faults().find_map(|fault| match fault {
             Fault::Crash(validators, crash) if validators.contains(validator) => Some(*crash),
             _ => None,
@@ -106,7 +112,10 @@ impl Simulation {
         let faulty_nodes =
             nodes.filter(|node| !node.is_honest || node.is_recovering || node.may_lack_blocks);
         self.iter_faults().fold(
-            faulty_nodes.map(|node| node.validator).collect(),
+            faulty_nodes
+                .map(|node| node.validator)
+                .collect::<ValidatorSet>()
+                - self.operators.retired,
             |faulty, fault| match fault {
                 Fault::ClockStep { validators, .. } => faulty | *validators,
                 _ => faulty,

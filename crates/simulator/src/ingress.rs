@@ -76,12 +76,33 @@ impl Simulation {
         Ok(())
     }
 
-    /// Returns whether the process on `node` has banned the validator of `other`.
+    /// Adapts the queues and links of `node` to its peers (G5).
+    pub(crate) fn apply_membership(&mut self, node: NodeIndex) {
+        let process = self.get_running_process(node);
+        let (limits, membership) = (&mut process.peer_limits, process.replica.get_membership());
+        if limits.membership.is_same_roster(membership) {
+            return;
+        }
+        limits.membership = membership.clone();
+        for lane in Lane::ALL {
+            lane.configure_queue(&mut limits.queues[lane as usize], membership);
+        }
+        for other in (0..self.nodes.len()).filter(|other| *other != node) {
+            self.refresh_link(node, other);
+        }
+    }
+
+    /// Returns whether the process on `node` has banned the validator of `other`, or does not know it.
     pub(crate) fn has_banned(&self, node: NodeIndex, other: NodeIndex) -> bool {
         (self.nodes[node].process.as_ref()).is_some_and(|process| {
             process
-                .peer_limits
-                .is_banned(self.nodes[other].validator, self.queue.now_ms)
+                .replica
+                .get_membership()
+                .get_role(self.nodes[other].validator)
+                .is_none()
+                || process
+                    .peer_limits
+                    .is_banned(self.nodes[other].validator, self.queue.now_ms)
         })
     }
 }

@@ -70,7 +70,7 @@ impl Simulation {
         if !self.nodes[node].is_honest {
             return Ok(());
         }
-        self.history.check_message(sender, message)?;
+        self.history.check_message(&self.chain, sender, message)?;
         if let Message::Vote(vote) = message
             && !matches!(vote.statement.kind, VoteKind::Lock(_))
             && self.history.is_intact(sender, vote.statement.slot)
@@ -122,7 +122,7 @@ impl Simulation {
             "node {node} finalizes slot {slot}, which its WAL does not hold"
         );
         self.history
-            .check_decision(slot, certificate.view, block_hash)?;
+            .check_decision(&self.chain, slot, certificate.view, block_hash)?;
 
         // Every intact honest signer holds the block. With at most f faults, that is f + 1 copies.
         let signers = certificate.signatures.iter().map(|(signer, _)| signer);

@@ -12,7 +12,7 @@ use crate::node::{Files, PeerLimits, Process};
 use crate::queue::NodeIndex;
 use crate::random::draw_choice;
 use crate::violation::require;
-use crate::{Crash, Simulation, Verdict};
+use crate::{Crash, RetiredBehavior, Simulation, ValidatorSet, Verdict};
 
 /// The largest number of file operations that a step or a recovery is allowed before an injected crash.
 const MAX_STEP_OPERATIONS: u64 = 12;
@@ -123,14 +123,23 @@ impl Simulation {
         let (validator, is_honest) = (self.nodes[node].validator, self.nodes[node].is_honest);
         let mut config = self.scenario.configs[validator.to_usize()].clone();
         config.override_signing_floor |= !is_honest;
+        let joining =
+            ValidatorSet::from(self.scenario.get_genesis_count()..self.scenario.validator_count);
         let setup = Setup {
+            verifier: self.keyring.verifier.clone(),
+            secret_key: self.keyring.validator_keys[validator.to_usize()].clone(),
+            bootstrap_peers: joining
+                .iter()
+                .filter(|_| self.scenario.retired_behavior != RetiredBehavior::KeepRunning)
+                .map(|index| self.describe_validator(index))
+                .collect(),
             genesis: self.keyring.genesis.clone(),
             index: validator,
             signer: self.keyring.signers[validator.to_usize()].clone(),
             config,
             nonce: self.random.random(),
         };
-        let ingress = Ingress::new(&setup, self.keyring.verifier.clone());
+        let ingress = Ingress::new(&setup);
         let monotonic_offset_ms =
             draw_choice(&mut self.random, &[0, 1_000_000]) - self.queue.now_ms as i64;
         let now = self.read_clocks(node, monotonic_offset_ms);
@@ -163,9 +172,9 @@ impl Simulation {
             .filter(|entry| is_agreement_state(&entry.record))
             .fold(tip, |highest, entry| highest.max(entry.retain_through));
         self.nodes[node].process = Some(Process {
+            peer_limits: PeerLimits::new(replica.get_membership()),
             replica,
             ingress,
-            peer_limits: PeerLimits::new(&self.keyring.genesis),
             files,
             finalizer: Finalizer::new(tip),
             monotonic_offset_ms,

@@ -78,7 +78,7 @@ impl Simulation {
     /// rejoin and repairs its archive.
     pub fn require_full_recovery(&mut self) -> Verdict {
         self.end_all_faults()?;
-        let honest = self.scenario.get_honest_validators();
+        let honest = self.get_latest_validators() - self.scenario.get_byzantine_validators();
         self.require_progress(honest)?;
         self.run_until(
             "every honest validator is ready",

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use delmora_core::{History, Restoration, VerifiedState};
 use delmora_persistence::BlockStore;
 use delmora_storage::{Result, StorageError};
+use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
-    Block, CertifiedBlock, ChainLink, ChainSnapshot, FinalizedBlock, Gap, GapContent, Hash, Slot,
-    SlotCommitment,
+    Block, CertifiedBlock, ChainLink, ChainSnapshot, ChainState, FinalizedBlock, Gap, GapContent,
+    Hash, Slot, SlotCommitment,
 };
 
 use crate::chain::Chain;
@@ -57,6 +58,15 @@ impl BlockStore for ModelLedger<'_> {
         }
         self.disk.archive_synced = self.disk.archive_tip;
         Ok(self.disk.archive_synced)
+    }
+
+    fn get_state(&self) -> Arc<ChainState> {
+        self.chain.get_state(self.disk.archive_tip).clone().into()
+    }
+
+    /// After a restart the validator fetches its proofs again.
+    fn store_proof(&mut self, _: u64, _: &ConfigurationProof) -> Result<()> {
+        Ok(())
     }
 
     fn get_durable_slot(&self) -> Slot {

@@ -141,9 +141,9 @@ impl Simulation {
         link.last_arrival_ms[lane] = link.last_arrival_ms[lane].max(now_ms + delay_ms);
         let (mut delay_ms, generation) = (link.last_arrival_ms[lane] - now_ms, link.generation);
         if is_adversarial {
-            delay_ms +=
-                self.adversary
-                    .choose_delay_ms(&self.keyring, &self.committee, sender, message);
+            delay_ms += self
+                .adversary
+                .choose_delay_ms(&self.keyring, &self.chain, sender, message);
         }
         self.queue.schedule_after(
             delay_ms,

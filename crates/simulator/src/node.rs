@@ -3,10 +3,10 @@
 use std::mem;
 use std::rc::Rc;
 
-use delmora_core::{FairQueue, Ingress, Input, Lane, Replica, ReplyCredits};
+use delmora_core::{FairQueue, Ingress, Input, Lane, Membership, Replica, ReplyCredits};
 use delmora_persistence::{Finalizer, GroupWriter, WalGroup};
 use delmora_storage::{Ledger, MemoryFileSystem};
-use delmora_types::{Genesis, Slot, ValidatorIndex};
+use delmora_types::{Slot, ValidatorIndex};
 
 use crate::ValidatorSet;
 use crate::byzantine::Behavior;
@@ -81,6 +81,7 @@ pub(crate) struct Process {
 
 /// What a process holds for its peers besides the replica.
 pub(crate) struct PeerLimits {
+    pub membership: Membership,
     /// By lane. They stand for the receive windows, the sockets and the senders' queues.
     pub queues: [FairQueue<Arrival>; Lane::ALL.len()],
     pub reply_credits: ReplyCredits,
@@ -89,11 +90,12 @@ pub(crate) struct PeerLimits {
 }
 
 impl PeerLimits {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn new(membership: &Membership) -> Self {
         Self {
-            queues: Lane::ALL.map(|lane| lane.create_queue(genesis)),
-            reply_credits: ReplyCredits::new(genesis.get_validator_count()),
-            ban_end_ms: vec![0; genesis.get_validator_count()],
+            membership: membership.clone(),
+            queues: Lane::ALL.map(|lane| lane.create_queue(membership)),
+            reply_credits: ReplyCredits::default(),
+            ban_end_ms: vec![0; ValidatorSet::CAPACITY],
         }
     }
 

@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::random::draw_choice;
-use crate::{Misbehavior, ValidatorSet};
+use crate::{Misbehavior, RetiredBehavior, ValidatorSet};
 
 /// The true wall clock when a simulation starts.
 pub(crate) const START_WALL_MS: u64 = 1_800_000_000_000;
@@ -81,6 +81,11 @@ pub struct Scenario {
     /// Determines every random choice.
     pub seed: u64,
     pub validator_count: usize,
+    /// This many of them, the last ones, are not in the genesis.
+    pub joining_count: usize,
+    /// Operators change the configuration, so an origin must check each submission against it.
+    pub changes_configuration: bool,
+    pub retired_behavior: RetiredBehavior,
     /// Validator `i` is in region `i % region_count`.
     pub region_count: usize,
     pub parameters: Parameters,
@@ -164,6 +169,9 @@ impl Scenario {
         Self {
             seed,
             validator_count,
+            joining_count: 0,
+            changes_configuration: false,
+            retired_behavior: RetiredBehavior::KeepRunning,
             region_count: validator_count.min(4),
             parameters: Parameters::new(START_WALL_MS + GENESIS_DELAY_MS),
             configs: vec![Config::default(); validator_count],
@@ -269,6 +277,43 @@ impl Scenario {
         scenario
     }
 
+    /// Adds `joining_count` validators that are not in the genesis, and permits planned changes.
+    pub fn with_changes(mut self, joining_count: usize) -> Self {
+        self.validator_count += joining_count;
+        self.configs = self
+            .configs
+            .into_iter()
+            .cycle()
+            .take(self.validator_count)
+            .collect();
+        // A block must hold a change with its approvals.
+        self.parameters.max_block_bytes = self.parameters.max_block_bytes.max(100_000);
+        Self {
+            joining_count,
+            changes_configuration: true,
+            ..self
+        }
+    }
+
+    pub(crate) fn draw_changes(self, random: &mut impl Rng) -> Self {
+        let count = self.validator_count;
+        let mut scenario = self.with_changes(
+            draw_choice(random, &[0, 1, 2, 3, count, count])
+                .min(count)
+                .min(ValidatorSet::CAPACITY - count),
+        );
+        let offset = draw_choice(random, &[0, scenario.joining_count as u16]);
+        scenario
+            .misbehaviors
+            .iter_mut()
+            .for_each(|(validator, _)| validator.0 += offset);
+        scenario.retired_behavior = RetiredBehavior::draw(random);
+        if random.random_ratio(1, 5) && !scenario.attacks_window {
+            scenario.parameters.deduplication_window_ms = None;
+        }
+        scenario
+    }
+
     /// Returns the one-way delays between regions.
     pub(crate) fn draw_region_delays_ms(&self, random: &mut impl Rng) -> Vec<Vec<u64>> {
         let (count, max_delay_ms) = (self.region_count, self.max_region_delay_ms);
@@ -324,11 +369,15 @@ impl Scenario {
         self.get_validators() - self.get_byzantine_validators()
     }
 
+    pub fn get_genesis_count(&self) -> usize {
+        self.validator_count - self.joining_count
+    }
+
     pub fn get_max_faults(&self) -> usize {
-        delmora_types::Configuration::compute_max_faults(self.validator_count)
+        delmora_types::Configuration::compute_max_faults(self.get_genesis_count())
     }
 
     pub fn get_quorum(&self) -> usize {
-        self.validator_count - self.get_max_faults()
+        self.get_genesis_count() - self.get_max_faults()
     }
 }

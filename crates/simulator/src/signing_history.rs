@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use delmora_core::message::{Statement, VoteKind, build_coin_message};
-use delmora_core::{Committee, Message, Record};
+use delmora_core::message::{Statement, VoteKind};
+use delmora_core::{Message, Record};
 use delmora_types::{Hash, SignatureSet, Slot, ValidatorIndex, View};
 
+use crate::chain::Chain;
 use crate::crypto::Keyring;
 use crate::violation::require;
 use crate::{Scenario, ValidatorSet, Verdict};
@@ -50,9 +51,7 @@ struct SignerHistory {
 }
 
 pub(crate) struct SigningHistory {
-    quorum: usize,
-    max_faults: usize,
-    byzantine_count: usize,
+    pub byzantine: ValidatorSet,
     backup_views: u32,
     signers: Vec<SignerHistory>,
     slots: BTreeMap<Slot, SlotHistory>,
@@ -83,9 +82,7 @@ fn describe_vote(statement: &Statement) -> (Kind, Content) {
 impl SigningHistory {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
-            quorum: scenario.get_quorum(),
-            max_faults: scenario.get_max_faults(),
-            byzantine_count: scenario.get_byzantine_validators().len(),
+            byzantine: scenario.get_byzantine_validators(),
             backup_views: scenario.parameters.backup_views,
             signers: vec![SignerHistory::default(); scenario.validator_count],
             slots: BTreeMap::new(),
@@ -146,7 +143,7 @@ impl SigningHistory {
     pub fn check_record(
         &mut self,
         keyring: &Keyring,
-        committee: &Committee,
+        chain: &Chain,
         signer: ValidatorIndex,
         record: &Record,
     ) -> Verdict {
@@ -154,6 +151,7 @@ impl SigningHistory {
             Record::Proposal(proposal) => {
                 let content = Content::Block(proposal.manifest.get_block_hash());
                 self.check_signature(
+                    chain,
                     signer,
                     proposal.get_slot(),
                     proposal.get_view(),
@@ -161,6 +159,7 @@ impl SigningHistory {
                 )
             }
             Record::Timeout(timeout) => self.check_signature(
+                chain,
                 signer,
                 timeout.slot,
                 timeout.view,
@@ -168,12 +167,13 @@ impl SigningHistory {
             ),
             Record::Vote(vote) => {
                 self.check_signature(
+                    chain,
                     signer,
                     vote.statement.slot,
                     vote.statement.view,
                     describe_vote(&vote.statement),
                 )?;
-                self.count_vote(keyring, committee, signer, vote.statement)
+                self.count_vote(keyring, chain, signer, vote.statement)
             }
             Record::Decision(decision) => {
                 let Statement {
@@ -182,11 +182,14 @@ impl SigningHistory {
                     block_hash,
                     ..
                 } = decision.certificate.statement;
-                self.check_decision(slot, view, block_hash)
+                self.check_decision(chain, slot, view, block_hash)
             }
-            Record::Commit(certificate) => {
-                self.check_decision(certificate.slot, certificate.view, certificate.block_hash)
-            }
+            Record::Commit(certificate) => self.check_decision(
+                chain,
+                certificate.slot,
+                certificate.view,
+                certificate.block_hash,
+            ),
             _ => Ok(()),
         }
     }
@@ -198,6 +201,7 @@ impl SigningHistory {
 
     fn check_signature(
         &mut self,
+        chain: &Chain,
         signer: ValidatorIndex,
         slot: Slot,
         view: View,
@@ -206,6 +210,11 @@ impl SigningHistory {
         if slot <= self.pruned_through {
             return Ok(());
         }
+        require!(
+            chain.get_committee(slot).has_validator(signer),
+            SigningRule,
+            "validator {signer} signed for slot {slot}, whose configuration omits it"
+        );
         let is_excused = !self.has_detected_loss(signer) && !self.is_intact(signer, slot);
         let highest_signed = &mut self.signers[signer.to_usize()].highest_signed;
         *highest_signed = slot.max(*highest_signed);
@@ -236,7 +245,7 @@ impl SigningHistory {
     fn count_vote(
         &mut self,
         keyring: &Keyring,
-        committee: &Committee,
+        chain: &Chain,
         voter: ValidatorIndex,
         statement: Statement,
     ) -> Verdict {
@@ -254,13 +263,7 @@ impl SigningHistory {
             .entry((view, kind, block_hash))
             .or_default()
             .insert(voter);
-        let elect_winner = || {
-            committee.elect_winner(&keyring.compute_coin(&build_coin_message(
-                &keyring.genesis.get_network_id(),
-                slot,
-                view,
-            )))
-        };
+        let elect_winner = || chain.elect_winner(keyring, slot, view);
         let is_changed = match kind {
             VoteKind::Prepare(_) => history.prepared_blocks.insert((view, block_hash)),
             VoteKind::Commit if view == View::DECISION => {
@@ -281,14 +284,20 @@ impl SigningHistory {
             }
         };
         if is_changed {
-            self.check_agreement(slot)
+            self.check_agreement(chain, slot)
         } else {
             Ok(())
         }
     }
 
     /// Checks a decision or a commit certificate.
-    pub fn check_decision(&mut self, slot: Slot, view: View, block_hash: Hash) -> Verdict {
+    pub fn check_decision(
+        &mut self,
+        chain: &Chain,
+        slot: Slot,
+        view: View,
+        block_hash: Hash,
+    ) -> Verdict {
         let is_new = slot > self.pruned_through
             && self
                 .slots
@@ -297,7 +306,7 @@ impl SigningHistory {
                 .decisions
                 .insert((view, block_hash));
         if is_new {
-            self.check_agreement(slot)
+            self.check_agreement(chain, slot)
         } else {
             Ok(())
         }
@@ -306,15 +315,15 @@ impl SigningHistory {
     /// P1 and the lemma behind it. A block counts as decided once `q - f` intact honest validators
     /// voted for it, because `f` Byzantine votes could complete a certificate that nobody has seen.
     /// From then on no other block is decided, or prepared in a later view.
-    fn check_agreement(&self, slot: Slot) -> Verdict {
+    fn check_agreement(&self, chain: &Chain, slot: Slot) -> Verdict {
         let history = &self.slots[&slot];
         let is_decidable = |holders: &ValidatorSet| {
             holders
                 .iter()
                 .filter(|holder| self.is_intact(*holder, slot))
                 .count()
-                + self.max_faults
-                >= self.quorum
+                + chain.get_committee(slot).get_max_faults()
+                >= chain.get_committee(slot).get_quorum()
         };
         let decidable = history
             .lock_holders
@@ -341,7 +350,12 @@ impl SigningHistory {
     }
 
     /// V1 and C3 for a message that the honest `sender` sends.
-    pub fn check_message(&mut self, sender: ValidatorIndex, message: &Message) -> Verdict {
+    pub fn check_message(
+        &mut self,
+        chain: &Chain,
+        sender: ValidatorIndex,
+        message: &Message,
+    ) -> Verdict {
         let Some((slot, view)) = message
             .get_slot_and_view()
             .filter(|(slot, _)| *slot > self.pruned_through)
@@ -351,7 +365,7 @@ impl SigningHistory {
         let has_sender =
             |signatures: &SignatureSet| signatures.iter().any(|(signer, _)| signer == sender);
         let signature = match message {
-            Message::CoinShare { .. } => return self.check_coin_share(sender, slot, view),
+            Message::CoinShare { .. } => return self.check_coin_share(chain, sender, slot, view),
             Message::Certificate(certificate) => {
                 has_sender(&certificate.signatures).then(|| describe_vote(&certificate.statement))
             }
@@ -376,17 +390,31 @@ impl SigningHistory {
     }
 
     /// C3: when the first honest share leaves, `q` proposers can have a lock certificate.
-    fn check_coin_share(&mut self, sender: ValidatorIndex, slot: Slot, view: View) -> Verdict {
+    fn check_coin_share(
+        &mut self,
+        chain: &Chain,
+        sender: ValidatorIndex,
+        slot: Slot,
+        view: View,
+    ) -> Verdict {
         let history = self.slots.entry(slot).or_default();
         if history.revealed_views.insert(view) {
             let finished_count = (history.voters.iter())
                 .filter(|((vote_view, kind, _), _)| {
                     *vote_view == view && matches!(kind, VoteKind::Lock(_))
                 })
-                .filter(|(_, voters)| voters.len() + self.byzantine_count >= self.quorum)
+                .filter(|(_, voters)| {
+                    voters.len()
+                        + chain
+                            .get_committee(slot)
+                            .iter_validators()
+                            .filter(|voter| self.byzantine.contains(*voter))
+                            .count()
+                        >= chain.get_committee(slot).get_quorum()
+                })
                 .count();
             require!(
-                finished_count >= self.quorum,
+                finished_count >= chain.get_committee(slot).get_quorum(),
                 SigningRule,
                 "validator {sender} released its share of slot {slot}, view {view}, with {finished_count} finished proposers"
             );

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use delmora_core::{Committee, Event, Footprint, Report};
+use delmora_core::{Event, Footprint, Report};
 use delmora_storage::{MemoryFileSystem, StorageStatus};
 use delmora_types::{FinalizedBlock, Slot, ValidatorIndex};
 use rand::rngs::SmallRng;
@@ -16,6 +16,7 @@ use crate::crypto::Keyring;
 use crate::disk::Disk;
 use crate::links::Network;
 use crate::node::{Node, Process};
+use crate::operators::Operators;
 use crate::queue::{Queue, Task};
 use crate::signing_history::SigningHistory;
 use crate::submissions::Workload;
@@ -30,7 +31,7 @@ const CONDITION_INTERVAL_MS: u64 = 10;
 pub struct Simulation {
     pub(crate) scenario: Scenario,
     pub(crate) keyring: Keyring,
-    pub(crate) committee: Committee,
+
     pub(crate) random: SmallRng,
     pub(crate) queue: Queue,
     /// One node per validator, followed by the twins.
@@ -44,6 +45,7 @@ pub struct Simulation {
     pub(crate) history: SigningHistory,
     pub(crate) workload: Workload,
     pub(crate) banks: Banks,
+    pub(crate) operators: Operators,
     pub(crate) meter: Meter,
     pub(crate) sync_traffic: SyncTraffic,
     /// Excludes the events of running processes.
@@ -105,8 +107,8 @@ impl Simulation {
         let nodes = create_nodes(&scenario, &mut random);
         let network = Network::new(&scenario, &nodes, &mut random);
         let mut simulation = Self {
-            committee: Committee::new(keyring.genesis.clone()),
             queue: Queue::default(),
+            operators: Operators::default(),
             faults: Vec::new(),
             max_common_clock_lead_ms: 0,
             adversary: Adversary::default(),
@@ -156,7 +158,10 @@ impl Simulation {
                 }
                 Task::Local { .. } => {}
                 Task::RefreshLink(from, to) => self.refresh_link(from, to),
-                Task::SubmitTransfers => self.generate_submission(),
+                Task::SubmitTransfers => {
+                    self.generate_submission();
+                    self.run_operators()?;
+                }
                 Task::Bank(task) => self.perform_bank_task(*task),
             }
         }

@@ -98,7 +98,7 @@ impl Simulation {
             if self.nodes[node].is_honest {
                 self.history.check_record(
                     &self.keyring,
-                    &self.committee,
+                    &self.chain,
                     self.nodes[node].validator,
                     &entry.record,
                 )?;

@@ -36,7 +36,10 @@ impl Simulation {
         peer: ValidatorIndex,
         request: SyncRequest,
     ) {
-        let (parameters, now_ms) = (&self.scenario.parameters, self.queue.now_ms);
+        let (parameters, now_ms) = (
+            self.get_governance().get_latest().get_parameters(),
+            self.queue.now_ms,
+        );
         if self.nodes[node].processor.get_history_delay_ms(now_ms) > MAX_HISTORY_QUEUE_MS {
             return;
         }
@@ -154,7 +157,9 @@ impl Simulation {
         let mut unmatched: FxHashSet<_> = updates.iter().copied().map(flatten_update).collect();
         let blocks =
             (slots.start().0..=slots.end().0).filter_map(|slot| self.chain.get_block(Slot(slot)));
-        for update in blocks.flat_map(|block| block.list_index_updates(&self.scenario.parameters)) {
+        for update in blocks.flat_map(|block| {
+            block.list_index_updates(self.get_governance().get_latest().get_parameters())
+        }) {
             require!(
                 unmatched.remove(&flatten_update(update))
                     || update.entry.retain_until_ms < live_from_ms,

@@ -81,8 +81,25 @@ impl Simulation {
     }
 
     /// Submits `transfers` to `origin`, without the API's index lookup. Does nothing if it is down.
-    pub fn submit_transfers(&mut self, origin: ValidatorIndex, transfers: Vec<Transfer>) {
-        if self.get_process(origin).is_some() {
+    pub fn submit_transfers(&mut self, origin: ValidatorIndex, mut transfers: Vec<Transfer>) {
+        if let Some(process) = self.get_process(origin) {
+            let configuration = self
+                .chain
+                .get_state(process.executed)
+                .get_configuration()
+                .clone();
+            if self.scenario.changes_configuration {
+                if !process
+                    .replica
+                    .get_membership()
+                    .get_current()
+                    .has_validator(origin)
+                {
+                    return;
+                }
+                let verifier = self.keyring.verifier.bind_configuration(&configuration);
+                transfers.retain(|transfer| verifier.verify_batch(&[], &[transfer.as_ref()]));
+            }
             self.workload.next_id += 1;
             let id = self.workload.next_id;
             self.trace(format_args!(
@@ -92,7 +109,14 @@ impl Simulation {
             self.workload
                 .unconfirmed
                 .insert(id, (origin, transfers.clone()));
-            self.push_input(origin.to_usize(), Input::Submit { id, transfers });
+            self.push_input(
+                origin.to_usize(),
+                Input::Submit {
+                    id,
+                    transfers,
+                    configuration,
+                },
+            );
         }
     }
 
@@ -157,9 +181,18 @@ impl Simulation {
         let tip = self.chain.get_tip();
         self.chain
             .is_applied_through(transfer.as_ref().get_key(), tip)
+            || self.was_revoked(transfer)
             || transfer
                 .as_ref()
                 .is_expired_at(self.chain.get_start_ms(&self.keyring, tip.next()))
+    }
+
+    /// Returns whether a change has made `transfer` invalid, on which its origin drops it (S2).
+    fn was_revoked(&self, transfer: &Transfer) -> bool {
+        self.chain.committees.windows(2).any(|pair| {
+            !pair[1].accepts_transfer(transfer.as_ref(), &pair[0])
+                && pair[0].verifier.verify_batch(&[], &[transfer.as_ref()])
+        })
     }
 
     /// Counts the transfers that `origins` confirmed and that are neither finalized nor expired.

@@ -10,7 +10,8 @@ use crate::coin::CoinKeys;
 use crate::error::ensure;
 use crate::parameters::check_range;
 use crate::{
-    CoinPublicKey, Hash, MemberId, Parameters, PublicKey, Result, Slot, ValidatorIndex, codec,
+    CoinPublicKey, Hash, MemberId, Parameters, PublicKey, Result, Slot, TransferRef,
+    ValidatorIndex, codec,
 };
 
 /// A validator's public data.
@@ -273,6 +274,19 @@ impl Configuration {
     /// Returns the member with `id`.
     pub fn find_member(&self, id: MemberId) -> Option<&MemberInfo> {
         Some(&self.get_members()[self.find_member_index(id)?])
+    }
+
+    /// S2: returns whether `transfer` is valid under this configuration, given that it is valid under `verified`.
+    pub fn accepts_transfer(&self, transfer: TransferRef<'_>, verified: &Self) -> bool {
+        let debtor = transfer.get_debtor_member();
+        self.get_number() == verified.get_number()
+            || (self.find_member(debtor) == verified.find_member(debtor)
+                && self.find_member(transfer.get_creditor_member()).is_some())
+    }
+
+    /// Returns whether `index` is one of the validators.
+    pub fn has_validator(&self, index: ValidatorIndex) -> bool {
+        self.find_validator(index).is_some()
     }
 
     /// The number of changes before this configuration.

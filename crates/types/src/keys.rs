@@ -14,17 +14,22 @@ use crate::{
 pub trait Signer: Send + Sync {
     /// Returns the Ed25519 signature on `message`.
     fn sign(&self, message: &[u8]) -> Signature;
-    /// Returns this validator's share of the coin for `message`.
+    /// Returns this validator's share of the genesis coin for `message`. It must have one.
     fn sign_coin_share(&self, message: &[u8]) -> CoinShare;
+
+    /// Like [`Self::sign_coin_share`], for a key that was generated over the chain (G4).
+    fn sign_with_share(&self, share: &CoinSecretShare, message: &[u8]) -> CoinShare {
+        share.sign(message)
+    }
 }
 
 /// A validator's Ed25519 key and coin share.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct ValidatorKeys {
     version: FormatVersion<1>,
     secret_key: SecretKey,
-    coin_secret_share: CoinSecretShare,
+    /// The file of `delmora keygen validator`, which a joining validator uses, has none.
+    coin_secret_share: Option<CoinSecretShare>,
 }
 
 impl ValidatorKeys {
@@ -33,7 +38,7 @@ impl ValidatorKeys {
         Self {
             version: FormatVersion,
             secret_key,
-            coin_secret_share,
+            coin_secret_share: Some(coin_secret_share),
         }
     }
 
@@ -64,7 +69,13 @@ impl ValidatorKeys {
         let public_key = self.get_public_key();
         let mut validators = genesis.get_validators().iter();
         let reason = match validators.find(|validator| validator.public_key == public_key) {
-            Some(info) if info.coin_public_share == self.coin_secret_share.get_public_share() => {
+            Some(info)
+                if Some(info.coin_public_share)
+                    == self
+                        .coin_secret_share
+                        .as_ref()
+                        .map(CoinSecretShare::get_public_share) =>
+            {
                 return Ok(info.index);
             }
             Some(info) => format!("coin_secret_share is not that of validator {}", info.index),
@@ -87,13 +98,27 @@ impl SecretKey {
     }
 }
 
+/// The keys of a joining validator.
+impl From<SecretKey> for ValidatorKeys {
+    fn from(secret_key: SecretKey) -> Self {
+        Self {
+            version: FormatVersion,
+            secret_key,
+            coin_secret_share: None,
+        }
+    }
+}
+
 impl Signer for ValidatorKeys {
     fn sign(&self, message: &[u8]) -> Signature {
         self.secret_key.sign(message)
     }
 
     fn sign_coin_share(&self, message: &[u8]) -> CoinShare {
-        self.coin_secret_share.sign(message)
+        self.coin_secret_share
+            .as_ref()
+            .expect("find_index has checked the share")
+            .sign(message)
     }
 }
 

@@ -1,5 +1,7 @@
 //! Signature verification against a configuration.
 
+use std::sync::Arc;
+
 use crate::ed25519::{Backend, SignedMessage};
 use crate::transfer::build_transfer_message;
 use crate::{Coin, CoinShare, Configuration, Signature, TransferRef, ValidatorIndex};
@@ -17,6 +19,9 @@ pub struct Claim<'a> {
 
 /// Verification of signatures and coins. The simulator substitutes a keyed hash.
 pub trait Verifier: Send + Sync {
+    /// Returns a verifier of the same kind for the keys of `configuration`.
+    fn bind_configuration(&self, configuration: &Configuration) -> Arc<dyn Verifier>;
+
     /// Returns whether all signatures are valid under ZIP-215. An unknown signer, debtor or
     /// creditor is invalid, as is a suspended debtor. An empty batch is valid.
     fn verify_batch(&self, claims: &[Claim<'_>], transfers: &[TransferRef<'_>]) -> bool;
@@ -106,6 +111,10 @@ impl GenesisVerifier {
 }
 
 impl Verifier for GenesisVerifier {
+    fn bind_configuration(&self, configuration: &Configuration) -> Arc<dyn Verifier> {
+        Arc::new(Self::new(configuration))
+    }
+
     fn verify_batch(&self, claims: &[Claim<'_>], transfers: &[TransferRef<'_>]) -> bool {
         self.verify_known_signers(claims, transfers) == Some(true)
     }

@@ -179,8 +179,17 @@ impl Admitter {
         let _ = persisted.send(());
         let tip = self.backend.get_chain_state();
         let parameters = tip.get_configuration().get_parameters();
-        let identities =
-            (transfers.iter()).map(|transfer| TransferIdentity::new(transfer.as_ref(), parameters));
+        let (transfers, configuration) = (
+            Vec::from_iter(transfers.iter().map(Transfer::as_ref)),
+            tip.get_configuration(),
+        );
+        let verifier = self.verifier.bind_configuration(configuration);
+        let revoked = find_invalid(&transfers, |transfers| {
+            configuration.get_number() == 0 || verifier.verify_batch(&[], transfers)
+        });
+        let identities = (0..transfers.len())
+            .filter(|index| revoked.binary_search(index).is_err())
+            .map(|index| TransferIdentity::new(transfers[index], parameters));
         let decisions = (self.pending).insert_transfers(identities, &receiver.shared(), false);
         self.check_index(&decisions, RepeatPolicy::AnswerFromIndex)
             .map(drop)
@@ -196,12 +205,12 @@ impl Admitter {
         let mut chunks =
             Vec::from_iter(requests.map(|request| self.screen_candidates(&tip, request)));
         let verify_chunks = |chunks: &[Chunk<'_>]| {
-            self.verify_signatures(chunks.iter().flat_map(|chunk| &chunk.unverified))
+            self.verify_signatures(&tip, chunks.iter().flat_map(|chunk| &chunk.unverified))
         };
         for index in find_invalid(&chunks, verify_chunks) {
             chunks[index].unverified.clear();
         }
-        self.commit_chunks(&mut chunks, RepeatPolicy::AnswerFromIndex);
+        self.commit_chunks(&tip, &mut chunks, RepeatPolicy::AnswerFromIndex);
         let finish_chunk = |chunk: Chunk<'_>| chunk.admissions.into_iter().collect();
         chunks.into_iter().map(finish_chunk).collect()
     }
@@ -213,7 +222,9 @@ impl Admitter {
             admissions,
             unverified,
         } = &mut chunk;
-        for invalid in find_invalid(unverified, |items| self.verify_signatures(items.iter())) {
+        for invalid in find_invalid(unverified, |items| {
+            self.verify_signatures(&tip, items.iter())
+        }) {
             let Unverified {
                 index, identity, ..
             } = unverified[invalid];
@@ -225,7 +236,7 @@ impl Admitter {
             ));
         }
         unverified.retain(|item| admissions[item.index].is_none());
-        self.commit_chunks(std::slice::from_mut(&mut chunk), policy);
+        self.commit_chunks(&tip, std::slice::from_mut(&mut chunk), policy);
         chunk.admissions.into_iter().flatten().collect()
     }
 
@@ -265,24 +276,36 @@ impl Admitter {
         }
     }
 
-    fn verify_signatures<'a>(&self, items: impl Iterator<Item = &'a Unverified<'a>>) -> bool {
+    fn verify_signatures<'a>(
+        &self,
+        tip: &ChainState,
+        items: impl Iterator<Item = &'a Unverified<'a>>,
+    ) -> bool {
         let transfers: Vec<_> = items.map(|item| item.transfer).collect();
-        transfers.is_empty() || self.verifier.verify_batch(&[], &transfers)
+        transfers.is_empty()
+            || self
+                .verifier
+                .bind_configuration(tip.get_configuration())
+                .verify_batch(&[], &transfers)
     }
 
     /// Inserts the remaining transfers, whose signatures are valid, and submits the new ones.
-    fn commit_chunks(&self, chunks: &mut [Chunk<'_>], policy: RepeatPolicy) {
+    fn commit_chunks(&self, tip: &ChainState, chunks: &mut [Chunk<'_>], policy: RepeatPolicy) {
         let (persisted, receiver) = oneshot::channel();
         let items = Vec::from_iter(chunks.iter().flat_map(|chunk| &chunk.unverified));
         let identities = items.iter().map(|item| item.identity);
         let decisions = (self.pending).insert_transfers(identities, &receiver.shared(), true);
+        self.pending.refuse_outdated(tip.get_configuration());
         match self.check_index(&decisions, policy) {
             Ok(indices) if indices.is_empty() => {}
             Ok(indices) => {
                 // Copied, so that a few admitted transfers do not pin a large request body.
                 let copy = |index: usize| items[index].transfer.to_transfer();
-                self.backend
-                    .submit(indices.into_iter().map(copy).collect(), persisted);
+                self.backend.submit(
+                    indices.into_iter().map(copy).collect(),
+                    tip.get_configuration(),
+                    persisted,
+                );
             }
             Err(cause) => tracing::warn!(%cause, "failed to read the transfer index"),
         }

@@ -222,6 +222,12 @@ impl PendingTable {
         });
     }
 
+    /// Call it after an insertion of transfers that were verified under `verified`, since a block
+    /// may have changed the configuration meanwhile.
+    pub(super) fn refuse_outdated(&self, verified: &Configuration) {
+        self.update_table(|inner| inner.refuse_outdated(verified));
+    }
+
     /// Returns, for each key that is pending, the persistence of its oldest transfer.
     pub(super) fn find_keys(&self, keys: &[TransferKey]) -> Vec<Option<Persistence>> {
         let inner = self.inner.lock();
@@ -415,6 +421,14 @@ impl Inner {
         }
         let old = std::mem::replace(&mut self.configuration, new.clone());
         self.quota.set_member_count(new.get_members().len());
+        self.refuse_outdated(&old);
+    }
+
+    fn refuse_outdated(&mut self, old: &Configuration) {
+        if old.get_number() >= self.configuration.get_number() {
+            return;
+        }
+        let new = self.configuration.clone();
         self.refuse_keys("the configuration has changed", |key| {
             old.get_protocol_version() != new.get_protocol_version()
                 || old.find_member(key.debtor_member) != new.find_member(key.debtor_member)

@@ -8,10 +8,10 @@ use delmora_api::{Backend, BackendError};
 use delmora_types::api::{PeerStatus, StatementPage, StatementSlot, Status, ValidatorState};
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::{
-    Assertion, BodyLocation, ChainState, Checkpoint, Claim, Coin, CoinShare, FinalizedBlock,
-    GenesisVerifier, Hash, HistoryAnswer, HistoryQuery, IndexEntry, MemberId, MemoryLedger,
-    Parameters, Sibling, SignatureSet, Slot, StatementHead, Transfer, TransferKey, TransferRef,
-    ValidatorIndex, Verifier,
+    Assertion, BodyLocation, ChainState, Checkpoint, Claim, Coin, CoinShare, Configuration,
+    FinalizedBlock, GenesisVerifier, Hash, HistoryAnswer, HistoryQuery, IndexEntry, MemberId,
+    MemoryLedger, Parameters, Sibling, SignatureSet, Slot, StatementHead, Transfer, TransferKey,
+    TransferRef, ValidatorIndex, Verifier,
 };
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -113,7 +113,7 @@ impl Backend for MemoryBackend {
         text
     }
 
-    fn submit(&self, transfers: Vec<Transfer>, persisted: oneshot::Sender<()>) {
+    fn submit(&self, transfers: Vec<Transfer>, _: &Configuration, persisted: oneshot::Sender<()>) {
         let mut ledger = self.ledger.lock();
         ledger.submitted.extend(transfers);
         match &mut ledger.deferred_writes {
@@ -269,10 +269,17 @@ impl Backend for MemoryBackend {
 /// The real verifier, with a count of the transfer signatures that it was given.
 pub struct CountingVerifier {
     pub inner: GenesisVerifier,
-    pub transfer_count: AtomicUsize,
+    pub transfer_count: Arc<AtomicUsize>,
 }
 
 impl Verifier for CountingVerifier {
+    fn bind_configuration(&self, configuration: &Configuration) -> Arc<dyn Verifier> {
+        Arc::new(Self {
+            inner: GenesisVerifier::new(configuration),
+            transfer_count: self.transfer_count.clone(),
+        })
+    }
+
     fn verify_batch(&self, claims: &[Claim<'_>], transfers: &[TransferRef<'_>]) -> bool {
         self.transfer_count
             .fetch_add(transfers.len(), Ordering::Relaxed);

@@ -65,7 +65,7 @@ impl Fixture {
         let network = backend.network.clone();
         let verifier = Arc::new(CountingVerifier {
             inner: GenesisVerifier::new(&network.genesis),
-            transfer_count: AtomicUsize::new(0),
+            transfer_count: AtomicUsize::new(0).into(),
         });
         let genesis = network.genesis.clone();
         let api = Api::new(genesis, verifier.clone(), backend.clone(), limits);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use delmora_types::{Genesis, ValidatorIndex};
+use delmora_types::{Configuration, ValidatorIndex};
 
 /// Live leaders propose `f + 1` blocks within one rotation, so this leaves a whole one in reserve.
 const MAX_ROTATION_COUNT: usize = 2;
@@ -15,16 +15,16 @@ pub(crate) struct ChainQuality {
 }
 
 impl ChainQuality {
-    pub fn record_block(&mut self, genesis: &Genesis, proposer: ValidatorIndex) {
+    pub fn record_block(&mut self, configuration: &Configuration, proposer: ValidatorIndex) {
         self.proposers.insert(proposer);
         self.block_count += 1;
-        if self.proposers.len() > genesis.get_max_faults() {
+        if self.proposers.len() > configuration.get_max_faults() {
             *self = Self::default();
         }
     }
 
     /// Returns whether Byzantine leaders may be winning every slot, and leaving transfers out.
-    pub fn is_censorship_possible(&self, genesis: &Genesis) -> bool {
-        self.block_count > MAX_ROTATION_COUNT * genesis.get_validator_count()
+    pub fn is_censorship_possible(&self, configuration: &Configuration) -> bool {
+        self.block_count > MAX_ROTATION_COUNT * configuration.get_validator_count()
     }
 }

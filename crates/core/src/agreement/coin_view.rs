@@ -16,7 +16,7 @@ impl Instance {
     pub(super) fn get_coin(&self, committee: &Committee, view: View) -> Option<Coin> {
         let index = view
             .0
-            .checked_sub(committee.get_genesis().get_parameters().backup_views + 1)?;
+            .checked_sub(committee.get_parameters().backup_views + 1)?;
         self.coins.get(index as usize).copied()
     }
 
@@ -72,15 +72,19 @@ impl Instance {
     pub(super) fn release_coin_share(&mut self, context: &Context, outbox: &mut Outbox) {
         if self.current.own_share.is_some()
             || !self.is_open(context)
-            || self.iter_certificates(VoteKind::Lock).count() < context.genesis.get_quorum()
+            || self.iter_certificates(VoteKind::Lock).count() < context.get_quorum(self.slot)
         {
             return;
         }
         let (slot, view) = (self.slot, self.view);
-        let share =
+        let message = build_coin_message(&context.network_id, slot, view);
+        let Some(share) =
             context
-                .signer
-                .sign_coin_share(&build_coin_message(&context.network_id, slot, view));
+                .coin_shares
+                .sign_share(context, context.get_committee(slot), &message)
+        else {
+            return;
+        };
         outbox.count_event(Event::CoinShareReleased);
         self.current.own_share = Some(share);
         self.emissions
@@ -92,15 +96,18 @@ impl Instance {
     }
 
     pub(super) fn combine_coin(&mut self, context: &Context, outbox: &mut Outbox) {
-        if self.get_coin(&context.committee, self.view).is_none()
+        if self
+            .get_coin(context.get_committee(self.slot), self.view)
+            .is_none()
             && let Some(shares) = self
                 .current
                 .shares
-                .start_combining(context.genesis.get_max_faults() + 1)
+                .start_combining(context.get_committee(self.slot).get_max_faults() + 1)
         {
             context.start_job(
                 outbox,
                 Task::CombineCoin {
+                    committee: context.get_committee(self.slot).clone(),
                     slot: self.slot,
                     view: self.view,
                     shares,
@@ -136,12 +143,12 @@ impl Instance {
     /// C4. A validator that has decided does not get here: it forwards its decision instead.
     pub(super) fn time_out_by_coin(&mut self, context: &Context, outbox: &mut Outbox) {
         let Some(coin) = self
-            .get_coin(&context.committee, self.view)
+            .get_coin(context.get_committee(self.slot), self.view)
             .filter(|_| self.own_timeouts.is_empty())
         else {
             return;
         };
-        let winner = context.committee.elect_winner(&coin);
+        let winner = context.get_committee(self.slot).elect_winner(&coin);
         let mut certificate = self
             .certificates
             .get(&(self.view, VoteKind::Prepare(winner)));

@@ -50,14 +50,16 @@ impl Instance {
             }
             Message::Vote(vote) => self.handle_vote(context, sender, vote),
             Message::Certificate(certificate) => {
-                self.handle_certificate(&context.committee, outbox, certificate)
+                self.handle_certificate(context.get_committee(self.slot), outbox, certificate)
             }
             _ if view < self.view => {}
             Message::Timeout(timeout) => {
                 self.handle_timeout(context, store, outbox, sender, &timeout)
             }
             Message::CoinShare { share, .. } => self.current.shares.add_share(sender, share),
-            Message::Coin { coin, .. } => _ = self.learn_coin(&context.committee, coin),
+            Message::Coin { coin, .. } => {
+                _ = self.learn_coin(context.get_committee(self.slot), coin)
+            }
             _ => unreachable!("the replica passes only agreement messages"),
         }
     }
@@ -105,7 +107,7 @@ impl Instance {
 
     fn handle_vote(&mut self, context: &Context, sender: ValidatorIndex, vote: Vote) {
         let key @ (view, kind) = (vote.statement.view, vote.statement.kind);
-        let sole_recipient = get_sole_recipient(&context.committee, &vote.statement);
+        let sole_recipient = get_sole_recipient(context.get_committee(self.slot), &vote.statement);
         if (view < self.view && kind != VoteKind::Commit)
             || sole_recipient.is_some_and(|proposer| proposer != context.own_index)
             || self.certificates.contains_key(&key)
@@ -113,7 +115,7 @@ impl Instance {
             return;
         }
         let tally = self.vote_tallies.entry(key).or_default();
-        let Some(certificate) = tally.add_vote(sender, vote, context.genesis.get_quorum()) else {
+        let Some(certificate) = tally.add_vote(sender, vote, context.get_quorum(self.slot)) else {
             return;
         };
         if kind == VoteKind::Commit {
@@ -151,11 +153,11 @@ impl Instance {
         timeout: &Timeout,
     ) {
         if let Some(coin) = timeout.coin {
-            self.learn_coin(&context.committee, coin);
+            self.learn_coin(context.get_committee(self.slot), coin);
         }
         let tally = self.timeout_tallies.entry(timeout.view).or_default();
         tally.add_timeout(&context.config, sender, timeout);
-        if tally.get_count() >= context.genesis.get_quorum() && self.decision.is_none() {
+        if tally.get_count() >= context.get_quorum(self.slot) && self.decision.is_none() {
             let certificate = tally.build_certificate(timeout, self.coins.clone());
             self.emissions
                 .push(Emission::Aggregated(Message::TimeoutCertificate(

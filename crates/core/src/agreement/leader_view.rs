@@ -168,7 +168,7 @@ impl Instance {
         schedule: Schedule,
         leader: ValidatorIndex,
     ) {
-        let max_faults = context.genesis.get_max_faults();
+        let max_faults = context.get_committee(self.slot).get_max_faults();
         let joined = self
             .timeout_tallies
             .iter()
@@ -177,7 +177,9 @@ impl Instance {
             self.time_out_through(context, outbox, view, Event::TimedOutByJoining);
         }
         if let Some(tally) = self.timeout_tallies.get(&self.view)
-            && !context.peers.has_quorum_without(tally.iter_senders())
+            && !context
+                .peers
+                .has_quorum_without(context.get_committee(self.slot), tally.iter_senders())
         {
             self.time_out_through(context, outbox, self.view, Event::TimedOutByJoining);
         }
@@ -196,7 +198,7 @@ impl Instance {
         }
         if context
             .chain_quality
-            .is_censorship_possible(&context.genesis)
+            .is_censorship_possible(context.get_committee(self.slot))
         {
             return self.time_out_through(
                 context,

@@ -123,7 +123,7 @@ impl Instance {
             return;
         };
         self.combine_coin(context, outbox);
-        self.find_decision(&context.committee, outbox);
+        self.find_decision(context.get_committee(self.slot), outbox);
         if context.may_sign(self.slot) {
             if self.opened_ms.is_none() {
                 self.open_slot(context, outbox);
@@ -241,11 +241,12 @@ impl Instance {
             "second vote for {statement:?}"
         );
         context.log_signed(outbox, self.slot, Record::Vote(vote));
-        self.emissions
-            .push(match get_sole_recipient(&context.committee, &statement) {
+        self.emissions.push(
+            match get_sole_recipient(context.get_committee(self.slot), &statement) {
                 Some(proposer) => Emission::ToProposer(proposer, Message::Vote(vote)),
                 None => Emission::ToAggregate(Message::Vote(vote)),
-            });
+            },
+        );
     }
 }
 

@@ -59,7 +59,7 @@ impl Instance {
         }
         let is_resent = !context.config.is_mutated(Mutation::SkipResendToProposer);
         let votes = self.own_votes.values().filter(|vote| {
-            get_sole_recipient(&context.committee, &vote.statement)
+            get_sole_recipient(context.get_committee(self.slot), &vote.statement)
                 .is_none_or(|proposer| proposer == peer && is_resent)
         });
         messages.extend(votes.copied().map(Message::Vote));
@@ -156,7 +156,7 @@ impl Instance {
             }
             Record::Timeout(timeout) if timeout.view >= self.view => {
                 if let Some(coin) = timeout.coin.filter(|_| timeout.view == self.view) {
-                    self.learn_coin(&context.committee, coin);
+                    self.learn_coin(context.get_committee(self.slot), coin);
                 }
                 self.raise_lock(&context.config, timeout.lock.as_ref());
                 self.own_timeouts.insert(timeout.view, timeout);

@@ -31,7 +31,7 @@ impl Instance {
                 slot: self.slot,
                 view,
                 lock: self.lock.clone(),
-                coin: self.get_coin(&context.committee, view),
+                coin: self.get_coin(context.get_committee(self.slot), view),
                 signature: context.signer.sign(&message),
             };
             context.log_signed(outbox, self.slot, Record::Timeout(timeout.clone()));
@@ -68,9 +68,9 @@ impl Instance {
             .get(self.coins.len())
             .filter(|_| !context.committee.is_leader_view(self.view))
         {
-            self.learn_coin(&context.committee, *coin);
+            self.learn_coin(context.get_committee(self.slot), *coin);
         }
-        self.find_decision(&context.committee, outbox);
+        self.find_decision(context.get_committee(self.slot), outbox);
         if self.decision.is_some() {
             return;
         }
@@ -106,7 +106,10 @@ impl Instance {
         if self.raise_lock(&context.config, certificate.lock.as_ref()) {
             outbox.count_event(Event::LockAdopted);
         }
-        self.retain_winner_blocks(&context.committee, store);
+        // Above the window, where only the WAL enters views, the winner is not known.
+        if self.slot <= context.chain.get_window_end() {
+            self.retain_winner_blocks(context.get_committee(self.slot), store);
+        }
         store.fetcher.clear_sources(self.slot);
         let view = certificate.view.next();
         (self.view, self.entry) = (view, Some(certificate));

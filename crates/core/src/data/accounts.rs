@@ -1,9 +1,10 @@
 //! What each origin holds in the pool (D4), and what its batches have done with block space (D11).
 
-use delmora_types::{Genesis, ValidatorIndex};
+use delmora_types::{Configuration, ValidatorIndex};
 
 use crate::fair_share::is_below_share;
 use crate::message::MAX_BATCH_BYTES;
+use crate::validator_table::ValidatorTable;
 
 /// The time constants with which applied and wasted bytes decay.
 const APPLIED_DECAY_SLOTS: usize = 8;
@@ -26,32 +27,30 @@ pub(super) struct Account {
     pub surplus_bytes: usize,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Accounts {
-    accounts: Vec<Account>,
+    accounts: ValidatorTable<Account>,
     max_block_bytes: usize,
+    validator_count: usize,
     /// Limit on one account's `usage_bytes`.
     pub quota_bytes: usize,
 }
 
 impl Accounts {
-    pub fn new(genesis: &Genesis) -> Self {
-        let validator_count = genesis.get_validator_count();
-        let max_block_bytes = genesis.get_parameters().max_block_bytes;
-        Self {
-            accounts: vec![Account::default(); validator_count],
-            max_block_bytes,
-            // The quotas of f validators stay under about 270 blocks in a large network.
-            quota_bytes: (800 / validator_count).clamp(3, 8) * max_block_bytes,
-        }
+    pub fn set_limits(&mut self, configuration: &Configuration) {
+        let validator_count = configuration.get_validator_count();
+        let max_block_bytes = configuration.get_parameters().max_block_bytes;
+        (self.max_block_bytes, self.validator_count) = (max_block_bytes, validator_count);
+        // The quotas of f validators stay under about 270 blocks in a large network.
+        self.quota_bytes = (800 / validator_count).clamp(3, 8) * max_block_bytes;
     }
 
     pub fn get(&self, origin: ValidatorIndex) -> &Account {
-        &self.accounts[origin.to_usize()]
+        &self.accounts[origin]
     }
 
     pub fn get_mut(&mut self, origin: ValidatorIndex) -> &mut Account {
-        &mut self.accounts[origin.to_usize()]
+        &mut self.accounts[origin]
     }
 
     pub fn record_bytes(
@@ -60,7 +59,7 @@ impl Accounts {
         applied_bytes: usize,
         wasted_bytes: usize,
     ) {
-        let account = &mut self.accounts[origin.to_usize()];
+        let account = &mut self.accounts[origin];
         account.applied_bytes += applied_bytes;
         account.wasted_bytes = (account.wasted_bytes + wasted_bytes)
             .saturating_sub(applied_bytes / APPLIED_BYTES_PER_WASTED)
@@ -89,15 +88,15 @@ impl Accounts {
                 .usage_bytes
                 .saturating_sub(factor * account.applied_bytes * 3 / 4)
         };
-        let excesses = self.accounts.iter().map(get_excess);
+        let excesses = self.accounts.values.iter().map(get_excess);
         is_below_share(get_excess(self.get(origin)), excesses, factor * limit_bytes)
     }
 
     /// Call after adding a block's bytes. A surplus only evens out the sizes of batches, so it is
     /// limited to that of one.
     pub fn close_block(&mut self) {
-        let equal_share_bytes = self.max_block_bytes / self.accounts.len();
-        for account in &mut self.accounts {
+        let equal_share_bytes = self.max_block_bytes / self.validator_count;
+        for account in &mut self.accounts.values {
             account.surplus_bytes =
                 (account.surplus_bytes.saturating_sub(equal_share_bytes)).min(MAX_BATCH_BYTES);
             account.applied_bytes -= account.applied_bytes.div_ceil(APPLIED_DECAY_SLOTS);

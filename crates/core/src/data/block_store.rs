@@ -10,6 +10,7 @@ use delmora_types::{
 use super::DataStore;
 use super::pool::{Content, Demand, Pool};
 use crate::context::Context;
+use crate::job::Validity;
 use crate::message::Item;
 use crate::outbox::Outbox;
 use crate::{Event, Record};
@@ -174,7 +175,17 @@ impl DataStore {
             });
     }
 
-    pub fn restore_manifest(&mut self, manifest: &Manifest) {
+    pub fn restore_manifest(&mut self, context: &Context, manifest: &Manifest) {
+        // A logged block was valid in its slot.
+        if let Some(committee) = context
+            .membership
+            .find_scheduled(manifest.get_header().slot)
+        {
+            for digest in manifest.get_digests() {
+                self.pool
+                    .apply_verdict(*digest, &Validity::Valid(committee.clone()));
+            }
+        }
         self.add_manifest(manifest);
         let data = self
             .blocks
@@ -260,8 +271,11 @@ impl DataStore {
         block_hash: Hash,
         demand: Demand,
     ) -> bool {
+        let Some(committee) = context.membership.find_scheduled(slot) else {
+            return false;
+        };
         let (max_block_bytes, retain_through) = (
-            context.get_parameters().max_block_bytes,
+            committee.get_parameters().max_block_bytes,
             context.get_retention_slot().max(slot),
         );
         let relay_wait_ms = if context.was_disconnected(demand.quota_owner, slot) {
@@ -288,12 +302,17 @@ impl DataStore {
         let (mut byte_count, mut is_complete) = (Header::BYTE_SIZE, true);
         for digest in block.manifest.get_digests() {
             let content = self.pool.get_content(digest);
-            is_complete &= matches!(content, Content::Valid(_));
+            is_complete &= matches!(content, Content::Valid(..));
             match content {
-                Content::Valid(batch) | Content::Unverified(batch) => {
+                Content::Valid(batch, verified)
+                    if !context.is_batch_valid(batch, verified, slot) =>
+                {
+                    byte_count += max_block_bytes
+                }
+                Content::Valid(batch, _) | Content::Unverified(batch) => {
                     byte_count += batch.get_byte_size()
                 }
-                Content::Invalid => byte_count += max_block_bytes,
+                Content::Invalid(_) => byte_count += max_block_bytes,
                 Content::Missing => {
                     self.pool.add_demand(digest, demand);
                     self.fetcher.add_fetch(

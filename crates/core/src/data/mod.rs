@@ -10,6 +10,7 @@ mod flow_control;
 mod misses;
 mod origin;
 mod pool;
+mod records;
 mod relay;
 mod seal_clock;
 mod selection;
@@ -37,7 +38,7 @@ pub(crate) struct DataStore {
 impl DataStore {
     pub fn new(setup: &Setup) -> Self {
         Self {
-            pool: Pool::new(&setup.genesis),
+            pool: Pool::default(),
             arrivals: Arrivals::default(),
             blocks: BlockStore::default(),
             fetcher: Fetcher::new(setup.nonce),

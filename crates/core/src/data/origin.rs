@@ -1,9 +1,14 @@
 //! This validator's own transfers (D1, D10): sealed just in time for a slot's proposer unless
 //! another origin's copy can still succeed, and kept until a finalized block decides them.
 
+use std::collections::BTreeSet;
 use std::mem;
+use std::sync::Arc;
 
-use delmora_types::{Batch, FinalizedBlock, Header, Outcome, Slot, Transfer, ValidatorIndex};
+use delmora_types::{
+    Batch, Configuration, FinalizedBlock, Header, Outcome, Slot, Transfer, TransferRef,
+    ValidatorIndex, find_invalid,
+};
 
 use super::Pool;
 use super::backlog::{Backlog, Queued};
@@ -12,13 +17,14 @@ use super::deferred::Deferred;
 use super::flow_control::FlowControl;
 use super::misses::Misses;
 use super::pool::iter_batch_outcomes;
+use super::records::Records;
 use super::relay::disseminate_offer;
 use super::seal_clock::SealClock;
 use crate::context::Context;
 use crate::message::{BatchOffer, Envelope, Route};
 use crate::outbox::Outbox;
 use crate::timers::Timer;
-use crate::{Event, Record, Stage};
+use crate::{Committee, Event, Record, Stage};
 
 /// A batch of this size is sealed at once, which spreads a busy origin's traffic over the slot.
 const FULL_BATCH_BYTES: usize = 32 * 1_024;
@@ -38,6 +44,11 @@ struct Sealed {
 }
 
 pub(crate) struct Origin {
+    pub records: Records,
+    /// Every transfer here is valid under this configuration, which is or was in force.
+    committee: Arc<Committee>,
+    /// Until this slot is finalized, that is not known of the transfers from the WAL.
+    pub restored_through: Option<Slot>,
     backlog: Backlog,
     deferred: Deferred,
     /// Oldest first.
@@ -57,6 +68,11 @@ fn get_batch_bytes(context: &Context) -> usize {
 impl Origin {
     pub fn new(context: &Context) -> Self {
         Self {
+            records: Records::default(),
+            committee: context
+                .get_committee(context.chain.get_finalized().next())
+                .clone(),
+            restored_through: None,
             backlog: Backlog::new(
                 context.get_parameters().max_block_bytes / 4,
                 context.own_index.0.into(),
@@ -70,13 +86,80 @@ impl Origin {
         }
     }
 
-    /// Logs and queues verified transfers.
+    /// Drops the transfers that `find_dropped` selects by index.
+    fn drop_transfers(&mut self, find_dropped: impl FnOnce(&[TransferRef<'_>]) -> Vec<usize>) {
+        let mut held = Vec::new();
+        let mut add_transfer =
+            |queued: &mut Queued| held.push((queued.id, queued.transfer.clone()));
+        self.sealed
+            .iter_mut()
+            .flat_map(|sealed| &mut sealed.transfers)
+            .for_each(&mut add_transfer);
+        self.deferred.visit_transfers(&mut add_transfer);
+        self.backlog.visit_transfers(add_transfer);
+        let transfers: Vec<_> = held.iter().map(|(_, transfer)| transfer.as_ref()).collect();
+        let ids: BTreeSet<_> = find_dropped(&transfers)
+            .into_iter()
+            .map(|index| held[index].0)
+            .collect();
+        for id in &ids {
+            self.backlog.remove_transfer(id);
+            self.deferred.remove_transfer(id);
+        }
+        for sealed in &mut self.sealed {
+            sealed.transfers.retain(|queued| !ids.contains(&queued.id));
+        }
+    }
+
+    /// S2: drops the transfers that are not valid under `configuration`, which has come into force.
+    fn apply_configuration(&mut self, context: &Context, configuration: &Configuration) {
+        if configuration.get_number() <= self.committee.get_number() {
+            return;
+        }
+        let previous = mem::replace(
+            &mut self.committee,
+            context.membership.create_committee(configuration),
+        );
+        if self.restored_through.is_none() && previous.get_members() != configuration.get_members()
+        {
+            self.drop_transfers(|transfers| {
+                (0..transfers.len())
+                    .filter(|index| !configuration.accepts_transfer(transfers[*index], &previous))
+                    .collect()
+            });
+        }
+    }
+
+    /// Returns whether the transfers from the WAL are verified. That waits for the WAL's blocks, which
+    /// may hold the configuration that admitted them.
+    fn verify_restored(&mut self, context: &Context) -> bool {
+        if self
+            .restored_through
+            .take_if(|slot| *slot <= context.chain.get_finalized())
+            .is_some()
+            && self.committee.get_number() > 0
+        {
+            let verifier = self.committee.verifier.clone();
+            self.drop_transfers(|transfers| {
+                find_invalid(transfers, |transfers| verifier.verify_batch(&[], transfers))
+            });
+        }
+        self.restored_through.is_none()
+    }
+
+    /// Logs and queues transfers that were verified under `configuration`.
     pub fn submit_transfers(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        transfers: Vec<Transfer>,
+        mut transfers: Vec<Transfer>,
+        configuration: &Configuration,
     ) {
+        self.apply_configuration(context, configuration);
+        transfers.retain(|transfer| {
+            self.committee
+                .accepts_transfer(transfer.as_ref(), configuration)
+        });
         for transfer in &transfers {
             self.backlog
                 .push_transfer(Queued::new(context, transfer.clone()), false);
@@ -103,12 +186,30 @@ impl Origin {
         outbox: &mut Outbox,
         get_proposer: impl Fn(&Context, Slot) -> Option<ValidatorIndex>,
     ) {
+        let is_unsealed = |batch: &&Batch| {
+            self.sealed
+                .iter()
+                .all(|sealed| sealed.offer.batch != **batch)
+        };
+        let records: Vec<_> = self
+            .records
+            .iter_batches()
+            .filter(is_unsealed)
+            .cloned()
+            .collect();
         let is_idle = self.backlog.is_empty()
+            && records.is_empty()
             && !self
                 .sealed
                 .iter()
                 .any(|sealed| sealed.misses.is_exhausted());
-        if is_idle
+        if !self.verify_restored(context)
+            || is_idle
+            || context.is_excluded()
+            || context
+                .membership
+                .find_committee_of(context.own_index)
+                .is_none()
             || context.chain.get_finalized() + MAX_LAG_SLOTS < context.peers.get_honest_finalized()
         {
             self.clock.is_seal_scheduled = false;
@@ -118,7 +219,10 @@ impl Origin {
             .clock
             .update_target(context, |slot| get_proposer(context, slot));
         let proposer = get_proposer(context, self.clock.target);
-        let mut offers = Vec::new();
+        let mut offers: Vec<_> = records
+            .into_iter()
+            .map(|batch| self.offer_batch(context, pool, outbox, batch, Vec::new(), false))
+            .collect();
         for sealed in self
             .sealed
             .iter_mut()
@@ -200,8 +304,15 @@ impl Origin {
             if outcome == Some(Outcome::Applied) {
                 continue;
             }
+            let is_valid = context
+                .chain
+                .state
+                .get_governance()
+                .get_configuration(self.clock.target)
+                .accepts_transfer(queued.transfer.as_ref(), &self.committee);
             // A skipped body was submitted again to prove its outcome, which needs another block.
-            if outcome.is_some() || !queued.valid_ms.contains(&context.get_clock_ms()) {
+            if outcome.is_some() || !is_valid || !queued.valid_ms.contains(&context.get_clock_ms())
+            {
                 self.deferred.insert_transfer(self.clock.target, queued);
             } else if pool.copies.contains_body(&queued.id)
                 && !mem::replace(&mut queued.has_waited, true)
@@ -247,6 +358,19 @@ impl Origin {
             );
         }
         self.clock.sealed_bytes[usize::from(is_bulk)] += batch.get_byte_size();
+        Some(self.offer_batch(context, pool, outbox, batch, transfers, is_bulk))
+    }
+
+    fn offer_batch(
+        &mut self,
+        context: &Context,
+        pool: &mut Pool,
+        outbox: &mut Outbox,
+        batch: Batch,
+        transfers: Vec<Queued>,
+        is_bulk: bool,
+    ) -> BatchOffer {
+        let target = self.clock.target;
         let envelope = Envelope::sign(
             &*context.signer,
             &context.network_id,
@@ -256,7 +380,7 @@ impl Origin {
             &batch,
         );
         let retain_through = context.get_retention_slot().max(target);
-        pool.insert_valid(&batch, retain_through);
+        pool.insert_logged(&batch, Some(self.committee.clone()), retain_through);
         pool.insert_offer(envelope, &batch, context.chain.delivered, 0);
         // After a restart, a block may be waiting for the batch that was just sealed again.
         outbox
@@ -275,11 +399,13 @@ impl Origin {
             misses: Misses::default(),
             sent_ms: context.now.monotonic_ms,
         });
-        Some(offer)
+        offer
     }
 
     /// Forgets the transfers that `finalized` decides. Call it after [`Pool::record_outcomes`].
     pub fn handle_outcomes(&mut self, context: &Context, pool: &Pool, finalized: &FinalizedBlock) {
+        self.records.remove_included(&finalized.block);
+        self.apply_configuration(context, context.chain.state.get_configuration());
         let (mut included_bytes, mut applied_count) = (0, 0);
         for (batch, outcomes) in iter_batch_outcomes(finalized) {
             for (id, outcome) in iter_body_ids(batch).zip(outcomes) {
@@ -326,7 +452,9 @@ impl Origin {
                     .transfers
                     .retain(|queued| pool.copies.get_outcome(&queued.id).is_none());
             }
-            if envelope.target <= finalized.link.slot && !sealed.transfers.is_empty() {
+            if envelope.target <= finalized.link.slot
+                && (!sealed.transfers.is_empty() || batch.get_record().is_some())
+            {
                 backlog_bytes += batch.get_byte_size();
                 if Some(sealed.sent_ms) < reset_ms {
                     sealed.misses.exhaust_count();

@@ -4,8 +4,9 @@ mod offers;
 mod outcomes;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use delmora_types::{Batch, Genesis, Hash, Slot, ValidatorIndex};
+use delmora_types::{Batch, Hash, Slot, ValidatorIndex};
 use foldhash::HashMap;
 
 use self::offers::Offer;
@@ -13,6 +14,10 @@ pub(super) use self::offers::{OFFER_LIFETIME_SLOTS, Proposable};
 pub(super) use self::outcomes::iter_batch_outcomes;
 use super::accounts::Accounts;
 use super::copies::{CopyIndex, HolderId};
+use crate::Committee;
+use crate::context::Context;
+use crate::job::Validity;
+use crate::validator_table::ValidatorTable;
 
 /// Charged per batch on top of its bytes, so that a quota also bounds the entry count.
 const ENTRY_OVERHEAD_BYTES: usize = 512;
@@ -26,15 +31,17 @@ pub(super) enum Content {
     #[default]
     Missing,
     Unverified(Batch),
-    Valid(Batch),
-    Invalid,
+    /// Under this configuration, from which its validity under any other follows (S2).
+    Valid(Batch, Arc<Committee>),
+    /// Under the configurations so far.
+    Invalid(Batch),
 }
 
 impl Content {
     fn get_batch(&self) -> Option<&Batch> {
         match self {
-            Self::Unverified(batch) | Self::Valid(batch) => Some(batch),
-            Self::Missing | Self::Invalid => None,
+            Self::Unverified(batch) | Self::Valid(batch, _) => Some(batch),
+            Self::Missing | Self::Invalid(_) => None,
         }
     }
 }
@@ -91,20 +98,21 @@ impl Entry {
         }
     }
 
-    fn remove_fetch_charge(&mut self, fetched_bytes: &mut [usize]) {
+    fn remove_fetch_charge(&mut self, fetched_bytes: &mut ValidatorTable<usize>) {
         if let Some((owner, byte_count)) = self.fetch_charge.take() {
-            fetched_bytes[owner.to_usize()] -= byte_count;
+            fetched_bytes[owner] -= byte_count;
         }
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Pool {
     /// No output depends on its iteration order.
     entries: HashMap<Hash, Entry>,
     pub(super) copies: CopyIndex,
     pub(super) accounts: Accounts,
     /// The charges for the batches that were fetched for each proposer.
-    fetched_bytes: Vec<usize>,
+    fetched_bytes: ValidatorTable<usize>,
     /// Through this slot, a halt may be why a transfer expired or a batch was lost.
     halt_aftermath_end: Slot,
     /// Unverified batches that no job holds, with the time by which a job should start.
@@ -120,18 +128,15 @@ pub(crate) struct Pool {
 }
 
 impl Pool {
-    pub fn new(genesis: &Genesis) -> Self {
-        Self {
-            entries: HashMap::default(),
-            copies: CopyIndex::default(),
-            accounts: Accounts::new(genesis),
-            fetched_bytes: vec![0; genesis.get_validator_count()],
-            halt_aftermath_end: Slot(0),
-            verification_queue: BTreeMap::new(),
-            unverified_targets: BTreeSet::new(),
-            waiting_slots: BTreeSet::new(),
-            queued_transfer_count: 0,
-            generation: 0,
+    /// Sets the quotas, and has invalid batches verified again, since a new key may have signed them.
+    pub fn apply_membership(&mut self, context: &Context) {
+        self.accounts.set_limits(&context.committee);
+        self.generation += 1;
+        for (digest, entry) in &mut self.entries {
+            if let Content::Invalid(batch) = &entry.content {
+                entry.set_content(&mut self.copies, Content::Unverified(batch.clone()));
+                self.verification_queue.insert(*digest, 0);
+            }
         }
     }
 
@@ -151,7 +156,7 @@ impl Pool {
     pub fn get_quota_owner(&self, digest: &Hash) -> Option<ValidatorIndex> {
         let entry = (self.entries.get(digest))
             .filter(|entry| matches!(entry.content, Content::Missing) && !entry.pins.is_empty())?;
-        let get_fetched_bytes = |owner: &ValidatorIndex| self.fetched_bytes[owner.to_usize()];
+        let get_fetched_bytes = |owner: &ValidatorIndex| self.fetched_bytes[*owner];
         (entry.quota_owners.iter().copied())
             .min_by_key(get_fetched_bytes)
             .filter(|owner| entry.is_urgent || get_fetched_bytes(owner) < self.accounts.quota_bytes)
@@ -174,16 +179,28 @@ impl Pool {
     pub fn insert_fetched(&mut self, batch: &Batch) {
         let (digest, charge_bytes) = (batch.get_digest(), get_charge_bytes(batch));
         if let Some(owner) = self.get_quota_owner(&digest) {
-            self.fetched_bytes[owner.to_usize()] += charge_bytes;
+            self.fetched_bytes[owner] += charge_bytes;
             let entry = self.set_content(digest, Content::Unverified(batch.clone()));
             entry.fetch_charge = Some((owner, charge_bytes));
             self.verification_queue.insert(digest, 0);
         }
     }
 
-    /// Adds a batch whose signatures are already checked: an own batch, or one from the WAL.
-    pub fn insert_valid(&mut self, batch: &Batch, logged_through: Slot) {
-        let entry = self.set_content(batch.get_digest(), Content::Valid(batch.clone()));
+    /// Adds an own batch that is valid under `committee`, or one from the WAL, whose configuration is unknown.
+    pub fn insert_logged(
+        &mut self,
+        batch: &Batch,
+        committee: Option<Arc<Committee>>,
+        logged_through: Slot,
+    ) {
+        let content = match committee {
+            Some(committee) => Content::Valid(batch.clone(), committee),
+            None => {
+                self.verification_queue.insert(batch.get_digest(), 0);
+                Content::Unverified(batch.clone())
+            }
+        };
+        let entry = self.set_content(batch.get_digest(), content);
         entry.logged_through = entry.logged_through.max(logged_through);
     }
 
@@ -249,12 +266,14 @@ impl Pool {
     }
 
     /// Applies a job's verdict. An invalid batch stays charged until its offers expire.
-    pub(super) fn apply_verdict(&mut self, digest: Hash, is_valid: Option<bool>) {
+    pub(super) fn apply_verdict(&mut self, digest: Hash, validity: &Validity) {
         if let Content::Unverified(batch) = self.get_content(&digest) {
-            match is_valid {
-                Some(true) => _ = self.set_content(digest, Content::Valid(batch.clone())),
-                Some(false) => _ = self.set_content(digest, Content::Invalid),
-                None => _ = self.verification_queue.insert(digest, 0),
+            match validity {
+                Validity::Valid(committee) => {
+                    _ = self.set_content(digest, Content::Valid(batch.clone(), committee.clone()))
+                }
+                Validity::Invalid => _ = self.set_content(digest, Content::Invalid(batch.clone())),
+                Validity::Unchecked => _ = self.verification_queue.insert(digest, 0),
             }
         }
     }
@@ -316,7 +335,7 @@ impl Pool {
             .entries
             .get_mut(digest)
             .filter(|entry| entry.logged_through < needed_through)?;
-        let Content::Valid(batch) = &entry.content else {
+        let Content::Valid(batch, _) = &entry.content else {
             return None;
         };
         let last_slot = entry.pins.keys().next_back().copied();
@@ -355,16 +374,11 @@ impl Pool {
 
 #[cfg(test)]
 mod tests {
-    use delmora_types::Parameters;
-    use delmora_types::dealer::deal_network;
-
     use super::*;
 
     #[test]
     fn a_batch_is_fetched_while_any_of_its_proposers_has_quota() {
-        let validators = [0, 1, 2, 3].map(|index| ("region", format!("validator-{index}:7000")));
-        let network = deal_network(1, Parameters::new(0), &validators, 1).unwrap();
-        let (mut pool, digest) = (Pool::new(&network.genesis), Hash([1; 32]));
+        let (mut pool, digest) = (Pool::default(), Hash([1; 32]));
         pool.accounts.quota_bytes = 1_000;
         pool.pin_batch(digest, Slot(1));
         let build_demand = |index, is_urgent| Demand {
@@ -373,9 +387,9 @@ mod tests {
         };
         pool.add_demand(&digest, build_demand(1, false));
         pool.add_demand(&digest, build_demand(2, false));
-        pool.fetched_bytes = vec![0, 999, 1_000, 0];
+        pool.fetched_bytes.values = vec![0, 999, 1_000, 0];
         assert_eq!(pool.get_quota_owner(&digest), Some(ValidatorIndex(1)));
-        pool.fetched_bytes[1] = 1_001;
+        pool.fetched_bytes.values[1] = 1_001;
         assert_eq!(pool.get_quota_owner(&digest), None);
         pool.add_demand(&digest, build_demand(1, true));
         assert_eq!(pool.get_quota_owner(&digest), Some(ValidatorIndex(2)));

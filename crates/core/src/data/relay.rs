@@ -9,11 +9,11 @@ use super::flow_control::has_room;
 use super::pool::OFFER_LIFETIME_SLOTS;
 use super::{DataStore, Pool, Verification};
 use crate::context::Context;
-use crate::fair_share::{FairQueue, FairShare};
+use crate::fair_share::FairQueue;
 use crate::message::{BatchOffer, Route};
 use crate::outbox::Outbox;
 use crate::timers::Timer;
-use crate::{BatchRouting, Event, Message, timing};
+use crate::{BatchRouting, Event, Message, Role, timing};
 
 /// The origins of one region seal at the same moment and share this many relays in each region.
 const RELAYS_PER_ORIGIN_REGION: usize = 3;
@@ -53,7 +53,7 @@ pub(super) fn disseminate_offer(
     let finals = match context.config.batch_routing {
         BatchRouting::Direct => context.get_all_peers(),
         BatchRouting::Relays => {
-            let (region, index) = context.committee.get_location(origin);
+            let (region, index) = context.membership.get_location(origin);
             let group_count = context.committee.get_regions().len() * RELAYS_PER_ORIGIN_REGION;
             let group = region * RELAYS_PER_ORIGIN_REGION + index % RELAYS_PER_ORIGIN_REGION;
             for members in context.committee.get_regions() {
@@ -72,7 +72,7 @@ pub(super) fn disseminate_offer(
                 .filter(|proposer| is_direct && !is_reached(proposer))
                 .collect();
             // The proposer's region is served first.
-            let get_region = |validator| context.committee.get_location(validator).0;
+            let get_region = |validator| context.membership.get_location(validator).0;
             relays.sort_by_key(|relay| Some(get_region(*relay)) != proposer.map(get_region));
             finals
         }
@@ -93,16 +93,15 @@ pub(super) fn disseminate_offer(
 }
 
 impl Relay {
-    pub fn new(context: &Context) -> Self {
-        let validator_count = context.genesis.get_validator_count();
+    pub fn apply_membership(&mut self, context: &Context) {
         let capacity = context.get_parameters().get_capacity_bytes_per_second();
         let egress = (EGRESS_CHAIN_CAPACITIES * capacity).max(MIN_EGRESS_BYTES_PER_SECOND);
-        let bytes_per_second = egress / context.get_region_peers().len().max(1);
+        self.queue.share.bytes_per_second = egress / context.get_region_peers().len().max(1);
+    }
+
+    pub fn new() -> Self {
         Self {
-            queue: FairQueue::new(
-                FairShare::new(validator_count, validator_count, bytes_per_second),
-                0,
-            ),
+            queue: FairQueue::new(0),
             flush_ms: 0,
             standby: VecDeque::new(),
         }
@@ -126,6 +125,7 @@ impl Relay {
         let is_timely = envelope.target + OFFER_LIFETIME_SLOTS > context.chain.delivered
             && envelope.target <= context.chain.get_window_end() + MAX_TARGET_LEAD_SLOTS;
         if is_timely
+            && context.membership.get_role(envelope.origin) == Some(Role::Active)
             && !outbox.bans.are_batches_refused(envelope.origin, now_ms)
             && has_room(context, &store.pool, envelope.origin)
         {

@@ -55,7 +55,8 @@ impl SealClock {
         let finalized = (context.chain.delivered).max(context.peers.get_honest_finalized());
         // If this clock lags the proposers', every target can be finalized before its seal time.
         let is_overtaken = self.is_seal_scheduled && self.target <= finalized;
-        self.raise_target(finalized.next());
+        // The configuration of a later slot is not known (G3).
+        self.raise_target(finalized.min(context.chain.get_window_end()).next());
         if is_overtaken {
             return context.now.monotonic_ms;
         }

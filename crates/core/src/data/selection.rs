@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use delmora_types::{Batch, Hash, Header, Slot};
+use delmora_types::{Batch, Hash, Header, Slot, ValidatorIndex};
 use foldhash::HashSet;
 
 use super::accounts::Accounts;
@@ -31,6 +31,8 @@ struct Draft<'a> {
     digests: Vec<Hash>,
     free_bytes: usize,
     wasteful_bytes: usize,
+    /// A block takes one record of each origin, which bounds the work of its execution (G2).
+    record_origins: Vec<ValidatorIndex>,
     /// The pool's accounts after the known blocks and the batches taken so far.
     accounts: Accounts,
     /// What those blocks and batches hold. Only bodies with several copies are listed.
@@ -41,7 +43,7 @@ struct Draft<'a> {
 /// A batch belongs to the first slot from its target on whose block is not yet known. Concurrent
 /// proposers therefore take disjoint batches without talking to each other.
 pub(crate) fn select_batches(context: &Context, store: &DataStore, slot: Slot) -> Vec<Hash> {
-    let (mut draft, mut unknown_slots) = (Draft::new(context, &store.pool), Vec::new());
+    let (mut draft, mut unknown_slots) = (Draft::new(context, slot, &store.pool), Vec::new());
     // A proposal for a slot that has not started would otherwise reserve batches for a whole window.
     let has_started =
         |other: &Slot| *other <= slot || get_start_ms(context, *other) <= context.get_clock_ms();
@@ -54,7 +56,7 @@ pub(crate) fn select_batches(context: &Context, store: &DataStore, slot: Slot) -
     }
     let mut offers: Vec<_> = store
         .pool
-        .iter_proposable()
+        .iter_proposable(context, slot)
         .filter(|offer| offer.envelope.target <= slot)
         .collect();
     // If some earlier slot is always unknown, a batch that missed its target belongs to no slot.
@@ -105,14 +107,15 @@ fn is_proposal_late(context: &Context, earlier: Slot, slot: Slot) -> bool {
 }
 
 impl<'a> Draft<'a> {
-    fn new(context: &Context, pool: &'a Pool) -> Self {
-        let max_block_bytes = context.get_parameters().max_block_bytes;
+    fn new(context: &Context, slot: Slot, pool: &'a Pool) -> Self {
+        let max_block_bytes = context.get_committee(slot).get_parameters().max_block_bytes;
         Self {
             pool,
             max_block_bytes,
             digests: Vec::new(),
             free_bytes: max_block_bytes - Header::BYTE_SIZE,
             wasteful_bytes: 0,
+            record_origins: Vec::new(),
             accounts: pool.accounts.clone(),
             covered_digests: HashSet::default(),
             covered_bodies: HashSet::default(),
@@ -173,7 +176,15 @@ impl<'a> Draft<'a> {
         let mut repetitive = Vec::new();
         while let Some(Reverse((_, _, index))) = turns.pop() {
             let offer = &offers[index];
-            if is_repetitive(offer.batch, self.count_repeats(offer)) {
+            if offer.batch.get_record().is_some() {
+                let origin = offer.envelope.origin;
+                if !self.record_origins.contains(&origin)
+                    && !self.covered_digests.contains(&offer.batch.get_digest())
+                    && self.try_take_offer(offer)
+                {
+                    self.record_origins.push(origin);
+                }
+            } else if is_repetitive(offer.batch, self.count_repeats(offer)) {
                 repetitive.push(offer);
             } else if !self.try_take_offer(offer) {
                 continue;

@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use delmora_types::Slot;
+use delmora_types::{Slot, ValidatorIndex};
 
 use super::{DataStore, Pool};
 use crate::context::Context;
-use crate::job::{BatchVerdict, Task};
+use crate::job::{BatchVerdict, Task, Validity};
 use crate::outbox::Outbox;
 use crate::timers::Timer;
 use crate::{Event, Rejection, Stage, timing};
@@ -26,6 +26,8 @@ pub(crate) struct Verification {
     started_ms: Vec<u64>,
     /// When the slowest recent job will be forgotten.
     forgotten_ms: u64,
+    /// The origins of invalid batches, each with the lowest target. A later configuration may excuse them.
+    suspects: BTreeMap<ValidatorIndex, Slot>,
 }
 
 /// How long verification takes at this validator, an input of the timing policy (D6).
@@ -144,11 +146,31 @@ impl Verification {
             context.start_job(
                 outbox,
                 Task::VerifyBatches {
+                    committees: context.membership.get_window().to_vec(),
                     groups: batches.into_values().collect(),
                     started_ms: now_ms,
                     is_for_proposal: is_about_to_propose(context, store),
                 },
             );
+        }
+    }
+
+    pub fn apply_membership(&mut self) {
+        self.suspects.clear();
+    }
+
+    /// An origin seals only what is valid in its target, whereas a relay checks only the envelope.
+    pub fn ban_suspects(&mut self, context: &Context, outbox: &mut Outbox) {
+        for (origin, target) in self.suspects.extract_if(.., |_, target| {
+            *target <= context.chain.get_window_end().next()
+        }) {
+            if context.membership.find_scheduled(target).is_some() {
+                outbox.ban_peer(
+                    origin,
+                    Rejection::InvalidSignature,
+                    context.now.monotonic_ms,
+                );
+            }
         }
     }
 
@@ -158,6 +180,7 @@ impl Verification {
         pool: &mut Pool,
         outbox: &mut Outbox,
         verdicts: &[BatchVerdict],
+        configuration_number: u64,
         started_ms: u64,
     ) {
         self.started_ms.remove(
@@ -175,19 +198,32 @@ impl Verification {
         let retain_through = context.get_retention_slot() + context.get_overdue_slot_count();
         let mut logged_bytes = 0;
         for verdict in verdicts {
-            pool.apply_verdict(verdict.digest, verdict.is_valid);
+            let validity = match &verdict.validity {
+                Validity::Invalid
+                    if configuration_number
+                        != context
+                            .chain
+                            .state
+                            .get_governance()
+                            .get_latest()
+                            .get_number() =>
+                {
+                    &Validity::Unchecked
+                }
+                validity => validity,
+            };
+            pool.apply_verdict(verdict.digest, validity);
             outbox
                 .dirty_slots
                 .extend(pool.iter_pinning_slots(&verdict.digest));
-            if verdict.is_valid == Some(false) {
+            if matches!(validity, Validity::Invalid) {
                 outbox.count_event(Event::BatchInvalid);
-                // An origin verifies what it seals, whereas a relay checks only the envelope.
                 for offer in pool.iter_offers(&verdict.digest) {
-                    outbox.ban_peer(
-                        offer.envelope.origin,
-                        Rejection::InvalidSignature,
-                        context.now.monotonic_ms,
-                    );
+                    let target = self
+                        .suspects
+                        .entry(offer.envelope.origin)
+                        .or_insert(offer.envelope.target);
+                    *target = offer.envelope.target.min(*target);
                     outbox.bans.refuse_batches(offer.envelope.origin);
                 }
             }
@@ -200,6 +236,7 @@ impl Verification {
                 outbox.log_batch(retain_through, batch);
             }
         }
+        self.ban_suspects(context, outbox);
         outbox.dirty_slots.extend(pool.finish_verdicts());
         if logged_bytes >= EARLY_SYNC_BYTES {
             outbox.require_sync();

@@ -4,12 +4,12 @@
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
-use delmora_types::{Genesis, ValidatorIndex};
+use delmora_types::ValidatorIndex;
 use strum::EnumCount;
 
 use super::Rejection;
-use crate::fair_share::{FairQueue, FairShare};
-use crate::{Lane, Message};
+use crate::fair_share::FairQueue;
+use crate::{Lane, Membership, Message};
 
 /// At most 16,000 signatures, or 2,000 small messages.
 const CONSENSUS_BYTES_PER_SECOND: usize = 1 << 20;
@@ -25,11 +25,13 @@ const SIGNATURE_OVERHEAD_BYTES: usize = 4 << 10;
 /// The unanswered sync requests to each peer. The thread that sends shares it with those that receive.
 pub struct ReplyCredits(Vec<AtomicU8>);
 
-impl ReplyCredits {
-    pub fn new(validator_count: usize) -> Self {
-        Self((0..validator_count).map(|_| AtomicU8::new(0)).collect())
+impl Default for ReplyCredits {
+    fn default() -> Self {
+        Self((0..=u16::MAX).map(|_| AtomicU8::new(0)).collect())
     }
+}
 
+impl ReplyCredits {
     /// Call before sending `message`.
     pub fn record_message(&self, recipients: &[ValidatorIndex], message: &Message) {
         if let Message::SyncRequest(_) = message {
@@ -55,21 +57,38 @@ impl ReplyCredits {
 impl Lane {
     /// Returns the queue for this lane's received messages. The `f` heaviest peers share a fixed
     /// rate beyond the usage of the next, so a load that an honest peer shares is never limited.
-    pub fn create_queue<T>(self, genesis: &Genesis) -> FairQueue<T> {
-        let capacity = genesis.get_parameters().get_capacity_bytes_per_second();
-        let (bytes_per_second, overhead_bytes) = match self {
-            Self::Consensus => (CONSENSUS_BYTES_PER_SECOND, CONSENSUS_OVERHEAD_BYTES),
-            Self::Batch => (
-                (BATCH_CHAIN_CAPACITIES * capacity).max(MIN_BATCH_BYTES_PER_SECOND),
-                SIGNATURE_OVERHEAD_BYTES,
-            ),
-            Self::Sync => (SYNC_BYTES_PER_SECOND, SIGNATURE_OVERHEAD_BYTES),
+    pub fn create_queue<T>(self, membership: &Membership) -> FairQueue<T> {
+        let mut queue = FairQueue::new(match self {
+            Self::Consensus => CONSENSUS_OVERHEAD_BYTES,
+            Self::Batch | Self::Sync => SIGNATURE_OVERHEAD_BYTES,
+        });
+        self.configure_queue(&mut queue, membership);
+        queue
+    }
+
+    /// Adapts a queue of this lane to a changed `membership`.
+    pub fn configure_queue<T>(self, queue: &mut FairQueue<T>, membership: &Membership) {
+        let current = membership.get_current();
+        let capacity = current.get_parameters().get_capacity_bytes_per_second();
+        queue.share.bytes_per_second = match self {
+            Self::Consensus => CONSENSUS_BYTES_PER_SECOND,
+            Self::Batch => (BATCH_CHAIN_CAPACITIES * capacity).max(MIN_BATCH_BYTES_PER_SECOND),
+            Self::Sync => SYNC_BYTES_PER_SECOND,
         };
-        let (peer_count, max_faults) = (genesis.get_validator_count(), genesis.get_max_faults());
-        FairQueue::new(
-            FairShare::new(peer_count, max_faults, bytes_per_second),
-            overhead_bytes,
-        )
+        let scheduled = membership
+            .get_window()
+            .iter()
+            .filter(|committee| committee.get_number() > current.get_number());
+        queue.share.sets = scheduled
+            .chain([current])
+            .map(|committee| {
+                (
+                    committee.iter_validators().collect(),
+                    committee.get_max_faults(),
+                )
+            })
+            .collect();
+        queue.share.sets.dedup();
     }
 
     /// Decodes a payload that arrived on this lane.
@@ -120,7 +139,7 @@ mod tests {
 
     #[test]
     fn each_sync_request_exempts_one_reply_of_its_recipient() {
-        let (credits, [asked, other]) = (ReplyCredits::new(2), [0, 1].map(ValidatorIndex));
+        let (credits, [asked, other]) = (ReplyCredits::default(), [0, 1].map(ValidatorIndex));
         let request = SyncRequest {
             id: 0,
             content: SyncContent::State,

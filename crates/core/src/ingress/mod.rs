@@ -1,5 +1,5 @@
 //! The trust boundary for peer messages. It runs off the consensus thread, checks everything that
-//! genesis alone decides, and verifies all signatures of a group of messages in one batch.
+//! the configurations decide, and verifies all signatures of a group of messages in one batch.
 
 mod bans;
 mod cache;
@@ -8,15 +8,14 @@ mod validation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
-use std::sync::Arc;
 
-use delmora_types::{Claim, Hash, Slot, ValidatorIndex, Verifier, find_invalid};
+use delmora_types::{Claim, Hash, ValidatorIndex, find_invalid};
 
 pub(crate) use self::bans::Bans;
 use self::cache::SignatureCache;
 pub use self::lanes::ReplyCredits;
 use self::validation::{PendingChecks, Validator};
-use crate::{Committee, Config, Message, Setup};
+use crate::{Membership, Message, Setup};
 
 /// A value whose structure and signatures are checked. Only [`Ingress`] constructs one.
 #[derive(Clone, Debug)]
@@ -44,6 +43,8 @@ pub enum Rejection {
     Stale,
     #[error("the message type is unknown to this release")]
     UnknownType,
+    #[error("the signers are not known to be validators")]
+    UnknownSigners,
     #[error("malformed message: {0}")]
     Malformed(&'static str),
     #[error("a signature does not verify")]
@@ -56,44 +57,57 @@ impl Rejection {
     /// Returns whether no honest validator can be the cause, whatever its release and its progress.
     pub fn is_misbehavior(self) -> bool {
         match self {
-            Self::Stale | Self::UnknownType => false,
+            Self::Stale | Self::UnknownType | Self::UnknownSigners => false,
             Self::Malformed(_) | Self::InvalidSignature | Self::InvalidCoin => true,
         }
     }
 }
 
+/// Keeps what needs no unknown key, so that the replica asks for the rest later (R5).
+fn replace_unverifiable(message: &mut Message, membership: &Membership) {
+    if let Some((slot, _)) = message.get_slot_and_view()
+        && slot > membership.get_finalized()
+        && membership.find_scheduled(slot).is_none()
+    {
+        *message = Message::Unverifiable(slot);
+    } else if let Message::BatchOffer(offer) = message
+        && membership
+            .find_committee_of(offer.envelope.origin)
+            .is_none()
+    {
+        *message = Message::Batch(offer.batch.clone());
+    }
+}
+
 /// Verifies messages for one validator. Each lane may have its own instance.
 pub struct Ingress {
-    committee: Committee,
-    own_index: ValidatorIndex,
-    config: Config,
-    verifier: Arc<dyn Verifier>,
+    setup: Setup,
     cache: SignatureCache,
 }
 
 impl Ingress {
-    pub fn new(setup: &Setup, verifier: Arc<dyn Verifier>) -> Self {
+    pub fn new(setup: &Setup) -> Self {
         Self {
-            committee: Committee::new(setup.genesis.clone()),
-            own_index: setup.index,
-            config: setup.config.clone(),
-            verifier,
+            setup: setup.clone(),
             cache: SignatureCache::new(setup.genesis.get_validator_count()),
         }
     }
 
-    /// Returns one result per `(sender, message)`, in order. `finalized` is any slot that this
-    /// validator has finalized; agreement messages through it are refused without verification.
+    /// Returns one result per `(sender, message)`, in order. `membership` may be outdated.
+    /// Agreement messages through its finalized slot are refused without verification.
     pub fn verify(
         &mut self,
-        messages: Vec<(ValidatorIndex, Message)>,
-        finalized: Slot,
+        mut messages: Vec<(ValidatorIndex, Message)>,
+        membership: &Membership,
     ) -> Vec<(ValidatorIndex, Result<Verified<Message>, Rejection>)> {
+        messages
+            .iter_mut()
+            .for_each(|(_, message)| replace_unverifiable(message, membership));
         let mut results: Vec<_> = messages
             .iter()
             .map(|(sender, message)| match message.get_slot_and_view() {
-                Some((slot, _)) if slot <= finalized => Err(Rejection::Stale),
-                _ => Validator::new(&self.committee, self.own_index, &self.config, &self.cache)
+                Some((slot, _)) if slot <= membership.get_finalized() => Err(Rejection::Stale),
+                _ => Validator::new(membership, &self.setup, &self.cache)
                     .validate_message(*sender, message),
             })
             .collect();
@@ -108,7 +122,7 @@ impl Ingress {
         }
         // A sender's first invalid message spares the pairings of its later ones.
         let mut misbehaviors = BTreeMap::new();
-        let finish = |((sender, message), result): (_, Result<PendingChecks, Rejection>)| {
+        let finish = |((sender, message), result): (_, Result<PendingChecks<'_>, Rejection>)| {
             let result = result.and_then(|checks| match misbehaviors.get(&sender) {
                 Some(rejection) if !checks.coins.is_empty() => Err(*rejection),
                 _ => self.finish_verification(checks),
@@ -123,34 +137,41 @@ impl Ingress {
         messages.into_iter().zip(results).map(finish).collect()
     }
 
-    fn verify_signatures(&self, pending: &[(usize, &PendingChecks)]) -> bool {
+    fn verify_signatures(&self, pending: &[(usize, &PendingChecks<'_>)]) -> bool {
         let mut cache_keys: BTreeSet<Hash> = BTreeSet::new();
-        let mut claims = Vec::new();
+        let mut groups = BTreeMap::new();
         for (_, checks) in pending {
             for signed in checks
                 .signatures
                 .iter()
                 .filter(|signed| cache_keys.insert(signed.cache_key))
             {
+                let (message, committee) = &checks.messages[signed.message_index];
+                let (_, claims) = groups
+                    .entry(committee.get_number())
+                    .or_insert_with(|| (committee, Vec::new()));
                 claims.push(Claim {
                     signer: signed.signer,
-                    message: &checks.messages[signed.message_index],
+                    message,
                     signature: &signed.signature,
                 });
             }
         }
-        claims.is_empty() || self.verifier.verify_batch(&claims, &[])
+        groups
+            .values()
+            .all(|(committee, claims)| committee.verifier.verify_batch(claims, &[]))
     }
 
     /// Caches the verified signatures of one message, then verifies its coins.
-    fn finish_verification(&mut self, checks: PendingChecks) -> Result<(), Rejection> {
+    fn finish_verification(&mut self, checks: PendingChecks<'_>) -> Result<(), Rejection> {
         checks
             .signatures
             .iter()
             .for_each(|signed| self.cache.insert(signed.cache_key));
-        for (message, coin) in checks.coins {
+        for (message, coin, committee) in checks.coins {
             let cache_key = Hash::compute(&[&message, &coin.0]);
-            if !self.cache.contains(&cache_key) && !self.verifier.verify_coin(&message, &coin) {
+            if !self.cache.contains(&cache_key) && !committee.verifier.verify_coin(&message, &coin)
+            {
                 return Err(Rejection::InvalidCoin);
             }
             self.cache.insert(cache_key);

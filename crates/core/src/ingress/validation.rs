@@ -16,7 +16,7 @@ use crate::message::{
     SyncPayload, SyncRequest, Timeout, TimeoutCertificate, VoteKind, build_coin_message,
     build_proposal_message, build_timeout_message,
 };
-use crate::{Committee, Config, Message, Mutation};
+use crate::{Committee, Membership, Message, Mutation, Setup};
 
 /// Slots and floors above this are malformed, which keeps slot arithmetic from overflowing.
 const MAX_SLOT: Slot = Slot(1 << 62);
@@ -33,19 +33,20 @@ pub(super) struct Signed {
 
 /// The cryptographic checks that remain for one well-formed message.
 #[derive(Default)]
-pub(super) struct PendingChecks {
-    pub messages: Vec<Vec<u8>>,
+pub(super) struct PendingChecks<'a> {
+    pub messages: Vec<(Vec<u8>, &'a Committee)>,
     pub signatures: Vec<Signed>,
-    pub coins: Vec<(Vec<u8>, Coin)>,
+    pub coins: Vec<(Vec<u8>, Coin, &'a Committee)>,
 }
 
-pub(super) struct Validator<'a> {
+pub(super) struct Validator<'a, 'b> {
+    membership: &'a Membership,
+    /// The validators of the part that is being checked.
     committee: &'a Committee,
     network_id: Hash,
-    own_index: ValidatorIndex,
-    config: &'a Config,
-    cache: &'a SignatureCache,
-    checks: PendingChecks,
+    setup: &'b Setup,
+    cache: &'b SignatureCache,
+    checks: PendingChecks<'a>,
 }
 
 fn require_condition(condition: bool, reason: &'static str) -> Outcome {
@@ -70,19 +71,13 @@ fn check_manifest(manifest: &Manifest) -> Outcome {
     )
 }
 
-impl<'a> Validator<'a> {
-    pub fn new(
-        committee: &'a Committee,
-        own_index: ValidatorIndex,
-        config: &'a Config,
-        cache: &'a SignatureCache,
-    ) -> Self {
-        let network_id = committee.get_genesis().get_network_id();
+impl<'a, 'b> Validator<'a, 'b> {
+    pub fn new(membership: &'a Membership, setup: &'b Setup, cache: &'b SignatureCache) -> Self {
         Self {
-            committee,
-            network_id,
-            own_index,
-            config,
+            membership,
+            committee: membership.get_current(),
+            network_id: setup.genesis.get_network_id(),
+            setup,
             cache,
             checks: PendingChecks::default(),
         }
@@ -92,13 +87,23 @@ impl<'a> Validator<'a> {
         mut self,
         sender: ValidatorIndex,
         message: &Message,
-    ) -> Result<PendingChecks, Rejection> {
-        self.check_index(sender)?;
-        require_condition(sender != self.own_index, "sender is the recipient")?;
+    ) -> Result<PendingChecks<'a>, Rejection> {
+        require_condition(sender != self.setup.index, "sender is the recipient")?;
         let slot = message
             .get_slot_and_view()
             .map_or(Slot(0), |(slot, _)| slot);
         require_condition(slot <= MAX_SLOT, "slot is out of range")?;
+        match message {
+            Message::CheckpointVote(vote) => self.select_committee(vote.slot)?,
+            Message::Checkpoint(checkpoint) => self.select_committee(checkpoint.slot)?,
+            Message::ExecutionVote(vote) => self.select_committee(vote.slot)?,
+            Message::ExecutionCertificate(certificate) => {
+                self.select_committee(certificate.slot)?
+            }
+            Message::BatchOffer(offer) => self.select_committee_of(offer.envelope.origin)?,
+            Message::Attestation { .. } => self.select_committee_of(sender)?,
+            _ => self.select_committee(slot)?,
+        }
         match message {
             Message::Proposal(proposal) => self.check_proposal(sender, proposal),
             Message::Vote(vote) => {
@@ -112,7 +117,16 @@ impl<'a> Validator<'a> {
             Message::Certificate(certificate) => self.check_certificate(certificate),
             Message::Timeout(timeout) => self.check_timeout(sender, timeout),
             Message::TimeoutCertificate(certificate) => self.check_timeout_certificate(certificate),
-            Message::CoinShare { view, .. } => self.check_coin_view(*view),
+            Message::CoinShare { view, .. } => {
+                self.check_index(sender).and(self.check_coin_view(*view))
+            }
+            Message::Unverifiable(slot) => {
+                require_condition(*slot <= MAX_SLOT, "slot is out of range")
+            }
+            Message::Records(records) => require_condition(
+                records.len() <= 2,
+                "a participant has at most two due actions",
+            ),
             Message::Coin { slot, view, coin } => self.check_coin(*slot, *view, coin),
             Message::Decision(decision) => {
                 let Statement {
@@ -144,12 +158,15 @@ impl<'a> Validator<'a> {
             Message::RejoinAnswer(answer) => {
                 if let Some(watermark) = &answer.watermark {
                     let message = watermark.position.build_message(&self.network_id);
-                    self.require_signature(message, self.own_index, &watermark.signature)?;
+                    // Signatures are deterministic, and no configuration has the key of a joining validator.
+                    if self.setup.signer.sign(&message) != watermark.signature {
+                        return Err(Rejection::InvalidSignature);
+                    }
                 }
-                let certificate = answer.highest_certificate.clone();
-                certificate.map_or(Ok(()), |certificate| {
-                    self.check_certificate(&certificate.into())
-                })
+                answer
+                    .highest_certificate
+                    .iter()
+                    .try_for_each(|certificate| self.check_commit_certificate(certificate))
             }
             Message::CheckpointVote(vote) => {
                 let message =
@@ -157,7 +174,7 @@ impl<'a> Validator<'a> {
                 self.require_signature(message, sender, &vote.signature)
             }
             Message::Checkpoint(checkpoint) => {
-                let max_faults = self.committee.get_genesis().get_max_faults();
+                let max_faults = self.committee.get_max_faults();
                 require_condition(
                     checkpoint.signatures.len() > max_faults,
                     "checkpoint has under f + 1 signers",
@@ -179,7 +196,7 @@ impl<'a> Validator<'a> {
                 self.require_signature(message, sender, &vote.signature)
             }
             Message::ExecutionCertificate(certificate) => {
-                let max_faults = self.committee.get_genesis().get_max_faults();
+                let max_faults = self.committee.get_max_faults();
                 require_condition(
                     certificate.signatures.len() > max_faults,
                     "execution certificate has under f + 1 signers",
@@ -203,6 +220,8 @@ impl<'a> Validator<'a> {
             Message::AttestationRequest(Assertion::Outcomes { .. })
             | Message::StateRequest { .. }
             | Message::Archived(_)
+            | Message::ProofRequest { .. }
+            | Message::Proofs(_)
             | Message::Watermark(_)
             | Message::RejoinRequest { .. } => Ok(()),
         }?;
@@ -237,11 +256,38 @@ impl<'a> Validator<'a> {
                 == (certificate.slot, certificate.block_hash),
             "certificate is for another block",
         )?;
+        self.check_commit_certificate(certificate)
+    }
+
+    fn select_committee(&mut self, slot: Slot) -> Outcome {
+        self.committee = self.membership.get_committee(slot);
+        self.membership
+            .is_known(slot)
+            .then_some(())
+            .ok_or(Rejection::UnknownSigners)
+    }
+
+    fn select_committee_of(&mut self, signer: ValidatorIndex) -> Outcome {
+        self.committee = self
+            .membership
+            .find_committee_of(signer)
+            .ok_or(Rejection::UnknownSigners)?;
+        Ok(())
+    }
+
+    /// Beyond the known slots it needs a quorum of the last known set, and a failure may be due to a
+    /// later set. An index never changes its key, so an invalid signature is misbehavior there too.
+    fn check_commit_certificate(&mut self, certificate: &CommitCertificate) -> Outcome {
+        let selection = self.select_committee(certificate.slot);
         self.check_certificate(&certificate.clone().into())
+            .or_else(|rejection| selection.and(Err(rejection)))
     }
 
     fn check_finalized_block(&mut self, finalized: &FinalizedBlock) -> Outcome {
-        let parameters = self.committee.get_genesis().get_parameters();
+        let parameters = self.membership.get_current().get_parameters();
+        if finalized.execution.is_some() && parameters.deduplication_window_ms.is_none() {
+            return Err(Rejection::UnknownSigners);
+        }
         require_condition(
             finalized.check_index_updates(parameters).is_ok(),
             "block does not match its index_hash",
@@ -250,10 +296,9 @@ impl<'a> Validator<'a> {
     }
 
     fn check_index(&self, index: ValidatorIndex) -> Outcome {
-        let validator_count = self.committee.get_genesis().get_validator_count();
         require_condition(
-            index.to_usize() < validator_count,
-            "validator index is out of range",
+            self.committee.has_validator(index),
+            "validator index is not in the configuration",
         )
     }
 
@@ -273,7 +318,7 @@ impl<'a> Validator<'a> {
     ) -> Outcome {
         let (message_hash, message_index) =
             (Hash::compute(&[&message]), self.checks.messages.len());
-        self.checks.messages.push(message);
+        self.checks.messages.push((message, self.committee));
         for (signer, signature) in signatures {
             self.check_index(signer)?;
             let cache_key =
@@ -299,9 +344,11 @@ impl<'a> Validator<'a> {
 
     fn check_coin(&mut self, slot: Slot, view: View, coin: &Coin) -> Outcome {
         self.check_coin_view(view)?;
-        self.checks
-            .coins
-            .push((build_coin_message(&self.network_id, slot, view), *coin));
+        self.checks.coins.push((
+            build_coin_message(&self.network_id, slot, view),
+            *coin,
+            self.committee,
+        ));
         Ok(())
     }
 
@@ -336,7 +383,7 @@ impl<'a> Validator<'a> {
 
     fn check_quorum(&self, signer_count: usize) -> Outcome {
         require_condition(
-            signer_count >= self.committee.get_genesis().get_quorum(),
+            signer_count >= self.committee.get_quorum(),
             "certificate is short of a quorum",
         )
     }
@@ -359,7 +406,7 @@ impl<'a> Validator<'a> {
         let winner = self.check_winner(slot, statement.view, lock.coin.as_ref())?;
         require_condition(
             matches!(statement.kind, VoteKind::Prepare(proposer) if winner.unwrap_or(proposer) == proposer)
-                || self.config.is_mutated(Mutation::LockNonWinner),
+                || self.setup.config.is_mutated(Mutation::LockNonWinner),
             "lock is not the winner's prepare certificate",
         )?;
         self.check_certificate(&lock.certificate)
@@ -383,7 +430,7 @@ impl<'a> Validator<'a> {
         } = *certificate;
         let coin_count = view
             .0
-            .saturating_sub(self.committee.get_genesis().get_parameters().backup_views);
+            .saturating_sub(self.committee.get_parameters().backup_views);
         require_condition(
             coins.len() == coin_count as usize,
             "timeout certificate lacks one coin per coin view",
@@ -404,9 +451,9 @@ impl<'a> Validator<'a> {
         self.check_quorum(signers.len())?;
         let highest_rank = groups
             .iter()
-            .map(|(lock_view, _)| rank_lock_view(self.config, *lock_view))
+            .map(|(lock_view, _)| rank_lock_view(&self.setup.config, *lock_view))
             .max();
-        let lock_rank = rank_lock_view(self.config, lock.as_ref().map(Lock::get_view));
+        let lock_rank = rank_lock_view(&self.setup.config, lock.as_ref().map(Lock::get_view));
         require_condition(
             highest_rank == Some(lock_rank),
             "lock is not the highest reported one",
@@ -427,7 +474,7 @@ impl<'a> Validator<'a> {
         }
         match proposal
             .get_lock()
-            .filter(|_| !self.config.is_mutated(Mutation::IgnoreHighestLock))
+            .filter(|_| !self.setup.config.is_mutated(Mutation::IgnoreHighestLock))
         {
             Some(lock) => require_condition(
                 lock.get_block_hash() == manifest.get_block_hash(),

@@ -7,6 +7,7 @@ mod recovery;
 mod sync;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, Batch, Checkpoint, Coin, CoinShare, ExecutionCertificate, Hash, Manifest, Signature,
     Slot, View,
@@ -102,6 +103,15 @@ pub enum Message {
         digest: Hash,
         signature: Signature,
     },
+    /// Asks for the proofs of the configurations after this number (G6).
+    ProofRequest {
+        after: u64,
+    },
+    Proofs(Vec<ConfigurationProof>),
+    /// Asks the recipient to be the origin of the sender's key generation records (G4).
+    Records(Vec<GovernanceRecord>),
+    /// The ingress substitutes it for an agreement message of a slot whose validators it does not know yet.
+    Unverifiable(Slot),
 }
 
 impl Message {
@@ -109,7 +119,11 @@ impl Message {
     pub fn get_lane(&self) -> Lane {
         match self {
             Self::SyncReply(_) => Lane::Sync,
-            Self::BatchOffer(_) | Self::Batch(_) | Self::AttestationRequest(_) => Lane::Batch,
+            Self::BatchOffer(_)
+            | Self::Batch(_)
+            | Self::AttestationRequest(_)
+            | Self::Proofs(_)
+            | Self::Records(_) => Lane::Batch,
             _ => Lane::Consensus,
         }
     }

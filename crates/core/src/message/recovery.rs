@@ -11,6 +11,10 @@ pub struct Status {
     pub certified: u64,
     /// The sender signs only above this slot. `None` until its rejoin ends.
     pub signs_above: Option<Slot>,
+    /// The number of configuration proofs that the sender serves (G6).
+    pub proof_count: u64,
+    /// The sender stores every block through `finalized` (G5).
+    pub has_all_history: bool,
     pub monotonic_ms: u64,
     pub wall_ms: u64,
     pub echo: Option<Echo>,

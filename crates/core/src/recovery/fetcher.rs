@@ -13,7 +13,7 @@ use crate::message::{Item, MAX_BLOCK_BATCHES};
 use crate::outbox::Outbox;
 use crate::timers::Timer;
 use crate::timing::{self, FetchAttempt};
-use crate::{Event, Message};
+use crate::{Event, Message, Role};
 
 #[derive(Clone, Copy)]
 struct Fetch {
@@ -87,6 +87,9 @@ pub(crate) fn fetch_certificates(context: &Context, store: &mut DataStore, peer:
     let Some(status) = context.peers.get_status(peer).copied() else {
         return;
     };
+    if context.is_excluded() || context.membership.get_role(peer) != Some(Role::Active) {
+        return;
+    }
     let next = context.chain.delivered.next();
     let last_claimed = status.finalized + u64::from(64 - status.certified.leading_zeros());
     let first = next.max(get_last_distant_slot(context).next());

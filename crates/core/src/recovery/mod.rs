@@ -2,6 +2,7 @@
 //! and syncing.
 
 mod fetcher;
+mod proof_chain;
 mod rejoin;
 mod server;
 mod state_exchange;
@@ -9,6 +10,7 @@ mod status;
 mod sync;
 
 pub(crate) use self::fetcher::{Fetcher, fetch_certificates, send_due_requests};
+pub(crate) use self::proof_chain::{ProofChain, ProvedConfigurations, verify_proofs};
 pub(crate) use self::rejoin::Rejoin;
 pub(crate) use self::server::Server;
 pub(crate) use self::state_exchange::StateExchange;

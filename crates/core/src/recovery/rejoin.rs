@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::sync::Arc;
 
 use delmora_types::{CommitCertificate, Slot, ValidatorIndex};
 
 use crate::context::Context;
 use crate::message::{Position, RejoinAnswer, Status, Watermark};
 use crate::outbox::Outbox;
-use crate::{Event, Message, Mutation, Record, RejoinState};
+use crate::{Committee, Event, Message, Mutation, Record, RejoinState};
 
 /// The low bits of `wal_sequence` identify the process that signed it, and the rest count fsyncs.
 const PROCESS_TAG_BITS: u32 = 24;
@@ -32,6 +33,14 @@ pub(crate) struct Rejoin {
     watermarks: BTreeMap<ValidatorIndex, Watermark>,
     unlogged: BTreeSet<ValidatorIndex>,
     highest_certificate: Option<CommitCertificate>,
+}
+
+fn iter_live_committees(context: &Context) -> impl Iterator<Item = &Arc<Committee>> {
+    context
+        .membership
+        .get_window()
+        .iter()
+        .chain([&context.committee])
 }
 
 impl Rejoin {
@@ -247,16 +256,22 @@ impl Rejoin {
             (self.state.position, self.state.is_floor_overridden) = (returned, true);
         } else if self.state.is_state_lost {
             // R6.3: this validator signed only within WINDOW of its finalized slot, and one of any q
-            // active peers was within WINDOW of that.
-            if answers.clone().filter(|answer| answer.is_active).count()
-                < context.genesis.get_quorum()
-            {
+            // active peers was within WINDOW of that. One of them has also executed any change of the set
+            // before that slot, so this validator knows of the change once it has caught up with them.
+            let has_quorum = |committee: &Arc<Committee>| {
+                self.iter_answers(committee)
+                    .filter(|answer| {
+                        answer.is_active && answer.finalized <= context.chain.get_finalized()
+                    })
+                    .count()
+                    >= committee.get_quorum()
+            };
+            if !iter_live_committees(context).all(has_quorum) {
                 return None;
             }
             let highest_certified = answers
                 .map(|answer| answer.highest_certified)
-                .max()
-                .unwrap_or_default();
+                .fold(context.chain.get_finalized(), Slot::max);
             let signing_floor = (highest_certified + 2 * context.get_parameters().window)
                 .max(returned.signing_floor.next());
             self.state.position = Position {
@@ -277,7 +292,18 @@ impl Rejoin {
     /// R6.1.
     fn has_caught_up(&self, context: &Context) -> bool {
         let is_ahead = |answer: &&Answer| answer.finalized > context.chain.get_finalized();
-        self.answers.len() + 1 >= context.genesis.get_quorum()
-            && self.answers.values().filter(is_ahead).count() <= context.genesis.get_max_faults()
+        iter_live_committees(context).all(|committee| {
+            self.iter_answers(committee).count()
+                + usize::from(committee.has_validator(context.own_index))
+                >= committee.get_quorum()
+                && self.iter_answers(committee).filter(is_ahead).count()
+                    <= committee.get_max_faults()
+        })
+    }
+
+    fn iter_answers(&self, committee: &Committee) -> impl Iterator<Item = &Answer> {
+        committee
+            .iter_validators()
+            .filter_map(|peer| self.answers.get(&peer))
     }
 }

@@ -17,22 +17,17 @@ const SHARED_BUDGET_COUNT: usize = 4;
 /// Charged for each reply on top of its bytes.
 const REPLY_OVERHEAD_BYTES: usize = 1_024;
 
+#[derive(Default)]
 pub(crate) struct Server {
     peer_bytes_per_second: usize,
     share: FairShare,
 }
 
 impl Server {
-    pub fn new(context: &Context) -> Self {
+    pub fn apply_membership(&mut self, context: &Context) {
         let rate = BUDGET_BLOCKS_PER_SECOND * context.get_parameters().max_block_bytes;
-        let (rate, peer_count) = (
-            rate.max(MIN_BUDGET_BYTES_PER_SECOND),
-            context.genesis.get_validator_count(),
-        );
-        Self {
-            peer_bytes_per_second: rate,
-            share: FairShare::new(peer_count, peer_count, SHARED_BUDGET_COUNT * rate),
-        }
+        self.peer_bytes_per_second = rate.max(MIN_BUDGET_BYTES_PER_SECOND);
+        self.share.bytes_per_second = SHARED_BUDGET_COUNT * self.peer_bytes_per_second;
     }
 
     /// Sends `reply` unless `peer` has used up its budget. A requester asks again.

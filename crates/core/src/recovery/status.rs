@@ -4,7 +4,6 @@ use std::task::Poll;
 
 use delmora_types::{Slot, ValidatorIndex};
 
-use crate::Message;
 use crate::chain::iter_slots;
 use crate::context::Context;
 use crate::data::BlockStore;
@@ -12,6 +11,7 @@ use crate::message::Status;
 use crate::outbox::Outbox;
 use crate::timers::Timer;
 use crate::timing::BEACON_LEAD_MS;
+use crate::{Message, Role};
 
 pub(crate) struct StatusSchedule {
     next_broadcast_ms: u64,
@@ -24,9 +24,9 @@ impl StatusSchedule {
     pub fn new(context: &Context) -> Self {
         let period_ms = context.peers.get_status_period_ms();
         let phase_ms = period_ms * u64::from(context.own_index.0)
-            / context.genesis.get_validator_count() as u64;
+            / context.committee.get_validator_count() as u64;
         Self {
-            next_broadcast_ms: context.now.monotonic_ms + phase_ms,
+            next_broadcast_ms: context.now.monotonic_ms + phase_ms % period_ms,
             beacon_slot: Slot(0),
         }
     }
@@ -55,7 +55,11 @@ impl StatusSchedule {
         outbox
             .timers
             .set_timer(Timer::Status, self.next_broadcast_ms);
-        let peers = context.get_all_peers();
+        let mut peers = context.get_all_peers();
+        let connected = context.peers.iter_statuses().map(|(peer, _)| peer);
+        peers.extend(
+            connected.filter(|peer| context.membership.get_role(*peer) != Some(Role::Active)),
+        );
         if let Some(watermark) = outbox.durable_watermark {
             outbox.send_message(peers.clone(), Message::Watermark(watermark));
         }
@@ -107,6 +111,8 @@ impl StatusSchedule {
                 finalized: context.chain.get_finalized(),
                 certified,
                 signs_above: context.signs_above,
+                proof_count: context.membership.get_last_proved().get_number(),
+                has_all_history: context.has_all_history,
                 monotonic_ms: context.now.monotonic_ms,
                 wall_ms: context.get_local_now().wall_ms,
                 echo: context.peers.get_echo(*peer),

@@ -1,5 +1,7 @@
 //! From a commit certificate to a finalized, archived slot (R1, R2, R8).
 
+use std::sync::Arc;
+
 use delmora_types::{CertifiedBlock, ChainState, CommitCertificate, FinalizedBlock, Slot, View};
 
 use super::Replica;
@@ -45,7 +47,7 @@ impl Replica {
             let sample = instance.get_commit_sample(context, certificate.view);
             context
                 .view_durations
-                .add_samples(sample, context.genesis.get_max_faults());
+                .add_samples(sample, context.committee.get_max_faults());
         }
         if context
             .get_slot_age_ms(slot)
@@ -106,6 +108,9 @@ impl Replica {
         let context = &mut self.context;
         while context.chain.delivered < context.chain.get_finalized() + MAX_UNEXECUTED_SLOTS {
             let slot = context.chain.delivered.next();
+            if !context.get_committee(slot).is_supported() {
+                return;
+            }
             let Some((certified, is_logged)) =
                 self.store.blocks.take_complete(&self.store.pool, slot)
             else {
@@ -135,17 +140,25 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_executed(&mut self, finalized: &FinalizedBlock) {
+    pub(super) fn handle_executed(&mut self, finalized: &FinalizedBlock, state: Arc<ChainState>) {
         let link = finalized.link;
+        let governance = self.context.chain.state.get_governance();
+        if let Some(proof) =
+            governance.build_proof(finalized.block.get_header(), &finalized.certificate)
+        {
+            self.add_proofs(vec![(proof, governance.get_configurations()[1].clone())]);
+        }
         let context = &mut self.context;
         context.observe_slot_stage(&mut self.outbox, Stage::SlotStartToFinalized, link.slot);
-        context.chain.append(&context.genesis, link);
+        context.set_state(state);
+        self.apply_membership();
+        let context = &self.context;
         self.execution_votes
             .handle_executed(context, &mut self.outbox, link);
         let pool = &mut self.store.pool;
         pool.record_outcomes(context, finalized);
         self.origin.handle_outcomes(context, pool, finalized);
-        pool.retire_overtaken_batches(link.slot);
+        pool.retire_overtaken_batches(context, link.slot);
         self.origin
             .requeue_transfers(context, pool, &mut self.outbox, finalized);
         self.advance_window(self.context.chain.get_window_end());
@@ -160,11 +173,13 @@ impl Replica {
             .emit_after_sync(Action::InstallState(verified.into()));
     }
 
-    pub(super) fn handle_installed_state(&mut self, state: &ChainState) {
+    pub(super) fn handle_installed_state(&mut self, state: Arc<ChainState>) {
         let (chain, finalized) = (&mut self.context.chain, state.get_link().slot);
         self.outbox.count_event(Event::StateInstalled);
         self.sync.gaps.missing_key_list_count += finalized.0 - chain.get_finalized().0;
-        chain.skip_to(state);
+        self.context.has_all_history = false;
+        self.context.set_state(state);
+        self.apply_membership();
         while let Some(slot) = self
             .instances
             .keys()

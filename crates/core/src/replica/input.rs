@@ -12,12 +12,17 @@ use crate::{Action, Input, Message, Now, Rejection};
 impl Replica {
     /// Records one input. Its effects appear in the next [`Replica::poll_output`].
     pub fn handle_input(&mut self, now: Now, input: Input) {
+        if self.is_stopped {
+            return;
+        }
         self.context.set_time(now);
         let context = &mut self.context;
         match input {
             Input::Message(sender, message) => {
                 context.peers.record_message(sender);
-                self.handle_message(sender, message.into_inner());
+                if self.is_permitted(sender, &message) {
+                    self.handle_message(sender, message.into_inner());
+                }
             }
             Input::Misbehaved(peer, cause) => self.outbox.ban_peer(peer, cause, now.monotonic_ms),
             Input::LinkReset(peer) => {
@@ -38,17 +43,42 @@ impl Replica {
                 context.peers.record_link_closed(peer);
                 self.mark_all_slots_dirty();
             }
-            Input::Submit { id, transfers } => {
+            Input::SubmitRecord(record) => {
+                self.origin.records.add_records(context, None, &[record])
+            }
+            Input::JobDone(JobResult(Completion::RecordsChecked(sender, records))) => self
+                .origin
+                .records
+                .add_records(context, Some(sender), &records),
+            Input::JobDone(JobResult(Completion::ActionsListed(records))) => self
+                .key_generation
+                .send_records(context, &mut self.outbox, records),
+            Input::JobDone(JobResult(Completion::ProofsVerified(proved))) => {
+                for (proof, configuration) in &proved {
+                    self.outbox.emit_action(Action::StoreProof(
+                        configuration.get_number(),
+                        proof.clone().into(),
+                    ));
+                }
+                self.add_proofs(proved);
+                self.apply_membership();
+            }
+            Input::Submit {
+                id,
+                transfers,
+                configuration,
+            } => {
                 if self.unconfirmed_submissions.is_empty() {
                     self.confirmation_deadline_ms = now.monotonic_ms + MAX_CONFIRMATION_DELAY_MS;
                 }
                 self.unconfirmed_submissions.push(id);
                 self.origin
-                    .submit_transfers(context, &mut self.outbox, transfers);
+                    .submit_transfers(context, &mut self.outbox, transfers, &configuration);
             }
             Input::Synced(id) => self.outbox.release_actions(id, now.monotonic_ms),
             Input::JobDone(JobResult(Completion::BatchesVerified {
                 verdicts,
+                configuration_number,
                 started_ms,
             })) => {
                 self.verification.handle_verdicts(
@@ -56,6 +86,7 @@ impl Replica {
                     &mut self.store.pool,
                     &mut self.outbox,
                     &verdicts,
+                    configuration_number,
                     started_ms,
                 );
             }
@@ -66,7 +97,7 @@ impl Replica {
                 }
                 if let Some(instance) = self.instances.get_mut(&slot) {
                     instance.handle_combined_coin(
-                        &context.committee,
+                        context.get_committee(slot),
                         &mut self.outbox,
                         view,
                         result,
@@ -86,10 +117,13 @@ impl Replica {
                 self.attestations
                     .finish_check(context, &mut self.outbox, confirmed_digest)
             }
-            Input::Executed(finalized) => self.handle_executed(&finalized),
+            Input::Executed(finalized, state) => self.handle_executed(&finalized, state),
             Input::Archived(slot) => self.handle_archived(slot),
-            Input::StateInstalled(state) => self.handle_installed_state(&state),
-            Input::GapsListed(gaps) => self.sync.gaps.handle_gaps(context, &gaps),
+            Input::StateInstalled(state) => self.handle_installed_state(state),
+            Input::GapsListed(gaps) => {
+                context.has_all_history = gaps.is_empty();
+                self.sync.gaps.handle_gaps(context, &gaps);
+            }
             Input::Restored(gaps) => {
                 self.sync.gaps.finish_restoration();
                 self.sync.gaps.handle_gaps(context, &gaps);
@@ -134,6 +168,25 @@ impl Replica {
                 slot,
                 items,
             ),
+            Message::ProofRequest { after } => self.server.send_reply(
+                context,
+                &mut self.outbox,
+                sender,
+                self.proof_chain.build_reply(after),
+            ),
+            Message::Proofs(proofs) => {
+                self.proof_chain
+                    .handle_reply(context, &mut self.outbox, sender, proofs)
+            }
+            Message::Records(records) => self.handle_records(sender, records),
+            Message::Unverifiable(slot) => {
+                self.state_exchange
+                    .record_drop(&mut self.outbox, sender, slot);
+                if slot <= context.chain.get_window_end() {
+                    self.state_exchange
+                        .request_dropped_state(context, &mut self.outbox);
+                }
+            }
             Message::StateRequest { first, last } => {
                 self.state_exchange.add_request(sender, first, last)
             }
@@ -170,13 +223,10 @@ impl Replica {
             Message::AttestationRequest(assertion) => {
                 self.attestations.handle_request(context, sender, assertion)
             }
-            Message::Attestation { digest, signature } => self.attestations.handle_attestation(
-                context,
-                &mut self.outbox,
-                sender,
-                digest,
-                signature,
-            ),
+            Message::Attestation { digest, signature } => {
+                self.attestations
+                    .handle_attestation(&mut self.outbox, sender, digest, signature)
+            }
             message => self.handle_agreement_message(sender, message),
         }
     }
@@ -208,7 +258,7 @@ impl Replica {
             );
             self.context.view_durations.add_samples(
                 instance.samples.drain(..),
-                self.context.genesis.get_max_faults(),
+                self.context.committee.get_max_faults(),
             );
             self.outbox.dirty_slots.insert(slot);
         }
@@ -242,5 +292,8 @@ impl Replica {
         self.rejoin
             .send_request(context, &mut self.outbox, sender, Some(&status));
         fetch_certificates(context, &mut self.store, sender);
+        if status.proof_count > self.proof_chain.proofs.len() as u64 {
+            self.proof_chain.send_due_request(context, &mut self.outbox);
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod finalize;
 mod input;
+mod reconfigure;
 mod restore;
 
 use std::collections::BTreeMap;
@@ -17,14 +18,15 @@ use crate::checkpoints::Checkpoints;
 use crate::context::Context;
 use crate::data::{DataStore, Origin, Relay, Verification, get_seal_ms};
 use crate::execution_votes::ExecutionVotes;
+use crate::key_generation::KeyGeneration;
 use crate::message::{Vote, VoteKind};
 use crate::outbox::Outbox;
 use crate::recovery::{
-    Rejoin, Server, StateExchange, StatusSchedule, Synchronizer, send_due_requests,
+    ProofChain, Rejoin, Server, StateExchange, StatusSchedule, Synchronizer, send_due_requests,
 };
 use crate::routing::Router;
 use crate::timers::{SlotTimer, Timer};
-use crate::{Action, Event, Footprint, Message, Mutation, Now, Output, Report, timing};
+use crate::{Action, Event, Footprint, Membership, Message, Mutation, Now, Output, Report, timing};
 
 /// The sans-I/O state machine of one validator. [`Restorer`] creates it.
 pub struct Replica {
@@ -45,6 +47,11 @@ pub struct Replica {
     checkpoints: Checkpoints,
     execution_votes: ExecutionVotes,
     attestations: Attestations,
+    proof_chain: ProofChain,
+    key_generation: KeyGeneration,
+    /// The membership that the components reflect.
+    applied_membership: Option<Membership>,
+    is_stopped: bool,
     /// Submissions that wait for an fsync, and when they get their own.
     unconfirmed_submissions: Vec<u64>,
     confirmation_deadline_ms: u64,
@@ -65,6 +72,9 @@ fn get_expected_proposer(
 impl Replica {
     /// Runs every rule that the inputs since the last call or the passing of time has enabled.
     pub fn poll_output(&mut self, now: Now) -> Output {
+        if self.is_stopped {
+            return self.outbox.take_output();
+        }
         self.context.set_time(now);
         self.context.job_durations = self.verification.get_job_durations();
         let local_now = self.context.get_local_now();
@@ -91,6 +101,9 @@ impl Replica {
 
     /// Returns the monotonic time at which [`Replica::poll_output`] is due without further input.
     pub fn get_next_deadline_ms(&self) -> u64 {
+        if self.is_stopped {
+            return u64::MAX;
+        }
         let has_work = !self.outbox.loopback.is_empty();
         self.outbox
             .timers
@@ -116,9 +129,14 @@ impl Replica {
             .iter_validators()
             .map(|peer| context.peers.get_report(peer))
             .collect();
-        let own = &mut peers[context.own_index.to_usize()];
-        (own.finalized, own.status_age_ms, own.round_trip_ms) = (finalized, Some(0), Some(0));
+        if let Some(own) = peers
+            .iter_mut()
+            .find(|peer| peer.validator == context.own_index)
+        {
+            (own.finalized, own.status_age_ms, own.round_trip_ms) = (finalized, Some(0), Some(0));
+        }
         Report {
+            retirement: self.get_retirement(),
             is_ready: self.rejoin.is_ready,
             is_awaiting_floor: self.rejoin.state.is_state_lost,
             signing_floor: self.rejoin.get_signing_floor(),
@@ -188,6 +206,10 @@ impl Replica {
             self.status_schedule.expedite_broadcast();
             self.mark_all_slots_dirty();
         }
+        if self.rejoin.is_ready && !is_catching_up {
+            self.key_generation
+                .start_due_job(&self.context, &mut self.outbox);
+        }
         if self.rejoin.is_ready {
             let get_proposer =
                 |context: &Context, slot| get_expected_proposer(&self.instances, context, slot);
@@ -225,8 +247,8 @@ impl Replica {
             .broadcast_if_due(context, &self.store.blocks, &mut self.outbox)
             && is_halted
             && context.signs_above.is_some()
+            && let Some(vote) = self.checkpoints.sign_own_vote(context, &mut self.outbox)
         {
-            let vote = self.checkpoints.sign_own_vote(context, &mut self.outbox);
             self.outbox.send_message(context.get_all_peers(), vote);
         }
     }
@@ -251,16 +273,18 @@ impl Replica {
             return self.handle_commit_certificate(certificate);
         }
         instance.apply_rules(context, &mut self.store, &mut self.outbox);
-        context
-            .view_durations
-            .add_samples(instance.samples.drain(..), context.genesis.get_max_faults());
+        context.view_durations.add_samples(
+            instance.samples.drain(..),
+            context.committee.get_max_faults(),
+        );
         for emission in mem::take(&mut instance.emissions) {
             if let Emission::ToAggregate(Message::Vote(Vote { statement, .. })) = &emission
                 && statement.kind == VoteKind::Commit
             {
-                let vote = self.checkpoints.sign_own_vote(context, &mut self.outbox);
-                self.outbox
-                    .send_after_sync(Router::get_vote_recipients(context, slot), vote);
+                if let Some(vote) = self.checkpoints.sign_own_vote(context, &mut self.outbox) {
+                    self.outbox
+                        .send_after_sync(Router::get_vote_recipients(context, slot), vote);
+                }
                 self.execution_votes.handle_own_commit_vote(
                     context,
                     &mut self.outbox,

@@ -1,7 +1,9 @@
 //! Rebuilds a replica from the archive's tip and the WAL.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use delmora_types::governance::ConfigurationProof;
 use delmora_types::{ChainState, CommitCertificate, Slot, Transfer};
 
 use super::Replica;
@@ -11,7 +13,7 @@ use crate::checkpoints::Checkpoints;
 use crate::context::Context;
 use crate::data::{DataStore, Origin, Relay, Verification};
 use crate::outbox::Outbox;
-use crate::recovery::{Rejoin, Server, StateExchange, StatusSchedule, Synchronizer};
+use crate::recovery::{Rejoin, Server, StateExchange, StatusSchedule, Synchronizer, verify_proofs};
 use crate::routing::Router;
 use crate::{Now, Record, Setup};
 
@@ -33,22 +35,26 @@ impl Restorer {
         last_certificate
             .iter()
             .for_each(|certificate| rejoin.record_certificate(certificate));
-        let chain = Chain::new(state);
+        let chain = Chain::new(Arc::new(state.clone()));
         let (store, outbox) = (DataStore::new(&setup), Outbox::new(setup.index));
         let nonce = setup.nonce;
         let context = Context::new(setup, chain, now);
-        let replica = Replica {
+        let mut replica = Replica {
+            proof_chain: Default::default(),
+            key_generation: Default::default(),
+            applied_membership: None,
+            is_stopped: false,
             instances: BTreeMap::new(),
             router: Router::default(),
             origin: Origin::new(&context),
-            relay: Relay::new(&context),
+            relay: Relay::new(),
             verification: Verification::default(),
-            server: Server::new(&context),
+            server: Server::default(),
             sync: Synchronizer::new(&context, nonce),
             state_exchange: StateExchange::default(),
             status_schedule: StatusSchedule::new(&context),
             rejoin,
-            checkpoints: Checkpoints::new(context.genesis.get_validator_count()),
+            checkpoints: Checkpoints::default(),
             execution_votes: Default::default(),
             attestations: Default::default(),
             unconfirmed_submissions: Vec::new(),
@@ -58,10 +64,21 @@ impl Restorer {
             store,
             outbox,
         };
+        replica.apply_membership();
         Self {
             replica,
             submitted: Vec::new(),
         }
+    }
+
+    /// Takes the stored proofs, from that of configuration 1 (G6).
+    pub fn restore_proofs(&mut self, proofs: Vec<ConfigurationProof>) {
+        let replica = &mut self.replica;
+        replica.add_proofs(verify_proofs(
+            replica.context.membership.get_last_proved(),
+            proofs,
+        ));
+        replica.apply_membership();
     }
 
     /// Replays the next record, in WAL order.
@@ -87,12 +104,12 @@ impl Restorer {
             Record::Batch(batch, retain_through)
                 if retain_through > context.chain.get_finalized() =>
             {
-                store.pool.insert_valid(&batch, retain_through);
+                store.pool.insert_logged(&batch, None, retain_through);
             }
             Record::Manifest(manifest)
                 if manifest.get_header().slot > context.chain.get_finalized() =>
             {
-                store.restore_manifest(&manifest);
+                store.restore_manifest(context, &manifest);
             }
             Record::Batch(..) | Record::Manifest(_) => {}
             Record::Commit(certificate) => {
@@ -135,9 +152,17 @@ impl Restorer {
             seen.insert(transfer.as_ref().as_bytes().to_vec()) && is_pending(transfer)
         });
         if !submitted.is_empty() {
-            replica
-                .origin
-                .submit_transfers(context, &mut replica.outbox, submitted.clone());
+            replica.origin.submit_transfers(
+                context,
+                &mut replica.outbox,
+                submitted.clone(),
+                context.chain.state.get_configuration(),
+            );
+            let finalized = context.chain.get_finalized();
+            let certified = (finalized.0 + 1..)
+                .map(Slot)
+                .take_while(|slot| replica.store.blocks.get_certificate(*slot).is_some());
+            replica.origin.restored_through = Some(certified.last().unwrap_or(finalized));
         }
         let finalized = context.chain.get_finalized();
         replica.store.pool.remove_expired(finalized);

@@ -39,6 +39,9 @@ impl Harness {
     pub fn start_at(index: ValidatorIndex, now_ms: u64, durable_records: Vec<Record>) -> Self {
         let (nonce, ledger) = ([1; 32], MemoryLedger::new(&NETWORK.genesis));
         let setup = Setup {
+            verifier: Arc::new(create_verifier()),
+            secret_key: Arc::new(get_keys(index).get_secret_key().clone()),
+            bootstrap_peers: Vec::new(),
             genesis: NETWORK.genesis.clone().into(),
             index,
             signer: Arc::new(get_keys(index).clone()),
@@ -48,7 +51,7 @@ impl Harness {
             },
             nonce,
         };
-        let ingress = Ingress::new(&setup, Arc::new(create_verifier()));
+        let ingress = Ingress::new(&setup);
         let mut restorer = Restorer::new(
             setup,
             &ledger.state,
@@ -116,7 +119,7 @@ impl Harness {
     ) -> Result<(), Rejection> {
         let (_, result) = self
             .ingress
-            .verify(vec![(sender, message)], Slot(0))
+            .verify(vec![(sender, message)], self.replica.get_membership())
             .remove(0);
         self.run_replica(Some(Input::Message(sender, result?)));
         Ok(())
@@ -215,12 +218,11 @@ impl Harness {
                     } if message.get_slot_and_view().is_some() => {
                         self.sent.push((recipients, message))
                     }
-                    Action::RunJob(job) => {
-                        inputs.push_back(Input::JobDone(job.compute_result(&create_verifier())))
-                    }
-                    Action::Finalize { block, .. } => {
-                        inputs.push_back(Input::Executed(self.ledger.append_block(block).into()))
-                    }
+                    Action::RunJob(job) => inputs.push_back(Input::JobDone(job.compute_result())),
+                    Action::Finalize { block, .. } => inputs.push_back(Input::Executed(
+                        self.ledger.append_block(block).into(),
+                        self.ledger.state.clone().into(),
+                    )),
                     _ => {}
                 }
             }

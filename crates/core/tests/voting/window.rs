@@ -1,6 +1,7 @@
 //! S4.
 
 use delmora_core::message::VoteKind;
+use delmora_core::{Message, Rejection};
 use delmora_types::Slot;
 
 use crate::harness::Harness;
@@ -22,7 +23,12 @@ fn s4_a_slot_is_signed_for_only_within_the_window() {
     voter.deliver_proposal(0, &block);
     voter.deliver_certificate(build_statement(0, VoteKind::Commit, &block));
     assert_eq!(count_joined_timeouts(&mut voter, SLOT + WINDOW), 1);
-    assert_eq!(count_joined_timeouts(&mut voter, SLOT), 0);
+    let peer = voter.quorum.0[0];
+    let timeout = Message::Timeout(sign_timeout(peer, SLOT, 0, None));
+    assert_eq!(
+        voter.try_deliver_message(peer, timeout),
+        Err(Rejection::Stale)
+    );
 }
 
 #[test]

@@ -39,8 +39,8 @@ pub(super) fn list_unresponsive(
         .filter(|index| {
             !report
                 .peers
-                .get(index.to_usize())
-                .is_some_and(|peer| peer.is_responsive)
+                .iter()
+                .any(|peer| peer.validator == *index && peer.is_responsive)
         })
         .collect()
 }
@@ -58,7 +58,8 @@ fn list_peers(state: &SharedState, is_listed: fn(&PeerCounters) -> bool) -> Vec<
 
 /// Returns whether an honest peer sees two processes with this validator's key.
 pub(crate) fn has_duplicate_key(state: &SharedState) -> bool {
-    list_peers(state, |peer| peer.reports_own_duplicate_key).len() > state.genesis.get_max_faults()
+    list_peers(state, |peer| peer.reports_own_duplicate_key).len()
+        > state.get_committee().get_max_faults()
 }
 
 pub(crate) fn describe_cold_store_failure(status: &ColdStoreStatus) -> Option<String> {
@@ -76,7 +77,7 @@ pub(crate) fn describe_cold_store_failure(status: &ColdStoreStatus) -> Option<St
 }
 
 pub(crate) fn get_health(state: &SharedState) -> Health {
-    let (configuration, report) = (&state.genesis, state.core.lock().report.clone());
+    let (configuration, report) = (&state.get_committee(), state.core.lock().report.clone());
     let unresponsive = list_unresponsive(configuration, &report);
     let banned = list_peers(state, |peer| peer.is_banned);
     let duplicate_key = list_peers(state, |peer| peer.has_duplicate_key);
@@ -90,7 +91,19 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
     let describe_gap = |store: &str, slot_count: u64| {
         (slot_count > 0).then(|| format!("restoring {store}: {slot_count} slots are missing"))
     };
+    let membership = state.membership.lock().clone();
     let warnings = [
+        membership
+            .get_window()
+            .iter()
+            .find(|committee| !committee.is_supported())
+            .map(|committee| {
+                format!(
+                    "this release stops before slot {}, which runs protocol version {}",
+                    committee.get_first_slot(),
+                    committee.get_protocol_version()
+                )
+            }),
         (!unresponsive.is_empty() && unresponsive.len() == configuration.get_max_faults())
             .then(|| "one more failure halts the chain".to_owned()),
         describe_validators("validators not responding", &unresponsive),

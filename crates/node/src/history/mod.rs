@@ -123,7 +123,11 @@ impl Shared {
                     && (!is_local_only || reader.is_slot_local(slot)))
         };
         let history = LedgerHistory { reader, may_read };
-        let reply = build_sync_reply(&request, &history, self.state.genesis.get_parameters());
+        let reply = build_sync_reply(
+            &request,
+            &history,
+            reader.get_state().get_configuration().get_parameters(),
+        );
         self.state
             .metrics
             .count_history_request(match reply.payload {

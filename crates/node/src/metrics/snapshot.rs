@@ -89,7 +89,7 @@ impl SnapshotCollector {
             (
                 "delmora_network_finalized_slot",
                 "Highest slot that f + 1 validators report.",
-                get_network_slot(&state.genesis, report).0 as f64,
+                get_network_slot(&state.get_committee(), report).0 as f64,
             ),
             (
                 "delmora_signing_floor",
@@ -129,7 +129,7 @@ impl SnapshotCollector {
                     .iter()
                     .filter(|peer| peer.is_responsive)
                     .count() as f64
-                    - state.genesis.get_quorum() as f64,
+                    - state.get_committee().get_quorum() as f64,
             ),
             (
                 "delmora_duplicate_key",
@@ -151,12 +151,11 @@ impl SnapshotCollector {
     }
 
     fn encode_peers(&self, encoder: &mut DescriptorEncoder, report: &Report) -> fmt::Result {
-        let peers = self
-            .state
-            .genesis
-            .get_validators()
+        let committee = self.state.get_committee();
+        let peers = report
+            .peers
             .iter()
-            .zip(&report.peers);
+            .filter_map(|peer| Some((committee.find_validator(peer.validator)?, peer)));
         let peers = peers
             .filter(|(info, _)| info.index != self.state.own_index)
             .map(|(info, peer)| {

@@ -117,7 +117,8 @@ impl Cluster {
                 started.send(validator.get_api_address()).unwrap();
                 validator
                     .serve_until(async { stopped.await.unwrap() })
-                    .await;
+                    .await
+                    .unwrap();
             });
         });
         let api_address = address.await.unwrap();

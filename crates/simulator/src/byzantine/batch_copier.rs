@@ -25,13 +25,13 @@ impl Behavior for BatchCopier {
         };
         let honest = actor.honest_validators;
         // The Byzantine validators divide the batches among themselves.
-        let copiers: Vec<_> = actor
-            .committee
-            .iter_validators()
+        let copiers: Vec<_> = (actor.peers | actor.index.into())
+            .iter()
             .filter(|validator| !honest.contains(*validator))
             .collect();
         let copier = copiers[usize::from(offer.batch.get_digest().0[0]) % copiers.len()];
         if copier != actor.index
+            || offer.batch.get_record().is_some()
             || !honest.contains(sender)
             || !honest.contains(offer.envelope.origin)
         {

@@ -43,8 +43,9 @@ impl Behavior for EchoDelayer {
         if let Message::Status(status) = message
             && actor
                 .committee
-                .get_region_members(actor.index)
-                .contains(&sender)
+                .get_regions()
+                .iter()
+                .any(|members| members.contains(&actor.index) && members.contains(&sender))
         {
             self.peer_clocks
                 .insert(sender, (status.monotonic_ms, actor.now_ms));

@@ -40,11 +40,7 @@ impl Behavior for InvalidBlock {
             4 => digests.push(Hash(actor.random.random())),
             5 => batches.push(actor.forge_batch()),
             _ => {
-                let max_block_bytes = actor
-                    .committee
-                    .get_genesis()
-                    .get_parameters()
-                    .max_block_bytes;
+                let max_block_bytes = actor.committee.get_parameters().max_block_bytes;
                 let transfer_count = max_block_bytes.min(MAX_BATCH_BYTES)
                     / (Transfer::MIN_BYTE_SIZE + MAX_TEXT_BYTES);
                 batches.extend((0..3).filter_map(|_| actor.draw_batch(transfer_count)));

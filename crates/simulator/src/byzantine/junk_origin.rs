@@ -56,6 +56,7 @@ impl Behavior for JunkOrigin {
     fn observe_message(&mut self, actor: &mut Actor<'_>, _: ValidatorIndex, message: &Message) {
         if let Message::BatchOffer(offer) = message
             && actor.honest_validators.contains(offer.envelope.origin)
+            && offer.batch.get_record().is_none()
             && self.observed.len() < MAX_OBSERVED_BATCH_COUNT
         {
             self.observed.push(offer.batch.clone());
@@ -66,7 +67,7 @@ impl Behavior for JunkOrigin {
         if actor.now_ms < self.next_send_ms || self.observed.is_empty() {
             return;
         }
-        let parameters = actor.committee.get_genesis().get_parameters();
+        let parameters = actor.committee.get_parameters();
         self.next_send_ms = actor.now_ms + parameters.slot_interval_ms;
         let (target, batch_bytes) = (
             actor.tip + 3,

@@ -272,7 +272,7 @@ impl Actor<'_> {
     }
 
     fn get_network_id(&self) -> Hash {
-        self.committee.get_genesis().get_network_id()
+        self.committee.get_network_id()
     }
 
     fn sign_vote(&self, statement: Statement) -> Message {

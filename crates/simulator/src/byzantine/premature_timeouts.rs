@@ -43,7 +43,7 @@ impl Behavior for PrematureTimeouts {
         if actor.tip == Slot(0) || actor.now_ms < self.next_burst_ms {
             return;
         }
-        let parameters = actor.committee.get_genesis().get_parameters();
+        let parameters = actor.committee.get_parameters();
         let first_slot = self.last_slot.max(actor.tip).next();
         self.next_burst_ms = actor.now_ms + BURST_INTERVAL_MS;
         // Peers that are one slot behind would drop the timeouts of the window's last slot.

@@ -13,6 +13,7 @@ use delmora_types::{Slot, ValidatorIndex};
 use strum::IntoEnumIterator;
 
 use crate::fault_cases::state_sync::restore_from_a_lying_neighbour;
+use crate::reconfiguration;
 use crate::support::{
     BOOT_MS, Steps, configure_validators, drop_selected, start_network, use_all_to_all_votes,
 };
@@ -27,6 +28,26 @@ enum Detector {
 
 fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
     match mutation {
+        Mutation::KeepRevokedBatches => (
+            Detector::Schedule(reconfiguration::suspend_a_member_with_sealed_transfers),
+            Invariant::Validity,
+        ),
+        Mutation::SignAsNonMember => (
+            Detector::Schedule(reconfiguration::replace_all_validators),
+            Invariant::SigningRule,
+        ),
+        Mutation::KeepGenesisQuorum => (
+            Detector::Schedule(reconfiguration::grow_the_set),
+            Invariant::WellFormedMessage,
+        ),
+        Mutation::RetireAtOnce => (
+            Detector::Schedule(reconfiguration::cut_off_the_new_set_before_its_first_slot),
+            Invariant::Durability,
+        ),
+        Mutation::CountRetiredStatuses => (
+            Detector::Schedule(reconfiguration::replace_all_validators),
+            Invariant::Liveness,
+        ),
         Mutation::SendBeforeSync => (Detector::Seeds, Invariant::PersistBeforeSend),
         Mutation::IgnoreHighestLock | Mutation::LockNonWinner | Mutation::RankNoLockAsViewZero => {
             (Detector::Seeds, Invariant::Agreement)

@@ -16,6 +16,11 @@ use crate::{
 /// A changed `max_block_bytes` holds the largest batch, so that no accepted transfer or record is stranded.
 const MIN_CHANGED_BLOCK_BYTES: u64 = (64 << 10) + Transfer::MAX_BYTE_SIZE as u64;
 
+/// A share, and a third of a commitment.
+const DEALING_BYTES_PER_VALIDATOR: usize = 64;
+/// The rest of a block that holds one dealing.
+const RECORD_OVERHEAD_BYTES: usize = 384;
+
 /// One step of a [`Change`]. In JSON, `type` names the variant.
 #[derive(
     Clone,
@@ -253,6 +258,14 @@ impl Change {
             participants.len() as u64,
             1..=Configuration::MAX_VALIDATORS as u64,
         )?;
+        let dealing_bytes =
+            RECORD_OVERHEAD_BYTES + participants.len() * DEALING_BYTES_PER_VALIDATOR;
+        ensure!(
+            !changes_validators
+                || dealing_bytes <= contents.parameters.max_block_bytes.min(64 << 10),
+            "validator count",
+            "a dealing of {dealing_bytes} bytes does not fit in a batch or in max_block_bytes"
+        );
         Ok(Effect {
             contents,
             participants: changes_validators.then_some(participants),

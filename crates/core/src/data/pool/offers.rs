@@ -5,6 +5,7 @@ use delmora_types::{Batch, Hash, Slot, ValidatorIndex};
 
 use super::{Content, Pool, get_charge_bytes};
 use crate::Message;
+use crate::context::Context;
 use crate::data::copies::{BodyId, is_repetitive};
 use crate::message::{BatchOffer, Envelope, Route};
 
@@ -123,12 +124,21 @@ impl Pool {
             .get_repeats(self.entries.get(digest).and_then(|entry| entry.holder))
     }
 
-    pub(in crate::data) fn iter_proposable(&self) -> impl Iterator<Item = Proposable<'_>> {
+    pub(in crate::data) fn iter_proposable<'a>(
+        &'a self,
+        context: &'a Context,
+        slot: Slot,
+    ) -> impl Iterator<Item = Proposable<'a>> {
         let batches = self
             .entries
             .values()
-            .filter_map(|entry| match &entry.content {
-                Content::Valid(batch) if entry.retired_until.is_none() => Some((entry, batch)),
+            .filter_map(move |entry| match &entry.content {
+                Content::Valid(batch, verified)
+                    if entry.retired_until.is_none()
+                        && context.is_batch_valid(batch, verified, slot) =>
+                {
+                    Some((entry, batch))
+                }
                 _ => None,
             });
         batches.flat_map(|(entry, batch)| {

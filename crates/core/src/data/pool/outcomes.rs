@@ -3,7 +3,7 @@
 
 use delmora_types::{Batch, FinalizedBlock, Hash, Outcome, Slot};
 
-use super::{OFFER_LIFETIME_SLOTS, Pool};
+use super::{Content, OFFER_LIFETIME_SLOTS, Pool};
 use crate::context::Context;
 use crate::data::copies::{is_decisive, is_repetitive, iter_body_ids};
 use crate::message::{BatchOffer, Envelope};
@@ -67,7 +67,8 @@ impl Pool {
     fn record_batch_outcomes(&mut self, slot: Slot, batch: &Batch, outcomes: &[Outcome]) {
         let entry = self.entries.entry(batch.get_digest()).or_default();
         self.copies.record_outcomes(entry.holder, batch, outcomes);
-        let (mut applied_bytes, mut wasted_bytes) = (0, 0);
+        // Any bytes pass as a record, so records count against their origin.
+        let (mut applied_bytes, mut wasted_bytes) = (0, batch.get_record().map_or(0, <[u8]>::len));
         // The signatures and proofs of bundles are divided among all transfers.
         let own_bytes: usize = batch.iter().map(|item| item.as_bytes().len()).sum();
         let share_bytes = (batch.get_byte_size() - own_bytes) / batch.get_transfer_count().max(1);
@@ -94,9 +95,10 @@ impl Pool {
         }
     }
 
-    /// Retires the batches that missed `slot` and of which other batches have decided too much.
+    /// Retires the batches that missed `slot` and of which other batches have decided too much, or
+    /// whose keys are revoked from the next slot on (S2).
     /// Their origins see the same blocks, and seal the remaining transfers again.
-    pub fn retire_overtaken_batches(&mut self, slot: Slot) {
+    pub fn retire_overtaken_batches(&mut self, context: &Context, slot: Slot) {
         let is_decided = |id: &&_| self.copies.get_outcome(id).is_some();
         let mut overtaken = Vec::new();
         for entry in self.entries.values_mut() {
@@ -106,16 +108,17 @@ impl Pool {
                 .any(|offer| offer.envelope.target <= slot);
             if is_due
                 && entry.retired_until.is_none()
-                && entry.pins.is_empty()
                 && let Some(batch) = entry.content.get_batch()
-                && is_repetitive(
-                    batch,
-                    self.copies
-                        .get_repeats(entry.holder)
-                        .iter()
-                        .filter(is_decided)
-                        .count(),
-                )
+                && (matches!(&entry.content, Content::Valid(_, verified) if !context.is_batch_valid(batch, verified, slot.next()))
+                    || (entry.pins.is_empty()
+                        && is_repetitive(
+                            batch,
+                            self.copies
+                                .get_repeats(entry.holder)
+                                .iter()
+                                .filter(is_decided)
+                                .count(),
+                        )))
             {
                 overtaken.push(entry);
             }

@@ -45,10 +45,10 @@ impl ChainHashQuery {
             return;
         }
         self.replies.insert(peer, chain_hash);
-        let equal_count = (self.replies.values())
-            .filter(|other| **other == chain_hash)
+        let equal_count = (context.committee.iter_validators())
+            .filter(|peer| self.replies.get(peer) == Some(&chain_hash))
             .count();
-        if equal_count > context.genesis.get_max_faults()
+        if equal_count > context.committee.get_max_faults()
             || context.config.is_mutated(Mutation::TrustOneChainHash)
         {
             self.chain_hash = Some(chain_hash);

@@ -96,7 +96,7 @@ impl GapFill {
             query.send_requests(context, outbox);
             // The chain hash of a version 1 slot covers its keys only through its block.
             if gap.content == GapContent::KeyLists
-                && gap.last > context.genesis.get_last_version_1_slot()
+                && gap.last > context.committee.get_last_version_1_slot()
             {
                 content = SyncContent::KeyLists {
                     live_from_ms: get_live_from_ms(context),

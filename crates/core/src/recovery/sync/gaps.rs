@@ -62,7 +62,7 @@ impl Gaps {
         self.missing_key_list_count = (key_list_gaps.iter())
             .map(|gap| gap.last.0 - gap.first.0 + 1)
             .sum();
-        let last_version_1_slot = context.genesis.get_last_version_1_slot();
+        let last_version_1_slot = context.committee.get_last_version_1_slot();
         for gap in key_list_gaps
             .iter_mut()
             .filter(|gap| gap.last > last_version_1_slot)

@@ -32,6 +32,7 @@ fn is_needed(context: &Context, blocks: &BlockStore, slot: Slot) -> bool {
     (delivered.next()..=delivered + get_window_slot_count(context) as u64).contains(&slot)
         && slot <= context.chain.get_window_end()
         && !blocks.is_complete(slot)
+        && !context.is_excluded()
 }
 
 pub(crate) struct RangeSync {

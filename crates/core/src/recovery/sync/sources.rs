@@ -106,9 +106,9 @@ impl Sources {
             source.request_count > 0
                 || now_ms < source.updated_ms + timing::SOURCE_RECORD_LIFETIME_MS
         });
-        let holders = context.committee.iter_validators().filter_map(|peer| {
+        let holders = context.peers.iter_statuses().filter_map(|(peer, status)| {
             let source = self.sources.get(&peer).copied().unwrap_or_default();
-            let finalized = context.peers.get_status(peer)?.finalized;
+            let finalized = status.finalized;
             let is_usable = context.peers.is_responsive(peer)
                 || (attempt + 1).is_multiple_of(ATTEMPTS_PER_PROBE);
             (finalized.max(source.claimed_slot) >= slot).then_some((peer, source, is_usable))
@@ -120,7 +120,7 @@ impl Sources {
             .filter(|(_, source)| source.failed_ms.is_some())
         {
             *failed_counts
-                .entry(context.committee.get_location(*peer).0)
+                .entry(context.membership.get_location(*peer).0)
                 .or_default() += 1;
         }
         let rank_holder = |&(peer, source, is_usable): &(ValidatorIndex, Source, bool)| {
@@ -128,7 +128,7 @@ impl Sources {
                 now_ms < failed_ms + timing::get_source_avoidance_ms(source.failure_count)
             });
             let latency_ms = source.latency_ms.unwrap_or_else(|| {
-                let failed_count = failed_counts.get(&context.committee.get_location(peer).0);
+                let failed_count = failed_counts.get(&context.membership.get_location(peer).0);
                 timing::estimate_first_reply_ms(
                     context.peers.get_round_trip_ms(peer),
                     *failed_count.unwrap_or(&0),

@@ -62,7 +62,10 @@ impl StateSync {
         is_index_complete: bool,
     ) -> Option<VerifiedState> {
         let is_installing = context.chain.delivered > context.chain.get_window_end();
-        let is_needed = is_index_complete && !is_installing && is_far_behind(context);
+        let is_needed = !context.membership.has_retired(context.own_index)
+            && is_index_complete
+            && !is_installing
+            && is_far_behind(context);
         self.download
             .retain_pieces(|slot| is_needed && slot > context.chain.delivered);
         if self.download.get_piece_count() == 0 {

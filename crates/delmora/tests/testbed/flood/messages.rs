@@ -323,6 +323,10 @@ impl MessageBuilder {
                 digest: hash,
                 signature: signer.sign(&build_attestation_message(&network_id, &hash)),
             }),
+            MessageKind::ProofRequest => mark_unchecked(Message::ProofRequest { after: 0 }),
+            MessageKind::Proofs => mark_unchecked(Message::Proofs(Vec::new())),
+            MessageKind::Records => mark_unchecked(Message::Records(Vec::new())),
+            MessageKind::Unverifiable => mark_unchecked(Message::Unverifiable(self.tip.next())),
             MessageKind::Archived => mark_unchecked(Message::Archived(self.tip.next())),
             MessageKind::SyncRequest => mark_unchecked(build_block_request(self.tip)),
             MessageKind::SyncReply => {

@@ -34,6 +34,7 @@ pub(super) struct Executor<'a> {
     state: GovernanceSnapshot,
     contents: ConfigurationContents,
     reveal_count: usize,
+    approval_check_count: usize,
 }
 
 impl<'a> Executor<'a> {
@@ -48,6 +49,7 @@ impl<'a> Executor<'a> {
             state,
             contents,
             reveal_count: 0,
+            approval_check_count: 0,
         }
     }
 
@@ -64,6 +66,13 @@ impl<'a> Executor<'a> {
         match record {
             GovernanceRecord::Change { change, approvals } => {
                 self.check_change_number(&change)?;
+                // An honest proposer takes one record of each origin, so `f` origins cannot use these up.
+                self.approval_check_count += 1;
+                ensure!(
+                    self.approval_check_count <= latest.get_max_faults() + 1,
+                    "record",
+                    "a block checks the approvals of at most f + 1 changes"
+                );
                 approvals.verify(
                     &change.build_approval_message(&network_id),
                     latest.get_quorum(),

@@ -1,0 +1,60 @@
+//! The governance records of which this validator is the origin (G2).
+
+use std::collections::BTreeSet;
+
+use delmora_types::governance::GovernanceRecord;
+use delmora_types::{Batch, Block, Header, ValidatorIndex};
+
+use crate::context::Context;
+use crate::message::MAX_BATCH_BYTES;
+
+/// Limit on the records from the driver. Further ones are dropped, and their senders repeat them.
+const MAX_SUBMITTED_COUNT: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Records {
+    /// Each with the participant that sent it, until a block holds it.
+    pending: Vec<(Option<ValidatorIndex>, Batch)>,
+    checked_senders: BTreeSet<ValidatorIndex>,
+}
+
+impl Records {
+    /// Returns whether `sender` has no record here, and then reserves its turn.
+    pub fn start_check(&mut self, sender: ValidatorIndex) -> bool {
+        self.pending.iter().all(|(other, _)| *other != Some(sender))
+            && self.checked_senders.insert(sender)
+    }
+
+    pub fn add_records(
+        &mut self,
+        context: &Context,
+        sender: Option<ValidatorIndex>,
+        records: &[GovernanceRecord],
+    ) {
+        self.checked_senders.retain(|other| Some(*other) != sender);
+        let max_bytes =
+            MAX_BATCH_BYTES.min(context.get_parameters().max_block_bytes - Header::BYTE_SIZE);
+        for batch in records.iter().map(GovernanceRecord::to_batch) {
+            if batch.get_byte_size() <= max_bytes
+                && self.pending.iter().all(|(_, other)| *other != batch)
+                && self
+                    .pending
+                    .iter()
+                    .filter(|(other, _)| *other == sender)
+                    .count()
+                    < MAX_SUBMITTED_COUNT
+            {
+                self.pending.push((sender, batch));
+            }
+        }
+    }
+
+    pub(super) fn remove_included(&mut self, block: &Block) {
+        self.pending
+            .retain(|(_, batch)| !block.get_batches().contains(batch));
+    }
+
+    pub(super) fn iter_batches(&self) -> impl Iterator<Item = &Batch> {
+        self.pending.iter().map(|(_, batch)| batch)
+    }
+}

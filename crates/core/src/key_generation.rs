@@ -1,0 +1,115 @@
+//! A participant's side of the key generation (G4), and the coin shares that result.
+
+use delmora_types::governance::GovernanceRecord;
+use delmora_types::{CoinPublicKey, CoinSecretShare, CoinShare, Slot};
+
+use crate::context::Context;
+use crate::job::Task;
+use crate::outbox::Outbox;
+use crate::{Committee, Message};
+
+/// Actions that are still due after this many slots are sent again, through another origin.
+const RESEND_SLOTS: u64 = 6;
+
+#[derive(Default)]
+pub(crate) struct KeyGeneration {
+    is_computing: bool,
+    next_attempt: Slot,
+    attempt_count: usize,
+}
+
+impl KeyGeneration {
+    /// Call it only while this validator has caught up, which its actions assert.
+    pub fn start_due_job(&mut self, context: &Context, outbox: &mut Outbox) {
+        if !self.is_computing
+            && context.chain.get_finalized() >= self.next_attempt
+            && context.is_participant(context.own_index)
+        {
+            self.is_computing = true;
+            context.start_job(
+                outbox,
+                Task::ListActions {
+                    state: context.chain.state.clone(),
+                    validator: context.own_index,
+                    secret_key: context.secret_key.clone(),
+                },
+            );
+        }
+    }
+
+    /// A joining validator cannot sign an envelope yet, so a current one is its origin.
+    pub fn send_records(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        records: Vec<GovernanceRecord>,
+    ) {
+        self.is_computing = false;
+        self.next_attempt =
+            context.chain.get_finalized() + if records.is_empty() { 1 } else { RESEND_SLOTS };
+        let origins: Vec<_> = context
+            .committee
+            .iter_validators()
+            .filter(|peer| context.peers.is_responsive(*peer))
+            .collect();
+        if !records.is_empty()
+            && let Some(index) =
+                (context.own_index.to_usize() + self.attempt_count).checked_rem(origins.len())
+        {
+            self.attempt_count += 1;
+            outbox.send_message(vec![origins[index]], Message::Records(records));
+        }
+    }
+}
+
+/// The own share of each generated key in the window, or `None` if this validator has none.
+#[derive(Default)]
+pub(crate) struct CoinShares(Vec<(CoinPublicKey, Option<CoinSecretShare>)>);
+
+impl CoinShares {
+    pub fn recover(context: &Context) -> Self {
+        let mut shares = Self::default();
+        for committee in context.membership.get_window() {
+            let known = context
+                .coin_shares
+                .find_share(committee)
+                .or(shares.find_share(committee))
+                .cloned();
+            let share = known.unwrap_or_else(|| {
+                context
+                    .chain
+                    .state
+                    .get_governance()
+                    .recover_coin_share(committee, &context.secret_key)
+            });
+            shares.0.push((committee.get_coin_public_key(), share));
+        }
+        shares
+    }
+
+    fn find_share(&self, committee: &Committee) -> Option<&Option<CoinSecretShare>> {
+        Some(
+            &self
+                .0
+                .iter()
+                .find(|(key, _)| *key == committee.get_coin_public_key())?
+                .1,
+        )
+    }
+
+    pub fn sign_share(
+        &self,
+        context: &Context,
+        committee: &Committee,
+        message: &[u8],
+    ) -> Option<CoinShare> {
+        if committee.get_coin_public_key() == context.genesis.get_coin_public_key() {
+            return Some(context.signer.sign_coin_share(message));
+        }
+        Some(
+            context
+                .signer
+                .sign_with_share(self.find_share(committee)?.as_ref()?, message),
+        )
+    }
+}

@@ -1,0 +1,94 @@
+//! The proofs from the genesis to the latest configuration (G6): built, fetched and served.
+
+use delmora_types::governance::ConfigurationProof;
+use delmora_types::{Configuration, ValidatorIndex};
+
+use crate::context::Context;
+use crate::job::Task;
+use crate::outbox::Outbox;
+use crate::{Committee, Message, timing};
+
+/// A reply has at most this size, or one proof.
+const MAX_REPLY_BYTES: usize = 128 << 10;
+
+pub(crate) type ProvedConfigurations = Vec<(ConfigurationProof, Configuration)>;
+
+/// Returns the longest prefix of `proofs` that follows from `previous`.
+pub(crate) fn verify_proofs(
+    previous: &Committee,
+    proofs: Vec<ConfigurationProof>,
+) -> ProvedConfigurations {
+    let mut latest = Configuration::clone(previous);
+    let verify_proof = |proof: ConfigurationProof| {
+        latest = proof
+            .verify(&latest, &*previous.verifier.bind_configuration(&latest))
+            .ok()?;
+        Some((proof, latest.clone()))
+    };
+    proofs.into_iter().map_while(verify_proof).collect()
+}
+
+#[derive(Default)]
+pub(crate) struct ProofChain {
+    /// From that of configuration 1.
+    pub proofs: Vec<ConfigurationProof>,
+    /// Peers take turns, so one honest holder is enough.
+    last_asked: Option<ValidatorIndex>,
+    is_awaiting_reply: bool,
+    next_request_ms: u64,
+}
+
+impl ProofChain {
+    pub fn build_reply(&self, after: u64) -> Message {
+        let mut byte_count = 0;
+        let proofs = self
+            .proofs
+            .iter()
+            .skip(after as usize)
+            .enumerate()
+            .take_while(|(index, proof)| {
+                byte_count += borsh::object_length(proof).expect("counting bytes cannot fail");
+                *index == 0 || byte_count <= MAX_REPLY_BYTES
+            });
+        Message::Proofs(proofs.map(|(_, proof)| proof.clone()).collect())
+    }
+
+    /// Call it when a status claims more proofs than this validator has.
+    pub fn send_due_request(&mut self, context: &Context, outbox: &mut Outbox) {
+        if context.now.monotonic_ms < self.next_request_ms {
+            return;
+        }
+        let after = self.proofs.len() as u64;
+        let holders = context
+            .peers
+            .iter_statuses()
+            .filter(|(_, status)| status.proof_count > after);
+        if let Some(peer) = holders
+            .map(|(peer, _)| peer)
+            .min_by_key(|peer| Some(*peer) <= self.last_asked)
+        {
+            (self.last_asked, self.is_awaiting_reply) = (Some(peer), true);
+            self.next_request_ms = context.now.monotonic_ms
+                + timing::get_proof_timeout_ms(context.peers.get_round_trip_ms(peer));
+            outbox.send_message(vec![peer], Message::ProofRequest { after });
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        sender: ValidatorIndex,
+        proofs: Vec<ConfigurationProof>,
+    ) {
+        if self.last_asked == Some(sender) && std::mem::take(&mut self.is_awaiting_reply) {
+            context.start_job(
+                outbox,
+                Task::VerifyProofs {
+                    previous: context.membership.get_last_proved().clone(),
+                    proofs,
+                },
+            );
+        }
+    }
+}

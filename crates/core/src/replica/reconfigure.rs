@@ -1,0 +1,137 @@
+//! What a change of the configuration does to the components (G3, G5, G6).
+
+use delmora_types::ValidatorIndex;
+use delmora_types::governance::GovernanceRecord;
+
+use super::Replica;
+use crate::job::Task;
+use crate::key_generation::CoinShares;
+use crate::message::SyncContent;
+use crate::recovery::ProvedConfigurations;
+use crate::{Action, Membership, Message, Mutation, Retirement, Role, StopReason};
+
+impl Replica {
+    /// The driver passes it to the ingress, and links with its peers, before it performs an output.
+    pub fn get_membership(&self) -> &Membership {
+        &self.context.membership
+    }
+
+    /// Adds those of `proved` that are new.
+    pub(super) fn add_proofs(&mut self, mut proved: ProvedConfigurations) {
+        let chain = &mut self.proof_chain.proofs;
+        proved.retain(|(_, configuration)| configuration.get_number() > chain.len() as u64);
+        let (proofs, configurations): (Vec<_>, Vec<_>) = proved.into_iter().unzip();
+        if configurations
+            .first()
+            .is_some_and(|first| first.get_number() == chain.len() as u64 + 1)
+        {
+            chain.extend(proofs);
+            self.context.membership.add_proved(&configurations);
+        }
+    }
+
+    /// Call it after each update of the membership.
+    pub(super) fn apply_membership(&mut self) {
+        let context = &mut self.context;
+        if self
+            .applied_membership
+            .replace(context.membership.clone())
+            .is_some_and(|applied| applied.is_same_roster(&context.membership))
+        {
+            return;
+        }
+        context.committee = context.membership.get_current().clone();
+        context.coin_shares = CoinShares::recover(context);
+        context.peers.set_membership(&context.membership);
+        self.store.pool.apply_membership(context);
+        self.verification.apply_membership();
+        self.relay.apply_membership(context);
+        self.server.apply_membership(context);
+        self.mark_all_slots_dirty();
+        if let Some(reason) = self.find_stop_reason() {
+            self.is_stopped = true;
+            self.outbox.emit_action(Action::Stop(reason));
+        }
+    }
+
+    fn find_stop_reason(&self) -> Option<StopReason> {
+        let context = &self.context;
+        let (own_index, own_key) = (context.own_index, context.secret_key.get_public_key());
+        let next = context.get_committee(context.chain.get_finalized().next());
+        let mut peers = context.membership.iter_peers().map(|(peer, _)| peer);
+        if let Some(index) = context.membership.find_false_bootstrap_peer() {
+            Some(StopReason::FalseBootstrapPeer(index))
+        } else if peers.any(|peer| {
+            peer.index >= own_index && (peer.index == own_index) != (peer.public_key == own_key)
+        }) {
+            Some(StopReason::WrongIndex(own_index))
+        } else {
+            (!next.is_supported()).then(|| StopReason::UnsupportedVersion {
+                version: next.get_protocol_version(),
+                slot: next.get_first_slot(),
+            })
+        }
+    }
+
+    /// G5: returns whether the role of `sender` permits `message`.
+    pub(super) fn is_permitted(&self, sender: ValidatorIndex, message: &Message) -> bool {
+        match (self.context.membership.get_role(sender), message) {
+            (Some(Role::Active), _)
+            | (
+                Some(_),
+                Message::Status(_)
+                | Message::ProofRequest { .. }
+                | Message::Proofs(_)
+                | Message::SyncReply(_),
+            ) => true,
+            (Some(Role::Retired { last_readable }), Message::SyncRequest(request)) => {
+                request.last <= last_readable && request.content != SyncContent::State
+            }
+            _ => false,
+        }
+    }
+
+    /// G4: checks the records of a participant, one message at a time, before it seals them.
+    pub(super) fn handle_records(
+        &mut self,
+        sender: ValidatorIndex,
+        records: Vec<GovernanceRecord>,
+    ) {
+        let context = &self.context;
+        if context.is_participant(sender) && self.origin.records.start_check(sender) {
+            context.start_job(
+                &mut self.outbox,
+                Task::CheckRecords {
+                    state: context.chain.state.clone(),
+                    sender,
+                    records,
+                },
+            );
+        }
+    }
+
+    /// G5.
+    pub(super) fn get_retirement(&self) -> Option<Retirement> {
+        let (context, current) = (&self.context, &self.context.committee);
+        if !context.membership.has_retired(context.own_index) {
+            return None;
+        }
+        let statuses = current
+            .iter_validators()
+            .filter_map(|peer| context.peers.get_status(peer));
+        let successors = statuses.filter(|status| {
+            status.finalized.next() >= current.get_first_slot()
+                && status.has_all_history
+                && status.proof_count >= current.get_number()
+        });
+        let is_replaced = successors.count() >= current.get_quorum()
+            || context.config.is_mutated(Mutation::RetireAtOnce);
+        let has_transfers = self.origin.get_pending_bytes() > 0
+            && context.membership.get_role(context.own_index) == Some(Role::Active);
+        Some(if is_replaced && !has_transfers {
+            Retirement::Complete
+        } else {
+            Retirement::HandingOver
+        })
+    }
+}

@@ -1,0 +1,174 @@
+//! Changes of the configuration (G1-G6).
+
+use delmora_core::Event;
+use delmora_simulator::{
+    Crash, DiskLoss, Fault, LinkEffect, Misbehavior, PlannedChange, RetiredBehavior, Scenario,
+    SeedOptions, Simulation, Verdict, run_campaign,
+};
+use delmora_types::{MemberId, ValidatorIndex};
+
+use crate::support::{SLOT_MS, Steps, configure_validators, start_network};
+
+const REPLACE_ALL: PlannedChange = PlannedChange::ReplaceValidators {
+    added_count: 4,
+    removed_count: 4,
+};
+
+fn start_with_changes(
+    mut scenario: Scenario,
+    joining_count: usize,
+    changes: &[PlannedChange],
+) -> Verdict<Simulation> {
+    scenario.parameters.window = 8;
+    let mut simulation = start_network(scenario.with_changes(joining_count), 2_000)?;
+    changes
+        .iter()
+        .for_each(|change| simulation.plan_change(0, *change));
+    Ok(simulation)
+}
+
+/// Afterwards all four retired validators send false statuses, and a new one loses its disk.
+pub fn replace_all_validators(mut scenario: Scenario) -> Verdict {
+    scenario.retired_behavior = RetiredBehavior::Misbehave(Misbehavior::FalseStatus);
+    let mut simulation = start_with_changes(scenario, 4, &[REPLACE_ALL])?;
+    simulation.require_reconfiguration()?;
+    simulation.lose_disk(ValidatorIndex(7), DiskLoss::Wipe)?;
+    simulation.wait_for_signing(ValidatorIndex(7).into(), 60_000)?;
+    simulation.require_full_recovery()
+}
+
+pub fn grow_the_set(scenario: Scenario) -> Verdict {
+    start_with_changes(
+        scenario,
+        3,
+        &[PlannedChange::ReplaceValidators {
+            added_count: 3,
+            removed_count: 0,
+        }],
+    )?
+    .require_reconfiguration()
+}
+
+pub fn cut_off_the_new_set_before_its_first_slot(scenario: Scenario) -> Verdict {
+    let mut simulation = start_with_changes(scenario, 4, &[REPLACE_ALL])?;
+    simulation.run_until("the key is generated", 60_000, |simulation| {
+        simulation.get_governance().get_latest().get_number() == 1
+    })?;
+    simulation.run_with_fault(
+        Fault::Partition((4..8).into(), LinkEffect::Disconnect),
+        10_000,
+    )?;
+    simulation.require_reconfiguration()
+}
+
+/// An origin's batches arrive only after the suspension is in force.
+pub fn suspend_a_member_with_sealed_transfers(scenario: Scenario) -> Verdict {
+    let mut simulation =
+        start_with_changes(scenario, 0, &[PlannedChange::ToggleSuspension(MemberId(0))])?;
+    simulation.start_fault(Fault::Link {
+        from: ValidatorIndex(0).into(),
+        to: simulation.get_all(),
+        effect: LinkEffect::Hold,
+    })?;
+    simulation.require_planned_changes()?;
+    simulation.require_full_recovery()
+}
+
+#[test]
+fn a_disjoint_set_takes_over_without_a_pause() -> Verdict {
+    let scenario = Scenario {
+        retired_behavior: RetiredBehavior::Stop,
+        ..Scenario::new(1, 4)
+    };
+    let mut simulation = start_with_changes(
+        scenario,
+        4,
+        &[PlannedChange::ReplaceMemberKey(MemberId(1)), REPLACE_ALL],
+    )?;
+    for _ in 0..80 {
+        simulation.wait_for_next_block(2 * SLOT_MS)?;
+    }
+    assert_eq!(simulation.get_latest_validators(), (4..8).into());
+    assert!(simulation.get_report(ValidatorIndex(0)).is_none());
+    assert_eq!(simulation.get_event_count(Event::EnteredBackupView), 0);
+    assert_eq!(simulation.count_unresolved_transfers((0..4).into()), 0);
+    Ok(())
+}
+
+#[test]
+fn a_generated_key_decides_coin_views_with_real_cryptography() -> Verdict {
+    let mut scenario = configure_validators(Scenario::new(1, 4), |config| {
+        config.max_leader_timeout_ms = 0
+    });
+    (scenario.uses_real_crypto, scenario.parameters.backup_views) = (true, 0);
+    let mut simulation = start_with_changes(scenario, 4, &[REPLACE_ALL])?;
+    simulation.require_planned_changes()?;
+    simulation.require_progress((4..8).into())
+}
+
+#[test]
+fn an_empty_disk_follows_an_upgrade_and_a_new_set_by_state_sync() -> Verdict {
+    let mut scenario =
+        configure_validators(Scenario::new(1, 4), |config| config.max_replayed_slots = 0);
+    (
+        scenario.parameters.deduplication_window_ms,
+        scenario.retired_behavior,
+    ) = (None, RetiredBehavior::Stop);
+    let mut simulation = start_with_changes(
+        scenario,
+        4,
+        &[PlannedChange::RaiseProtocolVersion, REPLACE_ALL],
+    )?;
+    simulation.require_reconfiguration()?;
+    let installed_count = simulation.get_event_count(Event::StateInstalled);
+    simulation.lose_disk(ValidatorIndex(5), DiskLoss::Wipe)?;
+    simulation.require_full_recovery()?;
+    assert!(simulation.get_event_count(Event::StateInstalled) > installed_count);
+    Ok(())
+}
+
+#[test]
+fn a_retired_validator_gets_no_block_after_its_handover() -> Verdict {
+    let mut simulation = start_with_changes(Scenario::new(1, 4), 4, &[REPLACE_ALL])?;
+    simulation.require_planned_changes()?;
+    let last_slot = simulation.get_tip();
+    simulation.run_with_fault(
+        Fault::Crash(ValidatorIndex(0).into(), Crash::Kill),
+        300 * SLOT_MS,
+    )?;
+    simulation.require_reconfiguration()?;
+    assert!((0..4).all(
+        |index| simulation.get_lowest_finalized(ValidatorIndex(index).into()) < last_slot + 270
+    ));
+    Ok(())
+}
+
+#[test]
+fn no_slot_of_an_unknown_protocol_version_is_signed() -> Verdict {
+    let mut simulation = start_with_changes(
+        Scenario::new(1, 4),
+        0,
+        &[PlannedChange::RaiseProtocolVersion],
+    )?;
+    simulation.run_for(10_000)?;
+    let first_slot = simulation.get_governance().get_latest().get_first_slot();
+    assert_eq!(simulation.get_tip().next(), first_slot);
+    assert!(
+        simulation
+            .get_all()
+            .iter()
+            .all(|validator| simulation.get_highest_signed(validator) < first_slot)
+    );
+    Ok(())
+}
+
+#[test]
+fn random_changes_complete_under_random_faults() {
+    let options = SeedOptions {
+        changes: true,
+        validators: Some(4),
+        ..SeedOptions::default()
+    };
+    let failures = run_campaign(0..40, 2, options).failures;
+    assert!(failures.is_empty(), "{failures:?}");
+}
