@@ -91,6 +91,7 @@ def version_1_network(tmp_path):
     (tmp_path / "bank.toml").write_text(f"""
         genesis_file = "genesis.json"
         key_file = "member-key.json"
+        state_directory = "state"
         endpoints = [{{ validator = 0, url = "http://{api_address}" }}]
     """)
     with subprocess.Popen([binary, "validator", "--config", "validator.toml"], cwd=tmp_path) as process:

@@ -35,6 +35,7 @@ impl Api {
         let state = State {
             chain: Chain::new(backend.clone(), tip.get_link().slot),
             proof_cache: Default::default(),
+            record_admitter: Default::default(),
             admitter: Admitter::new(pending, verifier, backend.clone()),
             shutdown: CancellationToken::new(),
             is_ready: AtomicBool::new(false),

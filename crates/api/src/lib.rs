@@ -18,6 +18,7 @@ mod listener;
 mod metrics;
 mod proof_cache;
 mod proofs;
+mod records;
 mod routes;
 mod slot_proofs;
 mod state;

@@ -11,6 +11,7 @@ use crate::chain::Chain;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::proof_cache::ProofCache;
+use crate::records::RecordAdmitter;
 use crate::transfers::admission::Admitter;
 use crate::{Backend, Limits};
 
@@ -21,6 +22,7 @@ pub(crate) struct State {
     pub chain: Chain,
     pub proof_cache: ProofCache,
     pub admitter: Arc<Admitter>,
+    pub record_admitter: RecordAdmitter,
     pub metrics: Metrics,
     pub shutdown: CancellationToken,
     pub is_ready: AtomicBool,

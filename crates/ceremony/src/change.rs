@@ -1,6 +1,8 @@
 //! The public files with which operators agree on a change of the configuration (G1).
 
 mod description;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::path::Path;

@@ -3,6 +3,7 @@
 mod allocator;
 mod banking;
 mod bench;
+mod configuration;
 mod devnet;
 mod genesis;
 mod keygen;
@@ -44,6 +45,9 @@ enum Command {
     Reconcile(banking::reconcile::Arguments),
     /// Verifies data directories, exports, statements or receipts offline, or compares running validators.
     Verify(banking::verify::Arguments),
+    /// Shows and changes the members, validators, parameters and protocol version.
+    #[command(subcommand)]
+    Configuration(configuration::Command),
     /// Submits open-loop load to a running network and reports its latency.
     Load(load::Arguments),
     /// Runs a scenario on a temporary local network, checks the promises and reports the figures.
@@ -51,7 +55,7 @@ enum Command {
     /// The steps of a benchmark on real machines.
     #[command(subcommand)]
     Testbed(testbed::Command),
-    /// Creates a secret key file and its signed entry for the genesis ceremony.
+    /// Creates a secret key file and its signed entry, for the genesis ceremony or a change.
     Keygen(keygen::Arguments),
     /// The steps of the genesis ceremony.
     Genesis(genesis::Arguments),
@@ -86,6 +90,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Blocks(arguments) => banking::blocks::run_command(arguments),
         Command::Reconcile(arguments) => banking::reconcile::run_command(arguments),
         Command::Verify(arguments) => banking::verify::run_command(arguments),
+        Command::Configuration(command) => configuration::run_command(command),
         Command::Load(arguments) => load::run_command(arguments),
         Command::Bench(arguments) => bench::run_command(arguments),
         Command::Testbed(command) => testbed::run_command(command),

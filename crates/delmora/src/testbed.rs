@@ -151,14 +151,21 @@ pub struct ReportArguments {
 fn run_deploy(arguments: DeployArguments) -> Result<()> {
     let mut scenario = Scenario::load_by_name(&arguments.scenario)?;
     arguments.network.apply_overrides(&mut scenario)?;
+    let mut placements = arguments.placements;
+    scenario.validators = placements.len();
+    let replacements = scenario.list_replacements()?;
+    for retiring in replacements.values() {
+        placements.push(placements[*retiring].clone());
+    }
     create_deployment(&DeploymentOptions {
         directory: arguments.dir,
-        placements: arguments.placements,
+        placements,
+        joining_count: replacements.len(),
         seed: arguments.seed,
         genesis_time_ms: arguments.genesis_time_ms,
         member_count: arguments
             .members
-            .unwrap_or(DEFAULT_MEMBER_COUNT.max(scenario.load.get_member_count())),
+            .unwrap_or(DEFAULT_MEMBER_COUNT.max(scenario.get_member_count())),
         parameters: scenario.parameters,
         validator_config: scenario.validator_config,
         data_root: arguments.data_root,

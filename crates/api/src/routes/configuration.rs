@@ -1,21 +1,28 @@
 //! The configuration, its proofs and its changes.
 
+use axum::body::Body;
 use axum::response::Response;
 use delmora_types::Configuration;
-use delmora_types::api::{ChangeStatus, ConfigurationProofPage};
+use delmora_types::api::{ChangeStatus, ConfigurationProofPage, RecordRequest};
+use delmora_types::governance::Change;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::extract::{Context, Query};
+use super::request_body::{decode_json, read_body};
 use super::response_body::build_response;
+use crate::access::Audience;
 use crate::block_stream::encode_json_line;
 use crate::error::ApiError;
 use crate::format::Format;
 use crate::isolation::memory::Priority;
 use crate::isolation::scheduler::WorkClass;
+use crate::records;
 use crate::state::State;
 
 const PROOFS_PER_PAGE: usize = 16;
+/// JSON takes up to eight times the bytes of a record's batch.
+const MAX_BODY_BYTES: usize = 16 * RecordRequest::MAX_BATCH_BYTES;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -82,5 +89,54 @@ pub(super) async fn list_proofs(
 )]
 pub(super) async fn get_change_status(context: Context) -> Result<Response, ApiError> {
     let job = |state: &State| Ok(ChangeStatus::from(&*state.backend.get_chain_state()));
+    respond_with_job(&context, job).await
+}
+
+/// Check a change without approvals
+///
+/// Nothing is submitted. The answer is 422, with the cause, if the next slot would skip the change.
+#[utoipa::path(
+    post,
+    path = "/v1/configuration/dry-run",
+    request_body(content((Change = "application/json"))),
+    responses((status = OK, description = "The state in which the change is valid", content((ChangeStatus = "application/json")))),
+)]
+pub(super) async fn check_change(context: Context, body: Body) -> Result<Response, ApiError> {
+    let body = read_body(&context, body, MAX_BODY_BYTES).await?;
+    let job = move |state: &State| {
+        let tip = state.backend.get_chain_state();
+        records::check_change(&tip, decode_json(&body)?)?;
+        Ok(ChangeStatus::from(&*tip))
+    };
+    respond_with_job(&context, job).await
+}
+
+/// Submit a record
+///
+/// The answer is 422, with the cause, if the next slot would skip the record. An accepted record is not
+/// stored: send it again until it is executed. A member may submit only its own suspension.
+#[utoipa::path(
+    post,
+    path = "/v1/configuration/records",
+    request_body(content((RecordRequest = "application/json"))),
+    responses((status = OK, description = "The state in which the record was accepted", content((ChangeStatus = "application/json")))),
+)]
+pub(super) async fn submit_record(context: Context, body: Body) -> Result<Response, ApiError> {
+    let body = read_body(&context, body, MAX_BODY_BYTES).await?;
+    let roles = context.caller.connection.roles;
+    let job = move |state: &State| {
+        let request = decode_json(&body)?;
+        match (roles.check_audience(Audience::Operator), &request) {
+            (Err(_), RecordRequest::Suspension { member, .. }) => {
+                roles.check_submit_access(*member)
+            }
+            (result, _) => result,
+        }?;
+        let tip = state.backend.get_chain_state();
+        state
+            .record_admitter
+            .admit_record(&*state.backend, &tip, request.into())?;
+        Ok(ChangeStatus::from(&*tip))
+    };
     respond_with_job(&context, job).await
 }

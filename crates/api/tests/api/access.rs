@@ -8,6 +8,7 @@ use reqwest::Method;
 use serde_json::Value;
 
 use crate::authority::Authority;
+use crate::configuration::{build_change, sign_suspension};
 use crate::fixture::*;
 
 /// A letter for each certificate, with its roles.
@@ -39,6 +40,8 @@ const ROUTES: &[(&str, &str)] = &[
     ("GET /v1/configuration", ANY_ROLE),
     ("GET /v1/configuration/proofs", ANY_ROLE),
     ("GET /v1/configuration/changes", ANY_ROLE),
+    ("POST /v1/configuration/dry-run", "o*"),
+    ("POST /v1/configuration/records", "mMo*"),
     ("GET /metrics", "o*"),
     ("GET /livez", "mcMao*-"),
     ("GET /readyz", "mcMao*-"),
@@ -80,6 +83,10 @@ async fn every_route_admits_exactly_its_roles() {
             let body = match path {
                 "/v1/transfers" => encode_submission(&transfers),
                 "/v1/lookups" => LookupRequest { keys: vec![key] }.encode(),
+                "/v1/configuration/dry-run" => serde_json::to_vec(&build_change(1)).unwrap(),
+                "/v1/configuration/records" => {
+                    serde_json::to_vec(&sign_suspension(&fixture)).unwrap()
+                }
                 _ => Vec::new(),
             };
             let url = format!("{}{path}", fixture.url)

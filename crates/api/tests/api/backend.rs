@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use delmora_api::{Backend, BackendError};
 use delmora_types::api::{PeerStatus, StatementPage, StatementSlot, Status, ValidatorState};
 use delmora_types::dealer::{DealtNetwork, deal_network};
+use delmora_types::governance::{ConfigurationProof, Governance, GovernanceRecord};
 use delmora_types::{
     Assertion, BodyLocation, ChainState, Checkpoint, Claim, Coin, CoinShare, Configuration,
     FinalizedBlock, GenesisVerifier, Hash, HistoryAnswer, HistoryQuery, IndexEntry, MemberId,
@@ -35,6 +36,7 @@ pub struct Ledger {
     pub assertions: Vec<Assertion>,
     pub checkpoint: Option<Checkpoint>,
     pub submitted: Vec<Transfer>,
+    pub records: Vec<GovernanceRecord>,
     /// `Some` defers the persistence signals and collects them.
     pub deferred_writes: Option<Vec<oneshot::Sender<()>>>,
     pub corrupt_slots: HashSet<Slot>,
@@ -259,6 +261,22 @@ impl Backend for MemoryBackend {
             });
         }
         receiver
+    }
+
+    fn list_configuration_proofs(&self, after: u64, max_count: usize) -> Vec<ConfigurationProof> {
+        let (mut governance, ledger) = (
+            Governance::from_genesis(&self.network.genesis),
+            self.ledger.lock(),
+        );
+        let proofs = ledger
+            .blocks
+            .iter()
+            .filter_map(|block| governance.replay_block(block));
+        proofs.skip(after as usize).take(max_count).collect()
+    }
+
+    fn submit_record(&self, record: GovernanceRecord) {
+        self.ledger.lock().records.push(record);
     }
 
     fn get_latest_checkpoint(&self) -> Option<Checkpoint> {

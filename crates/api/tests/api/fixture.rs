@@ -137,6 +137,16 @@ impl Fixture {
         view: View,
         delay_ms: u64,
     ) -> Arc<FinalizedBlock> {
+        let batches = transfers.chunks(50).map(Batch::from_transfers);
+        self.execute_batches(batches.map(Result::unwrap).collect(), view, delay_ms)
+    }
+
+    pub fn execute_batches(
+        &self,
+        batches: Vec<Batch>,
+        view: View,
+        delay_ms: u64,
+    ) -> Arc<FinalizedBlock> {
         let genesis = &self.network.genesis;
         let mut ledger = self.backend.ledger.lock();
         let get_link = |slot: Slot| match slot.0 {
@@ -147,8 +157,6 @@ impl Fixture {
         let slot = parent.slot.next();
         let anchor = get_link(slot.saturating_sub(WINDOW)).chain_hash;
         let timestamp_ms = get_start_ms(slot.0) + delay_ms;
-        let batches = transfers.chunks(50).map(Batch::from_transfers);
-        let batches: Vec<_> = batches.map(Result::unwrap).collect();
         let digests = batches.iter().map(Batch::get_digest).collect();
         let manifest = Manifest::new(slot, ValidatorIndex(1), timestamp_ms, anchor, digests);
         let block = Block::new(manifest.unwrap(), batches).unwrap();

@@ -8,6 +8,7 @@ mod blocks;
 mod bundles;
 mod certificates;
 mod client_limits;
+mod configuration;
 mod deduplication;
 mod documents;
 mod fixture;

@@ -82,3 +82,47 @@ fn a_version_1_statement_verifies() {
     let report = verify_statement(&create_verifier(&genesis), &path, |_| Ok(Vec::new())).unwrap();
     assert_eq!(report.coverage.applied_count, 2);
 }
+
+#[test]
+fn version_2_files_verify_across_a_change_of_the_validators() {
+    let (directory, genesis) = load_sample("v2");
+    let options = AuditOptions {
+        replay: true,
+        ..AuditOptions::default()
+    };
+    let reports = audit_chains(
+        &create_verifier(&genesis),
+        &[directory.join("export.jsonl")],
+        &options,
+    )
+    .unwrap();
+    assert_eq!(reports[0].coverage.applied_count, 2);
+    let report = verify_receipts(
+        &create_verifier(&genesis),
+        &directory.join("receipts.jsonl"),
+        None,
+    )
+    .unwrap();
+    assert_eq!((report.transfer_count, report.inclusion_only_count), (2, 0));
+}
+
+#[test]
+fn a_receipt_without_its_configuration_proofs_needs_the_stored_ones() {
+    let (directory, genesis) = load_sample("v2");
+    let text = std::fs::read_to_string(directory.join("receipts.jsonl")).unwrap();
+    let mut line: serde_json::Value = serde_json::from_str(text.lines().last().unwrap()).unwrap();
+    line.as_object_mut()
+        .unwrap()
+        .remove("configuration_proofs")
+        .unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, line.to_string()).unwrap();
+    assert!(verify_receipts(&create_verifier(&genesis), file.path(), None).is_err());
+    let verifier = ProofVerifier::open(genesis, &directory.join("state")).unwrap();
+    assert_eq!(
+        verify_receipts(&verifier, file.path(), None)
+            .unwrap()
+            .transfer_count,
+        1
+    );
+}

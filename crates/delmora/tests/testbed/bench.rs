@@ -229,3 +229,23 @@ fn a_validator_above_the_memory_limit_fails_the_run() {
         "more than memory_limit_mib",
     );
 }
+
+#[test]
+fn reconfiguration_brings_every_change_into_force_under_load() {
+    let directory = create_test_directory();
+    let scenario = include_str!("../../../testbed/scenarios/reconfiguration.toml");
+    std::fs::write(
+        directory.path().join("short.toml"),
+        format!("parameters.window = 8\n{scenario}"),
+    )
+    .unwrap();
+    let report = run_scenario(directory.path(), "short.toml --duration 12");
+    let changes = report["changes"].as_array().unwrap().iter();
+    assert_eq!(
+        changes
+            .filter(|change| change["in_force_s"].is_f64())
+            .count(),
+        3,
+        "{report}"
+    );
+}

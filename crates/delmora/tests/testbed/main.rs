@@ -3,6 +3,7 @@
 mod bench;
 mod client_limits;
 mod cold_store;
+mod configuration;
 mod deployment;
 mod devnet;
 mod flood;
@@ -10,6 +11,8 @@ mod full_disk;
 mod host_faults;
 mod local_network;
 mod operations;
+mod operators;
 mod payments;
 mod state_sync;
 mod support;
+mod upgrade;

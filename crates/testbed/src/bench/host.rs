@@ -24,7 +24,7 @@ pub struct HostOptions {
     pub executable: PathBuf,
     /// The directory of `delmora testbed deploy`.
     pub directory: PathBuf,
-    /// The validators to run on this machine.
+    /// The validators to run on this machine. Their successors in the scenario run here too.
     pub validators: BTreeSet<usize>,
     /// What to run. Its number of validators is replaced by the deployment's.
     pub scenario: Scenario,
@@ -80,6 +80,10 @@ pub async fn run_host(options: HostOptions, stop: StopSignal) -> Result<()> {
         );
     }
 
+    let replacements = scenario.list_replacements()?.into_iter();
+    let successors = replacements
+        .filter_map(|(successor, retiring)| validators.contains(&retiring).then_some(successor));
+    let validators = validators | &successors.collect();
     let apis = ValidatorApi::create_clients(&deployment, validators.iter().copied())?;
     let recorder = Recorder::create_file(record_file, &network)?;
     let mut processes =
@@ -89,7 +93,7 @@ pub async fn run_host(options: HostOptions, stop: StopSignal) -> Result<()> {
         Ok(())
     };
     let injector = FaultInjector::new(&mut processes, None, &schedule, &recorder);
-    let supervisor = Supervisor::start_observers(&deployment.genesis, &apis, &recorder);
+    let supervisor = Supervisor::start_observers(&deployment, &apis, &recorder);
     let result = stop
         .run_cancellable(supervisor.run_scenario(&scenario, *start_time_ms, injector, load_end))
         .await;

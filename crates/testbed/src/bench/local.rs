@@ -61,7 +61,7 @@ async fn run_scenario(
     let scenario = &options.scenario;
     network.wait_until_ready().await?;
     let genesis = &network.deployment.genesis;
-    let mut supervisor = Supervisor::start_observers(genesis, &network.apis, recorder);
+    let mut supervisor = Supervisor::start_observers(&network.deployment, &network.apis, recorder);
     let banks: Vec<u32> = (0..scenario.load.get_member_count()).collect();
     let generator =
         LoadGenerator::connect_banks(&network.deployment, scenario, schedule, &banks).await?;
@@ -137,7 +137,8 @@ pub async fn run_bench(options: BenchOptions, stop: StopSignal) -> Result<Report
         executable: options.executable.clone(),
         directory: work_directory.get_path().to_owned(),
         validator_count: scenario.validators,
-        member_count: scenario.load.get_member_count(),
+        joining_count: scenario.list_replacements()?.len(),
+        member_count: scenario.get_member_count(),
         parameters: scenario.parameters,
         validator_config: scenario.validator_config.clone(),
         base_port: None,

@@ -3,6 +3,7 @@
 mod host;
 mod injector;
 mod local;
+mod operator;
 mod prefill;
 mod resource_monitor;
 mod supervisor;

@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use delmora_types::Genesis;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::injector::FaultInjector;
+use super::operator::Operator;
 use super::resource_monitor::ResourceMonitor;
 use crate::clock::get_unix_time_ms;
+use crate::deployment::Deployment;
 use crate::history::{Record, Recorder};
 use crate::observer::{
     Auditor, Tip, ValidatorApi, iter_segments, record_finalizations, record_metrics,
@@ -30,16 +31,20 @@ const MAX_CONCURRENT_AUDITS: usize = 8;
 const AUDIT_RETRY_DELAY: Duration = Duration::from_secs(1);
 const DISK_SAMPLE_COUNT: u32 = 50;
 
-pub(super) struct Supervisor {
-    genesis: Genesis,
+pub(super) struct Supervisor<'a> {
+    deployment: &'a Deployment,
     recorder: Recorder,
     validators: Vec<(ValidatorApi, watch::Receiver<Tip>)>,
     followers: JoinSet<()>,
 }
 
-impl Supervisor {
+impl<'a> Supervisor<'a> {
     /// Starts to record the slots that each of `apis` delivers.
-    pub fn start_observers(genesis: &Genesis, apis: &[ValidatorApi], recorder: &Recorder) -> Self {
+    pub fn start_observers(
+        deployment: &'a Deployment,
+        apis: &[ValidatorApi],
+        recorder: &Recorder,
+    ) -> Self {
         let (mut followers, mut validators) = (JoinSet::new(), Vec::new());
         for api in apis {
             let (sender, receiver) = watch::channel(Tip::default());
@@ -47,7 +52,7 @@ impl Supervisor {
             validators.push((api.clone(), receiver));
         }
         Self {
-            genesis: genesis.clone(),
+            deployment,
             recorder: recorder.clone(),
             validators,
             followers,
@@ -56,7 +61,7 @@ impl Supervisor {
 
     /// Waits for the slots that became due during start-up, so that they do not distort the measurement.
     pub async fn wait_for_slot_clock(&mut self) {
-        let parameters = self.genesis.get_parameters();
+        let parameters = self.deployment.genesis.get_parameters();
         let is_current = |&Tip { slot, .. }: &Tip| {
             slot > 0
                 && parameters.genesis_time_ms
@@ -96,24 +101,50 @@ impl Supervisor {
             .iter()
             .map(|(api, _)| record_metrics(api.clone(), window_ms.clone(), self.recorder.clone()))
             .collect();
-        tokio::try_join!(load_end, injector.run_schedule(start_time_ms))?;
+        let replacements = scenario.list_replacements()?;
+        let is_local = |index| {
+            self.validators
+                .iter()
+                .any(|(api, _)| api.validator == index)
+        };
+        let run_changes = async {
+            if let Some(operator) =
+                Operator::connect_client(self.deployment, scenario, &replacements, is_local)?
+            {
+                let end_time_ms =
+                    start_time_ms + scenario.get_drain_end_ms(&scenario.build_fault_schedule()?);
+                operator
+                    .run_changes(start_time_ms, end_time_ms, &self.recorder)
+                    .await;
+            }
+            Ok(())
+        };
+        tokio::try_join!(load_end, injector.run_schedule(start_time_ms), run_changes)?;
         samplers.join_all().await;
 
         injector.remove_faults()?;
         eprintln!("waiting for every validator to finalize a new slot, then reading the chain");
         let min_timestamp_ms = get_unix_time_ms() + CLOCK_MARGIN_MS;
         let audit = Arc::new(Audit {
-            auditor: Auditor::new(&self.genesis),
-            validator_count: self.genesis.get_validator_count() as u64,
+            auditor: Auditor::new(&self.deployment.genesis),
+            validator_count: self.deployment.genesis.get_validator_count() as u64,
             permits: Semaphore::new(MAX_CONCURRENT_AUDITS),
             recorder: self.recorder.clone(),
         });
         let mut audits = JoinSet::new();
         for (api, tip) in self.validators {
+            // A successor takes over the segments of the validator that it replaces.
+            if replacements
+                .values()
+                .any(|retiring| *retiring == api.validator)
+            {
+                continue;
+            }
+            let share = *replacements.get(&api.validator).unwrap_or(&api.validator) as u64;
             let audit = audit.clone();
             audits.spawn(async move {
                 let last_slot = wait_for_block(tip, min_timestamp_ms).await;
-                if let Err(error) = audit.read_segments(&api, last_slot).await {
+                if let Err(error) = audit.read_segments(&api, share, last_slot).await {
                     audit
                         .recorder
                         .append_record(Record::AuditFailed(format!("{error:#}")));
@@ -147,13 +178,13 @@ struct Audit {
 }
 
 impl Audit {
-    /// Reads the segments through `last_slot` that belong to the validator of `api`, newest first,
+    /// Reads the segments through `last_slot` that belong to `share` from `api`, newest first,
     /// which is the order in which it restores lost blocks.
-    async fn read_segments(&self, api: &ValidatorApi, last_slot: u64) -> Result<()> {
+    async fn read_segments(&self, api: &ValidatorApi, share: u64, last_slot: u64) -> Result<()> {
         let stride = self.validator_count / AUDIT_COPY_COUNT;
         let is_own = |number: u64| {
             (0..AUDIT_COPY_COUNT)
-                .any(|copy| (number + copy * stride) % self.validator_count == api.validator as u64)
+                .any(|copy| (number + copy * stride) % self.validator_count == share)
         };
         let segments: Vec<_> = iter_segments(1..=last_slot)
             .filter(|(number, _)| is_own(*number))

@@ -90,6 +90,7 @@ impl ValidatorSettings {
             Value::try_from(parent.join(GENESIS_FILE))?,
         );
         set_value(&["key_file"], KEY_FILE.into());
+        set_value(&["validator_index"], Value::try_from(self.index)?);
         set_value(&["data_dir"], Value::try_from(&self.data_directory)?);
         set_value(&["network", "listen"], Value::try_from(self.peer_listen)?);
         set_value(&["api", "listen"], Value::try_from(self.api_listen)?);

@@ -2,18 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use delmora_client::{ClientConfig, Endpoint, TlsConfig};
 use delmora_types::dealer::deal_network;
 use delmora_types::file::{FileMode, FormatVersion, create_json, load_json};
-use delmora_types::{Genesis, MemberId, MemberKey, Parameters, SecretKey, ValidatorIndex};
+use delmora_types::governance::Operation;
+use delmora_types::{Genesis, Hash, MemberId, MemberKey, Parameters, SecretKey, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{
-    ADDRESSES_FILE, GENESIS_FILE, KEY_FILE, MEMBERS_FILE, get_validator_directory,
+    ADDITIONS_FILE, ADDRESSES_FILE, GENESIS_FILE, KEY_FILE, MEMBERS_FILE, get_validator_directory,
     remove_file_if_present,
 };
 use super::tls;
@@ -63,12 +64,20 @@ struct MembersFile {
     members: Vec<MemberKey>,
 }
 
+#[derive(Serialize, Deserialize)]
+struct AdditionsFile {
+    version: FormatVersion<1>,
+    operations: Vec<Operation>,
+}
+
 /// The part of a deployment that never changes.
 pub(crate) struct Identities {
     pub seed: u64,
     pub parameters: Parameters,
     /// The placement and peer port of each validator.
     pub validators: Vec<(Placement, u16)>,
+    /// How many of the last `validators` are not in the genesis.
+    pub joining_count: usize,
     pub member_count: u32,
     pub has_tls: bool,
 }
@@ -95,14 +104,44 @@ impl Identities {
         let network = deal_network(
             self.seed,
             self.parameters.clone(),
-            &locations,
+            &locations[..locations.len() - self.joining_count],
             self.member_count as usize,
         )?;
-        for (index, keys) in network.validator_keys.iter().enumerate() {
+        let mut operations = Vec::new();
+        for (index, (region, address)) in locations.into_iter().enumerate() {
             let validator_directory = get_validator_directory(directory, index);
             std::fs::create_dir_all(&validator_directory)
                 .with_context(|| format!("cannot create {}", validator_directory.display()))?;
-            keys.save(validator_directory.join(KEY_FILE))?;
+            let key_file = validator_directory.join(KEY_FILE);
+            if let Some(keys) = network.validator_keys.get(index) {
+                keys.save(key_file)?;
+                continue;
+            }
+            let seed = Hash::compute_in_domain(
+                "delmora/v2/joining-validator",
+                &[&self.seed.to_be_bytes(), &(index as u64).to_be_bytes()],
+            );
+            let secret_key = SecretKey::from_seed(seed.0);
+            operations.push(Operation::AddValidator {
+                public_key: secret_key.get_public_key(),
+                region: region.clone(),
+                address,
+            });
+            create_json(
+                &key_file,
+                &serde_json::json!({"version": 1, "secret_key": secret_key}),
+                FileMode::Secret,
+            )?;
+        }
+        if !operations.is_empty() {
+            create_json(
+                &directory.join(ADDITIONS_FILE),
+                &AdditionsFile {
+                    version: FormatVersion,
+                    operations,
+                },
+                FileMode::Public,
+            )?;
         }
         let members = MembersFile {
             version: FormatVersion,
@@ -157,6 +196,7 @@ pub struct Deployment {
     pub genesis: Genesis,
     /// The keys of the members, which are the banks.
     pub members: Vec<MemberKey>,
+    directory: PathBuf,
     pub(crate) addresses: Addresses,
     /// Present if the API URLs use `https`.
     pub(crate) tls: Option<TlsConfig>,
@@ -170,7 +210,7 @@ impl Deployment {
         let members: MembersFile = load_json(&directory.join(MEMBERS_FILE))?;
         let addresses: Addresses = load_json(&directory.join(ADDRESSES_FILE))?;
         ensure!(
-            addresses.validators.len() == genesis.get_validator_count(),
+            addresses.validators.len() >= genesis.get_validator_count(),
             "{ADDRESSES_FILE} lists {} validators, but genesis has {}",
             addresses.validators.len(),
             genesis.get_validator_count()
@@ -183,6 +223,7 @@ impl Deployment {
         Ok(Self {
             genesis,
             members: members.members,
+            directory: directory.to_owned(),
             addresses,
             tls,
         })
@@ -201,6 +242,17 @@ impl Deployment {
             )
         })?;
         Ok(&address.api_url)
+    }
+
+    /// Returns the operations that add the validators outside the genesis, in index order.
+    pub(crate) fn load_additions(&self) -> Result<Vec<Operation>> {
+        Ok(load_json::<AdditionsFile>(&self.directory.join(ADDITIONS_FILE))?.operations)
+    }
+
+    pub(crate) fn load_validator_key(&self, validator: usize) -> Result<SecretKey> {
+        Ok(SecretKey::load(
+            &get_validator_directory(&self.directory, validator).join(KEY_FILE),
+        )?)
     }
 
     pub(crate) fn get_bank_key(&self, bank: u32) -> Result<&SecretKey> {

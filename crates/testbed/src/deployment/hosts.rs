@@ -17,6 +17,8 @@ pub struct DeploymentOptions {
     pub directory: PathBuf,
     /// One entry for each validator. Validators on one host get consecutive ports.
     pub placements: Vec<Placement>,
+    /// How many of the last `placements` are not in the genesis, and join by a change.
+    pub joining_count: usize,
     /// The source of all keys.
     pub seed: u64,
     /// The start of slot 1.
@@ -80,6 +82,7 @@ pub fn create_deployment(options: &DeploymentOptions) -> Result<()> {
         validators: placed()
             .map(|(placement, settings)| (placement.clone(), settings.peer_listen.port()))
             .collect(),
+        joining_count: options.joining_count,
         member_count: options.member_count,
         has_tls: true,
     };

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
 pub(crate) const DATA_DIRECTORY: &str = "data";
 pub(super) const KEY_FILE: &str = "validator-key.json";
+pub(super) const ADDITIONS_FILE: &str = "joining-validators.json";
 pub(super) const MEMBERS_FILE: &str = "members.json";
 pub(super) const ADDRESSES_FILE: &str = "addresses.json";
 pub(super) const COLD_STORE_DIRECTORY: &str = "cold-store";

@@ -180,6 +180,7 @@ pub async fn run_devnet(options: DevnetOptions, stop: StopSignal) -> Result<()> 
         executable: options.executable,
         directory: directory.clone(),
         validator_count,
+        joining_count: 0,
         member_count: options.member_count.unwrap_or(DEFAULT_MEMBER_COUNT),
         parameters: ChainParameters {
             backup_views: options.backup_views,

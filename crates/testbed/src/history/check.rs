@@ -16,6 +16,13 @@ impl History {
                     description: format!("validator {validator} {description}"),
                 }),
         );
+        violations.extend(self.changes.iter().filter_map(|change| {
+            let description = format!("{}: {}", change.name, change.first_slot.as_ref().err()?);
+            Some(Violation {
+                promise: "change",
+                description,
+            })
+        }));
         violations.extend(self.memory_excesses.iter().map(|(validator, rss_bytes)| Violation {
 promise: "memory",
 description: format!("validator {validator} reached {} MiB of resident memory, more than memory_limit_mib", rss_bytes >> 20),

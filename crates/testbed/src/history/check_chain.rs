@@ -97,7 +97,11 @@ fn get_highest_slot(history: &History, validator: usize) -> u64 {
 /// P2: at least `f + 1` validators hold the last block for which a client has a receipt.
 fn find_underreplicated_receipt(history: &History) -> Vec<String> {
     let slot = history.get_highest_receipt_slot();
-    let validator_count = history.network.validator_regions.len();
+    let added_counts = history
+        .changes
+        .iter()
+        .map(|change| change.replacements.len());
+    let validator_count = history.network.validator_regions.len() + added_counts.sum::<usize>();
     let lacking_count = history
         .streams
         .keys()
@@ -159,6 +163,7 @@ fn find_lagging_validators(history: &History) -> Vec<String> {
         })
         .filter_map(|&validator| {
             let slot = get_highest_slot(history, validator);
+            let expected = expected.min(history.get_active_slots(validator).end - 1);
             (slot < expected).then(|| {
                 format!(
                     "validator {validator} stopped at slot {slot}, expected at least {expected}"

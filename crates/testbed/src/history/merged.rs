@@ -62,6 +62,8 @@ pub struct History {
     pub blocks: BTreeMap<u64, Vec<AuditedBlock>>,
     /// Why validators did not serve blocks that they had finalized.
     pub audit_failures: Vec<String>,
+    /// The changes of the configuration.
+    pub changes: Vec<ChangeOutcome>,
     /// The injected faults.
     pub faults: Vec<FaultInterval>,
     /// The index in `faults` of each entry of the fault schedule.
@@ -80,7 +82,7 @@ pub struct History {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Violation {
     /// `P1` to `P6`; `crash` for an unexpected exit; `memory` for an exceeded limit;
-    /// `incomplete` if records for a check are missing.
+    /// `change` for a failed change of the configuration; `incomplete` if records for a check are missing.
     pub promise: &'static str,
     /// The evidence.
     pub description: String,
@@ -104,6 +106,7 @@ impl History {
             fault_indexes: BTreeMap::new(),
             blocks: BTreeMap::new(),
             faults: Vec::new(),
+            changes: Vec::new(),
             faults_removed_ms: None,
             unexpected_exits: Vec::new(),
             peak_rss_bytes: 0,
@@ -147,6 +150,7 @@ impl History {
                 }
             }
             Record::Credited(completion) => self.credits.push(completion),
+            Record::Changed(change) => self.changes.push(change),
             Record::AuditFailed(reason) => self.audit_failures.push(reason),
             Record::DiskMeasured {
                 time_ms,
@@ -298,6 +302,25 @@ impl History {
             }
         }
         times
+    }
+
+    /// Returns the slots in which `validator` belongs to the validator set.
+    pub fn get_active_slots(&self, validator: usize) -> Range<u64> {
+        let mut slots = 0..u64::MAX;
+        for ChangeOutcome {
+            first_slot,
+            replacements,
+            ..
+        } in &self.changes
+        {
+            let first_slot = *first_slot.as_ref().unwrap_or(&u64::MAX);
+            if replacements.contains_key(&validator) {
+                slots.start = first_slot;
+            } else if replacements.values().any(|retiring| *retiring == validator) {
+                slots.end = first_slot;
+            }
+        }
+        slots
     }
 
     /// Returns the Unix times during which `validator` could not take part in agreement.

@@ -9,6 +9,7 @@ use std::ops::Range;
 use delmora_types::{Genesis, Hash};
 use serde::{Deserialize, Serialize};
 
+use crate::scenario::Replacements;
 use crate::workload::{IdFormat, LoadPlan, Signing, TransferSizes, Workload};
 
 /// The first 8 bytes of a SHA-256 hash: enough to detect a difference that nobody searched for.
@@ -152,6 +153,8 @@ pub enum Record {
     AuditFailed(String),
     /// The creditor's verified statement listed this transfer, whose debtor may be in any shard.
     Credited(Completion),
+    /// A change of the configuration came into force, or failed.
+    Changed(ChangeOutcome),
 }
 
 /// Stores a value as JSON, so that it can gain fields with defaults.
@@ -368,4 +371,17 @@ pub struct FaultInterval {
     pub start_ms: u64,
     /// Heal; `None` if the fault outlasted the measurement.
     pub end_ms: Option<u64>,
+}
+
+/// What became of one change of the configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeOutcome {
+    /// What it does, for the report.
+    pub name: String,
+    /// The Unix time at which it was due.
+    pub submitted_ms: u64,
+    /// Its proved first slot, or why it failed.
+    pub first_slot: Result<u64, String>,
+    /// The validators that it adds and removes.
+    pub replacements: Replacements,
 }

@@ -28,6 +28,8 @@ pub(crate) struct NetworkOptions {
     /// An absolute path. If it holds a genesis, that network is resumed.
     pub directory: PathBuf,
     pub validator_count: usize,
+    /// Further validators, which run from the start and are not in the genesis.
+    pub joining_count: usize,
     pub member_count: u32,
     pub parameters: ChainParameters,
     pub validator_config: toml::Table,
@@ -48,7 +50,7 @@ pub(crate) struct LocalNetwork {
 }
 
 fn reserve_ports(options: &NetworkOptions) -> Result<PortReservation> {
-    let port_count = 2 * options.validator_count;
+    let port_count = 2 * (options.validator_count + options.joining_count);
     if let Some(base_port) = options.base_port {
         return PortReservation::reserve_range(base_port, port_count);
     }
@@ -80,6 +82,7 @@ fn create_identities(options: &NetworkOptions, peers: &[SocketAddr]) -> Result<(
             .parameters
             .build_parameters(get_unix_time_ms() + startup_ms)?,
         validators: validators.collect(),
+        joining_count: options.joining_count,
         member_count: options.member_count,
         has_tls: options.has_tls,
     };
@@ -92,17 +95,17 @@ impl LocalNetwork {
         let NetworkOptions {
             executable,
             directory,
-            validator_count,
             ..
         } = options;
-        validate_validator_count(*validator_count)?;
+        let validator_count = options.validator_count + options.joining_count;
+        validate_validator_count(validator_count)?;
         let ports = reserve_ports(options)?;
         let addresses: Vec<SocketAddr> = ports
             .ports
             .iter()
             .map(|&port| (Ipv4Addr::LOCALHOST, port).into())
             .collect();
-        let (apis, peers) = addresses.split_at(*validator_count);
+        let (apis, peers) = addresses.split_at(validator_count);
         let links = options
             .has_delays
             .then(|| {
@@ -121,7 +124,7 @@ impl LocalNetwork {
             )
         };
         let mut api_addresses = Vec::new();
-        for index in 0..*validator_count {
+        for index in 0..validator_count {
             let settings = ValidatorSettings {
                 index,
                 data_directory: DATA_DIRECTORY.into(),
@@ -150,18 +153,18 @@ impl LocalNetwork {
 
         let deployment = Deployment::load_directory(directory)?;
         Ok(Self {
-            processes: ProcessSet::start_validators(executable, directory, 0..*validator_count)?,
-            apis: ValidatorApi::create_clients(&deployment, 0..*validator_count)?,
+            processes: ProcessSet::start_validators(executable, directory, 0..validator_count)?,
+            apis: ValidatorApi::create_clients(&deployment, 0..validator_count)?,
             deployment,
             links,
             _ports: ports,
         })
     }
 
-    /// Waits until every validator reports `ready` and all its links are up. Fails if one exits first.
+    /// Waits until every validator of the genesis reports `ready` and all its links are up. Fails if one exits first.
     pub async fn wait_until_ready(&mut self) -> Result<()> {
         let deadline = Instant::now() + READY_TIMEOUT;
-        for index in 0..self.apis.len() {
+        for index in 0..self.deployment.genesis.get_validator_count() {
             while let Err(error) = self.apis[index].check_fully_connected().await {
                 if let Some((validator, description)) = self.processes.poll_exits().first() {
                     bail!("validator {validator} {description}");

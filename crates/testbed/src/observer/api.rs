@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use delmora_types::api::{Status, ValidatorState};
+use delmora_types::api::{ConfigurationProofPage, Status, ValidatorState};
 use reqwest::header::ACCEPT;
 use reqwest::{Certificate, Client, Identity, Response};
 
@@ -86,6 +86,15 @@ impl ValidatorApi {
             Some(peer) => bail!("it is not connected to validator {}", peer.validator),
             None => Ok(()),
         }
+    }
+
+    /// Returns the proofs of the configurations after number `after`.
+    pub async fn list_proofs(&self, after: u64) -> Result<ConfigurationProofPage> {
+        Ok(self
+            .send_request(&format!("/v1/configuration/proofs?after={after}"))
+            .await?
+            .json()
+            .await?)
     }
 
     /// Returns the Prometheus text of `/metrics`.

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::BytesMut;
+use delmora_client::ProofVerifier;
 use delmora_types::api::{BINARY_CONTENT_TYPE, BlockStreamItem};
-use delmora_types::{FinalizedBlock, Genesis, GenesisVerifier, Outcome};
+use delmora_types::{FinalizedBlock, Genesis, Outcome, Parameters};
 
 use super::api::ValidatorApi;
 use crate::history::{AuditedBlock, Inclusion, Record, Recorder};
@@ -64,15 +65,13 @@ fn list_inclusions(finalized: &FinalizedBlock) -> Vec<Inclusion> {
 }
 
 pub(crate) struct Auditor {
-    genesis: Genesis,
-    verifier: GenesisVerifier,
+    verifier: ProofVerifier,
 }
 
 impl Auditor {
     pub fn new(genesis: &Genesis) -> Self {
         Self {
-            genesis: genesis.clone(),
-            verifier: GenesisVerifier::new(genesis),
+            verifier: ProofVerifier::new(genesis.clone()),
         }
     }
 
@@ -84,7 +83,7 @@ impl Auditor {
                 "the block belongs to slot {}",
                 header.slot
             );
-            Ok(finalized.verify(&self.genesis, &self.verifier)?)
+            Ok(self.verifier.verify_block(finalized)?)
         };
         let skipped = finalized
             .iter_outcomes()
@@ -111,9 +110,16 @@ impl Auditor {
         slots: RangeInclusive<u64>,
         recorder: &Recorder,
     ) -> Result<()> {
-        let max_frame_bytes =
-            2 * self.genesis.get_parameters().max_block_bytes + FRAME_OVERHEAD_BYTES;
+        let max_frame_bytes = 2 * Parameters::MAX_BLOCK_BYTES + FRAME_OVERHEAD_BYTES;
         let read_blocks = async {
+            let mut has_more = true;
+            while has_more {
+                let page = api
+                    .list_proofs(self.verifier.get_configuration().get_number())
+                    .await?;
+                self.verifier.add_proofs(&page.proofs)?;
+                has_more = page.has_more;
+            }
             let path = format!("/v1/blocks?from={}&to={}", slots.start(), slots.end());
             let mut response = api.open_stream(&path, BINARY_CONTENT_TYPE).await?;
             let mut buffer = BytesMut::new();

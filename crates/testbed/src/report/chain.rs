@@ -58,13 +58,17 @@ impl Timeline {
     pub fn find_longest_stall_ms(&self, history: &History, window_ms: &Range<u64>) -> Option<u64> {
         let find_longest_gap = |(&validator, times): (&usize, &BTreeMap<u64, u64>)| {
             let outages = history.list_outages(validator);
-            let mut times: Vec<u64> = times.values().copied().collect();
+            let slots = history.get_active_slots(validator);
+            let mut times: Vec<u64> = times
+                .range(slots.clone())
+                .map(|(_, time_ms)| *time_ms)
+                .collect();
             times.sort_unstable();
             // A validator that never delivers again, or never delivered, stalls until the window's edge.
-            if times.first().is_none_or(|&first| first > window_ms.start) {
+            if slots.start == 0 && times.first().is_none_or(|&first| first > window_ms.start) {
                 times.insert(0, window_ms.start);
             }
-            if times.last().is_some_and(|&last| last < window_ms.end) {
+            if slots.end == u64::MAX && times.last().is_some_and(|&last| last < window_ms.end) {
                 times.push(window_ms.end);
             }
             let overlaps = |gap: &[u64], interval: &Range<u64>| {

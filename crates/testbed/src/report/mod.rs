@@ -1,6 +1,7 @@
 //! The figures of a run, computed from its history. `docs/testbed.md` defines each of them.
 
 mod chain;
+mod changes;
 mod latency;
 mod recovery;
 mod resources;
@@ -8,6 +9,7 @@ mod summary;
 mod text;
 
 pub use chain::{ChainFigures, SlotPoint, SlotsByPath};
+pub use changes::ChangeFigures;
 pub use latency::Percentiles;
 pub use recovery::{FaultFigures, Recovery};
 pub use resources::{Footprint, Rate, ResourceFigures, StageLatency};

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 use serde::Serialize;
 
 use super::chain::{ChainFigures, Timeline};
+use super::changes::ChangeFigures;
 use super::latency::{LatencyTable, Percentiles};
 use super::recovery::{FaultAnalysis, FaultFigures};
 use super::resources::{Footprint, ResourceFigures};
@@ -117,6 +118,8 @@ pub struct Report {
     pub periods: Vec<Period>,
     /// Each fault and its recovery.
     pub faults: Vec<FaultFigures>,
+    /// Each change of the configuration.
+    pub changes: Vec<ChangeFigures>,
     /// Figures about the chain.
     #[serde(flatten)]
     pub chain: ChainFigures,
@@ -300,6 +303,11 @@ impl Report {
             block_copies_fetched: analysis.compute_block_copies(),
             periods: periods.collect(),
             faults,
+            changes: history
+                .changes
+                .iter()
+                .map(|change| ChangeFigures::compute_figures(change, &timeline, window_ms.start))
+                .collect(),
             chain: ChainFigures::compute_figures(history, &timeline, &window_ms),
             resources: ResourceFigures::compute_figures(history, &window_ms),
             load: LoadFigures::compute_figures(history, plan, &latencies),

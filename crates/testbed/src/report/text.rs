@@ -235,6 +235,9 @@ impl Display for Report {
         self.faults
             .iter()
             .try_for_each(|fault| fault.fmt(formatter))?;
+        for change in &self.changes {
+            write_row(formatter, "change", change.to_string())?;
+        }
         if let Some(copy_count) = self.block_copies_fetched {
             write_row(
                 formatter,

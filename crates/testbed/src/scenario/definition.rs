@@ -9,7 +9,7 @@ use delmora_types::{Configuration, Genesis};
 use serde::Deserialize;
 
 use super::fault::{Fault, Peers, ScheduledFault};
-use super::selector;
+use super::{PlannedChange, selector};
 use crate::deployment::{ChainParameters, validate_validator_count};
 use crate::workload::{LoadPlan, Workload};
 
@@ -40,6 +40,8 @@ const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "catch-up",
     "empty-disk",
     "overload",
+    "reconfiguration",
+    "reconfiguration-baseline",
     "soak",
     "one-hour",
     "scale",
@@ -79,6 +81,8 @@ pub struct Scenario {
     pub validator_config: toml::Table,
     /// Timed faults.
     pub faults: Vec<Fault>,
+    /// Timed changes of the configuration.
+    pub changes: Vec<PlannedChange>,
 }
 
 impl Default for Scenario {
@@ -95,6 +99,7 @@ impl Default for Scenario {
             parameters: ChainParameters::default(),
             validator_config: toml::Table::new(),
             faults: Vec::new(),
+            changes: Vec::new(),
         }
     }
 }
@@ -195,9 +200,12 @@ impl Scenario {
             )
         });
         let max_faults = Configuration::compute_max_faults(self.validators);
-        Vec::from_iter(BTreeSet::from_iter(
-            sets.filter(|set| set.len() <= max_faults),
-        ))
+        let retiring =
+            BTreeSet::from_iter(self.list_replacements().unwrap_or_default().into_values());
+        let sets = sets
+            .filter(|set| set.len() <= max_faults)
+            .chain([BTreeSet::new()]);
+        Vec::from_iter(BTreeSet::from_iter(sets.map(|set| &set | &retiring)))
     }
 
     /// Validates the scenario and returns every occurrence of its faults.

@@ -42,7 +42,7 @@ impl TryFrom<String> for TimeSpan {
 }
 
 impl TimeSpan {
-    fn resolve_ms(self, run_duration_ms: u64) -> u64 {
+    pub(crate) fn resolve_ms(self, run_duration_ms: u64) -> u64 {
         match self {
             Self::Milliseconds(time_ms) => time_ms,
             Self::Percent(percent) => (run_duration_ms as f64 * percent / 100.0) as u64,

@@ -1,9 +1,11 @@
 //! Scenario files: a network, a load and timed faults.
 
+mod change;
 mod definition;
 mod fault;
 mod selector;
 
+pub use change::{PlannedChange, PlannedOperation, Replacements};
 pub use definition::{Scenario, list_built_in_names};
 pub use fault::{Effect, Fault, Peers, ScheduledFault, TimeSpan};
 pub use selector::{Count, Selector};

@@ -43,7 +43,7 @@ pub fn parse_percent(text: &str) -> Option<f64> {
 }
 
 impl Count {
-    fn resolve_count(self, validator_count: usize) -> usize {
+    pub(super) fn resolve_count(self, validator_count: usize) -> usize {
         let max_faults = (validator_count - 1) / 3;
         match self {
             Self::Absolute(count) => count,
@@ -80,7 +80,7 @@ pub fn validate_region(region: &str) -> Result<()> {
 
 /// Returns every index once, in an order whose prefixes are evenly spread. Leaders rotate by index,
 /// so a contiguous range of validators could lead no slot at all in a short run.
-fn iter_spread_indexes(validator_count: usize) -> impl Iterator<Item = usize> {
+pub(super) fn iter_spread_indexes(validator_count: usize) -> impl Iterator<Item = usize> {
     const GOLDEN_SECTION: f64 = 0.382;
     let is_coprime = |&stride: &usize| {
         (1..validator_count).all(|step| !(step * stride).is_multiple_of(validator_count))

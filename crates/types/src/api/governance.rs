@@ -23,6 +23,8 @@ pub struct ChangeStatus {
     pub finalized_slot: Slot,
     /// The `number` that the next change must have.
     pub next_change_number: u64,
+    /// The index that the next added validator gets.
+    pub next_validator_index: u32,
     /// The highest configuration number, which may not be in force yet.
     pub latest_configuration_number: u64,
     /// The configurations that have no proof yet, oldest first.
@@ -61,6 +63,7 @@ impl From<&ChainState> for ChangeStatus {
         Self {
             finalized_slot: state.get_link().slot,
             next_change_number: governance.get_change_count() + 1,
+            next_validator_index: governance.get_next_validator_index(),
             latest_configuration_number: governance.get_latest().get_number(),
             scheduled: governance.iter_scheduled().cloned().collect(),
             key_generation: governance

@@ -129,6 +129,11 @@ impl Governance {
         self.state.change_count
     }
 
+    /// The index that the next added validator gets.
+    pub fn get_next_validator_index(&self) -> u32 {
+        self.state.next_validator_index
+    }
+
     /// Iterates over the amendments that have no proof yet, oldest first.
     pub fn iter_scheduled(&self) -> impl Iterator<Item = &Amendment> {
         self.state

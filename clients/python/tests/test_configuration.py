@@ -1,0 +1,107 @@
+"""The client across changes of the members and of the whole validator set."""
+
+import os
+import socket
+import subprocess
+from copy import deepcopy
+from pathlib import Path
+
+import pytest
+
+from delmora import (
+    Client,
+    Genesis,
+    Network,
+    Status,
+    Transfer,
+    VerificationError,
+    load_configurations,
+    read_receipts,
+    write_receipts,
+)
+from delmora.history import add_proofs
+
+SAMPLE = Path(__file__).parents[3] / "crates/banking/tests/samples/v2"
+
+
+def test_saved_receipts_verify_with_carried_or_stored_proofs():
+    proofs = list(read_receipts(Genesis.load(SAMPLE / "genesis.json"), SAMPLE / "receipts.jsonl"))
+    transfer, receipt = proofs[-1]
+    genesis = Genesis.load(SAMPLE / "genesis.json")
+    with pytest.raises(VerificationError, match="not in the known configuration"):
+        receipt.verify(genesis, transfer)
+    load_configurations(genesis, SAMPLE / "state")
+    first_slot, last_slot = (receipt.verify(genesis, transfer) for transfer, receipt in proofs)
+    assert first_slot < genesis.configuration.first_slot <= last_slot
+
+
+def test_an_altered_or_skipped_configuration_is_refused():
+    proofs = load_configurations(Genesis.load(SAMPLE / "genesis.json"), SAMPLE / "state").configuration_proofs
+    altered = deepcopy(proofs)
+    altered[-1]["amendment"]["validator_set"]["validators"][0]["index"] += 7
+    for invalid in (altered, proofs[1:], [{}]):
+        with pytest.raises(VerificationError, match="the proof of configuration"):
+            add_proofs(Genesis.load(SAMPLE / "genesis.json"), invalid)
+
+
+def test_client_follows_an_upgrade_a_new_key_and_a_new_validator(version_1_network, tmp_path):
+    binary, config_path = os.environ["DELMORA_BINARY"], tmp_path / "bank.toml"
+
+    def run_command(command):
+        return subprocess.check_output([binary, *command.split()], cwd=tmp_path, stdin=subprocess.DEVNULL, text=True)
+
+    def apply_change(number, operations):
+        run_command(f"configuration propose {operations} --config bank.toml")
+        run_command(f"configuration approve change-{number}.json --key-file validator-key.json --config bank.toml")
+        run_command(f"configuration submit change-{number}.json change-{number}.approval-0.json --config bank.toml")
+
+    def build_transfer():
+        return Transfer(debtor_member=0, creditor_member=0, amount_minor=1, currency="EUR")
+
+    paid, unsent = (version_1_network.sign_transfer(build_transfer()) for _ in range(2))
+    with version_1_network.create_client() as client:
+        client.submit_transfers([paid])
+    apply_change(1, "--protocol-version 2")
+    with socket.create_server(("127.0.0.1", 0)) as peer, socket.create_server(("127.0.0.1", 0)) as api:
+        peer_address, api_address = (f"127.0.0.1:{server.getsockname()[1]}" for server in (peer, api))
+    run_command("keygen member --id 0 --key-file new-key.json --exchange-dir new")
+    _, key = run_command(f"keygen validator --region r --address {peer_address} --key-file joining.json").split()
+    (tmp_path / "joining.toml").write_text(f"""
+        genesis_file = "genesis.json"
+        key_file = "joining.json"
+        validator_index = 1
+        data_dir = "joining"
+        network.listen = "{peer_address}"
+        api.listen = "{api_address}"
+    """)
+
+    def create_client():
+        return Client(Genesis.load(tmp_path / "genesis.json"), [f"http://{api_address}"])
+
+    with subprocess.Popen([binary, "validator", "--config", "joining.toml"], cwd=tmp_path) as process:
+        try:
+            entries = f"--set-member-key new/members/0.json --add-validator exchange/validators/{key}.json"
+            apply_change(2, f"{entries} --remove-validator 0")
+            config_path.write_text(f"""
+                genesis_file = "genesis.json"
+                key_file = "new-key.json"
+                endpoints = [{{ validator = 1, url = "http://{api_address}" }}]
+                state_directory = "new-state"
+            """)
+            transfer = Network.load_config_file(config_path).sign_transfer(build_transfer())
+            with create_client() as client:
+                results = client.submit_transfers([transfer]) + client.submit_transfers([paid, unsent])
+            with create_client() as client:
+                blocks = list(client.follow_blocks(1, results[0].receipt.header.slot))
+            with create_client() as client:
+                assert client.get_finalized_slot() >= len(blocks)
+        finally:
+            process.terminate()
+    assert [result.status for result in results] == [Status.FINALIZED, Status.FINALIZED, Status.INDETERMINATE]
+    assert "not by the current key" in results[2].reason
+    assert [applied for block in blocks for applied in block.transfers] == [paid, transfer]
+    assert Network.load_config_file(config_path).genesis.configuration.number >= 2
+    with (tmp_path / "receipts.jsonl").open("w") as file:
+        write_receipts(file, [result.get_proof() for result in results[:2]])
+    for source in ("--genesis genesis.json", "--config bank.toml"):
+        assert "valid receipts: 2" in run_command(f"verify --receipts receipts.jsonl {source}")

@@ -1,0 +1,145 @@
+//! The admission of records, and the proofs and state of changes.
+
+use delmora_api::Limits;
+use delmora_types::api::{ChangeStatus, ConfigurationProofPage, RecordRequest};
+use delmora_types::governance::{Change, ConfigurationHistory, GovernanceRecord, Operation};
+use delmora_types::{MemberId, Slot, View};
+
+use crate::authority::Authority;
+use crate::fixture::*;
+
+const RECORDS_PATH: &str = "/v1/configuration/records";
+
+pub fn build_change(number: u64) -> Change {
+    Change {
+        number,
+        operations: vec![Operation::SetMaxBlockBytes {
+            max_block_bytes: 1_000_000 + number,
+        }],
+    }
+}
+
+pub fn sign_suspension(fixture: &Fixture) -> RecordRequest {
+    let network = &fixture.network;
+    RecordRequest::from_record(GovernanceRecord::sign_suspension(
+        &network.genesis.get_network_id(),
+        &network.member_keys[0],
+        0,
+    ))
+    .unwrap()
+}
+
+fn approve_change(fixture: &Fixture, change: Change, signer_count: usize) -> RecordRequest {
+    let message = change.build_approval_message(&fixture.network.genesis.get_network_id());
+    RecordRequest::Change {
+        change,
+        approvals: fixture.network.sign_message(&message, signer_count),
+    }
+}
+
+#[tokio::test]
+async fn a_record_that_a_block_would_skip_is_refused_with_its_cause() {
+    let fixture = Fixture::start().await;
+    let build_first = |operations| Change {
+        number: 1,
+        operations,
+    };
+    let suspend_member = |id| Operation::SuspendMember { id: MemberId(id) };
+    for (change, status, expected) in [
+        (build_change(2), 422, "expected 1, found 2"),
+        (
+            build_first(vec![suspend_member(9)]),
+            422,
+            "member 9 does not exist",
+        ),
+        (
+            build_first(vec![Operation::SetProtocolVersion {
+                protocol_version: 3,
+                deduplication_window_ms: None,
+            }]),
+            422,
+            "this release",
+        ),
+        (
+            build_first(vec![suspend_member(1); 14_000]),
+            413,
+            "65536 bytes",
+        ),
+    ] {
+        let dry_run = fixture
+            .build_post("/v1/configuration/dry-run")
+            .json(&change);
+        for request in [
+            dry_run,
+            fixture
+                .build_post(RECORDS_PATH)
+                .json(&approve_change(&fixture, change, 3)),
+        ] {
+            let problem =
+                expect_problem(request.send().await.unwrap(), status, Some("record")).await;
+            assert!(problem.detail.contains(expected), "{problem:?}");
+        }
+    }
+    let request =
+        fixture
+            .build_post(RECORDS_PATH)
+            .json(&approve_change(&fixture, build_change(1), 2));
+    expect_problem(request.send().await.unwrap(), 422, Some("record")).await;
+    assert_eq!(fixture.backend.ledger.lock().records, []);
+}
+
+#[tokio::test]
+async fn only_an_operator_submits_a_change_and_repeats_are_forwarded_once_a_slot() {
+    let authority = Authority::new();
+    let fixture = authority.start_server(Limits::default()).await;
+    let request = approve_change(&fixture, build_change(1), 3);
+    for expected_count in 1..=2 {
+        for (role, status) in [("member:all", 403), ("operator", 200), ("operator", 200)] {
+            let post = authority
+                .issue_client(&[role])
+                .post(format!("{}{RECORDS_PATH}", fixture.url));
+            assert_eq!(post.json(&request).send().await.unwrap().status(), status);
+        }
+        assert_eq!(
+            fixture.backend.ledger.lock().records,
+            vec![request.clone().into(); expected_count]
+        );
+        fixture.finalize_block(&[]);
+    }
+}
+
+#[tokio::test]
+async fn pages_of_proofs_and_the_scheduled_amendments_cover_every_configuration() {
+    let fixture = Fixture::start().await;
+    for number in 1..=20 + WINDOW {
+        let batch =
+            GovernanceRecord::from(approve_change(&fixture, build_change(number), 3)).to_batch();
+        fixture
+            .api
+            .publish_block(fixture.execute_batches(vec![batch], View(0), 0));
+    }
+    let mut history = ConfigurationHistory::new(&fixture.network.genesis);
+    for expected in [(16, true), (20, false), (20, false)] {
+        let path = format!(
+            "/v1/configuration/proofs?after={}",
+            history.get_latest().get_number()
+        );
+        let page: ConfigurationProofPage = fixture.get_path(&path).await.json().await.unwrap();
+        page.proofs
+            .iter()
+            .for_each(|proof| history.append_proof(proof).unwrap());
+        assert_eq!((history.get_latest().get_number(), page.has_more), expected);
+    }
+    let status: ChangeStatus = fixture
+        .get_path("/v1/configuration/changes")
+        .await
+        .json()
+        .await
+        .unwrap();
+    assert_eq!(status.next_change_number, 21 + WINDOW);
+    let latest = status.apply_amendments(history.get_latest().clone());
+    assert_eq!(
+        (latest.get_number(), latest.get_first_slot()),
+        (status.latest_configuration_number, Slot(21 + 2 * WINDOW))
+    );
+}

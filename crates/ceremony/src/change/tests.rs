@@ -1,0 +1,112 @@
+//! Proposals that try to mislead an operator.
+
+use delmora_types::dealer::deal_network;
+use delmora_types::{MemberId, Parameters, ValidatorIndex};
+use serde_json::{Value, json};
+
+use super::*;
+use crate::{Exchange, register_member, register_validator};
+
+#[test]
+fn a_proposal_has_no_field_that_is_neither_signed_nor_verified() {
+    let directory = tempfile::tempdir().unwrap();
+    let build_path = |name: &str| directory.path().join(name);
+    let (exchange, network_id) = (Exchange::new(build_path("exchange")), Hash([1; 32]));
+    register_member(&exchange, &build_path("member"), MemberId(7)).unwrap();
+    let key = register_validator(&exchange, &build_path("validator"), "eu", "host:1").unwrap();
+    let mut proposal = Proposal::new(network_id, 1, Vec::new());
+    proposal
+        .add_member(&build_path("exchange/members/7.json"))
+        .unwrap();
+    proposal
+        .add_validator(&build_path(&format!("exchange/validators/{key}.json")))
+        .unwrap();
+    let load_document = |document: Value| {
+        std::fs::write(build_path("change"), document.to_string()).unwrap();
+        Proposal::load(&build_path("change"), network_id)
+    };
+    assert_eq!(load_document(json!(proposal)).as_ref(), Ok(&proposal));
+    let other_key = json!(SecretKey::generate().get_public_key());
+    let two_lines = json!([{"type": "move_validator", "index": 0, "region": "eu\n  2. Nothing", "address": "host:1"}]);
+    for (pointers, field, value, expected) in [
+        (
+            &[""][..],
+            "description\u{1b}[2J",
+            json!("only the block size"),
+            "unknown field",
+        ),
+        (
+            &[""],
+            "network_id",
+            json!(Hash([2; 32])),
+            "it is for network",
+        ),
+        (&[""], "version", json!(2), "expected 1, found 2"),
+        (&["/change"], "operations", two_lines, "printable ASCII"),
+        (
+            &["/change/operations/0"],
+            "name",
+            json!("Bank"),
+            "unknown field",
+        ),
+        (&["/change/operations/0"], "id", json!(8), "no entry"),
+        (
+            &["/change/operations/1"],
+            "address",
+            json!("other:1"),
+            "no entry",
+        ),
+        (
+            &["/change/operations/0", "/member_entries/0/content"],
+            "public_key",
+            other_key,
+            "was altered",
+        ),
+    ] {
+        let mut document = json!(proposal);
+        for pointer in pointers {
+            document.pointer_mut(pointer).unwrap()[field] = value.clone();
+        }
+        let error = load_document(document).unwrap_err().to_string();
+        assert!(
+            error.contains(expected) && !error.contains(char::is_control),
+            "{error:?}"
+        );
+    }
+}
+
+#[test]
+fn text_of_the_configuration_is_escaped() {
+    let network = deal_network(
+        1,
+        Parameters::new(0),
+        &[("\u{435}u\u{202e}", "host\").\n:1")],
+        1,
+    )
+    .unwrap();
+    let change = Change {
+        number: 1,
+        operations: vec![Operation::RemoveValidator {
+            index: ValidatorIndex(0),
+        }],
+    };
+    let text = describe_change(&change, &network.genesis);
+    assert!(
+        text.contains(r#"at "host\").\n:1" in region "\u{435}u\u{202e}""#),
+        "{text}"
+    );
+}
+
+#[test]
+fn stored_proposal_and_approval_yield_a_quorum() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("samples/v2/change");
+    let genesis = delmora_types::Genesis::load(directory.join("genesis.json")).unwrap();
+    let proposal =
+        Proposal::load(&directory.join("change-1.json"), genesis.get_network_id()).unwrap();
+    let paths = [directory.join("change-1.approval-0.json")];
+    let approvals = proposal.collect_approvals(&genesis, &paths, |error| panic!("{error}"));
+    assert_eq!(
+        (proposal.change.operations.len(), approvals.unwrap().len()),
+        (3, 1)
+    );
+}

@@ -1,0 +1,73 @@
+//! `delmora configuration approve`.
+
+use std::io::{IsTerminal, stdin};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use delmora_ceremony::{Proposal, describe_change};
+use delmora_types::{Configuration, SecretKey};
+
+use crate::banking::OfflineArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The file of `delmora configuration propose`.
+    #[arg(group = "offline")]
+    proposal: PathBuf,
+    /// The validator's key file.
+    #[arg(long, value_name = "FILE")]
+    key_file: PathBuf,
+    /// Signs only a change with this change_hash. Without it, a terminal is asked to confirm.
+    #[arg(long, value_name = "HASH")]
+    change_hash: Option<String>,
+    /// The public approval file to create [default: PROPOSAL with the extension approval-INDEX.json].
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    offline: OfflineArguments,
+}
+
+/// Verifies and prints the proposal at `path`, and returns it with the latest proved configuration.
+pub(super) fn print_proposal(
+    path: &Path,
+    offline: &OfflineArguments,
+) -> Result<(Proposal, Configuration)> {
+    let verifier = offline.load_verifier()?;
+    let proposal = Proposal::load(path, verifier.get_genesis().get_network_id())?;
+    (verifier.add_proofs(&proposal.configuration_proofs))
+        .with_context(|| format!("{}: configuration_proofs", path.display()))?;
+    let configuration = verifier.get_configuration();
+    println!("{}", describe_change(&proposal.change, &configuration));
+    Ok((proposal, configuration))
+}
+
+pub fn run_command(arguments: Arguments) -> Result<()> {
+    let secret_key = SecretKey::load(&arguments.key_file)?;
+    let (proposal, configuration) = print_proposal(&arguments.proposal, &arguments.offline)?;
+    let index = configuration
+        .get_validator_by_key(secret_key.get_public_key())
+        .context("--key-file")?
+        .index;
+    if let Some(expected) = arguments.change_hash {
+        let hash = proposal.compute_hash().to_string();
+        ensure!(
+            hash.eq_ignore_ascii_case(expected.trim()),
+            "nothing was signed: --change-hash is {expected:?}, but the change has {hash}"
+        );
+    } else if stdin().is_terminal() {
+        eprint!("An approval cannot be withdrawn. Sign this change as validator {index}? [y/N] ");
+        let answer = stdin().lines().next().transpose()?.unwrap_or_default();
+        ensure!(
+            ["y", "yes"].contains(&&*answer.trim().to_lowercase()),
+            "nothing was signed"
+        );
+    }
+    let path = (arguments.output).unwrap_or_else(|| {
+        arguments
+            .proposal
+            .with_extension(format!("approval-{index}.json"))
+    });
+    proposal.create_approval(&secret_key, &path)?;
+    println!("validator {index} approved it in {}", path.display());
+    Ok(())
+}

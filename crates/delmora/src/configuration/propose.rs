@@ -1,0 +1,164 @@
+//! `delmora configuration propose`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use delmora_ceremony::{Proposal, describe_change};
+use delmora_types::api::ChangeStatus;
+use delmora_types::governance::Operation;
+use delmora_types::{MemberId, ValidatorIndex};
+
+use crate::banking::{NetworkArguments, run_until_interrupt};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The public proposal file to create [default: change-NUMBER.json].
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    operations: Operations,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+#[command(next_help_heading = "Operations (they may be combined)")]
+struct Operations {
+    /// Adds members, from their entries of `delmora keygen member`.
+    #[arg(long, value_name = "ENTRY", num_args = 1..)]
+    add_member: Vec<PathBuf>,
+    /// Revokes members' keys, and gives them the keys of these entries.
+    #[arg(long, value_name = "ENTRY", num_args = 1..)]
+    set_member_key: Vec<PathBuf>,
+    /// Stops members from sending.
+    #[arg(long, value_name = "ID", num_args = 1..)]
+    suspend_member: Vec<u32>,
+    /// Lets suspended members send again.
+    #[arg(long, value_name = "ID", num_args = 1..)]
+    resume_member: Vec<u32>,
+    /// Adds validators, from their entries of `delmora keygen validator`.
+    #[arg(long, value_name = "ENTRY", num_args = 1..)]
+    add_validator: Vec<PathBuf>,
+    /// Retires validators. To replace a validator's key, also add its new entry.
+    #[arg(long, value_name = "INDEX", num_args = 1..)]
+    remove_validator: Vec<u16>,
+    /// Changes where validators run.
+    #[arg(long, value_name = "INDEX,REGION,HOST:PORT", num_args = 1.., value_parser = parse_move)]
+    move_validator: Vec<Operation>,
+    /// Abandons an approved validator set whose key generation has not ended.
+    #[arg(long)]
+    cancel_validator_change: bool,
+    /// Sets the limit on a block's size.
+    #[arg(long, value_name = "BYTES")]
+    max_block_bytes: Option<u64>,
+    /// Switches to the next protocol version.
+    #[arg(long, value_name = "VERSION")]
+    protocol_version: Option<u32>,
+    /// The window that the switch to version 2 sets for ever [default: 72 hours].
+    #[arg(long, value_name = "MILLISECONDS", requires = "protocol_version")]
+    deduplication_window_ms: Option<u64>,
+}
+
+fn parse_move(text: &str) -> Result<Operation> {
+    let fields = <[&str; 3]>::try_from(Vec::from_iter(text.split(','))).ok();
+    let [index, region, address] = fields.context("expected INDEX,REGION,HOST:PORT")?;
+    Ok(Operation::MoveValidator {
+        index: ValidatorIndex(index.parse()?),
+        region: region.into(),
+        address: address.into(),
+    })
+}
+
+impl Operations {
+    fn extend_proposal(self, proposal: &mut Proposal) -> Result<()> {
+        self.add_member
+            .iter()
+            .try_for_each(|path| proposal.add_member(path))?;
+        self.set_member_key
+            .iter()
+            .try_for_each(|path| proposal.set_member_key(path))?;
+        self.add_validator
+            .iter()
+            .try_for_each(|path| proposal.add_validator(path))?;
+        let operations = &mut proposal.change.operations;
+        operations.extend(
+            self.suspend_member
+                .into_iter()
+                .map(|id| Operation::SuspendMember { id: MemberId(id) }),
+        );
+        operations.extend(
+            self.resume_member
+                .into_iter()
+                .map(|id| Operation::ResumeMember { id: MemberId(id) }),
+        );
+        operations.extend(self.remove_validator.into_iter().map(|index| {
+            Operation::RemoveValidator {
+                index: ValidatorIndex(index),
+            }
+        }));
+        operations.extend(self.move_validator);
+        operations.extend(
+            self.cancel_validator_change
+                .then_some(Operation::CancelValidatorChange),
+        );
+        operations.extend(
+            self.max_block_bytes
+                .map(|max_block_bytes| Operation::SetMaxBlockBytes { max_block_bytes }),
+        );
+        operations.extend(self.protocol_version.map(|protocol_version| {
+            Operation::SetProtocolVersion {
+                protocol_version,
+                deduplication_window_ms: self.deduplication_window_ms,
+            }
+        }));
+        Ok(())
+    }
+}
+
+/// A participant of the key generation in progress keeps its index.
+fn print_added_indexes(proposal: &Proposal, status: &ChangeStatus) {
+    let mut next_index = status.next_validator_index;
+    for operation in &proposal.change.operations {
+        if let Operation::AddValidator { public_key, .. } = operation {
+            let mut participants = status
+                .key_generation
+                .iter()
+                .flat_map(|generation| &generation.participants);
+            let known = participants.find(|participant| participant.public_key == *public_key);
+            let index = known.map_or(next_index, |participant| participant.index.0.into());
+            next_index += u32::from(known.is_none());
+            println!("validator_index {index} for key {public_key}");
+        }
+    }
+}
+
+pub fn run_command(arguments: Arguments) -> Result<()> {
+    let network = arguments.network.load_current_network()?;
+    let configuration = network.get_configuration();
+    let build_proposal = async {
+        let client = network.start_client()?;
+        let status = client.fetch_change_status().await?;
+        let mut proposal = Proposal::new(
+            configuration.get_network_id(),
+            status.next_change_number,
+            network.verifier.list_proofs(0),
+        );
+        arguments.operations.extend_proposal(&mut proposal)?;
+        client.check_change(&proposal.change).await?;
+        Ok((proposal, status))
+    };
+    let (proposal, status) = run_until_interrupt(build_proposal, "interrupted")?;
+    let path = (arguments.output)
+        .unwrap_or_else(|| format!("change-{}.json", proposal.change.number).into());
+    proposal.save(&path)?;
+    println!("{}", describe_change(&proposal.change, &configuration));
+    print_added_indexes(&proposal, &status);
+    println!(
+        "wrote {}; it needs the approvals of {} of the {} validators",
+        path.display(),
+        configuration.get_quorum(),
+        configuration.get_validator_count()
+    );
+    Ok(())
+}

@@ -1,0 +1,135 @@
+//! `delmora configuration show`.
+
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+
+use anyhow::Result;
+use delmora_ceremony::describe_location;
+use delmora_types::Configuration;
+use delmora_types::api::ChangeStatus;
+
+use super::approve::print_proposal;
+use crate::banking::{OfflineArguments, run_until_interrupt};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A proposal to verify and describe offline.
+    #[arg(group = "offline")]
+    proposal: Option<PathBuf>,
+    /// Prints {"configuration", "changes"} as JSON. Only the configuration is verified.
+    #[arg(long, conflicts_with = "proposal")]
+    json: bool,
+    #[command(flatten)]
+    offline: OfflineArguments,
+}
+
+pub fn run_command(arguments: Arguments) -> Result<()> {
+    if let Some(path) = arguments.proposal {
+        return print_proposal(&path, &arguments.offline).map(drop);
+    }
+    let network = arguments.offline.network.load_current_network()?;
+    let fetch_status = async { Ok(network.start_client()?.fetch_change_status().await?) };
+    let (status, configuration) = (
+        run_until_interrupt(fetch_status, "interrupted")?,
+        network.get_configuration(),
+    );
+    let text = match arguments.json {
+        true => format!(
+            "{:#}",
+            serde_json::json!({"configuration": configuration, "changes": status})
+        ),
+        false => {
+            let mut lines = describe_configuration(&configuration);
+            lines.push(format!("next change: {}", status.next_change_number));
+            lines.push(format!(
+                "next validator_index: {}",
+                status.next_validator_index
+            ));
+            let participants = status
+                .key_generation
+                .iter()
+                .flat_map(|generation| &generation.participants);
+            for joining in participants
+                .filter(|participant| configuration.find_validator(participant.index).is_none())
+            {
+                lines.push(format!(
+                    "joining: validator_index {} for key {}",
+                    joining.index, joining.public_key
+                ));
+            }
+            lines.extend(describe_progress(&status));
+            lines.join("\n")
+        }
+    };
+    Ok(writeln!(stdout(), "{text}")?)
+}
+
+fn describe_configuration(configuration: &Configuration) -> Vec<String> {
+    let parameters = configuration.get_parameters();
+    let mut lines = vec![
+        format!("network {}", configuration.get_network_id()),
+        format!(
+            "configuration {}, in force from slot {}, verified from the genesis",
+            configuration.get_number(),
+            configuration.get_first_slot()
+        ),
+        format!("protocol_version {}", configuration.get_protocol_version()),
+        format!("max_block_bytes {}", parameters.max_block_bytes),
+    ];
+    lines.extend(
+        parameters
+            .deduplication_window_ms
+            .map(|window_ms| format!("deduplication_window_ms {window_ms}")),
+    );
+    lines.push(format!(
+        "quorum {} of {}",
+        configuration.get_quorum(),
+        configuration.get_validator_count()
+    ));
+    for info in configuration.get_validators() {
+        lines.push(format!(
+            "validator {}: key {} {}",
+            info.index,
+            info.public_key,
+            describe_location(&info.region, &info.address)
+        ));
+    }
+    for info in configuration.get_members() {
+        let state = if info.is_suspended { ", suspended" } else { "" };
+        lines.push(format!(
+            "member {}: key {}{state}",
+            info.id, info.public_key
+        ));
+    }
+    lines
+}
+
+/// Returns one line for each change that has no proof yet.
+pub(super) fn describe_progress(status: &ChangeStatus) -> Vec<String> {
+    let mut lines = Vec::new();
+    for amendment in &status.scheduled {
+        lines.push(format!(
+            "scheduled, not proved yet: a configuration from slot {}",
+            amendment.first_slot
+        ));
+    }
+    if let Some(generation) = &status.key_generation {
+        let count = generation.participants.len();
+        let indexes = generation
+            .participants
+            .iter()
+            .map(|participant| participant.index);
+        let missing = Vec::from_iter(
+            indexes
+                .filter(|index| !generation.dealers.contains(index))
+                .map(|index| index.0),
+        );
+        lines.push(format!(
+            "key generation of change {}: {} of {count} validators have caught up and dealt, and {} must; missing: {missing:?}",
+            generation.change_number,
+            generation.dealers.len(),
+            count - Configuration::compute_max_faults(count),
+        ));
+    }
+    lines
+}

@@ -1,0 +1,135 @@
+//! `delmora configuration submit`, `suspend` and `set-address`.
+
+use std::collections::HashSet;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use delmora_banking::network::Network;
+use delmora_ceremony::{Proposal, check_address, describe_change};
+use delmora_client::{Activation, Client};
+use delmora_types::api::ChangeStatus;
+use delmora_types::{MemberId, SecretKey};
+
+use super::show::describe_progress;
+use crate::banking::{NetworkArguments, run_until_interrupt};
+
+const RETRY_HINT: &str =
+    "the change may still come into force; run the same command again to wait for it";
+
+#[derive(clap::Args)]
+pub struct SubmitArguments {
+    /// The file of `delmora configuration propose`.
+    proposal: PathBuf,
+    /// The files of `delmora configuration approve`.
+    #[arg(required = true)]
+    approvals: Vec<PathBuf>,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+#[derive(clap::Args)]
+pub struct SuspendArguments {
+    /// The member to suspend, whose key the config file or the devnet has.
+    #[arg(long, value_name = "ID")]
+    member: u32,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+#[derive(clap::Args)]
+pub struct AddressArguments {
+    /// The host:port at which peers will reach the validator.
+    address: String,
+    /// The validator's key file.
+    #[arg(long, value_name = "FILE")]
+    key_file: PathBuf,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+pub fn run_submit(arguments: SubmitArguments) -> Result<()> {
+    let network = arguments.network.load_current_network()?;
+    let configuration = network.get_configuration();
+    let proposal = Proposal::load(&arguments.proposal, configuration.get_network_id())?;
+    println!("{}", describe_change(&proposal.change, &configuration));
+    print_activations(&network, async |client| {
+        let status = client.fetch_change_status().await?;
+        if status.next_change_number <= proposal.change.number {
+            let latest = status.apply_amendments(client.fetch_configuration().await?);
+            let approvals = proposal.collect_approvals(&latest, &arguments.approvals, |error| {
+                eprintln!("ignored {error}")
+            })?;
+            client.submit_change(&proposal.change, &approvals).await?;
+        }
+        let mut printed_lines = HashSet::new();
+        let print_progress = |status: &ChangeStatus| {
+            for line in describe_progress(status) {
+                if printed_lines.insert(line.clone()) {
+                    eprintln!("slot {}: {line}", status.finalized_slot);
+                }
+            }
+        };
+        Ok(client
+            .wait_for_change(&proposal.change, print_progress)
+            .await?)
+    })
+}
+
+pub fn run_suspend(arguments: SuspendArguments) -> Result<()> {
+    let (network, member) = (
+        arguments.network.load_network()?,
+        MemberId(arguments.member),
+    );
+    let key = network.find_member_key(member)?;
+    print_activations(&network, async |client| {
+        Ok(client.suspend_member(key).await?)
+    })
+}
+
+pub fn run_set_address(arguments: AddressArguments) -> Result<()> {
+    check_address(&arguments.address)?;
+    let secret_key = SecretKey::load(&arguments.key_file)?;
+    print_activations(&arguments.network.load_network()?, async |client| {
+        Ok(client
+            .set_validator_address(&secret_key, &arguments.address)
+            .await?)
+    })
+}
+
+fn print_activations(
+    network: &Network,
+    submit: impl AsyncFnOnce(Client) -> Result<Vec<Activation>>,
+) -> Result<()> {
+    let timeout = network.client_config.submit_timeout;
+    let work = async {
+        let result = tokio::time::timeout(timeout, submit(network.start_client()?)).await;
+        result.ok().with_context(|| {
+            format!(
+                "no proof within --timeout {}: {RETRY_HINT}",
+                timeout.as_secs()
+            )
+        })?
+    };
+    let activations = run_until_interrupt(work, format!("interrupted: {RETRY_HINT}"))?;
+    for Activation {
+        configuration_number,
+        first_slot,
+        is_validator_set,
+    } in &activations
+    {
+        let subject = match (is_validator_set, activations.len()) {
+            (true, _) => "the new validator set",
+            (false, 1) => "the change",
+            (false, _) => "the change, apart from the validator set,",
+        };
+        println!(
+            "verified: {subject} is in force from slot {first_slot} (configuration {configuration_number})"
+        );
+    }
+    if activations.is_empty() {
+        println!(
+            "the validators state that its number is used; it changes no configuration, so `show` tells its result"
+        );
+    }
+    Ok(())
+}

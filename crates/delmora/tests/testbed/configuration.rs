@@ -1,0 +1,368 @@
+//! `delmora configuration`, and the clients and commands that follow its changes.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use delmora_banking::network::Network;
+use delmora_client::{Client, Error, Lookup, ProofVerifier, Resolution, sign_transfer};
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{
+    ChainProof, Checkpoint, Hash, Parameters, Slot, Transfer, TransferBody,
+    build_checkpoint_message,
+};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use crate::local_network::{Host, LocalNetwork};
+use crate::operators::*;
+use crate::support::*;
+
+const PAY: &str =
+    "transfer submit --to 1 --amount 1 --currency EUR --receipts receipts.jsonl --config";
+
+/// Returns four ready validators, and a directory with their keys and the config of member 0.
+fn start_network() -> (LocalNetwork, Vec<BackgroundProcess>, TempDir) {
+    let parameters = Parameters {
+        slot_interval_ms: 100,
+        window: 8,
+        ..Parameters::new(get_unix_time_ms())
+    };
+    let (network, directory) = (
+        LocalNetwork::create(4, parameters, false),
+        create_test_directory(),
+    );
+    let (path, validators) = (
+        directory.path(),
+        network.hosts.iter().map(Host::spawn_validator).collect(),
+    );
+    network
+        .keys
+        .genesis
+        .save(path.join("genesis.json"))
+        .unwrap();
+    network.keys.member_keys[0]
+        .save(path.join("member-key.json"))
+        .unwrap();
+    for (index, keys) in network.keys.validator_keys.iter().enumerate() {
+        keys.save(path.join(format!("key-{index}.json"))).unwrap();
+    }
+    write_client_config(path, "member", &[(0, &network.hosts[0].api_address)]);
+    network.hosts.iter().for_each(Host::wait_until_ready);
+    (network, validators, directory)
+}
+
+/// Returns a client with the endpoints of `member.toml` that knows only the genesis.
+fn start_client(runtime: &Runtime, path: &Path) -> Client {
+    let (network, _guard) = (
+        Network::from_config_file(&path.join("member.toml")).unwrap(),
+        runtime.enter(),
+    );
+    Client::new(
+        network.client_config,
+        Arc::new(ProofVerifier::new(network.verifier.get_genesis().clone())),
+    )
+    .unwrap()
+}
+
+fn create_transfer(network: &LocalNetwork, expires_at_ms: u64) -> Transfer {
+    let body = TransferBody {
+        id: u128::from(rand::random::<u64>()).to_be_bytes(),
+        amount_minor: 1,
+        currency: "EUR".into(),
+        expires_at_ms,
+        ..TransferBody::default()
+    };
+    sign_transfer(
+        body,
+        &network.keys.genesis,
+        &network.keys.member_keys[0].secret_key,
+    )
+    .unwrap()
+}
+
+#[test]
+fn a_member_joins_with_a_quorum_of_valid_approvals() {
+    let (network, _validators, directory) = start_network();
+    let path = directory.path();
+    run_successfully(path, "keygen member --id 7 --key-file joining-key.json");
+    write_client_config(path, "joining", &[(2, &network.hosts[2].api_address)]);
+    assert_fails_with(
+        path,
+        &format!("{PAY} joining.toml"),
+        "member 7 does not exist",
+    );
+    assert_fails_with(
+        path,
+        "configuration propose --suspend-member 7 --config member.toml",
+        "member 7 does not exist",
+    );
+
+    let competing = approve_change(path, "competing", "--suspend-member 1", 0..3);
+    let submit = approve_change(
+        path,
+        "join",
+        "--add-member exchange/members/7.json --max-block-bytes 4000000",
+        0..3,
+    );
+    assert_fails_with(
+        path,
+        &submit.replace("join.approval-2", "competing.approval-2"),
+        "none from the validators [2, 3]",
+    );
+    assert_fails_with(
+        path,
+        "configuration approve join.json --genesis genesis.json --key-file key-3.json --change-hash 00",
+        "nothing was signed",
+    );
+    assert_fails_with(
+        path,
+        "configuration approve join.json --genesis genesis.json --key-file member-key.json",
+        "is not a validator",
+    );
+    let output = run_successfully(path, &format!("{submit} competing.approval-0.json"));
+    let shown: serde_json::Value = serde_json::from_str(&run_successfully(
+        path,
+        "configuration show --json --config member.toml",
+    ))
+    .unwrap();
+    assert!(
+        output.contains(&format!(
+            "in force from slot {} (configuration 1)",
+            shown["configuration"]["first_slot"]
+        )),
+        "{output}"
+    );
+    assert_eq!(
+        shown["configuration"]["parameters"]["max_block_bytes"],
+        4_000_000
+    );
+    assert_prints(path, &submit, output.lines().last().unwrap());
+    assert_fails_with(path, &competing, "another change took its number");
+
+    network.hosts[2].wait_for_text("/v1/configuration", "\"number\":1");
+    run_successfully(path, &format!("{PAY} joining.toml"));
+    run_successfully(
+        path,
+        "transfer submit --to 7 --amount 3 --currency EUR --config member.toml",
+    );
+    assert_prints(path, "reconcile --member 7 --config member.toml", "7,EUR,1,100,1,300");
+
+    // Another spelling of the same address keeps the validator reachable.
+    let address = network.keys.genesis.get_validators()[3]
+        .address
+        .replace(':', ":0");
+    let set_address = |address: &str| {
+        format!("configuration set-address {address} --key-file key-3.json --config member.toml")
+    };
+    assert_prints(path, &set_address(&address), "(configuration 2)");
+    assert_fails_with(
+        path,
+        &set_address(&address.replace(':', ":0")),
+        "cannot change it alone before slot",
+    );
+    assert_prints(
+        path,
+        &approve_change(
+            path,
+            "move",
+            &format!("--move-validator 3,eu-west,{address}"),
+            1..4,
+        ),
+        "(configuration 3)",
+    );
+    assert_prints(
+        path,
+        "configuration show --config member.toml",
+        &format!("at \"{address}\" in region \"eu-west\""),
+    );
+}
+
+#[test]
+fn a_stolen_key_is_suspended_and_replaced() {
+    let (network, _validators, directory) = start_network();
+    let (path, runtime) = (directory.path(), Runtime::new().unwrap());
+    let (client, paid) = (start_client(&runtime, path), create_transfer(&network, 0));
+    let submit_transfer =
+        |transfer: &Transfer| runtime.block_on(client.submit_transfer(transfer.clone()));
+    let assert_rejected = |transfer: &Transfer, expected: &str| {
+        let result = submit_transfer(transfer);
+        assert!(
+            matches!(&result, Err(Error::Rejected { reason }) if reason.contains(expected)),
+            "{result:?}"
+        );
+    };
+    assert!(matches!(
+        submit_transfer(&paid),
+        Ok(Resolution::Finalized(_))
+    ));
+
+    assert_prints(
+        path,
+        "configuration suspend --member 0 --config member.toml",
+        "(configuration 1)",
+    );
+    assert_fails_with(path, &format!("{PAY} member.toml"), "member 0 is suspended");
+    assert_rejected(&create_transfer(&network, 0), "suspended");
+
+    run_successfully(path, "keygen member --id 0 --key-file new-key.json");
+    write_client_config(path, "new", &[(0, &network.hosts[0].api_address)]);
+    run_successfully(
+        path,
+        &approve_change(
+            path,
+            "revoke",
+            "--set-member-key exchange/members/0.json --resume-member 0",
+            1..4,
+        ),
+    );
+    run_successfully(path, &format!("{PAY} new.toml"));
+    assert_fails_with(
+        path,
+        &format!("{PAY} member.toml"),
+        "key_file is not the key of member 0",
+    );
+    assert_fails_with(
+        path,
+        "configuration suspend --member 0 --config member.toml",
+        "signature",
+    );
+    assert_rejected(&create_transfer(&network, 0), "signature");
+    assert!(matches!(
+        submit_transfer(&paid),
+        Ok(Resolution::Finalized(_))
+    ));
+    assert_eq!(
+        runtime.block_on(client.look_up_transfer(&create_transfer(&network, 1))),
+        Ok(Lookup::Expired)
+    );
+}
+
+#[test]
+fn clients_and_saved_files_follow_a_set_that_shares_no_validator_with_the_genesis() {
+    let (network, retiring, directory) = start_network();
+    let (path, runtime, first_port) =
+        (directory.path(), Runtime::new().unwrap(), find_free_ports());
+    let get_address = |offset: u16| format!("127.0.0.1:{}", first_port + offset);
+    run_successfully(path, &format!("{PAY} member.toml"));
+    let mut operations = "--remove-validator 0 1 2 3 --add-validator".to_owned();
+    let start_validator = |index: u16| {
+        let (peer_address, api_address) = (get_address(index - 4), get_address(index));
+        let output = run_successfully(
+            path,
+            &format!(
+                "keygen validator --region eu-west --address {peer_address} --key-file key-{index}.json"
+            ),
+        );
+        operations += &format!(
+            " exchange/validators/{}.json",
+            output.trim().trim_start_matches("public_key ")
+        );
+        let config = format!(
+            "genesis_file = 'genesis.json'\nvalidator_index = {index}\nkey_file = 'key-{index}.json'\ndata_dir = 'data-{index}'\nnetwork.listen = '{peer_address}'\napi.listen = '{api_address}'"
+        );
+        fs::write(path.join(format!("validator-{index}.toml")), config).unwrap();
+        BackgroundProcess::spawn_command(&mut build_command(
+            path,
+            &format!("validator --config validator-{index}.toml --log-filter warn"),
+        ))
+    };
+    let _joining = [4, 5, 6, 7].map(start_validator);
+    let api_address = get_address(7);
+    write_client_config(
+        path,
+        "member",
+        &[(0, &network.hosts[0].api_address), (7, &api_address)],
+    );
+    let mut follower = start_client(&runtime, path).follow_blocks(Slot(1), None);
+    runtime.block_on(follower.next_block()).unwrap();
+    assert_prints(
+        path,
+        &approve_change(path, "replace", &operations, 0..3),
+        "the new validator set is in force from slot",
+    );
+    run_successfully(path, &format!("{PAY} member.toml"));
+    wait_for_response_text(
+        &api_address,
+        "/metrics",
+        "delmora_archive_missing_slots 0",
+    );
+    network.hosts[0].wait_for_text("/readyz", "may be stopped");
+    drop(retiring);
+
+    write_client_config(path, "member", &[(7, &api_address)]);
+    let transfer = create_transfer(&network, 0);
+    let Ok(Resolution::Finalized(finality)) =
+        runtime.block_on(start_client(&runtime, path).submit_transfer(transfer.clone()))
+    else {
+        panic!("expected a finalized transfer");
+    };
+    assert!(matches!(
+        runtime.block_on(start_client(&runtime, path).look_up_transfer(&transfer)),
+        Ok(Lookup::Finalized { .. })
+    ));
+    for slot in 2..=finality.slot.0 {
+        assert_eq!(
+            runtime
+                .block_on(follower.next_block())
+                .unwrap()
+                .unwrap()
+                .link
+                .slot,
+            Slot(slot)
+        );
+    }
+    run_successfully(
+        path,
+        &approve_change(path, "suspend", "--suspend-member 1", 4..7),
+    );
+    for (command, file) in [
+        ("blocks", "export.jsonl"),
+        ("statement --member 0", "statement.jsonl"),
+        (&format!("blocks --from {}", finality.slot), "recent.jsonl"),
+    ] {
+        fs::remove_dir_all(path.join("member-state")).unwrap();
+        run_successfully(
+            path,
+            &format!("{command} --output {file} --config member.toml"),
+        );
+        run_successfully(path, &format!("verify {file} --genesis genesis.json"));
+    }
+    assert_prints(
+        path,
+        "verify data-7 --replay --genesis genesis.json",
+        ", 3 applied transfers",
+    );
+    assert_prints(
+        path,
+        "verify --receipts receipts.jsonl --genesis genesis.json",
+        "valid receipts: 2",
+    );
+    assert_prints(
+        path,
+        "transfer status receipts.jsonl --config member.toml",
+        "finalized: 2",
+    );
+    assert_prints(path, "verify --config member.toml", "validator 7: agrees");
+
+    let (genesis, slot, chain_hash) = (&network.keys.genesis, finality.slot, Hash([1; 32]));
+    let signatures = network.keys.sign_message(
+        &build_checkpoint_message(&genesis.get_network_id(), slot, &chain_hash),
+        4,
+    );
+    let retired_proof = ChainProof::Checkpoint(Checkpoint {
+        slot,
+        chain_hash,
+        signatures,
+    });
+    let is_accepted = |verifier: ProofVerifier| {
+        verifier
+            .get_history()
+            .verify_chain_proof(&retired_proof)
+            .is_ok()
+    };
+    assert!(is_accepted(ProofVerifier::new(genesis.clone())));
+    assert!(!is_accepted(
+        ProofVerifier::open(genesis.clone(), &path.join("member-state")).unwrap()
+    ));
+}

@@ -1,0 +1,41 @@
+//! The steps that operators and banks take in one shared directory.
+
+use std::fs;
+use std::path::Path;
+
+use crate::support::*;
+
+/// Writes `NAME.toml` for the key `NAME-key.json`, with a state directory of its own.
+pub fn write_client_config(directory: &Path, name: &str, endpoints: &[(usize, &str)]) {
+    let endpoints = endpoints
+        .iter()
+        .map(|(index, address)| format!("{{ validator = {index}, url = 'http://{address}' }}"));
+    let config = format!(
+        "genesis_file = 'genesis.json'\nkey_file = '{name}-key.json'\nstate_directory = '{name}-state'\nendpoints = [{}]",
+        Vec::from_iter(endpoints).join(", ")
+    );
+    fs::write(directory.join(format!("{name}.toml")), config).unwrap();
+}
+
+/// Proposes `NAME.json`, approves it with each `key-INDEX.json`, and returns the command that submits it.
+pub fn approve_change(
+    directory: &Path,
+    name: &str,
+    operations: &str,
+    approvers: impl Iterator<Item = usize>,
+) -> String {
+    run_successfully(
+        directory,
+        &format!("configuration propose {operations} --output {name}.json --config member.toml"),
+    );
+    approvers.fold(format!("configuration submit --config member.toml {name}.json"), |command, index| {
+        run_successfully(directory, &format!("configuration approve {name}.json --genesis genesis.json --key-file key-{index}.json"));
+        format!("{command} {name}.approval-{index}.json")
+    })
+}
+
+#[track_caller]
+pub fn assert_prints(directory: &Path, arguments: &str, expected: &str) {
+    let stdout = run_successfully(directory, arguments);
+    assert!(stdout.contains(expected), "delmora {arguments}\n{stdout}");
+}

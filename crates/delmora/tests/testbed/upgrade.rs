@@ -1,0 +1,181 @@
+//! Networks that release 0.1.0 wrote, with pending transfers and open slots, go through the upgrade
+//! steps of `docs/configuration.md`.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::operators::*;
+use crate::support::*;
+
+struct SampleNetwork {
+    _validators: Vec<BackgroundProcess>,
+    api_addresses: [String; 4],
+    directory: TempDir,
+}
+
+impl SampleNetwork {
+    /// Starts this release on the sample, and waits until its pending transfers are final.
+    fn start(sample: &str) -> Self {
+        let (directory, first_port) = (create_test_directory(), find_free_ports());
+        let (path, tarball) = (
+            directory.path(),
+            Path::new(env!("CARGO_MANIFEST_DIR")).join(sample),
+        );
+        assert!(
+            Command::new("tar")
+                .arg("-xzf")
+                .arg(tarball)
+                .current_dir(path)
+                .status()
+                .unwrap()
+                .success()
+        );
+        let [peer_addresses, api_addresses] = [[0, 1, 2, 3], [4, 5, 6, 7]]
+            .map(|offsets| offsets.map(|offset| format!("127.0.0.1:{}", first_port + offset)));
+        let start_validator = |index: usize| {
+            let mut config = format!(
+                "genesis_file = 'genesis.json'\nkey_file = 'key-{index}.json'\ndata_dir = 'data-{index}'\nnetwork.listen = '{}'\napi.listen = '{}'\n",
+                peer_addresses[index], api_addresses[index]
+            );
+            config.extend(
+                peer_addresses.iter().enumerate().map(|(peer, address)| {
+                    format!("network.peer_addresses.{peer} = '{address}'\n")
+                }),
+            );
+            fs::write(path.join(format!("validator-{index}.toml")), config).unwrap();
+            BackgroundProcess::spawn_command(&mut build_command(
+                path,
+                &format!("validator --config validator-{index}.toml --log-filter warn"),
+            ))
+        };
+        let validators = (0..4).map(start_validator).collect();
+        for address in &api_addresses {
+            wait_for_response_text(address, "/readyz", "200 OK");
+            wait_for_response_text(address, "/metrics", "delmora_api_pending_bytes 0\n");
+        }
+        write_client_config(
+            path,
+            "member",
+            &Vec::from_iter(api_addresses.iter().map(String::as_str).enumerate()),
+        );
+        Self {
+            _validators: validators,
+            api_addresses,
+            directory,
+        }
+    }
+
+    fn switch_to_version_2(&self) {
+        let path = self.directory.path();
+        assert_prints(
+            path,
+            "configuration show --config member.toml",
+            "protocol_version 1",
+        );
+        assert_fails_with(
+            path,
+            "configuration propose --suspend-member 1 --config member.toml",
+            "only the change to version 2",
+        );
+        assert_prints(
+            path,
+            &approve_change(path, "upgrade", "--protocol-version 2", 0..3),
+            "in force from slot",
+        );
+        for address in &self.api_addresses {
+            wait_for_response_text(address, "/v1/configuration", "\"protocol_version\":2");
+        }
+    }
+
+    fn assert_applied_count(&self, expected_count: usize) {
+        let path = self.directory.path();
+        run_successfully(path, "blocks --output export.jsonl --config member.toml");
+        assert_prints(
+            path,
+            "verify export.jsonl --replay --genesis genesis.json",
+            &format!(", {expected_count} applied transfers"),
+        );
+        assert_prints(
+            path,
+            "verify export.jsonl data-0 data-3 --genesis genesis.json",
+            "all 3 agree",
+        );
+    }
+}
+
+#[test]
+fn files_of_version_1_stay_paid_and_their_receipts_are_replaced() {
+    let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
+    let path = network.directory.path();
+    assert_fails_with(
+        path,
+        "verify --receipts receipts.jsonl --genesis genesis.json",
+        "prove inclusion only",
+    );
+    network.switch_to_version_2();
+
+    let now = jiff::Timestamp::now().to_string();
+    for file in ["paid.csv", "pending.csv"] {
+        for date in ["2020-01-01", &now] {
+            assert_prints(
+                path,
+                &format!("transfer submit {file} --date {date} --config member.toml"),
+                "already_finalized: 2",
+            );
+        }
+    }
+    assert_prints(
+        path,
+        "transfer status without-ids.csv --batch-id= --config member.toml",
+        "finalized: 2",
+    );
+    assert_prints(
+        path,
+        "transfer status receipts.jsonl --receipts receipts.jsonl --config member.toml",
+        "finalized: 2",
+    );
+    run_successfully(
+        path,
+        "transfer submit --to 1 --amount 5000 --currency EUR --receipts receipts.jsonl --config member.toml",
+    );
+    assert_prints(
+        path,
+        "verify --receipts receipts.jsonl --genesis genesis.json",
+        "valid receipts: 3",
+    );
+    assert_prints(path, "reconcile --config member.toml", "5733.00");
+    network.assert_applied_count(7);
+}
+
+#[test]
+fn signed_transfers_of_version_1_take_effect_once() {
+    let network = SampleNetwork::start("../node/tests/samples/network-v1.tar.gz");
+    let path = network.directory.path();
+    let config = fs::read_to_string(path.join("member.toml")).unwrap();
+    fs::write(
+        path.join("member.toml"),
+        config.replace("key_file", "# key_file"),
+    )
+    .unwrap();
+    network.switch_to_version_2();
+
+    let body = format!(
+        "{{\"transfers\":{}}}",
+        fs::read_to_string(path.join("transfers.json")).unwrap()
+    );
+    for address in &network.api_addresses {
+        let response = send_request(address, "POST /v1/transfers", &body).unwrap();
+        let response: Value =
+            serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+        for index in 0..2 {
+            let result = &response["results"][index];
+            assert_eq!(result["status"], "finalized", "{result}");
+            assert_eq!(result["receipt"]["execution"]["type"], "attestation");
+        }
+    }
+    network.assert_applied_count(101);
+}
