@@ -146,7 +146,11 @@ fn a_member_joins_with_a_quorum_of_valid_approvals() {
         path,
         "transfer submit --to 7 --amount 3 --currency EUR --config member.toml",
     );
-    assert_prints(path, "reconcile --member 7 --config member.toml", "7,EUR,1,100,1,300");
+    assert_prints(
+        path,
+        "reconcile --member 7 --config member.toml",
+        "7,EUR,1,100,1,300",
+    );
 
     // Another spelling of the same address keeps the validator reachable.
     let address = network.keys.genesis.get_validators()[3]
@@ -282,11 +286,7 @@ fn clients_and_saved_files_follow_a_set_that_shares_no_validator_with_the_genesi
         "the new validator set is in force from slot",
     );
     run_successfully(path, &format!("{PAY} member.toml"));
-    wait_for_response_text(
-        &api_address,
-        "/metrics",
-        "delmora_archive_missing_slots 0",
-    );
+    wait_for_response_text(&api_address, "/metrics", "delmora_archive_missing_slots 0");
     network.hosts[0].wait_for_text("/readyz", "may be stopped");
     drop(retiring);
 

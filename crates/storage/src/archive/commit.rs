@@ -24,6 +24,9 @@ impl Archive {
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else {
             return self.save_changes(&mut files).map(|()| Vec::new());
         };
+        // The slots before the migration are in the version 1 file of their segment.
+        let migrated_slot =
+            (self.reader.version_1_chain.as_ref()).map_or(Slot(0), |chain| chain.last_link.slot);
         let mut batch_offsets = Vec::new();
         for (number, blocks) in self.group_by_segment(blocks) {
             let (table, offsets) =
@@ -34,7 +37,7 @@ impl Archive {
             self.record_damage(
                 layout
                     .iter_slots(number, old_last_slot)
-                    .filter(|slot| !table.entries.contains_key(slot)),
+                    .filter(|slot| *slot > migrated_slot && !table.entries.contains_key(slot)),
             );
         }
         let parent_slot = first.link.slot.saturating_sub(1);
