@@ -39,6 +39,7 @@ impl Api {
             admitter: Admitter::new(pending, verifier, backend.clone()),
             shutdown: CancellationToken::new(),
             is_ready: AtomicBool::new(false),
+            is_retired: AtomicBool::new(false),
             genesis,
             backend,
             limits,
@@ -66,6 +67,7 @@ impl Api {
 
     /// Closes the transfer and block endpoints of a validator that has left the validator set (G5).
     pub fn set_retired(&self) {
+        self.state.is_retired.store(true, Ordering::Release);
         self.state.is_ready.store(false, Ordering::Release);
     }
 

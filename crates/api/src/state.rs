@@ -26,11 +26,17 @@ pub(crate) struct State {
     pub metrics: Metrics,
     pub shutdown: CancellationToken,
     pub is_ready: AtomicBool,
+    pub is_retired: AtomicBool,
 }
 
 impl State {
-    /// Fails until the rejoin (R6.1) is done, and during shutdown.
+    /// Fails until the rejoin (R6.1) is done, after retirement and during shutdown.
     pub fn check_ready(&self) -> Result<(), ApiError> {
+        if self.is_retired.load(Ordering::Acquire) {
+            return Err(ApiError::service_unavailable(
+                "this validator is retired; use another",
+            ));
+        }
         if !self.is_ready.load(Ordering::Acquire) {
             return Err(ApiError::service_unavailable(
                 "this validator is catching up",

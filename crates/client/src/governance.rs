@@ -157,20 +157,19 @@ impl Client {
         operations: &[Operation],
         mut is_scheduled: impl FnMut(&ChangeStatus) -> bool,
     ) -> Result<Vec<Activation>, Error> {
-        let mut awaited_number = u64::MAX;
-        loop {
-            let status = self.fetch_change_status().await?;
-            let proved_number = self.fetch_configuration().await?.get_number();
-            if is_scheduled(&status) {
-                awaited_number = awaited_number.min(status.latest_configuration_number);
-            }
-            if proved_number >= awaited_number {
-                return find_activations(&self.pool.verifier, operations).ok_or_else(|| {
-                    Error::RecordRefused(format!("configuration {proved_number} does not have its effect: another change took its number, or a later one replaced it"))
-                });
-            }
+        let mut status = self.fetch_change_status().await?;
+        while !is_scheduled(&status) {
+            sleep(POLL_INTERVAL).await;
+            status = self.fetch_change_status().await?;
+        }
+        // Only proofs are read from here on, which a validator also serves once the change has retired it.
+        while self.fetch_configuration().await?.get_number() < status.latest_configuration_number {
             sleep(POLL_INTERVAL).await;
         }
+        find_activations(&self.pool.verifier, operations).ok_or_else(|| {
+    let number = self.get_configuration().get_number();
+    Error::RecordRefused(format!("configuration {number} does not have its effect: another change took its number, or a later one replaced it"))
+})
     }
 
     /// Succeeds if any of several validators accepts `value`, so that no single one can withhold it.

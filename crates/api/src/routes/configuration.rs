@@ -8,7 +8,7 @@ use delmora_types::governance::Change;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::extract::{Context, Query};
+use super::extract::{Context, ContextAfterRetirement, Query};
 use super::request_body::{decode_json, read_body};
 use super::response_body::build_response;
 use crate::access::Audience;
@@ -58,7 +58,8 @@ pub(super) async fn get_configuration(context: Context) -> Result<Response, ApiE
 
 /// List the proofs of configurations
 ///
-/// Each is signed by the validators of the configuration before it. A page has up to 16.
+/// Each is signed by the validators of the configuration before it. A page has up to 16. A retired
+/// validator still answers.
 #[utoipa::path(
     get,
     path = "/v1/configuration/proofs",
@@ -66,7 +67,7 @@ pub(super) async fn get_configuration(context: Context) -> Result<Response, ApiE
     responses((status = OK, description = "The proofs, in order", content((ConfigurationProofPage = "application/json")))),
 )]
 pub(super) async fn list_proofs(
-    context: Context,
+    ContextAfterRetirement(context): ContextAfterRetirement,
     Query(parameters): Query<ProofParameters>,
 ) -> Result<Response, ApiError> {
     let job = move |state: &State| {

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::extract::FromRequestParts;
@@ -28,16 +29,34 @@ impl FromRequestParts<Arc<State>> for Context {
 
     async fn from_request_parts(parts: &mut Parts, state: &Arc<State>) -> Result<Self, ApiError> {
         state.check_ready()?;
-        let caller = parts.extensions.remove();
-        Ok(Self {
-            state: state.clone(),
-            caller: caller.expect("the server adds the caller to every request"),
-            response_format: Format::from_header(&parts.headers, header::ACCEPT),
-        })
+        Ok(Self::from_parts(parts, state))
+    }
+}
+
+/// Like [`Context`], but a retired validator answers too.
+pub(super) struct ContextAfterRetirement(pub Context);
+
+impl FromRequestParts<Arc<State>> for ContextAfterRetirement {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<State>) -> Result<Self, ApiError> {
+        if !state.is_retired.load(Ordering::Acquire) {
+            state.check_ready()?;
+        }
+        Ok(Self(Context::from_parts(parts, state)))
     }
 }
 
 impl Context {
+    fn from_parts(parts: &mut Parts, state: &Arc<State>) -> Self {
+        let caller = parts.extensions.remove();
+        Self {
+            state: state.clone(),
+            caller: caller.expect("the server adds the caller to every request"),
+            response_format: Format::from_header(&parts.headers, header::ACCEPT),
+        }
+    }
+
     /// Validates the `timeout_ms` parameter.
     pub fn parse_timeout(
         &self,

@@ -92,6 +92,10 @@ impl SampleNetwork {
     }
 
     fn assert_applied_count(&self, expected_count: usize) {
+        for address in &self.api_addresses {
+            let metrics = fetch_response(address, "/metrics").unwrap();
+            assert!(metrics.contains("delmora_archive_damaged_slots_total 0"));
+        }
         let path = self.directory.path();
         run_successfully(path, "blocks --output export.jsonl --config member.toml");
         assert_prints(
@@ -177,5 +181,6 @@ fn signed_transfers_of_version_1_take_effect_once() {
             assert_eq!(result["receipt"]["execution"]["type"], "attestation");
         }
     }
+    // The sample has one finalized and 100 pending transfers.
     network.assert_applied_count(101);
 }

@@ -10,7 +10,9 @@ use delmora_client::{ClientConfig, Endpoint, TlsConfig};
 use delmora_types::dealer::deal_network;
 use delmora_types::file::{FileMode, FormatVersion, create_json, load_json};
 use delmora_types::governance::Operation;
-use delmora_types::{Genesis, Hash, MemberId, MemberKey, Parameters, SecretKey, ValidatorIndex};
+use delmora_types::{
+    Genesis, Hash, MemberId, MemberKey, Parameters, SecretKey, ValidatorIndex, ValidatorKeys,
+};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{
@@ -127,11 +129,7 @@ impl Identities {
                 region: region.clone(),
                 address,
             });
-            create_json(
-                &key_file,
-                &serde_json::json!({"version": 1, "secret_key": secret_key}),
-                FileMode::Secret,
-            )?;
+            ValidatorKeys::from(secret_key).save(key_file)?;
         }
         if !operations.is_empty() {
             create_json(
