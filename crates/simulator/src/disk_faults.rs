@@ -134,7 +134,8 @@ impl Simulation {
     pub(crate) fn check_damaged_archive(&mut self, node: NodeIndex) -> Verdict {
         let reader = self.get_ledger_reader(node);
         let Some(reader) = reader.filter(|reader| {
-            self.nodes[node].may_lack_blocks && reader.get_status().missing_slot_count == 0
+            (self.nodes[node].may_lack_blocks || self.nodes[node].has_skipped_blocks)
+                && reader.get_status().missing_slot_count == 0
         }) else {
             return Ok(());
         };
@@ -149,6 +150,7 @@ impl Simulation {
             );
         }
         self.nodes[node].may_lack_blocks = false;
+        self.nodes[node].has_skipped_blocks = false;
         Ok(())
     }
 }

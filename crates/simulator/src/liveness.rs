@@ -86,6 +86,7 @@ impl Simulation {
             |simulation| {
                 honest.iter().all(|validator| {
                     !simulation.nodes[validator.to_usize()].may_lack_blocks
+                        && !simulation.nodes[validator.to_usize()].has_skipped_blocks
                         && simulation
                             .get_storage_status(validator)
                             .is_none_or(|status| status.missing_slot_count == 0)

@@ -28,6 +28,8 @@ pub(crate) struct Node {
     pub backup: Option<Disk>,
     /// The archive may be damaged: not every block has been read since the last fault.
     pub may_lack_blocks: bool,
+    /// Not every block has been read since the last state sync. That is no fault.
+    pub has_skipped_blocks: bool,
     /// Counts crashes.
     pub incarnation: u32,
     pub process: Option<Process>,

@@ -87,6 +87,7 @@ fn create_nodes(scenario: &Scenario, random: &mut SmallRng) -> Vec<Node> {
             cold_disk: MemoryFileSystem::new(random.random()),
             backup: None,
             may_lack_blocks: false,
+            has_skipped_blocks: false,
             incarnation: 0,
             process: None,
             published: Slot(0),

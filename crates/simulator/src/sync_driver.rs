@@ -107,7 +107,7 @@ impl Simulation {
             Order,
             "node {node} installs slot {slot} after slot {delivered}"
         );
-        self.nodes[node].may_lack_blocks = self.scenario.uses_real_storage;
+        self.nodes[node].has_skipped_blocks = self.scenario.uses_real_storage;
         let delay_ms = self.draw_disk_delay_ms(node);
         self.submit_ledger_task(node, delay_ms, LedgerTask::InstallState(verified));
         Ok(())
