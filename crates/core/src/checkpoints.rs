@@ -73,6 +73,7 @@ impl Checkpoints {
         if signatures.len() > committee.get_max_faults() {
             let signatures = signatures.into_iter().collect();
             self.handle_checkpoint(
+                context,
                 outbox,
                 Checkpoint {
                     slot,
@@ -83,8 +84,18 @@ impl Checkpoints {
         }
     }
 
-    pub fn handle_checkpoint(&mut self, outbox: &mut Outbox, checkpoint: Checkpoint) {
-        if self.is_new(checkpoint.slot) {
+    /// A set that has retired may have over `f` faults, so its checkpoint must match the own chain.
+    pub fn handle_checkpoint(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        checkpoint: Checkpoint,
+    ) {
+        let is_from_current_set = context.get_committee(checkpoint.slot).get_coin_public_key()
+            == context.membership.get_current().get_coin_public_key();
+        let tip = context.chain.get_tip();
+        let is_own_tip = (checkpoint.slot, checkpoint.chain_hash) == (tip.slot, tip.chain_hash);
+        if self.is_new(checkpoint.slot) && (is_from_current_set || is_own_tip) {
             outbox.emit_action(Action::PublishCheckpoint(checkpoint.clone()));
             self.highest = Some(checkpoint);
         }

@@ -209,9 +209,10 @@ impl Replica {
                 self.checkpoints
                     .handle_vote(context, &mut self.outbox, sender, vote)
             }
-            Message::Checkpoint(checkpoint) => self
-                .checkpoints
-                .handle_checkpoint(&mut self.outbox, checkpoint),
+            Message::Checkpoint(checkpoint) => {
+                self.checkpoints
+                    .handle_checkpoint(&self.context, &mut self.outbox, checkpoint)
+            }
             Message::ExecutionVote(vote) => {
                 self.execution_votes
                     .handle_vote(context, &mut self.outbox, sender, vote)
