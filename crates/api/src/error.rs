@@ -1,11 +1,16 @@
 //! Errors as `application/problem+json` responses (RFC 9457).
 
 use std::fmt::Display;
+use std::sync::LazyLock;
+use std::time::Instant;
 
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use delmora_types::api::{PROBLEM_CONTENT_TYPE, Problem};
+use parking_lot::Mutex;
+
+use crate::log_throttle::LogThrottle;
 
 /// A refusal of a whole request.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -66,7 +71,7 @@ impl ApiError {
 
     /// Logs `cause`, which may contain file paths, and tells the client only what failed.
     pub fn storage_failure(operation: &str, cause: impl Display) -> Self {
-        tracing::warn!(%cause, "failed to {operation}");
+        log_storage_failure(operation, cause);
         Self::service_unavailable(format!(
             "failed to {operation}; retry, or use another validator"
         ))
@@ -104,5 +109,13 @@ impl IntoResponse for ApiError {
                 .insert(header::RETRY_AFTER, retry_after_seconds);
         }
         response
+    }
+}
+
+/// Every request fails while a store does, so the log gets only a sample.
+pub(crate) fn log_storage_failure(operation: &str, cause: impl Display) {
+    static THROTTLE: LazyLock<Mutex<LogThrottle>> = LazyLock::new(Mutex::default);
+    if let Some(suppressed_count) = THROTTLE.lock().admit_message(Instant::now()) {
+        tracing::warn!(%cause, suppressed_count, "failed to {operation}");
     }
 }

@@ -15,6 +15,7 @@ mod handle;
 mod isolation;
 mod limits;
 mod listener;
+pub mod log_throttle;
 mod metrics;
 mod proof_cache;
 mod proofs;

@@ -23,7 +23,6 @@ mod ingress;
 mod jobs;
 mod ledger;
 mod log_queue;
-mod log_throttle;
 mod metrics;
 mod prefetcher;
 mod process;
@@ -33,6 +32,8 @@ mod threads;
 mod validator;
 mod wal;
 mod watchdog;
+
+use delmora_api::log_throttle;
 
 pub use config::{Config, HistoryConfig};
 pub use error::Error;

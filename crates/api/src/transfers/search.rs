@@ -5,7 +5,7 @@ use std::time::Duration;
 use delmora_types::{HistoryAnswer, HistoryQuery, IndexEntry, TransferKey};
 use tokio::time::timeout;
 
-use crate::error::ApiError;
+use crate::error::{ApiError, log_storage_failure};
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::WorkClass;
 use crate::state::State;
@@ -58,7 +58,7 @@ pub(super) async fn search_history(
         {
             Ok(answers) => answers,
             Err(cause) => {
-                tracing::warn!(%cause, "failed to read the history of transfers");
+                log_storage_failure("read the history of transfers", cause);
                 break;
             }
         };

@@ -1,4 +1,4 @@
-//! A rate limit for log messages that peers or a failing disk can cause.
+//! A rate limit for log messages that peers, clients or a failing disk can cause.
 
 use std::mem;
 use std::time::{Duration, Instant};
@@ -7,7 +7,7 @@ const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Admits one message per [`LOG_INTERVAL`].
 #[derive(Debug, Default)]
-pub(crate) struct LogThrottle {
+pub struct LogThrottle {
     logged_at: Option<Instant>,
     suppressed_count: u64,
 }
