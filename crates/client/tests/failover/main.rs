@@ -341,3 +341,24 @@ fn moves_become_rare_while_every_validator_is_slow() {
     network.drain_transfers();
     assert!(network.abandoned.is_empty());
 }
+
+#[test]
+fn a_failed_home_costs_one_failover_and_one_copy() {
+    for index in 0..6 {
+        let mut network = Network::start("abcd", Probe, 0);
+        let id = network.submit_transfer();
+        let behavior = [
+            Behavior::Frozen,
+            Behavior::Failing(Failure::Unavailable),
+            Behavior::Isolated(network.get_finalized_slot()),
+            Behavior::Censoring(id),
+            Behavior::Answering(Answer::Pending, None),
+            Behavior::Answering(Answer::Overloaded, None),
+        ][index];
+        network.behaviors[0] = behavior;
+        network.drain_transfers();
+        let (failover_count, resubmitted_count) = network.count_moves();
+        assert_eq!(failover_count, 1, "{behavior:?}");
+        assert!(resubmitted_count <= 1, "{behavior:?}: {resubmitted_count}");
+    }
+}
