@@ -77,10 +77,12 @@ def check_no_quorum_interval(
 
 
 def list_stalls(timeline: Timeline) -> list[Json]:
-    """Returns the longest periods in which no response showed a new slot."""
+    """Returns the longest periods before the audit in which no response showed a new slot."""
+    audit = timeline.audit_start
+    increases = [item for item in timeline.tip_increases if audit is None or item[0] <= audit["time_ms"]]
     stalls = [
         {"after_slot": slot, "start_ms": start_ms, "duration_ms": end_ms - start_ms}
-        for (start_ms, slot), (end_ms, _) in pairwise(timeline.tip_increases)
+        for (start_ms, slot), (end_ms, _) in pairwise(increases)
         if end_ms - start_ms >= MIN_STALL_MS
     ]
     return sorted(stalls, key=lambda stall: -stall["duration_ms"])[:MAX_LISTED_STALLS]
