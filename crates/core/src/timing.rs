@@ -392,7 +392,8 @@ impl Timing {
     /// Returns how long a block's missing batch may still come from a relay. After a halt, relays
     /// need time to deliver what they queued.
     pub fn get_relay_wait_ms(self) -> u64 {
-        self.get_backlog_allowance_ms() / 2 + self.delays.get_message_allowance_ms()
+        (self.get_backlog_allowance_ms() + self.get_halt_allowance_ms()) / 2
+            + self.delays.get_message_allowance_ms()
     }
 
     /// Returns how long a certificate that a status claims may still come from a collector.
@@ -414,6 +415,7 @@ impl Timing {
     pub fn get_retry_delay_ms(self, fetch: FetchAttempt) -> u64 {
         fetch.round_trip_ms
             + fetch.fetch_count as u64 / REPLIES_PER_MS
+            + self.get_halt_allowance_ms()
             + self.delays.get_message_allowance_ms()
             + (ITEM_BACKOFF_MS << fetch.attempt.min(8)).min(MAX_BACKOFF_MS)
     }

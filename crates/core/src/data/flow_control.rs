@@ -21,8 +21,12 @@ fn get_shared_limit_bytes(context: &Context) -> usize {
 /// because the two finalize at different moments.
 pub(super) fn has_room(context: &Context, pool: &Pool, origin: ValidatorIndex) -> bool {
     let accounts = &pool.accounts;
+    let timing = context.get_timing();
+    // Validators then finalize seconds apart, and a refused batch would have to be fetched.
+    let is_delayed = timing.is_after_halt || timing.is_saturated();
+    let share_factor = if is_delayed { 8 } else { 2 };
     accounts.get(origin).usage_bytes < accounts.quota_bytes
-        && accounts.is_below_share(origin, get_shared_limit_bytes(context), 2)
+        && accounts.is_below_share(origin, get_shared_limit_bytes(context), share_factor)
 }
 
 pub(super) struct FlowControl {
