@@ -9,7 +9,7 @@ use super::absences::attach_absences;
 use super::answer::{ANSWER_BYTES, Answer};
 use super::pending::PERSISTENCE_TIMEOUT;
 use super::receipts::attach_receipts;
-use super::search::{search_history, search_index};
+use super::search::{can_be_second_use, search_history, search_index};
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::memory::Priority;
@@ -95,11 +95,9 @@ fn plan_queries(
     if let Some(deadline_ms) =
         deadline_ms.filter(|time_ms| *time_ms != AbsenceClaim::UNKNOWN_EXPIRY)
     {
-        // A later retention can belong to a second use of the id.
-        let horizon_ms = deadline_ms.saturating_add(parameters.get_deduplication_window_ms());
-        let is_answered = entry.is_some_and(|entry| {
-            entry.retain_until_ms <= horizon_ms || entry.retain_until_ms == IndexEntry::PERMANENT
-        });
+        let window_ms = parameters.get_deduplication_window_ms();
+        let is_answered =
+            entry.is_some_and(|entry| !can_be_second_use(&entry, deadline_ms, window_ms));
         return [tip.find_history_query(claim).filter(|_| !is_answered), None];
     }
     if entry.is_some() || !can_have_left_index(tip, &key) {

@@ -20,6 +20,7 @@ use tokio::sync::{SetOnce, oneshot};
 
 use super::answer::Answer;
 use super::quota::Quota;
+use super::search::can_be_second_use;
 use crate::limits::Limits;
 
 /// Bounds the linear search among pending transfers that have one key and different bodies.
@@ -188,10 +189,13 @@ impl PendingTable {
                 } = entry.identity;
                 let is_past_deadline = deadline_ms < next_start_ms;
                 // Past the deadline, another body's entry can have replaced this one's.
+                let window_ms =
+                    (inner.configuration.get_parameters()).get_deduplication_window_ms();
                 let applied = lookup.filter(|applied| {
                     applied.retain_until_ms >= deadline_ms
                         && (!is_past_deadline
-                            || applied.classify_repeat(&fingerprints) == Outcome::Duplicate)
+                            || applied.classify_repeat(&fingerprints) == Outcome::Duplicate
+                                && !can_be_second_use(applied, deadline_ms, window_ms))
                 });
                 if applied.is_none() && !is_past_deadline {
                     return inner.contains_entry(entry);

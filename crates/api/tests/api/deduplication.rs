@@ -198,6 +198,23 @@ async fn an_old_applied_transfer_is_finalized_or_indeterminate() {
 }
 
 #[tokio::test]
+async fn a_repeat_gets_its_own_slot_after_its_payment_took_effect_again() {
+    let fixture = Fixture::start().await;
+    let first = sign_payment(&fixture, 1, 100, WINDOW_MS);
+    assert_eq!(finalize_next(&fixture, &[&first], 0), [Outcome::Applied]);
+    advance_time(&fixture, 2 * WINDOW_MS);
+    let second = sign_payment(&fixture, 1, 100, 3 * WINDOW_MS);
+    assert_eq!(finalize_next(&fixture, &[&second], 0), [Outcome::Applied]);
+    for (transfer, slot) in [(first, Slot(1)), (second, Slot(WINDOW + 2))] {
+        assert_eq!(submit_verified(&fixture, &transfer).await.slot, Some(slot));
+        assert_eq!(
+            look_up_with_expiry(&fixture, &transfer).await.slot,
+            Some(slot)
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_hung_history_is_indeterminate_and_delays_no_recent_answer() {
     let fixture = Fixture::start().await;
     advance_time(&fixture, 2 * WINDOW_MS);
