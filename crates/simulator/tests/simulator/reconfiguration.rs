@@ -2,12 +2,12 @@
 
 use delmora_core::Event;
 use delmora_simulator::{
-    Crash, DiskLoss, Fault, LinkEffect, Misbehavior, PlannedChange, RetiredBehavior, Scenario,
-    SeedOptions, Simulation, Verdict, run_campaign,
+    Crash, DiskLoss, Fault, LinkEffect, MessageClass, Misbehavior, PlannedChange, RetiredBehavior,
+    Scenario, SeedOptions, Selector, Simulation, Verdict, run_campaign,
 };
 use delmora_types::{MemberId, ValidatorIndex};
 
-use crate::support::{SLOT_MS, Steps, configure_validators, start_network};
+use crate::support::{SLOT_MS, Steps, configure_validators, drop_selected, start_network};
 
 const REPLACE_ALL: PlannedChange = PlannedChange::ReplaceValidators {
     added_count: 4,
@@ -61,16 +61,34 @@ pub fn cut_off_the_new_set_before_its_first_slot(scenario: Scenario) -> Verdict 
     simulation.require_reconfiguration()
 }
 
-/// An origin's batches arrive only after the suspension is in force.
+/// An origin's batches are verified after the last old slot is proposed, and before it is finalized.
 pub fn suspend_a_member_with_sealed_transfers(scenario: Scenario) -> Verdict {
     let mut simulation =
         start_with_changes(scenario, 0, &[PlannedChange::ToggleSuspension(MemberId(0))])?;
-    simulation.start_fault(Fault::Link {
+    let all = simulation.get_all();
+    let hold = simulation.start_fault(Fault::Link {
         from: ValidatorIndex(0).into(),
-        to: simulation.get_all(),
+        to: all,
         effect: LinkEffect::Hold,
     })?;
-    simulation.require_planned_changes()?;
+    simulation.run_until("the suspension is executed", 60_000, |simulation| {
+        simulation.get_governance().get_change_count() == 1
+    })?;
+    let last_slot = simulation.get_governance().get_latest().get_first_slot().0 - 1;
+    simulation.start_fault(drop_selected(
+        all,
+        all,
+        Selector {
+            slots: last_slot..=last_slot,
+            ..Selector::new(&[MessageClass::CommitVote])
+        },
+    ))?;
+    simulation.run_until("only the last old slot is open", 60_000, |simulation| {
+        simulation.get_tip().0 + 1 == last_slot
+    })?;
+    simulation.run_for(SLOT_MS)?;
+    simulation.end_fault(hold)?;
+    simulation.run_for(8 * SLOT_MS)?;
     simulation.require_full_recovery()
 }
 
