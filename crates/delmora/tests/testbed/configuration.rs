@@ -11,6 +11,7 @@ use delmora_types::{
     ChainProof, Checkpoint, Hash, Parameters, Slot, Transfer, TransferBody,
     build_checkpoint_message,
 };
+use nix::sys::signal::Signal;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -151,6 +152,13 @@ fn a_member_joins_with_a_quorum_of_valid_approvals() {
         "reconcile --member 7 --config member.toml",
         "7,EUR,1,100,1,300",
     );
+    for (range, expected) in [("--from 1", ": 2 transfers"), ("--to 1", ": 0 transfers")] {
+        run_successfully(
+            path,
+            &format!("statement {range} --output joined.jsonl --config joining.toml"),
+        );
+        assert_prints(path, "verify joined.jsonl --genesis genesis.json", expected);
+    }
 
     // Another spelling of the same address keeps the validator reachable.
     let address = network.keys.genesis.get_validators()[3]
@@ -280,6 +288,18 @@ fn clients_and_saved_files_follow_a_set_that_shares_no_validator_with_the_genesi
     );
     let mut follower = start_client(&runtime, path).follow_blocks(Slot(1), None);
     runtime.block_on(follower.next_block()).unwrap();
+    let statement_follower = BackgroundProcess::spawn_command(&mut build_command(
+        path,
+        "statement --from 1 --follow --output followed.jsonl --config member.toml",
+    ));
+    let wait_for_entry = |number: u32| {
+        wait_until("the statement has the transfer", || {
+            let text = fs::read_to_string(path.join("followed.jsonl")).ok()?;
+            text.contains(&format!("\"first_number\":{number}"))
+                .then_some(text)
+        })
+    };
+    wait_for_entry(1);
     assert_prints(
         path,
         &approve_change(path, "replace", &operations, 0..3),
@@ -301,6 +321,21 @@ fn clients_and_saved_files_follow_a_set_that_shares_no_validator_with_the_genesi
         runtime.block_on(start_client(&runtime, path).look_up_transfer(&transfer)),
         Ok(Lookup::Finalized { .. })
     ));
+    wait_for_entry(3);
+    assert!(statement_follower.stop_with(Signal::SIGINT));
+    let verify = "verify followed.jsonl --genesis genesis.json";
+    assert_prints(path, verify, ": 3 transfers");
+    let remove_proofs = |line: &str| {
+        let mut fields: serde_json::Map<_, _> = serde_json::from_str(line).unwrap();
+        fields.remove("configuration_proofs");
+        format!("{}\n", serde_json::Value::from(fields))
+    };
+    // The first line precedes the change, and identifies the file's type.
+    let text = wait_for_entry(3);
+    let (start, rest) = text.split_once('\n').unwrap();
+    let rest = String::from_iter(rest.lines().map(remove_proofs));
+    fs::write(path.join("followed.jsonl"), format!("{start}\n{rest}")).unwrap();
+    assert_fails_with(path, verify, "not in the known configuration");
     for slot in 2..=finality.slot.0 {
         assert_eq!(
             runtime

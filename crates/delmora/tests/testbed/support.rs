@@ -28,7 +28,7 @@ pub fn build_command(directory: &Path, arguments: &str) -> Command {
     command
 }
 
-fn run_with_status(directory: &Path, arguments: &str, is_success: bool) -> Output {
+pub fn run_with_status(directory: &Path, arguments: &str, is_success: bool) -> Output {
     let output = build_command(directory, arguments).output().unwrap();
     let [stdout, stderr] =
         [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));

@@ -156,6 +156,60 @@ fn files_of_version_1_stay_paid_and_their_receipts_are_replaced() {
 }
 
 #[test]
+fn statements_start_at_the_upgrade_and_reconcile_reads_earlier_blocks() {
+    let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
+    let path = network.directory.path();
+    let [statement, reconcile] =
+        ["statement", "reconcile"].map(|name| format!("{name} --member 0 --config member.toml"));
+    assert_fails_with(path, &statement, "this network runs protocol version 1");
+    assert_prints(path, &reconcile, "0,EUR,6,73300,0,0");
+    network.switch_to_version_2();
+    run_successfully(
+        path,
+        "transfer submit --to 1 --amount 5 --currency EUR --config member.toml",
+    );
+    let shown = run_successfully(path, "configuration show --json --config member.toml");
+    let shown: Value = serde_json::from_str(&shown).unwrap();
+    let first_slot = &shown["configuration"]["first_slot"];
+
+    fs::remove_dir_all(path.join("member-state")).unwrap();
+    let output = run_with_status(path, &format!("{statement} --output saved.jsonl"), true);
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        stderr.contains(&format!("starts at slot {first_slot},")),
+        "{stderr}"
+    );
+    let verify = "verify saved.jsonl --genesis genesis.json";
+    assert_prints(path, verify, &format!("member 0, slots {first_slot} to"));
+    assert_prints(path, verify, ": 1 transfers");
+    for start in ["--from 1", "--from-time 2020-01-01"] {
+        let expected = format!("statements begin at slot {first_slot}");
+        assert_fails_with(path, &format!("{statement} {start}"), &expected);
+    }
+    assert_prints(path, &reconcile, "0,EUR,7,73800,0,0");
+    assert_prints(
+        path,
+        &format!("{reconcile} --from {first_slot}"),
+        "0,EUR,1,500,0,0",
+    );
+
+    // Protocol version 1 paid these rows, so no date may prove them unpaid.
+    let now = jiff::Timestamp::now().to_string();
+    for (date, expected) in [
+        ("2020-01-01", ",not_paid_since_upgrade,"),
+        (&now, ",not_covered,"),
+    ] {
+        let output = run_with_status(
+            path,
+            &format!("{verify} --unpaid paid.csv --date {date}"),
+            false,
+        );
+        let stdout = String::from_utf8_lossy(&output.stdout);
+        assert_eq!(stdout.matches(expected).count(), 2, "{output:?}");
+    }
+}
+
+#[test]
 fn signed_transfers_of_version_1_take_effect_once() {
     let network = SampleNetwork::start("../node/tests/samples/network-v1.tar.gz");
     let path = network.directory.path();
