@@ -16,8 +16,15 @@ use crate::support::wait_until;
 const HONEST: [ValidatorIndex; 3] = [ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(2)];
 const FLOODER: ValidatorIndex = ValidatorIndex(3);
 const FLOOD_SLOT_COUNT: u64 = 3;
-/// 1 MiB a second at 512 bytes each. The messages on the other lanes are larger and fewer.
-const MAX_MESSAGES_PER_SECOND: f64 = 2_048.0;
+
+fn get_max_messages_per_second(kind: MessageKind) -> f64 {
+    match kind {
+        // Empty messages on the batch lane: 16 MiB a second at 4 KiB each.
+        MessageKind::Proofs | MessageKind::Records => 4_096.0,
+        // 1 MiB a second at 512 bytes each. The other messages of the other lanes are larger and fewer.
+        _ => 2_048.0,
+    }
+}
 
 fn start_network() -> (Devnet, Flooder) {
     let devnet = Devnet::start("--members 2");
@@ -88,7 +95,8 @@ fn valid_floods_are_limited_and_stall_nobody() {
                 HONEST.map(fetch_count).iter().sum::<u64>(),
             );
             // One more second each for the initial burst and for the receive window.
-            let limit = MAX_MESSAGES_PER_SECOND * (start_time.elapsed().as_secs_f64() + 2.0);
+            let limit =
+                get_max_messages_per_second(*kind) * (start_time.elapsed().as_secs_f64() + 2.0);
             assert!(
                 (10..limit as u64 + honest_count).contains(&flood_count),
                 "{flood_count} {kind:?} messages were read"
