@@ -30,6 +30,15 @@ pub struct ValidatorKeys {
     secret_key: SecretKey,
     /// The file of `delmora keygen validator`, which a joining validator uses, has none.
     coin_secret_share: Option<CoinSecretShare>,
+    /// Only this field distinguishes a member key file.
+    #[serde(default, skip_serializing, deserialize_with = "reject_member_id")]
+    id: (),
+}
+
+fn reject_member_id<'de, D: serde::Deserializer<'de>>(_: D) -> std::result::Result<(), D::Error> {
+    Err(serde::de::Error::custom(
+        "expected a validator key, found a member key with an `id`",
+    ))
 }
 
 impl ValidatorKeys {
@@ -39,6 +48,7 @@ impl ValidatorKeys {
             version: FormatVersion,
             secret_key,
             coin_secret_share: Some(coin_secret_share),
+            id: (),
         }
     }
 
@@ -105,6 +115,7 @@ impl From<SecretKey> for ValidatorKeys {
             version: FormatVersion,
             secret_key,
             coin_secret_share: None,
+            id: (),
         }
     }
 }
