@@ -13,6 +13,8 @@ const WASTED_DECAY_SLOTS: usize = 1_024;
 const APPLIED_BYTES_PER_WASTED: usize = 3;
 /// An origin is *wasteful* while its wasted bytes exceed this fraction of a block.
 const TOLERATED_FRACTION: usize = 32;
+/// Copies are verified on arrival only within an origin's share of twice this fraction of a block.
+const COPY_ALLOWANCE_FRACTION: usize = 8;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Account {
@@ -73,6 +75,15 @@ impl Accounts {
 
     pub fn is_wasteful(&self, origin: ValidatorIndex) -> bool {
         self.get(origin).wasted_bytes > self.max_block_bytes / TOLERATED_FRACTION
+    }
+
+    pub fn get_copy_allowance_bytes(&self) -> usize {
+        self.max_block_bytes / COPY_ALLOWANCE_FRACTION
+    }
+
+    /// Returns whether `origin` holds so little of the pool that even its copies are verified on arrival.
+    pub fn has_copy_allowance(&self, origin: ValidatorIndex) -> bool {
+        self.is_below_share(origin, self.get_copy_allowance_bytes(), 2)
     }
 
     /// Returns whether `origin` is below its max-min fair share of `factor * limit_bytes`. What an

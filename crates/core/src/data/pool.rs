@@ -60,6 +60,8 @@ struct Entry {
     content: Content,
     /// Present while the batch's transfers count as copies (D10).
     holder: Option<HolderId>,
+    /// The batch is unverified, and neither in the verification queue nor in a job (D4).
+    is_postponed: bool,
     /// At most one for each origin.
     offers: Vec<Offer>,
     /// The proposer that pays for a fetched batch, and the amount.
@@ -76,6 +78,12 @@ struct Entry {
 }
 
 impl Entry {
+    /// Returns whether the batch is still pending although a target of it is at most `slot`.
+    fn has_missed_slot(&self, slot: Slot) -> bool {
+        let mut targets = self.offers.iter().map(|offer| offer.envelope.target);
+        self.retired_until.is_none() && targets.any(|target| target <= slot)
+    }
+
     fn remove_from_index(&mut self, copies: &mut CopyIndex) {
         if let Some((holder, batch)) = self.holder.take().zip(self.content.get_batch()) {
             copies.remove_batch(holder, batch);
@@ -89,6 +97,7 @@ impl Entry {
             _ => {}
         }
         self.content = content;
+        self.is_postponed = false;
     }
 
     /// Removes the offers that expire by `slot`.
@@ -294,9 +303,10 @@ impl Pool {
     pub(super) fn pin_batch(&mut self, digest: Hash, slot: Slot) {
         let entry = self.entries.entry(digest).or_default();
         *entry.pins.entry(slot).or_default() += 1;
-        self.verification_queue
-            .entry(digest)
-            .and_modify(|deadline_ms| *deadline_ms = 0);
+        if std::mem::take(&mut entry.is_postponed) || self.verification_queue.contains_key(&digest)
+        {
+            self.verification_queue.insert(digest, 0);
+        }
     }
 
     /// Content outlives its last pin until [`Pool::remove_expired`], since a WAL replay may pin it again.
@@ -355,6 +365,7 @@ impl Pool {
             entry.retired_until > Some(finalized)
         });
         self.entries.shrink_to_fit();
+        self.resume_postponed_batches(finalized);
         self.copies.release_spare_memory();
         self.prune_unverified_targets();
     }

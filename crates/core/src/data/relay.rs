@@ -139,6 +139,7 @@ impl Relay {
         } else {
             store.pool.insert_fetched(&offer.batch);
         }
+        let is_postponed = store.pool.is_postponed(&digest);
         let Some(state) = store.pool.find_live_offer(&digest, envelope.origin) else {
             return outbox.count_event(Event::BatchRefused);
         };
@@ -146,6 +147,7 @@ impl Relay {
         match offer.route {
             Route::Reply => {}
             Route::Final => state.relayed_ms = Some(now_ms),
+            _ if is_postponed => {}
             Route::Relay => self.enqueue_offer(
                 context,
                 &mut store.pool,

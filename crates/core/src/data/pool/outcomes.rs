@@ -37,6 +37,7 @@ impl Pool {
     pub(in crate::data) fn record_reply(&mut self, context: &Context, offer: &BatchOffer) {
         let Envelope { origin, target, .. } = offer.envelope;
         let is_excused = is_halted(context)
+            || context.get_timing().is_saturated()
             || context.chain.delivered <= self.halt_aftermath_end
             || context.was_disconnected(origin, target);
         if !is_excused && self.get_quota_owner(&offer.batch.get_digest()).is_some() {
@@ -102,12 +103,7 @@ impl Pool {
         let is_decided = |id: &&_| self.copies.get_outcome(id).is_some();
         let mut overtaken = Vec::new();
         for entry in self.entries.values_mut() {
-            let is_due = entry
-                .offers
-                .iter()
-                .any(|offer| offer.envelope.target <= slot);
-            if is_due
-                && entry.retired_until.is_none()
+            if entry.has_missed_slot(slot)
                 && let Some(batch) = entry.content.get_batch()
                 && (matches!(&entry.content, Content::Valid(_, verified) if !context.is_batch_valid(batch, verified, slot.next()))
                     || (entry.pins.is_empty()
