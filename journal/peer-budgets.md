@@ -31,4 +31,18 @@ The figures are the whole CPU seconds of the five honest processes. The load ave
 | Valid offers of replayed transfers | 20 |
 
 A second run, at a load average of 58 to 88, had a p99 of 650 ms without a flood, 0.9 s with coins, 5.3 s with valid offers and 5.8 s with attestation requests. Flooders that were banned at once gave up to 2.5 s,
-so it is inconclusive too. The rise of the p99 on a quiet machine is not measured.
+so it is inconclusive too. `docs/performance.md` has the figures from idle machines, where attestation requests cost no latency.
+
+## Replayed offers
+
+Flooders filled the pool's limit of eight blocks with copies, and filled it again as soon as those expired. Each time, every validator verified and relayed all of them.
+Ten validators on an idle 8-core machine, with a p99 of 640 ms and 17 to 24 CPU seconds without a flood:
+
+| Option | p99, ms | CPU seconds |
+|---|---|---|
+| Verify and relay every offer | 2,773 | 58 |
+| Postpone the verification of copies until their target has passed | 3,442; an origin can name a target that has passed | 54 |
+| Also relay none of them, and verify an eighth of a block in each slot (chosen, D4) | 780 to 1,065 in five runs, 2,677 in one | 29 to 39 |
+
+The last option also cut the fetches of the simulator's `retry-storm --validators 31 --outage-s 20 --duration-s 45` from 153,000 to 101,000.
+Replays of distinct transfers that the pool no longer indexes are not recognized as copies, and were not measured.
