@@ -41,6 +41,15 @@ Times are in ms, and "inf" means that unfinished transfers reach that percentile
 | `healthy` | `3caceab` | 100 | 20 | 432 | 679 | 883 | 15,113 | 0 | 367 | 80 / 0 / 0 | 27.2 | 172 | 0 |
 | `healthy` | `35d67db` | 100 | 20 | 446 | 740 | 933 | 14,976 | 0 | 393 | 80 / 0 / 0 | 25.6 | 122 | 0 |
 | `healthy` | `3caceab` | 100 | 20 | 436 | 747 | 896 | 15,023 | 0 | 456 | 79 / 1 / 0 | 27.0 | 177 | 0 |
+| `healthy` | `35d67db` | 100 | 20 | 449 | 747 | 958 | 14,979 | 0 | 423 | 80 / 0 / 0 | 25.7 | 129 | 0 |
+| `reconfiguration` | `3caceab` | 100 | 40 | 502 | 965 | 3,283 | 14,873 | 0 | 2,822 | 147 / 12 / 0 | 30.8 | 246 | 0 |
+| `reconfiguration-baseline` | `3caceab` | 100 | 40 | 453 | 815 | 1,064 | 15,077 | 0 | 740 | 145 / 14 / 1 | 26.2 | 182 | 0 |
+| `region-outage` | `3caceab` | 100 | 24 | 529 | 940 | 1,606 | 14,899 | 0 | 642 | 80 / 15 / 0 | 22.2 | 172 | 0 |
+| `max-faults` | `3caceab` | 100 | 30 | 640 | 3,095 | 3,429 | 14,892 | 0 | 2,920 | 85 / 32 / 2 | 22.3 | 197 | 0 |
+| 20 s halt | `3caceab` | 100 | 60 | 18,160 | inf | inf | 10,001 | 153,474 | 21,641 | 78 / 119 / 0 | 45.3 | 821 | 0 |
+| `overload` | `3caceab` | 100 | 20 | 495 | 902 | 1,355 | 26,529 | 0 | 1,304 | 79 / 1 / 0 | 40.5 | 396 | 0 |
+| `asynchrony` | `3caceab` | 100 | 20 | inf | inf | inf | 1,219 | 242,934 | 16,181 | 0 / 0 / 0 | 63.5 | 403 | 7 |
+| `many-banks` | `3caceab` | 100 | 20 | 490 | 844 | 1,178 | 14,912 | 0 | 445 | 77 / 3 / 0 | 34.6 | 278 | 0 |
 
 A `max-faults` and a `region-return` run of `bcd5c1a` were interrupted to free their machines, and are not reported.
 
@@ -50,6 +59,9 @@ A `max-faults` and a `region-return` run of `bcd5c1a` were interrupted to free t
   and 43 are validators above 1 GiB, up to at least 1,327 MiB. Fifteen hosts were stopped before their audit, so 12 slots were never read (`incomplete`).
   One P6 reports 32 conflicts without an applied body. Those bodies are probably in the unread slots; the data was deleted, so this is not confirmed. No run with a complete audit reported it.
 - **20 s halt on `bcd5c1a` with QUIC, 3.** Three validators were two to eight slots behind when the run ended (P4).
+- **`asynchrony` on `3caceab`, 7.** The chain had stalled, and seven validators had not reached slot 58 when the run ended (P4). Validators used 63 cores, beside the tunnels.
+
+Files were copied to the machines during the 20 s halt on `3caceab`, and possibly during the drain of `region-outage` on `bcd5c1a`, which may have slowed them.
 
 ## Recovery from a halt
 
