@@ -42,3 +42,18 @@ Replays that wait in the pool made the largest origin reach its share in every s
 
 - A bank whose own validator is wasteful waits until its client fails over.
 - A colluding bank's new transfers are not waste, and make up for batches that were sent only to the leader.
+
+## The free allowance under overload
+
+`simulate bench overload --duration-s 10 --validators 13`, for the banks other than the bulk one. Its regression test runs seed 1, and failed with five free slots.
+
+| Free slots | Slow start begins at | Seeds | p99 above 750 ms | Maximum above 2 s |
+|---|---|---|---|---|
+| 4, an earlier build | A 64th of a block | 16 | 2 | 0 |
+| 5 | Twice the throughput | 16 | 5 | 5 |
+| 5 | The same, but at most a quarter of a block | 9 | 2 | 1 |
+| 4 | The same, but at most a quarter of a block | 9 | 2 | 4 |
+| 4 (chosen) | Twice the throughput | 19 | 5 | 0 |
+
+The nine seeds are among the worst of the second row. The chosen variant passes seed 1 and has no long tail, but a quarter of its seeds still miss, by up to 1,071 ms. The cause is unknown.
+Under `replayer` with 100 validators and two seeds, banks with an honest home have a p99 of 746 and 771 ms with four slots, and 744 and 765 with five. All banks have 1,357 and 1,350 ms, against 1,615 and 1,633.

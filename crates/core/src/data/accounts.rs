@@ -97,7 +97,7 @@ impl Accounts {
         let get_excess = |account: &Account| {
             account
                 .usage_bytes
-                .saturating_sub(factor * account.applied_bytes * 3 / 4)
+                .saturating_sub(factor * account.applied_bytes / 2)
         };
         let excesses = self.accounts.values.iter().map(get_excess);
         is_below_share(get_excess(self.get(origin)), excesses, factor * limit_bytes)
