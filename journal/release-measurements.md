@@ -50,6 +50,10 @@ Times are in ms, and "inf" means that unfinished transfers reach that percentile
 | `overload` | `3caceab` | 100 | 20 | 495 | 902 | 1,355 | 26,529 | 0 | 1,304 | 79 / 1 / 0 | 40.5 | 396 | 0 |
 | `asynchrony` | `3caceab` | 100 | 20 | inf | inf | inf | 1,219 | 242,934 | 16,181 | 0 / 0 / 0 | 63.5 | 403 | 7 |
 | `many-banks` | `3caceab` | 100 | 20 | 490 | 844 | 1,178 | 14,912 | 0 | 445 | 77 / 3 / 0 | 34.6 | 278 | 0 |
+| `full-blocks` | `3caceab` | 100 | 20 | 698 | 10,673 | 12,122 | 35,504 | 0 | 1,606 | 80 / 0 / 0 | 51.8 | 432 | 0 |
+| `large-transfers` | `3caceab` | 100 | 20 | 529 | 1,370 | 1,740 | 15,158 | 0 | 721 | 78 / 2 / 0 | 34.8 | 209 | 0 |
+| `healthy`, bundles | `3caceab` | 100 | 20 | 417 | 602 | 866 | 15,057 | 0 | 333 | 80 / 0 / 0 | 22.5 | 152 | 0 |
+| `aged-chain` | `3caceab` | 100 | 20 | 454 | 813 | 993 | 15,092 | 0 | 423 | 78 / 2 / 0 | 38.8 | 204 | 0 |
 
 A `max-faults` and a `region-return` run of `bcd5c1a` were interrupted to free their machines, and are not reported.
 
@@ -59,7 +63,7 @@ A `max-faults` and a `region-return` run of `bcd5c1a` were interrupted to free t
   and 43 are validators above 1 GiB, up to at least 1,327 MiB. Fifteen hosts were stopped before their audit, so 12 slots were never read (`incomplete`).
   One P6 reports 32 conflicts without an applied body. Those bodies are probably in the unread slots; the data was deleted, so this is not confirmed. No run with a complete audit reported it.
 - **20 s halt on `bcd5c1a` with QUIC, 3.** Three validators were two to eight slots behind when the run ended (P4).
-- **`asynchrony` on `3caceab`, 7.** The chain had stalled, and seven validators had not reached slot 58 when the run ended (P4). Validators used 63 cores, beside the tunnels.
+- **`asynchrony` on `3caceab`, 7.** The chain had stalled, and six validators had not reached slot 58 when the run ended (P4). They were stopped before the audit, so 32 slots were not read (`incomplete`). Validators used 63 cores, beside the tunnels.
 
 Files were copied to the machines during the 20 s halt on `3caceab`, and possibly during the drain of `region-outage` on `bcd5c1a`, which may have slowed them.
 
