@@ -11,7 +11,6 @@ from collections.abc import Callable
 from pathlib import Path
 
 VALIDATOR_COUNT = 7
-DEDUPLICATION_WINDOW_MS = 20_000
 WAIT_TIMEOUT_S = 90
 CHECKER = [sys.executable, "-m", "delmora_checker"]
 PROJECT_DIRECTORY = Path(__file__).parents[1]
@@ -55,7 +54,7 @@ class Devnet:
             process.kill()
             process.wait()
 
-    def start_network(self) -> None:
+    def start_network(self, deduplication_window_ms: int = 20_000) -> None:
         self.start_process(
             BINARY,
             "devnet",
@@ -64,7 +63,7 @@ class Devnet:
             "--validators",
             VALIDATOR_COUNT,
             "--deduplication-window-ms",
-            DEDUPLICATION_WINDOW_MS,
+            deduplication_window_ms,
         )
         manifest = self.directory / "devnet.json"
         wait_until(manifest.exists, "devnet.json exists")

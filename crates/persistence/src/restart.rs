@@ -1,12 +1,12 @@
 //! Rebuilds the core from the archive and the WAL.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
 
 use delmora_core::{LogEntry, Now, Record, Replica, Restorer, Setup};
 use delmora_storage::{DataDirectory, Ledger, StorageError, Wal, WalError, WalOptions};
-use delmora_types::{Slot, Transfer, TransferKey};
+use delmora_types::{AbsenceClaim, Slot, Transfer, TransferKey};
 
 use crate::GroupWriter;
 use crate::wal_payload::Payload;
@@ -117,16 +117,22 @@ pub fn recover_replica(
     })?;
 
     // While the index has a gap every transfer counts as pending; R7 skips the repeats.
-    let mut applied_keys = HashSet::<TransferKey>::new();
+    let mut retentions_ms = HashMap::<TransferKey, u64>::new();
     for keys in submitted_keys.chunks(LOOKUP_GROUP_KEY_COUNT) {
         let entries = reader.look_up_transfers(keys).unwrap_or_default();
-        applied_keys.extend(
+        retentions_ms.extend(
             keys.iter()
                 .zip(entries)
-                .filter_map(|(key, entry)| entry.and(Some(key))),
+                .filter_map(|(key, entry)| Some((*key, entry?.retain_until_ms))),
         );
     }
-    let is_pending = |transfer: &Transfer| !applied_keys.contains(&transfer.as_ref().get_key());
+    // A body that outlives its key's entry still needs a block, which extends or replaces the entry.
+    let state = reader.get_state();
+    let is_pending = |transfer: &Transfer| {
+        let claim = AbsenceClaim::from(transfer.as_ref());
+        let deadline_ms = claim.get_deadline_ms(state.get_configuration().get_parameters());
+        (retentions_ms.get(&claim.key)).is_none_or(|retention_ms| Some(*retention_ms) < deadline_ms)
+    };
     let (replica, pending_transfers) = restorer.finish(is_damaged, is_pending);
     tracing::info!(
         archived_slot = %reader.get_last_slot(),
