@@ -45,7 +45,7 @@ performing it defeats all of this.
 
 | Assumption | Source | Result |
 |---|---|---|
-| The API requires a client certificate | rustls 0.23.49 `client_verifier.rs`: anonymous clients are denied by default | Holds, and is tested. There are no revocation lists: a certificate is valid until it expires or `client_ca_file` changes |
+| The API requires a client certificate | rustls 0.23.49 `client_verifier.rs`: anonymous clients are denied by default | Holds, and is tested. Its handling of revocation lists did not hold, and is replaced (`api-access.md`) |
 | Clients verify the server | The Rust client uses the standard verifier with only `ca_file` as roots and the URL's host as the name; the Python client passes its `SSLContext` to httpx | Holds |
 | A silent connection is closed | hyper 1.13.1, hyper-util 0.1.23: the 30 s header timeout needs a timer, and covers protocol detection | The timer is set |
 | One connection carries thousands of requests | hyper's default is 200 streams; h2 0.4.21 closes a connection after 20 streams that were reset before they were accepted | Both are set to 4,096 |

@@ -210,12 +210,12 @@ impl Connection {
         {
             return Ok(sender);
         }
-        self.tls.iter().try_for_each(TlsClient::check_validity)?;
+        let credentials = (self.tls.as_ref().map(TlsClient::reload_credentials)).transpose()?;
         let stream = self
             .connect_tcp()
             .await
             .map_err(RequestError::from_transport)?;
-        let sender = match &self.tls {
+        let sender = match credentials {
             None => start_http2(stream).await?,
             Some(tls) => start_http2(tls.connect_stream(&self.host, stream).await?).await?,
         };

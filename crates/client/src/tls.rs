@@ -1,11 +1,12 @@
 //! Mutual TLS, and the diagnosis of refused certificates.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
+use parking_lot::Mutex;
 use rustls::AlertDescription;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -18,24 +19,79 @@ use x509_parser::certificate::Validity;
 use crate::error::RequestError;
 use crate::{Error, TlsConfig};
 
+/// The credentials that the files of a [`TlsConfig`] last held.
 #[derive(Clone)]
 pub(crate) struct TlsClient {
-    connector: TlsConnector,
-    certificate_file: PathBuf,
-    validity: Validity,
+    files: Arc<TlsConfig>,
+    current: Arc<Mutex<Arc<Credentials>>>,
 }
 
 impl TlsClient {
     pub fn load_files(files: &TlsConfig) -> Result<Self, Error> {
+        let credentials = Credentials::parse_files(files, read_files(files)?)?;
+        Ok(Self {
+            files: Arc::new(files.clone()),
+            current: Arc::new(Mutex::new(Arc::new(credentials))),
+        })
+    }
+
+    /// Returns the credentials for a new connection, or fails outside their validity period.
+    ///
+    /// Renewed files apply from here on. Unreadable or mismatched ones, as in the middle of a
+    /// renewal, change nothing, and neither does a certificate that is not valid now.
+    pub fn reload_credentials(&self) -> Result<Arc<Credentials>, RequestError> {
+        let mut current = self.current.lock();
+        if let Ok(contents) = read_files(&self.files)
+            && contents != current.contents
+            && let Ok(renewed) = Credentials::parse_files(&self.files, contents)
+            && renewed.validity.is_valid()
+        {
+            *current = Arc::new(renewed);
+        }
+        if current.validity.is_valid() {
+            return Ok(current.clone());
+        }
+        let Validity {
+            not_before,
+            not_after,
+        } = current.validity;
+        Err(RequestError::Certificate(format!(
+            "the client certificate {} is expired or not yet valid: its validity is {not_before} to {not_after}",
+            self.files.certificate_file.display()
+        )))
+    }
+}
+
+/// The contents of `ca_file`, `certificate_file` and `key_file`.
+type FileContents = [Vec<u8>; 3];
+
+fn read_files(files: &TlsConfig) -> Result<FileContents, Error> {
+    let read_file = |path| std::fs::read(path).map_err(|error| build_file_error(path, error));
+    Ok([
+        read_file(&files.ca_file)?,
+        read_file(&files.certificate_file)?,
+        read_file(&files.key_file)?,
+    ])
+}
+
+pub(crate) struct Credentials {
+    contents: FileContents,
+    connector: TlsConnector,
+    validity: Validity,
+}
+
+impl Credentials {
+    fn parse_files(files: &TlsConfig, contents: FileContents) -> Result<Self, Error> {
+        let [authorities, chain, key] = &contents;
         let mut roots = rustls::RootCertStore::empty();
-        for certificate in read_certificates(&files.ca_file)? {
+        for certificate in parse_certificates(&files.ca_file, authorities)? {
             roots
                 .add(certificate)
                 .map_err(|error| build_file_error(&files.ca_file, error))?;
         }
-        let key = PrivateKeyDer::from_pem_file(&files.key_file)
+        let key = PrivateKeyDer::from_pem_slice(key)
             .map_err(|error| build_file_error(&files.key_file, error))?;
-        let chain = read_certificates(&files.certificate_file)?;
+        let chain = parse_certificates(&files.certificate_file, chain)?;
         let (_, certificate) = x509_parser::parse_x509_certificate(&chain[0])
             .map_err(|error| build_file_error(&files.certificate_file, error))?;
         let validity = certificate.validity().clone();
@@ -50,25 +106,10 @@ impl TlsClient {
         // A resumed session would skip the check of the validator's certificate.
         config.resumption = rustls::client::Resumption::disabled();
         Ok(Self {
+            contents,
             connector: Arc::new(config).into(),
-            certificate_file: files.certificate_file.clone(),
             validity,
         })
-    }
-
-    /// Fails outside the validity period of the client's own certificate.
-    pub fn check_validity(&self) -> Result<(), RequestError> {
-        if self.validity.is_valid() {
-            return Ok(());
-        }
-        let Validity {
-            not_before,
-            not_after,
-        } = self.validity;
-        Err(RequestError::Certificate(format!(
-            "the client certificate {} is expired or not yet valid: its validity is {not_before} to {not_after}",
-            self.certificate_file.display()
-        )))
     }
 
     pub async fn connect_stream(
@@ -107,9 +148,9 @@ fn diagnose_error(error: &io::Error) -> RequestError {
     }
 }
 
-fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
+fn parse_certificates(path: &Path, pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, Error> {
+    let certificates = CertificateDer::pem_slice_iter(pem)
+        .collect::<Result<Vec<_>, _>>()
         .map_err(|error| build_file_error(path, error))?;
     if certificates.is_empty() {
         return Err(build_file_error(path, "no PEM certificate found"));

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::NoServerSessionStorage;
+use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::SingleCertAndKey;
 use rustls::{CertificateError, ServerConfig};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use super::certificate::read_identity;
-use super::files::{ClientVerifier, PROVIDER, ServerKey, load_client_verifier, load_server_key};
+use super::certificate::{PROVIDER, read_identity};
+use super::files::{ClientTrust, ServerKey};
 use crate::access::Identity;
 use crate::config::{BindError, TlsConfig};
 use crate::isolation::socket::Socket;
@@ -27,38 +28,46 @@ const CLOCK_CHECK_INTERVAL_SECONDS: i64 = 60;
 #[derive(Clone)]
 pub(crate) struct Acceptor {
     config: Arc<TlsConfig>,
-    server_key: watch::Sender<ServerKey>,
-    verifier: watch::Sender<ClientVerifier>,
+    server_key: watch::Sender<Arc<ServerKey>>,
+    trust: watch::Sender<Arc<ClientTrust>>,
 }
 
 impl Acceptor {
     pub fn load(config: &TlsConfig) -> Result<Self, BindError> {
         Ok(Self {
             config: Arc::new(config.clone()),
-            verifier: watch::Sender::new(load_client_verifier(config, None)?),
-            server_key: watch::Sender::new(load_server_key(config, None)?),
+            trust: watch::Sender::new(ClientTrust::load(config)?),
+            server_key: watch::Sender::new(ServerKey::load(config, None)?),
         })
     }
 
-    /// Applies changed files, and keeps the previous content of invalid ones. The server's key and
-    /// the clients' verifier are independent, so a failed renewal delays no revocation.
-    pub(super) fn reload_files(&self) -> Result<(), BindError> {
-        let key_result = reload_value("the server certificate", &self.server_key, |previous| {
-            load_server_key(&self.config, Some(previous))
-        });
+    /// Applies changed files, and returns the errors of invalid ones. The server's key and the
+    /// clients' verifier are independent, so a failed renewal delays no revocation.
+    pub(super) fn reload_files(&self) -> Vec<Arc<BindError>> {
+        let (server_key, trust) = (
+            self.server_key.borrow().clone(),
+            self.trust.borrow().clone(),
+        );
+        let key_result = ServerKey::load(&self.config, Some(&server_key))
+            .map(|key| replace_value("the server certificate", &self.server_key, key));
+        let trust = trust.reload(&self.config);
+        let trust_error = trust.error.clone();
         let name = "the client authorities and revocation lists";
-        reload_value(name, &self.verifier, |previous| {
-            load_client_verifier(&self.config, Some(previous))
-        })
-        .and(key_result)
+        replace_value(name, &self.trust, trust);
+        Vec::from_iter(
+            trust_error
+                .into_iter()
+                .chain(key_result.err().map(Arc::new)),
+        )
     }
 
     /// Returns each setting that names certificates, with the Unix time of their first expiry.
     pub(super) fn list_expiries(&self) -> [(&'static str, i64); 2] {
-        let (server_key, verifier) = (self.server_key.borrow(), self.verifier.borrow());
+        let (server_key, trust) = (self.server_key.borrow(), self.trust.borrow());
+        let first_expiry = trust.verifier.authorities.iter_expiries().min();
         [
-            ("certificate_file", server_key.expires_at_seconds),
-            ("client_ca_file", verifier.expires_at_seconds),
+            ("certificate_file", server_key.validity.not_after_seconds),
+            ("client_ca_file", first_expiry.unwrap_or(i64::MAX)),
         ]
     }
 
@@ -67,12 +76,13 @@ impl Acceptor {
         self,
         socket: Socket,
     ) -> io::Result<(Box<TlsStream<Socket>>, Session)> {
-        let mut verifier = self.verifier.subscribe();
-        let server_key = SingleCertAndKey::from(self.server_key.borrow().value.clone());
+        let verified_at_seconds = UnixTime::now().as_secs() as i64;
+        let mut trust = self.trust.subscribe();
+        let server_key = SingleCertAndKey::from(self.server_key.borrow().key.clone());
         let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
             .with_safe_default_protocol_versions()
             .map_err(io::Error::other)?
-            .with_client_cert_verifier(verifier.borrow_and_update().value.clone())
+            .with_client_cert_verifier(trust.borrow_and_update().verifier.clone())
             .with_cert_resolver(Arc::new(server_key));
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         // A resumed session would skip the checks of expiry and revocation.
@@ -88,54 +98,61 @@ impl Acceptor {
         let session = Session {
             identity,
             chain,
-            verifier,
+            trust,
+            verified_at_seconds,
         };
         Ok((Box::new(stream), session))
     }
 }
 
-fn reload_value<T>(
-    name: &str,
-    current: &watch::Sender<Arc<T>>,
-    load: impl FnOnce(&Arc<T>) -> Result<Arc<T>, BindError>,
-) -> Result<(), BindError> {
-    let previous = current.borrow().clone();
-    let loaded = load(&previous)?;
-    if !Arc::ptr_eq(&loaded, &previous) {
+fn replace_value<T>(name: &str, current: &watch::Sender<Arc<T>>, loaded: Arc<T>) {
+    if !Arc::ptr_eq(&loaded, &current.borrow()) {
         current.send_replace(loaded);
         tracing::info!("reloaded {name} of the API");
     }
-    Ok(())
 }
 
 /// The certificate chain of one connection.
 pub(crate) struct Session {
     pub identity: Identity,
     chain: Vec<CertificateDer<'static>>,
-    verifier: watch::Receiver<ClientVerifier>,
+    trust: watch::Receiver<Arc<ClientTrust>>,
+    verified_at_seconds: i64,
 }
 
 impl Session {
     /// Completes when the chain has expired, is revoked or has lost its authority.
     pub async fn wait_until_invalid(mut self) -> rustls::Error {
-        let expires_at_seconds = self.identity.expires_at_seconds.unwrap_or(i64::MAX);
-        let get_remaining_seconds = || expires_at_seconds - UnixTime::now().as_secs() as i64;
         loop {
+            let expires_at_seconds = self.find_next_expiry();
+            let get_remaining_seconds = || expires_at_seconds - UnixTime::now().as_secs() as i64;
             let seconds = get_remaining_seconds().clamp(1, CLOCK_CHECK_INTERVAL_SECONDS);
             tokio::select! {
-                Ok(()) = self.verifier.changed() => {}
+                Ok(()) = self.trust.changed() => {}
                 () = tokio::time::sleep(Duration::from_secs(seconds as u64)) => {
                     if get_remaining_seconds() >= 0 {
                         continue;
                     }
                 }
             }
-            let verifier = self.verifier.borrow_and_update().value.clone();
-            let (leaf, intermediates) = (&self.chain[0], &self.chain[1..]);
-            if let Err(error) = verifier.verify_client_cert(leaf, intermediates, UnixTime::now()) {
+            let verifier = self.trust.borrow_and_update().verifier.clone();
+            let (leaf, intermediates, now) = (&self.chain[0], &self.chain[1..], UnixTime::now());
+            if let Err(error) = verifier.verify_client_cert(leaf, intermediates, now) {
                 return error;
             }
+            self.verified_at_seconds = now.as_secs() as i64;
         }
+    }
+
+    /// Returns the first expiry of the chain or of an authority since the last verification.
+    fn find_next_expiry(&self) -> i64 {
+        let trust = self.trust.borrow();
+        (trust.verifier.authorities.iter_expiries())
+            .filter(|seconds| *seconds >= self.verified_at_seconds)
+            .fold(
+                self.identity.expires_at_seconds.unwrap_or(i64::MAX),
+                i64::min,
+            )
     }
 }
 

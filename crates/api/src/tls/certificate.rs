@@ -1,6 +1,10 @@
 //! The fields of X.509 certificates that the server uses.
 
-use rustls::pki_types::CertificateDer;
+use std::sync::{Arc, LazyLock};
+
+use rustls::CertificateError;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::{CertificateDer, UnixTime};
 use x509_parser::error::X509Error;
 use x509_parser::extensions::GeneralName;
 use x509_parser::parse_x509_certificate;
@@ -9,12 +13,38 @@ use crate::access::{ClientId, Identity, MemberScope, Roles};
 
 pub(super) type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
-/// Returns the Unix time in seconds after which the first of `certificates` is expired.
-pub(super) fn find_first_expiry(certificates: &[CertificateDer<'_>]) -> Result<i64, X509Error> {
-    certificates.iter().try_fold(i64::MAX, |first, encoded| {
-        let (_, certificate) = parse_x509_certificate(encoded)?;
-        Ok(first.min(certificate.validity().not_after.timestamp()))
-    })
+pub(super) static PROVIDER: LazyLock<Arc<CryptoProvider>> =
+    LazyLock::new(|| Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
+
+/// The inclusive range of Unix times in which every certificate of a chain is valid.
+#[derive(Clone, Copy)]
+pub(super) struct ValidityPeriod {
+    not_before_seconds: i64,
+    pub not_after_seconds: i64,
+}
+
+impl ValidityPeriod {
+    pub fn from_chain(chain: &[CertificateDer<'_>]) -> Result<Self, X509Error> {
+        let (mut not_before_seconds, mut not_after_seconds) = (i64::MIN, i64::MAX);
+        for encoded in chain {
+            let (_, certificate) = parse_x509_certificate(encoded)?;
+            let validity = certificate.validity();
+            not_before_seconds = not_before_seconds.max(validity.not_before.timestamp());
+            not_after_seconds = not_after_seconds.min(validity.not_after.timestamp());
+        }
+        Ok(Self {
+            not_before_seconds,
+            not_after_seconds,
+        })
+    }
+
+    pub fn check_time(self, now: UnixTime) -> Result<(), CertificateError> {
+        match now.as_secs() as i64 {
+            seconds if seconds < self.not_before_seconds => Err(CertificateError::NotValidYet),
+            seconds if seconds > self.not_after_seconds => Err(CertificateError::Expired),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// Returns the identity of a verified `chain`, which starts with the client's own certificate.
@@ -33,6 +63,6 @@ pub(super) fn read_identity(chain: &[CertificateDer<'_>]) -> Result<Identity, An
             _ => ClientId::Subject(certificate.subject().to_string()),
         },
         roles,
-        expires_at_seconds: Some(find_first_expiry(chain)?),
+        expires_at_seconds: Some(ValidityPeriod::from_chain(chain)?.not_after_seconds),
     })
 }

@@ -1,23 +1,17 @@
 //! Reading and validating the files of `[api.tls]`.
 
-use std::collections::HashSet;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
-use rustls::RootCertStore;
-use rustls::crypto::CryptoProvider;
+use rustls::CertificateError;
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
-use rustls::server::danger::ClientCertVerifier;
+use rustls::pki_types::{PrivateKeyDer, UnixTime};
 use rustls::sign::CertifiedKey;
-use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
-use super::certificate::{AnyError, find_first_expiry};
+use super::certificate::{AnyError, PROVIDER, ValidityPeriod};
+use super::revocations::Revocations;
+use super::verifier::{Authorities, ClientVerifier};
 use crate::config::{BindError, TlsConfig};
-
-pub(super) static PROVIDER: LazyLock<Arc<CryptoProvider>> =
-    LazyLock::new(|| Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
 
 #[derive(PartialEq, Eq)]
 struct PemFile {
@@ -58,98 +52,120 @@ impl PemFile {
     }
 }
 
-/// A value with the files that it was built from.
-pub(super) struct Loaded<T: ?Sized> {
-    files: Vec<PemFile>,
-    pub value: Arc<T>,
-    /// The Unix time at which the first certificate in the files expires.
-    pub expires_at_seconds: i64,
+/// The server's chain and key.
+pub(super) struct ServerKey {
+    files: [PemFile; 2],
+    pub key: Arc<CertifiedKey>,
+    pub validity: ValidityPeriod,
 }
 
-pub(super) type ServerKey = Arc<Loaded<CertifiedKey>>;
-pub(super) type ClientVerifier = Arc<Loaded<dyn ClientCertVerifier>>;
-
-/// Loads the server's chain and key. Returns `previous` if its files are unchanged.
-pub(super) fn load_server_key(
-    config: &TlsConfig,
-    previous: Option<&ServerKey>,
-) -> Result<ServerKey, BindError> {
-    let files = vec![
-        PemFile::read("certificate_file", &config.certificate_file),
-        PemFile::read("key_file", &config.key_file),
-    ];
-    if let Some(previous) = previous.filter(|previous| previous.files == files) {
-        return Ok(previous.clone());
-    }
-    let (expires_at_seconds, chain) =
-        files[0].parse_sections(|chain| Ok((find_first_expiry(&chain)?, chain)))?;
-    let key = files[1].parse_sections(|mut keys: Vec<PrivateKeyDer>| {
-        Ok(CertifiedKey::from_der(chain, keys.remove(0), &PROVIDER)?)
-    })?;
-    Ok(Arc::new(Loaded {
-        files,
-        value: Arc::new(key),
-        expires_at_seconds,
-    }))
-}
-
-/// Loads the authorities and their revocation lists. Returns `previous` if its files are unchanged.
-pub(super) fn load_client_verifier(
-    config: &TlsConfig,
-    previous: Option<&ClientVerifier>,
-) -> Result<ClientVerifier, BindError> {
-    let mut files = vec![PemFile::read("client_ca_file", &config.client_ca_file)];
-    let crl_path = config.client_crl_file.as_ref();
-    files.extend(crl_path.map(|path| PemFile::read("client_crl_file", path)));
-    if let Some(previous) = previous.filter(|previous| previous.files == files) {
-        return Ok(previous.clone());
-    }
-    let mut roots = RootCertStore::empty();
-    let (expires_at_seconds, authorities) =
-        files[0].parse_sections(|authorities: Vec<CertificateDer>| {
-            for authority in &authorities {
-                roots.add(authority.clone())?;
+impl ServerKey {
+    /// Returns `previous` if its files are unchanged. A chain outside its validity period replaces
+    /// no valid one. Without a `previous` it is accepted, so that the validator still votes.
+    pub fn load(config: &TlsConfig, previous: Option<&Arc<Self>>) -> Result<Arc<Self>, BindError> {
+        let files = [
+            PemFile::read("certificate_file", &config.certificate_file),
+            PemFile::read("key_file", &config.key_file),
+        ];
+        if let Some(previous) = previous.filter(|previous| previous.files == files) {
+            return Ok(previous.clone());
+        }
+        let now = UnixTime::now();
+        let is_previous_valid = previous.is_some_and(|key| key.validity.check_time(now).is_ok());
+        let (validity, chain) = files[0].parse_sections(|chain| {
+            let validity = ValidityPeriod::from_chain(&chain)?;
+            match validity.check_time(now).err().filter(|_| is_previous_valid) {
+                None => Ok((validity, chain)),
+                Some(CertificateError::Expired) => Err("a certificate is expired".into()),
+                Some(_) => Err("a certificate is not valid yet".into()),
             }
-            Ok((find_first_expiry(&authorities)?, authorities))
         })?;
-    // An authority without a list has revoked nothing.
-    let builder = WebPkiClientVerifier::builder_with_provider(roots.into(), PROVIDER.clone())
-        .allow_unknown_revocation_status();
-    let value = match files.get(1) {
-        Some(file) => file.parse_sections(|lists| {
-            check_list_issuers(&lists, &authorities)?;
-            Ok(builder.with_crls(lists).build()?)
-        })?,
-        None => builder.build().expect("there is an authority"),
-    };
-    Ok(Arc::new(Loaded {
-        files,
-        value,
-        expires_at_seconds,
-    }))
+        let key = files[1].parse_sections(|mut keys: Vec<PrivateKeyDer>| {
+            Ok(CertifiedKey::from_der(chain, keys.remove(0), &PROVIDER)?)
+        })?;
+        Ok(Arc::new(Self {
+            files,
+            key: Arc::new(key),
+            validity,
+        }))
+    }
 }
 
-/// Refuses an issuer's second list, which verification would ignore. An unknown issuer is no error:
-/// it can be an intermediate authority, or one whose removal must take effect.
-fn check_list_issuers(
-    lists: &[CertificateRevocationListDer<'_>],
-    authorities: &[CertificateDer<'_>],
-) -> Result<(), AnyError> {
-    let mut subjects = HashSet::new();
-    for authority in authorities {
-        let (_, authority) = parse_x509_certificate(authority)?;
-        subjects.insert(authority.subject().as_raw().to_vec());
+/// The client authorities and their revocation lists.
+pub(super) struct ClientTrust {
+    files: (PemFile, Option<PemFile>),
+    pub verifier: Arc<ClientVerifier>,
+    /// Why some content of `files` is not in force.
+    pub error: Option<Arc<BindError>>,
+}
+
+impl ClientTrust {
+    /// Fails unless both files are valid.
+    pub fn load(config: &TlsConfig) -> Result<Arc<Self>, BindError> {
+        let files = read_client_files(config);
+        let authorities = Arc::new(files.0.parse_sections(Authorities::new)?);
+        let (revocations, result) = load_revocations(files.1.as_ref(), &authorities);
+        result?;
+        let verifier = Arc::new(ClientVerifier {
+            authorities,
+            revocations,
+        });
+        Ok(Arc::new(Self {
+            files,
+            verifier,
+            error: None,
+        }))
     }
-    let mut issuers = HashSet::new();
-    for list in lists {
-        let (_, list) = parse_x509_crl(list)?;
-        let issuer = list.issuer();
-        if !issuers.insert(issuer.as_raw().to_vec()) {
-            return Err(format!("\"{issuer}\" has more than one revocation list").into());
+
+    /// Returns `self` if its files are unchanged. Invalid content delays neither the removal of an
+    /// authority nor the entries of a valid list, and withdraws no earlier revocation.
+    pub fn reload(self: &Arc<Self>, config: &TlsConfig) -> Arc<Self> {
+        let files = read_client_files(config);
+        if files == self.files {
+            return self.clone();
         }
-        if !subjects.contains(issuer.as_raw()) {
-            tracing::warn!(%issuer, "client_crl_file has an issuer that is not in client_ca_file");
+        let (authorities, error) = match files.0.parse_sections(Authorities::new) {
+            Ok(authorities) => (Arc::new(authorities), None),
+            Err(error) => (self.verifier.authorities.clone(), Some(error)),
+        };
+        let (mut revocations, result) = load_revocations(files.1.as_ref(), &authorities);
+        if result.is_err() {
+            revocations.add_all(&self.verifier.revocations);
         }
+        let verifier = Arc::new(ClientVerifier {
+            authorities,
+            revocations,
+        });
+        Arc::new(Self {
+            files,
+            verifier,
+            error: error.or(result.err()).map(Arc::new),
+        })
     }
-    Ok(())
+}
+
+fn read_client_files(config: &TlsConfig) -> (PemFile, Option<PemFile>) {
+    (
+        PemFile::read("client_ca_file", &config.client_ca_file),
+        (config.client_crl_file.as_ref()).map(|path| PemFile::read("client_crl_file", path)),
+    )
+}
+
+/// Returns the entries of the valid lists in `file`, and the error of the first invalid one.
+fn load_revocations(
+    file: Option<&PemFile>,
+    authorities: &Authorities,
+) -> (Revocations, Result<(), BindError>) {
+    let (mut revocations, certificates) = (Revocations::default(), authorities.list_certificates());
+    let result = file.map_or(Ok(()), |file| {
+        file.parse_sections(|lists| {
+            let mut result = Ok(());
+            for (list, number) in lists.iter().zip(1..) {
+                let added = revocations.add_list(list, &certificates);
+                result = result.and(added.map_err(|cause| format!("list {number}: {cause}")));
+            }
+            Ok(result?)
+        })
+    });
+    (revocations, result)
 }

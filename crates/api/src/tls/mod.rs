@@ -4,3 +4,5 @@ pub(crate) mod acceptor;
 mod certificate;
 mod files;
 pub(crate) mod monitor;
+mod revocations;
+mod verifier;

@@ -66,11 +66,11 @@ pub(crate) async fn monitor_certificates(
         report_client_expiries(connections, metrics, &mut log);
         tokio::time::sleep(RELOAD_INTERVAL).await;
         let acceptor = acceptor.clone();
-        let Ok(result) = tokio::task::spawn_blocking(move || acceptor.reload_files()).await else {
+        let Ok(errors) = tokio::task::spawn_blocking(move || acceptor.reload_files()).await else {
             return;
         };
-        metrics.tls_reload_failing.set(result.is_err().into());
-        if let Err(error) = result {
+        metrics.tls_reload_failing.set((!errors.is_empty()).into());
+        for error in errors {
             log.log_warning(format!("{error}; the previous content stays in force"));
         }
     }

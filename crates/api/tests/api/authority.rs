@@ -7,8 +7,9 @@ use std::time::{Duration, SystemTime};
 
 use delmora_api::{Limits, TlsConfig};
 use rcgen::{
-    BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer, DnType,
-    IsCa, KeyIdMethod, KeyPair, RevokedCertParams, SanType,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer,
+    CrlDistributionPoint, CrlIssuingDistributionPoint, DistinguishedName, DnType, IsCa,
+    KeyIdMethod, KeyPair, RevokedCertParams, SanType,
 };
 use reqwest::{Certificate, Client, ClientBuilder, Identity};
 use tempfile::TempDir;
@@ -28,6 +29,7 @@ pub struct Credential {
 pub struct Authority {
     pub issuer: CertifiedIssuer<'static, KeyPair>,
     pub config: TlsConfig,
+    name: DistinguishedName,
     _directory: TempDir,
 }
 
@@ -46,13 +48,49 @@ pub fn replace_file(path: &Path, content: &str) {
     std::fs::rename(path.with_extension("new"), path).unwrap();
 }
 
+pub fn build_distribution_point(name: &str) -> CrlDistributionPoint {
+    CrlDistributionPoint {
+        uris: vec![format!("http://crl.example/{name}.crl")],
+    }
+}
+
 impl Authority {
     pub fn new() -> Self {
+        Self::create_with(|_| {})
+    }
+
+    pub fn create_with(configure: impl FnOnce(&mut CertificateParams)) -> Self {
         let (mut parameters, _) = build_parameters();
         parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        configure(&mut parameters);
+        let name = parameters.distinguished_name.clone();
+        let issuer = CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap());
+        Self::from_issuer(issuer.unwrap(), name)
+    }
+
+    /// Returns an authority with this one's name and another key.
+    pub fn create_with_same_name(&self) -> Self {
+        Self::create_with(|parameters| parameters.distinguished_name = self.name.clone())
+    }
+
+    /// Returns an authority that this one certifies, and its certificate without the key.
+    pub fn create_intermediate(&self) -> (Self, Credential) {
+        let (mut parameters, serial_number) = build_parameters();
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let (name, key) = (parameters.distinguished_name.clone(), KeyPair::generate());
+        let issuer = CertifiedIssuer::signed_by(parameters, key.unwrap(), &self.issuer).unwrap();
+        let pem = issuer.pem();
+        (
+            Self::from_issuer(issuer, name),
+            Credential { pem, serial_number },
+        )
+    }
+
+    fn from_issuer(issuer: CertifiedIssuer<'static, KeyPair>, name: DistinguishedName) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let authority = Self {
-            issuer: CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap(),
+            issuer,
+            name,
             config: TlsConfig {
                 certificate_file: directory.path().join("server.pem"),
                 key_file: directory.path().join("server.pem"),
@@ -74,19 +112,31 @@ impl Authority {
     }
 
     pub fn issue_expiring(&self, roles: &[&str], expiry: SystemTime) -> Credential {
+        self.issue_with(|parameters| {
+            parameters.not_after = expiry.into();
+            for role in roles {
+                let uri = format!("urn:delmora:{role}").try_into().unwrap();
+                parameters.subject_alt_names.push(SanType::URI(uri));
+            }
+        })
+    }
+
+    pub fn issue_with(&self, configure: impl FnOnce(&mut CertificateParams)) -> Credential {
         let ((mut parameters, serial_number), key) = (build_parameters(), KeyPair::generate());
-        parameters.not_after = expiry.into();
-        for role in roles {
-            let uri = format!("urn:delmora:{role}").try_into().unwrap();
-            parameters.subject_alt_names.push(SanType::URI(uri));
-        }
+        configure(&mut parameters);
         let key = key.unwrap();
         let pem = parameters.signed_by(&key, &self.issuer).unwrap().pem() + &key.serialize_pem();
         Credential { pem, serial_number }
     }
 
-    /// Writes and returns the revocation list.
-    pub fn revoke_credentials(&self, credentials: &[&Credential]) -> String {
+    /// Replaces `client_crl_file` by one list.
+    pub fn revoke_credentials(&self, credentials: &[&Credential]) {
+        let path = self.config.client_crl_file.as_ref().unwrap();
+        replace_file(path, &self.sign_list(credentials, None));
+    }
+
+    /// Returns a revocation list in PEM, for the distribution point `partition` if any.
+    pub fn sign_list(&self, credentials: &[&Credential], partition: Option<&str>) -> String {
         let now = SystemTime::now();
         let build_entry = |credential: &&Credential| RevokedCertParams {
             serial_number: credential.serial_number.into(),
@@ -98,13 +148,14 @@ impl Authority {
             this_update: now.into(),
             next_update: (now + YEAR).into(),
             crl_number: 1.into(),
-            issuing_distribution_point: None,
+            issuing_distribution_point: partition.map(|name| CrlIssuingDistributionPoint {
+                distribution_point: build_distribution_point(name),
+                scope: None,
+            }),
             revoked_certs: credentials.iter().map(build_entry).collect(),
             key_identifier_method: KeyIdMethod::Sha256,
         };
-        let pem = parameters.signed_by(&self.issuer).unwrap().pem().unwrap();
-        replace_file(self.config.client_crl_file.as_ref().unwrap(), &pem);
-        pem
+        parameters.signed_by(&self.issuer).unwrap().pem().unwrap()
     }
 
     /// Returns a builder that trusts this authority and has no certificate.

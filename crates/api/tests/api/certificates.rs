@@ -141,6 +141,26 @@ async fn an_expired_server_certificate_is_reported_and_renewed_without_a_restart
 }
 
 #[tokio::test]
+async fn a_server_certificate_outside_its_validity_period_replaces_no_valid_one() {
+    let authority = Authority::new();
+    let fixture = authority.start_server(Limits::default()).await;
+    let now = SystemTime::now();
+    for invalid in [
+        authority.issue_expiring(&[], now - YEAR),
+        authority.issue_with(|parameters| parameters.not_before = (now + YEAR).into()),
+    ] {
+        replace_file(&authority.config.key_file, &invalid.pem);
+        fixture.wait_for_metric("tls_reload_failing", 1).await;
+        let client = authority.issue_client(&[]);
+        let response = fixture.get_as(&client, "/livez").await;
+        assert_eq!(response.unwrap().status(), 200);
+        let valid = authority.issue_credential(&[]);
+        replace_file(&authority.config.key_file, &valid.pem);
+        fixture.wait_for_metric("tls_reload_failing", 0).await;
+    }
+}
+
+#[tokio::test]
 async fn replacing_the_authority_ends_its_connections_and_admits_the_new_one() {
     let (old, new) = (Authority::new(), Authority::new());
     let fixture = old.start_server(Limits::default()).await;
@@ -166,7 +186,7 @@ async fn a_bad_tls_file_is_named() {
             "{error}"
         );
     };
-    let [mut missing_authority, mut wrong_key, two_lists] =
+    let [mut missing_authority, mut wrong_key, forged_list] =
         [(); 3].map(|()| authority.config.clone());
     missing_authority
         .client_ca_file
@@ -174,9 +194,9 @@ async fn a_bad_tls_file_is_named() {
     expect_error(missing_authority, "client_ca_file").await;
     wrong_key.key_file = other.config.key_file.clone();
     expect_error(wrong_key, "key_file").await;
-    let lists = authority.revoke_credentials(&[]).repeat(2);
-    replace_file(two_lists.client_crl_file.as_ref().unwrap(), &lists);
-    expect_error(two_lists, "client_crl_file").await;
+    let list = authority.create_with_same_name().sign_list(&[], None);
+    replace_file(forged_list.client_crl_file.as_ref().unwrap(), &list);
+    expect_error(forged_list, "client_crl_file").await;
 }
 
 #[tokio::test]

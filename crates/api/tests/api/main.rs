@@ -16,4 +16,5 @@ mod isolation;
 mod listener;
 mod malformed;
 mod results;
+mod revocation;
 mod statements;

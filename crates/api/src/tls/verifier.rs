@@ -1,0 +1,149 @@
+//! The verification of a client's certificate chain.
+
+use std::sync::Arc;
+
+use rustls::client::danger::HandshakeSignatureValid;
+use rustls::crypto::{verify_tls12_signature, verify_tls13_signature};
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::{
+    CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore,
+    SignatureScheme,
+};
+use x509_parser::parse_x509_certificate;
+
+use super::certificate::{AnyError, PROVIDER, ValidityPeriod};
+use super::revocations::Revocations;
+
+/// One certificate of `client_ca_file`.
+struct Authority {
+    certificate: CertificateDer<'static>,
+    validity: ValidityPeriod,
+    /// Verifies the paths to this authority. It checks neither the authority itself nor revocations.
+    paths: Arc<dyn ClientCertVerifier>,
+}
+
+/// The content of `client_ca_file`.
+pub(super) struct Authorities {
+    authorities: Vec<Authority>,
+    subjects: Vec<DistinguishedName>,
+}
+
+impl Authorities {
+    pub fn new(certificates: Vec<CertificateDer<'static>>) -> Result<Self, AnyError> {
+        let (mut authorities, mut subjects) = (Vec::new(), Vec::new());
+        for certificate in certificates {
+            let mut roots = RootCertStore::empty();
+            roots.add(certificate.clone())?;
+            subjects.extend(roots.subjects());
+            authorities.push(Authority {
+                validity: ValidityPeriod::from_chain(std::slice::from_ref(&certificate))?,
+                paths: WebPkiClientVerifier::builder_with_provider(roots.into(), PROVIDER.clone())
+                    .build()?,
+                certificate,
+            });
+        }
+        Ok(Self {
+            authorities,
+            subjects,
+        })
+    }
+
+    pub fn list_certificates(&self) -> Vec<CertificateDer<'static>> {
+        Vec::from_iter((self.authorities.iter()).map(|authority| authority.certificate.clone()))
+    }
+
+    /// Yields the Unix time in seconds after which each authority is expired.
+    pub fn iter_expiries(&self) -> impl Iterator<Item = i64> {
+        (self.authorities.iter()).map(|authority| authority.validity.not_after_seconds)
+    }
+}
+
+/// Accepts a chain that leads to a currently valid authority, and in which nothing is revoked.
+pub(super) struct ClientVerifier {
+    pub authorities: Arc<Authorities>,
+    pub revocations: Revocations,
+}
+
+impl ClientVerifier {
+    fn check_revocation(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
+        match parse_x509_certificate(certificate) {
+            Ok((_, parsed)) if self.revocations.contains_certificate(&parsed) => {
+                Err(CertificateError::Revoked.into())
+            }
+            Ok(_) => Ok(()),
+            Err(_) => Err(CertificateError::BadEncoding.into()),
+        }
+    }
+}
+
+impl std::fmt::Debug for ClientVerifier {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("ClientVerifier")
+    }
+}
+
+/// Ranks the failures with different authorities, of which the most specific one is reported.
+fn get_specificity(error: &Error) -> u8 {
+    match error {
+        Error::InvalidCertificate(CertificateError::UnknownIssuer) => 0,
+        Error::InvalidCertificate(CertificateError::Expired | CertificateError::Revoked) => 2,
+        _ => 1,
+    }
+}
+
+impl ClientCertVerifier for ClientVerifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &self.authorities.subjects
+    }
+
+    fn verify_client_cert(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        let verify_with = |authority: &Authority| {
+            let verified = (authority.paths).verify_client_cert(leaf, intermediates, now)?;
+            authority.validity.check_time(now)?;
+            ([leaf, &authority.certificate]
+                .into_iter()
+                .chain(intermediates))
+            .try_for_each(|certificate| self.check_revocation(certificate))?;
+            Ok(verified)
+        };
+        let mut failure = CertificateError::UnknownIssuer.into();
+        for authority in &self.authorities.authorities {
+            match verify_with(authority) {
+                Ok(verified) => return Ok(verified),
+                Err(error) => failure = std::cmp::max_by_key(failure, error, get_specificity),
+            }
+        }
+        Err(failure)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        let algorithms = &PROVIDER.signature_verification_algorithms;
+        verify_tls12_signature(message, certificate, signature, algorithms)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        let algorithms = &PROVIDER.signature_verification_algorithms;
+        verify_tls13_signature(message, certificate, signature, algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        (PROVIDER.signature_verification_algorithms).supported_schemes()
+    }
+}
