@@ -28,7 +28,8 @@ pub(crate) enum ApiRequest {
 /// What an open request waits for.
 pub(crate) enum Condition {
     Results {
-        keys: Vec<TransferKey>,
+        /// With their deadlines.
+        keys: Vec<(TransferKey, u64)>,
         answers: Vec<Answer>,
         admitted_at_ms: u64,
     },
@@ -63,8 +64,10 @@ pub(crate) struct Api {
     open_requests: Vec<OpenRequest>,
     /// No open request ends before this time, unless a slot is published.
     next_deadline_ms: u64,
-    /// The debtor and size of each pending transfer.
-    pending: FxHashMap<TransferKey, (MemberId, usize)>,
+    /// The start of the slot after `published`. No later block applies an earlier deadline.
+    next_start_ms: u64,
+    /// The debtor, size and deadline of each pending transfer.
+    pending: FxHashMap<TransferKey, (MemberId, usize, u64)>,
     pending_bytes: FxHashMap<MemberId, usize>,
 }
 
@@ -88,8 +91,10 @@ impl Api {
                 self.pending.contains_key(&key),
                 self.pending_bytes.entry(member).or_default(),
             );
+            let expires_at_ms = transfer.as_ref().get_expires_at_ms();
             let answer = match chain.find_applied_slot(key, self.published) {
                 Some(slot) => Answer::Finalized(slot),
+                None if expires_at_ms < self.next_start_ms => Answer::Refused,
                 None if is_pending || *pending_bytes < MAX_MEMBER_PENDING_BYTES => Answer::Pending,
                 None => Answer::Overloaded,
             };
@@ -97,8 +102,10 @@ impl Api {
             let is_new = answer == Answer::Pending && !is_pending;
             if is_new {
                 *pending_bytes += transfer.as_ref().get_charged_size();
-                self.pending
-                    .insert(key, (member, transfer.as_ref().get_charged_size()));
+                self.pending.insert(
+                    key,
+                    (member, transfer.as_ref().get_charged_size(), expires_at_ms),
+                );
             }
             is_new
         });
@@ -124,20 +131,24 @@ impl Api {
             .fold(executed.saturating_sub(window), Slot::max)
     }
 
-    pub fn publish_through(&mut self, chain: &Chain, slot: Slot) {
-        (self.published, self.next_deadline_ms) = (slot, 0);
-        self.pending.retain(|key, (member, byte_count)| {
-            let is_applied = chain.is_applied_through(*key, slot);
-            if is_applied {
-                *self.pending_bytes.entry(*member).or_default() -= *byte_count;
-            }
-            !is_applied
-        });
+    pub fn publish_through(&mut self, chain: &Chain, slot: Slot, next_start_ms: u64) {
+        (self.published, self.next_start_ms, self.next_deadline_ms) = (slot, next_start_ms, 0);
+        self.pending
+            .retain(|key, (member, byte_count, expires_at_ms)| {
+                let is_resolved =
+                    *expires_at_ms < next_start_ms || chain.is_applied_through(*key, slot);
+                if is_resolved {
+                    *self.pending_bytes.entry(*member).or_default() -= *byte_count;
+                }
+                !is_resolved
+            });
         for request in &mut self.open_requests {
             if let Condition::Results { keys, answers, .. } = &mut request.condition {
-                for (key, answer) in keys.iter().zip(answers) {
+                for ((key, expires_at_ms), answer) in keys.iter().zip(answers) {
                     if let Some(applied_slot) = chain.find_applied_slot(*key, slot) {
                         *answer = Answer::Finalized(applied_slot);
+                    } else if *expires_at_ms < next_start_ms {
+                        *answer = Answer::Refused;
                     }
                 }
             }

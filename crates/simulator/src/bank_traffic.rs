@@ -7,7 +7,7 @@ use std::time::Duration;
 use delmora_client::failover::timing::{POLL_TIMEOUT, PROOF_POLL_TIMEOUT};
 use delmora_client::failover::{Action, Failure, Request, Response, TransferId};
 use delmora_types::api::SealSchedule;
-use delmora_types::{Slot, ValidatorIndex};
+use delmora_types::{Slot, Transfer, ValidatorIndex};
 
 use crate::api::{Api, ApiRequest, Caller, Condition, OpenRequest};
 use crate::banks::BankTask;
@@ -107,11 +107,14 @@ impl Simulation {
                     caller.request,
                     result,
                 ) {
-                    let (_, index) = bank
+                    let (transfer, index) = bank
                         .transfers
                         .remove(&id)
                         .expect("a transfer is resolved once");
-                    self.banks.log.record_receipt(index, now_ms);
+                    let (key, tip) = (transfer.as_ref().get_key(), self.chain.get_tip());
+                    if self.chain.is_applied_through(key, tip) {
+                        self.banks.log.record_receipt(index, now_ms);
+                    }
                 }
                 self.poll_bank(caller.bank);
             }
@@ -214,7 +217,8 @@ impl Simulation {
         let proved =
             self.banks.apis[node].take_proved_slot(executed, self.scenario.parameters.window);
         if proved > self.banks.apis[node].published {
-            self.banks.apis[node].publish_through(&self.chain, proved);
+            let next_start_ms = self.chain.get_start_ms(&self.keyring, proved.next());
+            self.banks.apis[node].publish_through(&self.chain, proved, next_start_ms);
             self.banks.publications[node].push((now_ms, proved));
         }
         for (caller, request) in mem::take(&mut self.banks.apis[node].unread_requests) {
@@ -250,7 +254,8 @@ impl Simulation {
             ApiRequest::Submit(mut transfers) => {
                 let keys = transfers
                     .iter()
-                    .map(|transfer| transfer.as_ref().get_key())
+                    .map(Transfer::as_ref)
+                    .map(|transfer| (transfer.get_key(), transfer.get_expires_at_ms()))
                     .collect();
                 let answers = self.banks.apis[node].admit_transfers(&self.chain, &mut transfers);
                 if !transfers.is_empty() {

@@ -168,20 +168,21 @@ impl Banks {
             } else {
                 load.bank_count - 1
             };
+            let byte_count = load.transfer_sizes.sample_size(&mut self.random);
             let transfer = keyring.sign_transfer(&TransferBody {
                 debtor_member: MemberId(debtor as u32),
                 creditor_member: MemberId(creditor as u32),
                 id: self.random.random(),
-                expires_at_ms: START_WALL_MS + now_ms + window_ms / 2,
+                expires_at_ms: START_WALL_MS + now_ms + load.lifetime_ms.unwrap_or(window_ms / 2),
                 amount_minor: 1,
                 currency: "EUR".to_owned(),
-                remittance: "x".repeat(load.transfer_bytes - Transfer::MIN_BYTE_SIZE),
+                remittance: "x".repeat(byte_count - Transfer::MIN_BYTE_SIZE),
                 ..TransferBody::default()
             });
             let bank = &mut self.banks[debtor];
             let id = bank
                 .failover
-                .add_transfer(Duration::from_millis(now_ms), load.transfer_bytes);
+                .add_transfer(Duration::from_millis(now_ms), byte_count);
             bank.transfers
                 .insert(id, (transfer, self.log.add_transfer(debtor, now_ms)));
             transfers.push((debtor, id));

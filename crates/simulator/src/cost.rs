@@ -14,8 +14,6 @@ use crate::ValidatorSet;
 use crate::crypto::Keyring;
 
 pub(crate) const LANE_COUNT: usize = 3;
-/// 1 Gbit/s.
-const LINK_BYTES_PER_US: u64 = 125;
 
 const SIGN_US: u64 = 24;
 /// Signature counts of an Ed25519 batch, with the time of the whole batch.
@@ -131,6 +129,11 @@ impl Processor {
         (self.history_idle_us / 1_000).saturating_sub(now_ms)
     }
 
+    /// Returns the time until the background core is idle.
+    pub fn get_job_delay_ms(&self, now_ms: u64) -> u64 {
+        (self.background_idle_us / 1_000).saturating_sub(now_ms)
+    }
+
     /// Returns the time until the foreground core is idle.
     pub fn get_step_delay_ms(&self, now_ms: u64) -> u64 {
         (self.foreground_idle_us / 1_000).saturating_sub(now_ms)
@@ -150,21 +153,36 @@ impl Processor {
 
 /// One direction of a network card. Lanes are separate connections, so the small messages of an
 /// earlier lane do not wait for the bulk data of a later one.
-#[derive(Clone, Default)]
-pub(crate) struct Port([u64; LANE_COUNT]);
+#[derive(Clone)]
+pub(crate) struct Port {
+    rate_mbit_s: u64,
+    idle_at_us: [u64; LANE_COUNT],
+}
 
 impl Port {
+    pub fn new(rate_mbit_s: u64) -> Self {
+        Self {
+            rate_mbit_s,
+            idle_at_us: [0; LANE_COUNT],
+        }
+    }
+
+    /// Returns the time until all lanes are idle.
+    pub fn get_queue_delay_ms(&self, now_ms: u64) -> u64 {
+        (self.idle_at_us[LANE_COUNT - 1] / 1_000).saturating_sub(now_ms)
+    }
+
     pub fn get_idle_at_us(&self, lane: usize) -> u64 {
-        self.0[lane]
+        self.idle_at_us[lane]
     }
 
     /// Returns the interval in which the bytes pass.
     pub fn transmit_bytes(&mut self, lane: usize, now_us: u64, byte_count: u64) -> Range<u64> {
-        let duration_us = byte_count.div_ceil(LINK_BYTES_PER_US);
-        for idle_at_us in &mut self.0[lane..] {
+        let duration_us = (8 * byte_count).div_ceil(self.rate_mbit_s);
+        for idle_at_us in &mut self.idle_at_us[lane..] {
             *idle_at_us = now_us.max(*idle_at_us) + duration_us;
         }
-        self.0[lane] - duration_us..self.0[lane]
+        self.idle_at_us[lane] - duration_us..self.idle_at_us[lane]
     }
 }
 
@@ -255,7 +273,7 @@ mod tests {
 
     #[test]
     fn a_lane_waits_only_for_itself_and_earlier_lanes() {
-        let mut port = Port::default();
+        let mut port = Port::new(1_000);
         assert_eq!(port.transmit_bytes(2, 0, 125_000), 0..1_000);
         assert_eq!(port.transmit_bytes(0, 0, 1_250), 0..10);
         assert_eq!(port.transmit_bytes(2, 0, 125), 1_010..1_011);

@@ -49,8 +49,10 @@ impl LatencyLog {
         is_covered: impl Fn(usize) -> bool,
         scheduled_ms: Range<u64>,
     ) -> Latency {
-        let mut latencies_ms: Vec<_> = (self.0.iter())
-            .filter(|entry| is_covered(entry.bank) && scheduled_ms.contains(&entry.scheduled_ms))
+        let [first, end] = [scheduled_ms.start, scheduled_ms.end]
+            .map(|time_ms| self.0.partition_point(|entry| entry.scheduled_ms < time_ms));
+        let mut latencies_ms: Vec<_> = (self.0[first..end].iter())
+            .filter(|entry| is_covered(entry.bank))
             .map(|entry| {
                 entry
                     .finalized_ms

@@ -51,14 +51,17 @@ mod violation;
 mod window_attack;
 mod workload;
 
-pub use benchmark::{Benchmark, BenchmarkOptions, BenchmarkReport, Placement, run_benchmark};
+pub use benchmark::{
+    Benchmark, BenchmarkOptions, BenchmarkReport, Figure, Limit, Measurement, Placement,
+    run_benchmark,
+};
 pub use byzantine::Misbehavior;
 pub use campaign::{SeedOptions, run_adversary, run_campaign, run_seed};
 pub use delmora_storage::DiskFault;
 pub use fault::{Crash, DiskLoss, Fault, FaultId, LinkEffect, Store};
 pub use latency::{Latency, LatencyLog};
 pub use operators::{PlannedChange, RetiredBehavior};
-pub use scenario::{BankLoad, Scenario};
+pub use scenario::{BankLoad, Scenario, TransferSizes};
 pub use selector::{MessageClass, Selector};
 pub use simulation::Simulation;
 pub use soak::{SoakPeriod, SoakReport, run_soak};

@@ -59,8 +59,8 @@ impl Network {
                 .map(|from| nodes.iter().map(|to| create_link(from, to)).collect())
                 .collect(),
             idle_at_us: vec![[0; LANE_COUNT]; nodes.len()],
-            uplinks: vec![Port::default(); nodes.len()],
-            downlinks: vec![Port::default(); nodes.len()],
+            uplinks: vec![Port::new(scenario.link_mbit_s); nodes.len()],
+            downlinks: vec![Port::new(scenario.link_mbit_s); nodes.len()],
             region_delays_ms,
         }
     }

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use delmora_core::{Input, Message};
 use rand::Rng;
 
+use crate::benchmark::TrafficClass;
 use crate::cost;
 use crate::links::LinkState;
 use crate::node::Arrival;
@@ -41,6 +42,8 @@ impl Simulation {
         if self.nodes[from].is_honest {
             self.summary.message_count += recipients.len() as u64;
             self.summary.message_bytes += recipients.len() as u64 * byte_count;
+            self.sent_bytes[TrafficClass::classify_message(&message) as usize] +=
+                recipients.len() as u64 * byte_count;
             self.count_faulty_intermediaries(from, recipients, &message);
         }
         let verified = OnceCell::new();

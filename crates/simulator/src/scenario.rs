@@ -39,6 +39,37 @@ pub(crate) const REFERENCE_ROUND_TRIPS_MS: [[u64; 4]; 4] = [
     [146, 98, 200, 1],
 ];
 
+/// The distribution of a transfer's size.
+#[derive(Clone, Copy, Debug)]
+pub struct TransferSizes {
+    pub min_bytes: usize,
+    pub mean_bytes: usize,
+    pub max_bytes: usize,
+}
+
+impl TransferSizes {
+    pub const REFERENCE: Self = Self {
+        min_bytes: 200,
+        mean_bytes: 200,
+        max_bytes: 200,
+    };
+    pub const LARGE: Self = Self {
+        min_bytes: 200,
+        mean_bytes: 420,
+        max_bytes: 2_000,
+    };
+
+    /// Samples a power of a uniform variable, as the testbed's load does.
+    pub(crate) fn sample_size(self, random: &mut impl Rng) -> usize {
+        if self.mean_bytes == self.min_bytes {
+            return self.min_bytes;
+        }
+        let range = (self.max_bytes - self.min_bytes) as f64;
+        let exponent = range / (self.mean_bytes - self.min_bytes) as f64 - 1.0;
+        self.min_bytes + (range * random.random::<f64>().powf(exponent)).round() as usize
+    }
+}
+
 /// An open-loop Poisson load from banks that run the client's failover logic.
 #[derive(Clone, Copy, Debug)]
 pub struct BankLoad {
@@ -46,7 +77,9 @@ pub struct BankLoad {
     pub bank_count: usize,
     /// Bank `i` has a share proportional to `(i + 1)` to the power of minus this.
     pub zipf_exponent: f64,
-    pub transfer_bytes: usize,
+    pub transfer_sizes: TransferSizes,
+    /// From a transfer's arrival to its deadline. By default half the deduplication window.
+    pub lifetime_ms: Option<u64>,
     /// The last bank sends this many transfers a second on top of its share.
     pub bulk_transfers_per_second: u64,
     /// A bank also sends an unresolved transfer to its second validator after this time, and to
@@ -65,7 +98,8 @@ impl Default for BankLoad {
             transfers_per_second: 15_000.0,
             bank_count: 200,
             zipf_exponent: 1.2,
-            transfer_bytes: 200,
+            transfer_sizes: TransferSizes::REFERENCE,
+            lifetime_ms: None,
             bulk_transfers_per_second: 0,
             resend_after_ms: None,
             has_bundles: false,
@@ -103,10 +137,14 @@ pub struct Scenario {
     /// The production storage code runs on in-memory files. Otherwise a disk holds references to shared
     /// records and blocks, since copies of the reference load would take 600 MB a second.
     pub uses_real_storage: bool,
-    /// Each honest validator has two cores and each validator 1 Gbit/s, instead of no limit.
+    /// Each honest validator has two cores and each validator `link_mbit_s`, instead of no limit.
     pub charges_costs: bool,
     /// Multiplies every CPU cost but admission, which would saturate only the largest banks' validators.
     pub cpu_cost_factor: u64,
+    /// These validators take three times as long for all work.
+    pub slow_validators: ValidatorSet,
+    /// The rate of each validator's link in each direction.
+    pub link_mbit_s: u64,
     /// The regions have the delays of the reference setting instead of drawn ones.
     pub uses_reference_delays: bool,
     /// Replaces the random submissions.
@@ -182,6 +220,8 @@ impl Scenario {
             uses_real_storage: true,
             charges_costs: false,
             cpu_cost_factor: 1,
+            slow_validators: ValidatorSet::default(),
+            link_mbit_s: 1_000,
             uses_reference_delays: false,
             bank_load: None,
             max_region_delay_ms: 60,
@@ -336,6 +376,11 @@ impl Scenario {
                     .collect()
             })
             .collect()
+    }
+
+    pub(crate) fn get_cpu_cost_factor(&self, validator: ValidatorIndex) -> u64 {
+        let is_slow = self.slow_validators.contains(validator);
+        self.cpu_cost_factor * if is_slow { 3 } else { 1 }
     }
 
     pub fn get_region(&self, validator: ValidatorIndex) -> usize {

@@ -7,9 +7,11 @@ use delmora_storage::{MemoryFileSystem, StorageStatus};
 use delmora_types::{FinalizedBlock, Slot, ValidatorIndex};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use strum::EnumCount;
 
 use crate::adversary::Adversary;
 use crate::banks::{BankTask, Banks};
+use crate::benchmark::TrafficClass;
 use crate::chain::Chain;
 use crate::cost::{Meter, Processor};
 use crate::crypto::Keyring;
@@ -48,6 +50,8 @@ pub struct Simulation {
     pub(crate) operators: Operators,
     pub(crate) meter: Meter,
     pub(crate) sync_traffic: SyncTraffic,
+    /// What honest validators have sent, by class.
+    pub(crate) sent_bytes: [u64; TrafficClass::COUNT],
     /// Excludes the events of running processes.
     pub(crate) summary: Summary,
 }
@@ -81,7 +85,8 @@ fn create_nodes(scenario: &Scenario, random: &mut SmallRng) -> Vec<Node> {
             peers,
             clock_skew_ms: random.random_range(-max_skew_ms..=max_skew_ms),
             processor: Processor::new(
-                u64::from(scenario.charges_costs && is_honest) * scenario.cpu_cost_factor,
+                u64::from(scenario.charges_costs && is_honest)
+                    * scenario.get_cpu_cost_factor(validator),
             ),
             disk: Disk::new(random.random()),
             cold_disk: MemoryFileSystem::new(random.random()),
@@ -120,6 +125,7 @@ impl Simulation {
             network,
             meter,
             sync_traffic: SyncTraffic::default(),
+            sent_bytes: Default::default(),
             summary: Summary::default(),
             scenario,
             keyring,
@@ -281,6 +287,11 @@ impl Simulation {
     /// Returns `None` while `validator` is down, and without real storage.
     pub fn get_storage_status(&self, validator: ValidatorIndex) -> Option<StorageStatus> {
         Some(self.get_ledger_reader(validator.to_usize())?.get_status())
+    }
+
+    /// Returns the CPU time of all honest validators so far.
+    pub(crate) fn get_busy_us(&self) -> u64 {
+        self.nodes.iter().map(|node| node.processor.busy_us).sum()
     }
 
     /// Returns the latencies of [`Scenario::bank_load`] so far.

@@ -1,0 +1,237 @@
+//! The command line of a measurement, and the network that it describes.
+
+use delmora_client::failover::FailoverStrategy;
+
+use super::Placement;
+use super::schedule::Schedule;
+use crate::scenario::TransferSizes;
+use crate::{BankLoad, Misbehavior, Scenario, ValidatorSet};
+
+const RESEND_AFTER_MS: u64 = 2_000;
+/// The deadline of an instant payment.
+const SHORT_LIFETIME_MS: u64 = 10_000;
+
+/// The load and the faults of a measurement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Benchmark {
+    Healthy,
+    /// The same as `healthy --uneven`.
+    Uneven,
+    /// Sizes of 200 to 2,000 bytes, with a mean of 420.
+    LargeTransfers,
+    /// 38,000 transfers a second.
+    FullBlocks,
+    /// us-east freezes.
+    RegionOutage,
+    /// `f` validators freeze, those of us-east first.
+    MaxFaults,
+    /// us-east is cut off outbound, then inbound, then both ways, each for the outage and with as
+    /// long between them.
+    GrayFailure,
+    /// us-east freezes, and us-west is cut off for the outage.
+    FallbackStorm,
+    /// `f + 1` validators are cut off for the outage.
+    Halt,
+    /// The same, and banks resend to their other validators after 2 and 4 s.
+    RetryStorm,
+    /// Three halts 2 s apart, then a power loss of `f + 1` validators for four times the outage.
+    RepeatedHalts,
+    /// The CPU is the limit. The load is 1, 2, 4 and 10 times the rate, each for the outage, and a
+    /// fifth of the rate before and after.
+    Saturation,
+    /// Deadlines are 10 s ahead, and the load is twice the chain's capacity for the outage.
+    ExpiringBacklog,
+    /// One more bank offers twice the chain's capacity to the largest bank's validator. The
+    /// latencies are those of the others.
+    Overload,
+    /// A tenth of the validators are cut off for the outage.
+    Laggards,
+    /// us-east is cut off for the outage.
+    RegionReturn,
+    /// Coin views decide every slot.
+    Asynchrony,
+}
+
+/// Which messages of the validators that are cut off are lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum CutDirection {
+    Both,
+    Inbound,
+    Outbound,
+}
+
+/// One measurement.
+#[derive(Clone, Debug, clap::Parser)]
+pub struct BenchmarkOptions {
+    pub benchmark: Benchmark,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(4..=ValidatorSet::CAPACITY as i64))]
+    pub validators: u16,
+    /// Transfers a second. 38,000 in `full-blocks`.
+    #[arg(
+        long,
+        default_value_t = 15_000,
+        default_value_if("benchmark", "full-blocks", "38000"),
+        value_parser = clap::value_parser!(u32).range(10..)
+    )]
+    pub rate: u32,
+    #[arg(long, default_value_t = 2_000_000)]
+    pub max_block_bytes: usize,
+    #[arg(long, default_value_t = delmora_core::Config::default().seal_margin_ms)]
+    pub seal_margin_ms: u64,
+    /// The costs that match real machines: `--cpu-cost-factor 3 --link-mbit-s 300`.
+    #[arg(long)]
+    pub machine_costs: bool,
+    /// Multiplies every CPU cost but admission. 12 in `saturation`.
+    #[arg(
+        long,
+        default_value_t = 1,
+        default_value_ifs([("benchmark", "saturation", "12"), ("machine_costs", "true", "3")]),
+        value_parser = clap::value_parser!(u64).range(1..=1_000)
+    )]
+    pub cpu_cost_factor: u64,
+    /// Each validator's link rate in each direction.
+    #[arg(
+        long,
+        default_value_t = 1_000,
+        default_value_if("machine_costs", "true", "300"),
+        value_parser = clap::value_parser!(u64).range(1..)
+    )]
+    pub link_mbit_s: u64,
+    /// Every tenth validator is three times slower.
+    #[arg(long)]
+    pub uneven: bool,
+    /// Seconds of load from the onset of the faults. By default at least 20, and long enough for
+    /// the scenario's backlog.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(10..))]
+    pub duration_s: Option<u64>,
+    /// Seconds of each outage or surge. 2 in `laggards`; 5 in `gray-failure`, `repeated-halts` and
+    /// `saturation`; 20 in `retry-storm` and `expiring-backlog`.
+    #[arg(
+        long,
+        default_value_t = 10,
+        default_value_ifs([
+            ("benchmark", "laggards", "2"),
+            ("benchmark", "gray-failure", "5"),
+            ("benchmark", "repeated-halts", "5"),
+            ("benchmark", "saturation", "5"),
+            ("benchmark", "retry-storm", "20"),
+            ("benchmark", "expiring-backlog", "20"),
+        ]),
+        value_parser = clap::value_parser!(u64).range(1..)
+    )]
+    pub outage_s: u64,
+    #[arg(long, value_enum, default_value_t = CutDirection::Both)]
+    pub cut_direction: CutDirection,
+    /// Validators that would be cut off freeze instead, with their sockets open.
+    #[arg(long, conflicts_with = "cut_direction")]
+    pub freeze: bool,
+    /// Banks hedge late transfers instead of probing their validator after each seal.
+    #[arg(long)]
+    pub hedge: bool,
+    /// Banks sign bundles instead of single transfers.
+    #[arg(long)]
+    pub bundles: bool,
+    /// What the Byzantine validators do from the start, separated by commas.
+    #[arg(long, value_delimiter = ',')]
+    pub misbehaviors: Vec<Misbehavior>,
+    /// At most, and by default, `f`.
+    #[arg(long)]
+    pub byzantine_count: Option<usize>,
+    #[arg(long, value_enum, default_value_t = Placement::Spread)]
+    pub placement: Placement,
+    /// Print a row for each second: progress, traffic, queues and events.
+    #[arg(long)]
+    pub timeline: bool,
+    /// Print every message, record and fault.
+    #[arg(long)]
+    pub trace: bool,
+}
+
+impl BenchmarkOptions {
+    fn get_transfer_sizes(&self) -> TransferSizes {
+        match self.benchmark {
+            Benchmark::LargeTransfers => TransferSizes::LARGE,
+            _ => TransferSizes::REFERENCE,
+        }
+    }
+
+    /// Returns the transfers a second that full blocks hold.
+    pub(super) fn compute_capacity(&self, scenario: &Scenario) -> u64 {
+        let transfer_count = self.max_block_bytes / self.get_transfer_sizes().mean_bytes;
+        transfer_count as u64 * 1_000 / scenario.parameters.slot_interval_ms
+    }
+
+    pub(super) fn create_scenario(&self) -> (Scenario, Schedule) {
+        let mut scenario = Scenario::new_reference(self.seed, self.validators.into());
+        scenario.parameters.max_block_bytes = self.max_block_bytes;
+        scenario.cpu_cost_factor = self.cpu_cost_factor;
+        scenario.link_mbit_s = self.link_mbit_s;
+        scenario.is_traced = self.trace;
+        if self.uneven || self.benchmark == Benchmark::Uneven {
+            scenario.slow_validators =
+                (scenario.get_validators().iter().skip(7).step_by(10)).collect();
+        }
+        for config in &mut scenario.configs {
+            config.seal_margin_ms = self.seal_margin_ms;
+            if self.benchmark == Benchmark::Asynchrony {
+                scenario.parameters.backup_views = 0;
+                config.max_leader_timeout_ms = 0;
+            }
+        }
+        let count = (scenario.get_max_faults()).min(self.byzantine_count.unwrap_or(usize::MAX));
+        let byzantine = self.placement.select_validators(&scenario, count);
+        for misbehavior in &self.misbehaviors {
+            (scenario.misbehaviors)
+                .extend(byzantine.iter().map(|validator| (validator, *misbehavior)));
+        }
+        let schedule = Schedule::new(self, &scenario);
+        scenario.bank_load = Some(self.create_load(&scenario, &schedule));
+        (scenario, schedule)
+    }
+
+    fn create_load(&self, scenario: &Scenario, schedule: &Schedule) -> BankLoad {
+        let has_bulk_bank = self.benchmark == Benchmark::Overload;
+        BankLoad {
+            bank_count: BankLoad::default().bank_count + usize::from(has_bulk_bank),
+            bulk_transfers_per_second: u64::from(has_bulk_bank)
+                * 2
+                * self.compute_capacity(scenario),
+            resend_after_ms: (self.benchmark == Benchmark::RetryStorm).then_some(RESEND_AFTER_MS),
+            transfers_per_second: schedule.get_rate(0) as f64,
+            transfer_sizes: self.get_transfer_sizes(),
+            lifetime_ms: (self.benchmark == Benchmark::ExpiringBacklog)
+                .then_some(SHORT_LIFETIME_MS),
+            has_bundles: self.bundles,
+            failing_validators: schedule.frozen | schedule.returning,
+            strategy: if self.hedge {
+                FailoverStrategy::Hedge
+            } else {
+                FailoverStrategy::Probe
+            },
+            ..BankLoad::default()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[test]
+    fn presets_set_only_the_costs_that_are_not_given() {
+        for (arguments, expected) in [
+            ("bench healthy", (1, 1_000)),
+            ("bench healthy --machine-costs", (3, 300)),
+            ("bench saturation --machine-costs", (12, 300)),
+            ("bench halt --machine-costs --cpu-cost-factor 5", (5, 300)),
+        ] {
+            let (scenario, _) =
+                BenchmarkOptions::parse_from(arguments.split(' ')).create_scenario();
+            assert_eq!((scenario.cpu_cost_factor, scenario.link_mbit_s), expected);
+        }
+    }
+}

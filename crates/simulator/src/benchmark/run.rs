@@ -1,0 +1,124 @@
+//! Drives a simulation through its schedule, and samples what the chain does not record.
+
+use super::schedule::Schedule;
+use super::timeline::Timeline;
+use super::{BenchmarkOptions, BenchmarkReport};
+use crate::{Fault, Simulation, ValidatorSet, Verdict};
+
+const DRAIN_TIMEOUT_MS: u64 = 10_000;
+pub(super) const SAMPLE_INTERVAL_MS: u64 = 100;
+
+/// A running or finished measurement.
+pub(super) struct Run {
+    pub simulation: Simulation,
+    pub schedule: Schedule,
+    /// The message count at each multiple of `SAMPLE_INTERVAL_MS`.
+    pub message_counts: Vec<u64>,
+    /// The largest pool of an honest validator at any full second.
+    pub peak_pool_bytes: usize,
+    /// When a block followed the last outage, and when the returning validators were at the tip.
+    pub first_block_ms: Option<u64>,
+    pub at_tip_ms: Option<u64>,
+    timeline: Option<Timeline>,
+}
+
+impl Run {
+    /// Returns the validators that are honest and never faulty.
+    pub fn get_live_validators(&self) -> ValidatorSet {
+        let honest = self.simulation.scenario.get_honest_validators();
+        honest - self.schedule.frozen - self.schedule.returning
+    }
+
+    fn record_samples(&mut self) {
+        let simulation = &self.simulation;
+        if simulation.get_now_ms().is_multiple_of(SAMPLE_INTERVAL_MS) {
+            self.message_counts.push(simulation.summary.message_count);
+        }
+        if simulation.get_now_ms().is_multiple_of(1_000) {
+            let pool_bytes = (simulation.scenario.get_honest_validators().iter())
+                .filter_map(|validator| simulation.get_footprint(validator))
+                .fold(0, |max_bytes, footprint| {
+                    footprint.pool_bytes.max(max_bytes)
+                });
+            self.peak_pool_bytes = self.peak_pool_bytes.max(pool_bytes);
+            if let Some(timeline) = &mut self.timeline {
+                timeline.print_row(simulation, pool_bytes);
+            }
+        }
+    }
+
+    /// Runs until `is_reached` holds, and returns that time, or else until `end_ms`.
+    fn advance_until(
+        &mut self,
+        end_ms: u64,
+        is_reached: impl Fn(&Simulation) -> bool,
+    ) -> Verdict<Option<u64>> {
+        while !is_reached(&self.simulation) {
+            let now_ms = self.simulation.get_now_ms();
+            if now_ms >= end_ms {
+                return Ok(None);
+            }
+            self.record_samples();
+            if let Some(load) = &mut self.simulation.scenario.bank_load {
+                load.transfers_per_second = self.schedule.get_rate(now_ms) as f64;
+            }
+            self.simulation.run_for(1)?;
+        }
+        Ok(Some(self.simulation.get_now_ms()))
+    }
+
+    fn advance_to(&mut self, end_ms: u64) -> Verdict {
+        self.advance_until(end_ms, |_| false).map(drop)
+    }
+
+    fn follow_schedule(&mut self) -> Verdict {
+        let Schedule {
+            onset_ms,
+            end_ms,
+            frozen,
+            returning,
+            ..
+        } = self.schedule;
+        self.advance_to(onset_ms)?;
+        if !frozen.is_empty() {
+            self.simulation.start_fault(Fault::Pause(frozen))?;
+        }
+        for outage in self.schedule.outages.clone() {
+            self.advance_to(outage.interval_ms.start)?;
+            let id = self.simulation.start_fault(outage.fault)?;
+            self.advance_to(outage.interval_ms.end)?;
+            self.simulation.end_fault(id)?;
+        }
+        if !self.schedule.outages.is_empty() {
+            let (live, tip) = (self.get_live_validators(), self.simulation.get_tip());
+            self.first_block_ms = self.advance_until(end_ms, |simulation| {
+                simulation.get_lowest_finalized(live) > tip
+            })?;
+            self.at_tip_ms = self.advance_until(end_ms, |simulation| {
+                simulation.get_lowest_finalized(returning).next() >= simulation.get_tip()
+            })?;
+        }
+        self.advance_to(end_ms + 1)?;
+        self.simulation.set_load_running(false);
+        self.advance_until(end_ms + DRAIN_TIMEOUT_MS, |simulation| {
+            simulation.count_open_transfers() == 0
+        })
+        .map(drop)
+    }
+}
+
+/// Runs one measurement, with every invariant checked.
+pub fn run_benchmark(options: &BenchmarkOptions) -> Verdict<BenchmarkReport> {
+    let (scenario, schedule) = options.create_scenario();
+    let mut run = Run {
+        simulation: Simulation::start(scenario)?,
+        schedule,
+        message_counts: Vec::new(),
+        peak_pool_bytes: 0,
+        first_block_ms: None,
+        at_tip_ms: None,
+        timeline: options.timeline.then(Timeline::default),
+    };
+    run.follow_schedule()?;
+    Ok(run.create_report(options))
+}
