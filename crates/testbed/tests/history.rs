@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use delmora_testbed::history::*;
 use delmora_testbed::report::Report;
-use delmora_testbed::workload::{LoadPlan, Workload};
+use delmora_testbed::workload::{LoadPlan, Surge, Workload};
 
 const START_MS: u64 = 1_800_000_000_000;
 const SLOT_MS: u64 = 250;
@@ -30,6 +30,10 @@ fn build_network() -> NetworkSummary {
 
 /// Returns a correct 10 s run of two banks, in which slot `s` holds the arrivals of the 250 ms before it.
 fn build_records() -> Vec<Record> {
+    build_records_with_surges(Vec::new())
+}
+
+fn build_records_with_surges(surges: Vec<Surge>) -> Vec<Record> {
     let workload = Workload {
         rate: 1000.0,
         banks: 2,
@@ -42,6 +46,7 @@ fn build_records() -> Vec<Record> {
         warmup_ms: 0,
         duration_ms: LAST_SLOT * SLOT_MS,
         validity_ms: 60_000,
+        surges,
         banks: vec![0, 1],
     };
     let mut records = vec![Record::LoadStarted(plan.clone().into())];
@@ -108,8 +113,12 @@ fn build_records() -> Vec<Record> {
 }
 
 fn build_history() -> History {
+    merge_records(build_records())
+}
+
+fn merge_records(records: Vec<Record>) -> History {
     let mut history = History::new(build_network());
-    build_records()
+    records
         .into_iter()
         .for_each(|record| history.add_record(record).unwrap());
     history
@@ -336,6 +345,97 @@ fn laggard_is_excluded_from_stalls_and_its_catch_up_is_measured() {
 }
 
 #[test]
+fn stall_with_a_quorum_excludes_only_the_time_without_one() {
+    let mut history = build_history();
+    // Slot 7 arrives at 1,850 ms, and slots 8 to 23 at 5,900 ms.
+    for validator in 0..4 {
+        get_finalizations(&mut history, validator)[7..23]
+            .iter_mut()
+            .for_each(|entry| entry.time_ms = START_MS + 5900);
+    }
+    for (validators, expected_ms) in [("3", 4050), ("2", 900)] {
+        add_outage(&mut history, 2000, Some(5000), validators);
+        let report = Report::from_history(&history).unwrap();
+        assert_eq!(
+            (report.longest_stall_ms, report.longest_stall_with_quorum_ms),
+            (Some(4050), Some(expected_ms))
+        );
+    }
+}
+
+/// Returns a run with a surge from 2 to 4 s, in which no receipt arrives from 3 to 6 s.
+fn build_surge_history() -> History {
+    let surge = Surge {
+        start_ms: 2000,
+        end_ms: 4000,
+        factor: 3.0,
+    };
+    let mut history = merge_records(build_records_with_surges(vec![surge]));
+    for completion in &mut history.shards[0].completions {
+        if (3000..6000).contains(&completion.elapsed_ms) {
+            completion.elapsed_ms = 6000;
+        }
+    }
+    history
+}
+
+#[test]
+fn surge_has_its_goodput_and_recovery() {
+    let mut history = build_surge_history();
+    for completion in &mut history.shards[0].completions {
+        if completion.verdict == Verdict::Finalized(26) {
+            completion.elapsed_ms += 500;
+        }
+    }
+    let surge = Report::from_history(&history).unwrap().load.surges[0];
+    assert!(
+        (surge.offered_per_second - 3000.0).abs() < 150.0,
+        "{surge:?}"
+    );
+    // The receipts of one slot at the base rate and three slots of the surge, over 2 s.
+    assert!(
+        (surge.goodput_per_second - 1250.0).abs() < 100.0,
+        "{surge:?}"
+    );
+    assert!(
+        (3200.0..=3250.0).contains(&surge.small_banks_p99_ms),
+        "{surge:?}"
+    );
+    assert_eq!(
+        (
+            surge.start_s,
+            surge.backlog_cleared_ms,
+            surge.normal_latency_ms,
+            surge.last_expiry_ms
+        ),
+        (2.0, 2000.0, 1000.0, None)
+    );
+}
+
+#[test]
+fn expired_transfers_have_their_share_of_block_bytes_and_their_last_deadline() {
+    let mut history = build_surge_history();
+    history.shards[0].plan.validity_ms = 1000;
+    for completion in &mut history.shards[0].completions {
+        if completion.verdict == Verdict::Finalized(16) {
+            completion.verdict = Verdict::Expired;
+        }
+    }
+    // Two validators serve each block.
+    for _ in 0..2 {
+        history
+            .add_record(Record::ExpiredIncluded {
+                slot: 21,
+                byte_count: 390,
+            })
+            .unwrap();
+    }
+    let report = Report::from_history(&history).unwrap();
+    assert_eq!(report.chain.expired_bytes_percent, 0.2);
+    assert!((990.0..1000.0).contains(&report.load.surges[0].last_expiry_ms.unwrap()));
+}
+
+#[test]
 fn rates_sum_over_validators_and_survive_a_counter_reset() {
     let mut history = build_history();
     add_outage(&mut history, 5000, Some(5100), "1");
@@ -497,4 +597,23 @@ fn a_sample_of_each_format_version_yields_its_report() {
             (offered_transfers, latency_p99_ms)
         );
     }
+}
+
+#[test]
+fn a_sample_of_format_version_4_yields_its_surge_and_expired_bytes() {
+    let path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/samples/version-4.records"
+    );
+    let report = Report::from_history(&History::read_files(&[path.into()]).unwrap()).unwrap();
+    assert_eq!(
+        (
+            report.violations,
+            report.load.offered_transfers,
+            report.load.expired_transfers
+        ),
+        (0, 616, 276)
+    );
+    assert_eq!(report.chain.expired_bytes_percent.round(), 45.0);
+    assert_eq!(report.load.surges[0].last_expiry_ms, Some(2042.0));
 }

@@ -188,11 +188,7 @@ impl<'a> FaultInjector<'a> {
             {
                 process.start_process()?;
             }
-            process.send_signal(if effects.contains(&Effect::Freeze) {
-                Signal::SIGSTOP
-            } else {
-                Signal::SIGCONT
-            })?;
+            process.set_slowdown(effects.into_iter().map(Effect::get_slowdown).product())?;
         }
         self.links
             .as_mut()

@@ -18,6 +18,7 @@ use crate::load::{LoadGenerator, SIGNING_LEAD_MS};
 use crate::network::{LocalNetwork, NetworkOptions};
 use crate::report::Report;
 use crate::scenario::{Scenario, ScheduledFault};
+use crate::workload::Surge;
 
 const RECORD_FILE: &str = "bench.records";
 /// Disk use of a validator: archive and index for each transfer byte, and the WAL.
@@ -43,9 +44,14 @@ pub struct BenchOptions {
 fn estimate_disk_bytes(scenario: &Scenario) -> Result<u64> {
     let (load, parameters) = (&scenario.load, scenario.parameters.build_parameters(0)?);
     let capacity = parameters.max_block_bytes as f64 * 1e3 / parameters.slot_interval_ms as f64;
-    let bytes_per_second =
-        ((load.rate + load.bulk_rate) * load.transfer_bytes.mean as f64).min(capacity);
-    let chain_bytes = bytes_per_second * (scenario.warmup_s + scenario.duration_s) as f64;
+    let bytes_per_second = (load.rate + load.bulk_rate) * load.transfer_bytes.mean as f64;
+    let total_s = (scenario.warmup_s + scenario.duration_s) as f64;
+    let surge_ms: f64 = scenario
+        .list_surges()
+        .iter()
+        .map(Surge::get_extra_load_ms)
+        .sum();
+    let chain_bytes = (bytes_per_second * (total_s + surge_ms / 1e3)).min(capacity * total_s);
     Ok(((chain_bytes * DISK_BYTES_PER_TRANSFER_BYTE
         + scenario.prefilled_ids as f64 * DISK_BYTES_PER_PREFILLED_ID
         + FIXED_DISK_BYTES)

@@ -1,7 +1,6 @@
 //! The checks on blocks and on the order in which validators deliver them: P1-P5.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use super::merged::{History, Violation};
 use super::record::HashPrefix;
@@ -173,38 +172,10 @@ fn find_lagging_validators(history: &History) -> Vec<String> {
         .collect()
 }
 
-/// Returns the maximal intervals during which more than `f` validators were in an outage.
-fn list_quorum_losses(history: &History) -> Vec<Range<u64>> {
-    let outages: Vec<_> = (0..history.network.validator_regions.len())
-        .map(|validator| history.list_outages(validator))
-        .collect();
-    let mut boundaries: Vec<u64> = outages
-        .iter()
-        .flatten()
-        .flat_map(|outage| [outage.start, outage.end])
-        .collect();
-    boundaries.sort_unstable();
-    boundaries.dedup();
-    let mut losses: Vec<Range<u64>> = Vec::new();
-    for pair in boundaries.windows(2) {
-        let outage_count = outages
-            .iter()
-            .filter(|intervals| intervals.iter().any(|outage| outage.contains(&pair[0])))
-            .count();
-        if outage_count > history.network.max_faults {
-            match losses.last_mut() {
-                Some(loss) if loss.end == pair[0] => loss.end = pair[1],
-                _ => losses.push(pair[0]..pair[1]),
-            }
-        }
-    }
-    losses
-}
-
 /// P5: no block is both proposed and finalized while there is no quorum.
 fn find_progress_without_quorum(history: &History) -> Vec<String> {
     let mut errors = Vec::new();
-    for loss in list_quorum_losses(history) {
+    for loss in history.list_quorum_losses() {
         let interior =
             loss.start + FAULT_TIME_MARGIN_MS..loss.end.saturating_sub(FAULT_TIME_MARGIN_MS);
         let mut entries = history

@@ -14,9 +14,10 @@ use super::record::{NetworkSummary, Record};
 
 /// File name extension of record files.
 pub const RECORD_EXTENSION: &str = "records";
-const VERSION_LINE: &[u8] = b"delmora-records 3\n";
-/// Version 2 has a subset of the record kinds.
-const VERSION_2_LINE: &[u8] = b"delmora-records 2\n";
+const VERSION_LINE: &[u8] = b"delmora-records 4\n";
+/// Earlier versions have a subset of the record kinds.
+const READABLE_VERSION_LINES: [&[u8]; 3] =
+    [b"delmora-records 2\n", b"delmora-records 3\n", VERSION_LINE];
 const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 const COMPRESSION_LEVEL: i32 = 3;
 
@@ -86,10 +87,10 @@ pub fn read_record_file(
     path: &Path,
 ) -> Result<(NetworkSummary, impl Iterator<Item = Result<Record>> + use<>)> {
     let file_bytes = std::fs::read(path)?;
-    let compressed = file_bytes
-        .strip_prefix(VERSION_LINE)
-        .or_else(|| file_bytes.strip_prefix(VERSION_2_LINE))
-        .context("the first line is not \"delmora-records 3\"")?;
+    let compressed = READABLE_VERSION_LINES
+        .iter()
+        .find_map(|line| file_bytes.strip_prefix(*line))
+        .context("the first line is not \"delmora-records\" with a version from 2 to 4")?;
     let mut bytes = Vec::new();
     let is_truncated = match zstd::Decoder::new(compressed)?.read_to_end(&mut bytes) {
         Ok(_) => false,

@@ -60,6 +60,8 @@ pub struct History {
     pub memory_excesses: BTreeMap<usize, u64>,
     /// The audited copies of each slot's block. Only the first keeps its inclusions.
     pub blocks: BTreeMap<u64, Vec<AuditedBlock>>,
+    /// The bytes of expired transfers, for each audited slot that has any.
+    pub expired_bytes: BTreeMap<u64, usize>,
     /// Why validators did not serve blocks that they had finalized.
     pub audit_failures: Vec<String>,
     /// The changes of the configuration.
@@ -105,6 +107,7 @@ impl History {
             memory_excesses: BTreeMap::new(),
             fault_indexes: BTreeMap::new(),
             blocks: BTreeMap::new(),
+            expired_bytes: BTreeMap::new(),
             faults: Vec::new(),
             changes: Vec::new(),
             faults_removed_ms: None,
@@ -213,6 +216,9 @@ impl History {
                 }
                 copies.push(block);
             }
+            Record::ExpiredIncluded { slot, byte_count } => {
+                self.expired_bytes.insert(slot, byte_count);
+            }
             Record::Fault(fault) => self.faults.push(fault),
             Record::FaultsRemoved { time_ms } => {
                 self.faults_removed_ms = Some(
@@ -258,7 +264,9 @@ impl History {
         let get_timing = |plan: &LoadPlan| (plan.start_time_ms, plan.warmup_ms, plan.duration_ms);
         for other in self.shards.iter().map(|shard| &shard.plan) {
             ensure!(
-                get_timing(other) == get_timing(&plan) && other.workload == plan.workload,
+                get_timing(other) == get_timing(&plan)
+                    && other.workload == plan.workload
+                    && other.surges == plan.surges,
                 "its load (start time {} ms) differs in timing or workload from an earlier file's \
                  (start time {} ms)",
                 plan.start_time_ms,
@@ -321,6 +329,34 @@ impl History {
             }
         }
         slots
+    }
+
+    /// Returns the maximal intervals during which more than `f` validators were in an outage.
+    pub fn list_quorum_losses(&self) -> Vec<Range<u64>> {
+        let outages: Vec<_> = (0..self.network.validator_regions.len())
+            .map(|validator| self.list_outages(validator))
+            .collect();
+        let mut boundaries: Vec<u64> = outages
+            .iter()
+            .flatten()
+            .flat_map(|outage| [outage.start, outage.end])
+            .collect();
+        boundaries.sort_unstable();
+        boundaries.dedup();
+        let mut losses: Vec<Range<u64>> = Vec::new();
+        for pair in boundaries.windows(2) {
+            let outage_count = outages
+                .iter()
+                .filter(|intervals| intervals.iter().any(|outage| outage.contains(&pair[0])))
+                .count();
+            if outage_count > self.network.max_faults {
+                match losses.last_mut() {
+                    Some(loss) if loss.end == pair[0] => loss.end = pair[1],
+                    _ => losses.push(pair[0]..pair[1]),
+                }
+            }
+        }
+        losses
     }
 
     /// Returns the Unix times during which `validator` could not take part in agreement.

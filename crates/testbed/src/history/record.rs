@@ -155,6 +155,13 @@ pub enum Record {
     Credited(Completion),
     /// A change of the configuration came into force, or failed.
     Changed(ChangeOutcome),
+    /// An audited block holds expired transfers. Since format version 4.
+    ExpiredIncluded {
+        /// The block's slot.
+        slot: u64,
+        /// Their size, which is part of [`AuditedBlock::skipped_bytes`].
+        byte_count: usize,
+    },
 }
 
 /// Stores a value as JSON, so that it can gain fields with defaults.
@@ -211,6 +218,7 @@ impl From<LoadPlanV2> for LoadPlan {
             warmup_ms: plan.warmup_ms,
             duration_ms: plan.duration_ms,
             validity_ms: u64::MAX,
+            surges: Vec::new(),
             banks: plan.banks,
         }
     }

@@ -35,7 +35,12 @@ pub(super) fn start_signer(
         Signing::Single => SIGNATURES_PER_THREAD_SECOND,
         Signing::Bundle => BODIES_PER_THREAD_SECOND,
     };
-    let thread_count = 1 + (rate / thread_rate) as usize;
+    let max_factor = plan
+        .surges
+        .iter()
+        .map(|surge| surge.factor)
+        .fold(1.0, f64::max);
+    let thread_count = 1 + (rate * max_factor / thread_rate) as usize;
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(thread_count.min(std::thread::available_parallelism()?.get()))
         .thread_name(|_| "load-signer".into())

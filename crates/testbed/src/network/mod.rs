@@ -4,6 +4,7 @@ mod links;
 mod local;
 mod ports;
 mod process;
+mod throttle;
 
 pub(crate) use links::Links;
 pub(crate) use local::{LocalNetwork, NetworkOptions};

@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
+use super::throttle::Throttle;
 use crate::deployment::{get_config_file, get_validator_directory};
 
 const LOG_TAIL_LINE_COUNT: usize = 4;
@@ -47,6 +48,7 @@ pub(crate) struct ValidatorProcess {
     pub resources: ResourceHandle,
     pub log_file: PathBuf,
     child: Option<Child>,
+    throttle: Option<Throttle>,
 }
 
 /// Has the kernel kill the child when the spawning thread ends, which covers SIGKILL of the parent.
@@ -93,6 +95,7 @@ impl ValidatorProcess {
             },
             log_file: validator_directory.join("validator.log"),
             child: None,
+            throttle: None,
         })
     }
 
@@ -138,6 +141,19 @@ impl ValidatorProcess {
         }
     }
 
+    /// Makes the running process `factor` times slower: 1 is its full speed, and infinity freezes it.
+    pub fn set_slowdown(&mut self, factor: f64) -> Result<()> {
+        self.throttle = None;
+        if factor.is_infinite() {
+            return self.send_signal(Signal::SIGSTOP);
+        }
+        self.send_signal(Signal::SIGCONT)?;
+        if let Some(pid) = self.get_pid().filter(|_| factor > 1.0) {
+            self.throttle = Some(Throttle::start_thread(pid, factor)?);
+        }
+        Ok(())
+    }
+
     /// Reaps the process if it has exited, and returns its exit status and the end of its log.
     fn poll_exit(&mut self) -> Option<String> {
         let status = self.child.as_mut()?.try_wait().ok()??;
@@ -154,6 +170,7 @@ impl ValidatorProcess {
 
     /// Kills and reaps the process.
     fn kill_process(&mut self) {
+        self.throttle = None;
         self.resources.pid.store(0, Relaxed);
         if let Some(mut child) = self.child.take() {
             // Both fail only if the child is already reaped.
@@ -214,7 +231,7 @@ impl ProcessSet {
         for (_, process) in self.iter_selected(validators) {
             process.send_signal(signal)?;
             // A frozen process handles the signal only once it continues.
-            process.send_signal(Signal::SIGCONT)?;
+            process.set_slowdown(1.0)?;
         }
         let deadline = Instant::now() + STOP_TIMEOUT;
         for (_, process) in self.iter_selected(validators) {

@@ -64,6 +64,15 @@ fn list_inclusions(finalized: &FinalizedBlock) -> Vec<Inclusion> {
     inclusions
 }
 
+fn sum_transfer_bytes(finalized: &FinalizedBlock, is_selected: fn(Outcome) -> bool) -> usize {
+    let selected = finalized
+        .iter_outcomes()
+        .filter(|(_, outcome)| is_selected(*outcome));
+    selected
+        .map(|(transfer, _)| transfer.as_bytes().len())
+        .sum()
+}
+
 pub(crate) struct Auditor {
     verifier: ProofVerifier,
 }
@@ -85,9 +94,6 @@ impl Auditor {
             );
             Ok(self.verifier.verify_block(finalized)?)
         };
-        let skipped = finalized
-            .iter_outcomes()
-            .filter(|(_, outcome)| *outcome != Outcome::Applied);
         AuditedBlock {
             validator,
             slot,
@@ -98,7 +104,7 @@ impl Auditor {
             view: finalized.certificate.view.0,
             verification_error: verify_block().err().map(|error| error.to_string()),
             byte_size: finalized.block.get_byte_size(),
-            skipped_bytes: skipped.map(|(transfer, _)| transfer.as_bytes().len()).sum(),
+            skipped_bytes: sum_transfer_bytes(finalized, |outcome| outcome != Outcome::Applied),
             inclusions: list_inclusions(finalized),
         }
     }
@@ -138,6 +144,11 @@ impl Auditor {
                     slot,
                     &finalized,
                 )));
+                let byte_count =
+                    sum_transfer_bytes(&finalized, |outcome| outcome == Outcome::Expired);
+                if byte_count > 0 {
+                    recorder.append_record(Record::ExpiredIncluded { slot, byte_count });
+                }
             }
             anyhow::Ok(())
         };

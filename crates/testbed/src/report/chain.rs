@@ -54,8 +54,14 @@ impl Timeline {
     }
 
     /// Returns the longest time between consecutive slots at a validator during `window_ms`.
-    /// Gaps that overlap the validator's own outage are excluded.
-    pub fn find_longest_stall_ms(&self, history: &History, window_ms: &Range<u64>) -> Option<u64> {
+    /// Gaps that overlap the validator's own outage are excluded. Of a gap that overlaps `halts_ms`,
+    /// which must be in order, only the longest part outside them counts.
+    pub fn find_longest_stall_ms(
+        &self,
+        history: &History,
+        window_ms: &Range<u64>,
+        halts_ms: &[Range<u64>],
+    ) -> Option<u64> {
         let find_longest_gap = |(&validator, times): (&usize, &BTreeMap<u64, u64>)| {
             let outages = history.list_outages(validator);
             let slots = history.get_active_slots(validator);
@@ -74,12 +80,20 @@ impl Timeline {
             let overlaps = |gap: &[u64], interval: &Range<u64>| {
                 gap[0] < interval.end && interval.start < gap[1]
             };
+            let measure_longest_part = |gap: &[u64]| {
+                let (mut from_ms, mut longest_ms) = (gap[0], 0);
+                for halt in halts_ms.iter().filter(|halt| overlaps(gap, halt)) {
+                    longest_ms = longest_ms.max(halt.start.saturating_sub(from_ms));
+                    from_ms = halt.end;
+                }
+                longest_ms.max(gap[1].saturating_sub(from_ms))
+            };
             times
                 .windows(2)
                 .filter(|gap| {
                     overlaps(gap, window_ms) && !outages.iter().any(|outage| overlaps(gap, outage))
                 })
-                .map(|gap| gap[1] - gap[0])
+                .map(measure_longest_part)
                 .max()
         };
         self.validator_times
@@ -137,8 +151,10 @@ pub struct ChainFigures {
     pub slots_per_second: f64,
     /// Mean block size as a percentage of `max_block_bytes`.
     pub block_fullness_percent: f64,
-    /// Percentage of block bytes that are transfers which an earlier occurrence already applied.
+    /// Percentage of block bytes in skipped transfers, the expired ones included.
     pub repeated_bytes_percent: f64,
+    /// Percentage of block bytes in expired transfers.
+    pub expired_bytes_percent: f64,
     /// Slots by deciding path.
     pub slots_by_path: SlotsByPath,
     /// Every slot that was read, also outside the measurement, for plots.
@@ -154,6 +170,10 @@ impl ChainFigures {
         let slots = timeline.list_slots(window_ms);
         let blocks = list_blocks(history, &slots);
         let (total_bytes, repeated_bytes_percent) = measure_blocks(&blocks);
+        let expired_bytes: usize = slots
+            .iter()
+            .filter_map(|slot| history.expired_bytes.get(slot))
+            .sum();
         let mut slots_by_path = SlotsByPath::default();
         for block in &blocks {
             match View(block.view) {
@@ -182,6 +202,7 @@ impl ChainFigures {
             slots_per_second: slots.len() as f64 * 1e3 / (window_ms.end - window_ms.start) as f64,
             block_fullness_percent: 100.0 * total_bytes / capacity_bytes,
             repeated_bytes_percent,
+            expired_bytes_percent: 100.0 * expired_bytes as f64 / total_bytes,
             slots_by_path,
         }
     }

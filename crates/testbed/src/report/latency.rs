@@ -134,6 +134,15 @@ impl LatencyTable {
             .count() as u64
     }
 
+    /// Returns the arrival of the last transfer without a verified receipt.
+    pub fn find_last_unfinished_ms(&self) -> Option<u64> {
+        let timing = self
+            .timings
+            .iter()
+            .rfind(|timing| timing.latency == UNFINISHED)?;
+        Some(timing.arrival_ms.into())
+    }
+
     /// Returns the number of transfers that had arrived but not completed at `time_ms`.
     pub fn count_pending(&self, time_ms: u64) -> u64 {
         let arrived = &self.timings[..self.count_arrivals_before(time_ms)];

@@ -6,6 +6,7 @@ mod latency;
 mod recovery;
 mod resources;
 mod summary;
+mod surges;
 mod text;
 
 pub use chain::{ChainFigures, SlotPoint, SlotsByPath};
@@ -14,3 +15,4 @@ pub use latency::Percentiles;
 pub use recovery::{FaultFigures, Recovery};
 pub use resources::{Footprint, Rate, ResourceFigures, StageLatency};
 pub use summary::{BulkFigures, LoadFigures, Period, Report, SeriesPoint, print_figures};
+pub use surges::SurgeFigures;

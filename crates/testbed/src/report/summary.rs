@@ -12,6 +12,7 @@ use super::changes::ChangeFigures;
 use super::latency::{LatencyTable, Percentiles};
 use super::recovery::{FaultAnalysis, FaultFigures};
 use super::resources::{Footprint, ResourceFigures};
+use super::surges::SurgeFigures;
 use crate::history::{Completion, GeneratorStatistics, History, Violation};
 use crate::workload::LoadPlan;
 
@@ -87,6 +88,8 @@ pub struct LoadFigures {
     pub bank_counters: BTreeMap<String, u64>,
     /// Present if the load has a bulk bank.
     pub bulk_bank: Option<BulkFigures>,
+    /// Each surge of the load.
+    pub surges: Vec<SurgeFigures>,
     /// The worst lag and the total counts of the load generators.
     pub generator: GeneratorStatistics,
     /// Latency for each 5 s.
@@ -108,6 +111,8 @@ pub struct Report {
     pub violation_details: Vec<Violation>,
     /// Longest time between consecutive slots at a live validator.
     pub longest_stall_ms: Option<u64>,
+    /// The same, without the times at which more than `f` validators were out.
+    pub longest_stall_with_quorum_ms: Option<u64>,
     /// p99 of the transfers that arrived 2 s or more after the first fault's onset.
     pub latency_p99_after_onset_ms: Option<f64>,
     /// Percentage of the link proxy's deliveries that were late. A high value means that the machine was saturated.
@@ -228,6 +233,7 @@ impl LoadFigures {
                 refused_transfers: bulk.refused_count,
                 other_banks_p99_ms: overall.p99_ms,
             }),
+            surges: SurgeFigures::list_figures(history, plan, latencies),
             generator: merge_generator_statistics(history),
             latency_windows: build_series(plan, latencies, WINDOW_MS),
             latency_series: build_series(plan, latencies, SERIES_STEP_MS),
@@ -293,7 +299,12 @@ impl Report {
             observed_validators: history.streams.len(),
             violations: violations.len(),
             violation_details: violations.into_iter().take(MAX_LISTED_VIOLATIONS).collect(),
-            longest_stall_ms: timeline.find_longest_stall_ms(history, &window_ms),
+            longest_stall_ms: timeline.find_longest_stall_ms(history, &window_ms, &[]),
+            longest_stall_with_quorum_ms: timeline.find_longest_stall_ms(
+                history,
+                &window_ms,
+                &history.list_quorum_losses(),
+            ),
             latency_p99_after_onset_ms: first_onset_ms.map(|onset_ms| {
                 let from_ms =
                     onset_ms.saturating_add(ONSET_MS).max(window_ms.start) - plan.start_time_ms;

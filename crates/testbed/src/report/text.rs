@@ -5,6 +5,7 @@ use std::fmt::{Display, Formatter, Result};
 use super::recovery::FaultFigures;
 use super::resources::{Rate, ResourceFigures};
 use super::summary::{LoadFigures, Period, Report};
+use super::surges::SurgeFigures;
 
 fn write_row(formatter: &mut Formatter<'_>, label: &str, value: impl Display) -> Result {
     writeln!(formatter, "{label:<24}{value}")
@@ -77,6 +78,9 @@ impl Display for LoadFigures {
             );
             write_row(formatter, "creditor latency", value)?;
         }
+        self.surges
+            .iter()
+            .try_for_each(|surge| surge.fmt(formatter))?;
         if let Some(bulk) = &self.bulk_bank {
             let value = format!(
                 "{} of {} unfinished, {} of them refused by its client",
@@ -98,6 +102,24 @@ impl Display for LoadFigures {
             .map(|(name, count)| format!("{name} {count}"))
             .collect();
         write_row(formatter, "banks", counters.join(", "))
+    }
+}
+
+impl Display for SurgeFigures {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
+        let value = format!(
+            "{:.0}/s offered, goodput {:.0}/s, small banks' p99 {:.0} ms",
+            self.offered_per_second, self.goodput_per_second, self.small_banks_p99_ms
+        );
+        write_row(formatter, &format!("surge at {:.1} s", self.start_s), value)?;
+        let value = match self.last_expiry_ms {
+            Some(expiry_ms) => format!("last expiry {expiry_ms:.0} ms"),
+            None => format!(
+                "backlog cleared {:.0} ms, normal latency {:.0} ms later",
+                self.backlog_cleared_ms, self.normal_latency_ms
+            ),
+        };
+        write_row(formatter, "  after its end", value)
     }
 }
 
@@ -220,6 +242,12 @@ impl Display for Report {
         }
         if let Some(stall_ms) = self.longest_stall_ms {
             write_row(formatter, "longest stall", format!("{stall_ms} ms"))?;
+            if let Some(part_ms) = self
+                .longest_stall_with_quorum_ms
+                .filter(|&part_ms| part_ms < stall_ms)
+            {
+                write_row(formatter, "  with a quorum", format!("{part_ms} ms"))?;
+            }
         }
         let (chain, paths) = (&self.chain, self.chain.slots_by_path);
         let slots = format!(
@@ -228,8 +256,8 @@ impl Display for Report {
         );
         write_row(formatter, "slots", slots)?;
         let blocks = format!(
-            "{:.1}% full, {:.1}% of bytes repeated",
-            chain.block_fullness_percent, chain.repeated_bytes_percent
+            "{:.1}% full, {:.1}% of bytes repeated, {:.1}% expired",
+            chain.block_fullness_percent, chain.repeated_bytes_percent, chain.expired_bytes_percent
         );
         write_row(formatter, "blocks", blocks)?;
         self.faults

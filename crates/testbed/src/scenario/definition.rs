@@ -9,9 +9,9 @@ use delmora_types::{Configuration, Genesis};
 use serde::Deserialize;
 
 use super::fault::{Fault, Peers, ScheduledFault};
-use super::{PlannedChange, selector};
+use super::{PlannedChange, PlannedSurge, selector};
 use crate::deployment::{ChainParameters, validate_validator_count};
-use crate::workload::{LoadPlan, Workload};
+use crate::workload::{LoadPlan, Surge, Workload};
 
 macro_rules! embed_scenarios {
     ($($name:literal),* $(,)?) => {
@@ -22,6 +22,7 @@ macro_rules! embed_scenarios {
 /// Names and TOML text of the built-in scenarios.
 const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "healthy",
+    "uneven",
     "aged-chain",
     "large-transfers",
     "full-blocks",
@@ -32,6 +33,9 @@ const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "gray-failure",
     "region-return",
     "retry-storm",
+    "repeated-halts",
+    "saturation",
+    "expiring-backlog",
     "packet-loss",
     "laggards",
     "fallback-storm",
@@ -79,6 +83,8 @@ pub struct Scenario {
     pub parameters: ChainParameters,
     /// Tables merged into every validator's config file.
     pub validator_config: toml::Table,
+    /// Timed increases of the load, in order.
+    pub surges: Vec<PlannedSurge>,
     /// Timed faults.
     pub faults: Vec<Fault>,
     /// Timed changes of the configuration.
@@ -98,6 +104,7 @@ impl Default for Scenario {
             load: Workload::default(),
             parameters: ChainParameters::default(),
             validator_config: toml::Table::new(),
+            surges: Vec::new(),
             faults: Vec::new(),
             changes: Vec::new(),
         }
@@ -153,9 +160,21 @@ impl Scenario {
             start_time_ms,
             warmup_ms,
             duration_ms,
-            validity_ms: get_default_validity_ms(genesis),
+            validity_ms: self
+                .load
+                .validity_ms
+                .unwrap_or(get_default_validity_ms(genesis)),
+            surges: self.list_surges(),
             banks,
         }
+    }
+
+    /// Returns the surges with their times resolved.
+    pub fn list_surges(&self) -> Vec<Surge> {
+        self.surges
+            .iter()
+            .map(|surge| surge.resolve_times(self.warmup_s * 1000, self.duration_s * 1000))
+            .collect()
     }
 
     /// Checks the load and its timing against their limits.
@@ -171,7 +190,8 @@ impl Scenario {
                 "{name} is {value}, expected {min} to {MAX_SECONDS}"
             );
         }
-        Ok(())
+        let total_ms = (self.warmup_s + self.duration_s) * 1000;
+        Surge::validate_sequence(&self.list_surges(), self.load.rate, total_ms)
     }
 
     /// Returns the time after the start at which pending transfers count as unfinished.
@@ -235,7 +255,7 @@ mod tests {
     use crate::workload::Signing;
 
     #[test]
-    fn built_in_scenarios_keep_a_quorum_at_every_size_except_during_the_storms() {
+    fn built_in_scenarios_keep_a_quorum_at_every_size_except_during_their_halts() {
         for (name, _) in BUILT_IN_SCENARIOS {
             for validator_count in (4..=13).chain([100, 400]) {
                 let mut scenario = Scenario::load_by_name(name).unwrap();
@@ -257,7 +277,7 @@ mod tests {
                     .any(|fault| count_outages(fault.start_ms) > max_faults);
                 assert_eq!(
                     loses_quorum,
-                    name.ends_with("-storm"),
+                    name.ends_with("-storm") || *name == "repeated-halts",
                     "{name} at {validator_count}"
                 );
                 assert!(
@@ -283,6 +303,42 @@ mod tests {
             scenario.duration_s = 2;
             assert!(scenario.build_fault_schedule().is_ok(), "{name}");
         }
+    }
+
+    #[test]
+    fn invalid_surges_name_the_cause() {
+        for (second_surge, expected) in [
+            (
+                "at = '4s', duration = '2s', factor = 2",
+                "surges[1] lasts from 7000 to 9000 ms",
+            ),
+            (
+                "at = '59s', duration = '2s', factor = 2",
+                "within 8000 to 63000 ms",
+            ),
+            (
+                "at = '5s', duration = '2s', factor = 70",
+                "surges[1].factor is 70, expected 1 to 66.7",
+            ),
+        ] {
+            let text = format!(
+                "surges = [{{ at = '0s', duration = '5s', factor = 2 }}, {{ {second_surge} }}]"
+            );
+            let scenario: Scenario = toml::from_str(&text).unwrap();
+            let message = scenario.validate_load().unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+
+    #[test]
+    fn slow_validators_are_neither_out_nor_avoided_by_banks() {
+        let scenario = Scenario::load_by_name("uneven").unwrap();
+        let schedule = scenario.build_fault_schedule().unwrap();
+        assert_eq!(
+            (schedule[0].validators.len(), schedule[0].is_outage),
+            (10, false)
+        );
+        assert_eq!(scenario.list_fault_sets(&schedule), [BTreeSet::new()]);
     }
 
     #[test]

@@ -11,6 +11,7 @@ use super::selector::{Selector, parse_percent};
 const MAX_REPETITION_COUNT: u64 = 100_000;
 const MAX_TIME_MS: u128 = 24 * 3_600_000;
 const MAX_DELAY_MS: u64 = 60_000;
+const MAX_SLOWDOWN: f64 = 100.0;
 
 /// A length of time.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -62,6 +63,8 @@ pub enum Effect {
     Restart,
     /// SIGKILL and deletion of the data directory, and a start when the fault ends.
     Wipe,
+    /// The process is this many times slower.
+    Slowdown(f64),
     /// Their links carry nothing in either direction.
     Cut,
     /// Their links carry nothing towards them.
@@ -84,12 +87,25 @@ impl Effect {
 
     /// Returns whether the fault acts on a process instead of on links.
     pub fn is_process_fault(self) -> bool {
+        self.is_process_outage() || matches!(self, Self::Slowdown(_))
+    }
+
+    fn is_process_outage(self) -> bool {
         self.is_process_exit() || self == Self::Freeze
+    }
+
+    /// Returns how many times slower a running process is during the fault.
+    pub fn get_slowdown(self) -> f64 {
+        match self {
+            Self::Freeze => f64::INFINITY,
+            Self::Slowdown(factor) => factor,
+            _ => 1.0,
+        }
     }
 
     /// Returns whether the fault can keep a validator from finalizing its banks' transfers.
     pub fn is_disabling(self) -> bool {
-        self.is_process_fault() || matches!(self, Self::Cut | Self::CutInbound | Self::CutOutbound)
+        self.is_process_outage() || matches!(self, Self::Cut | Self::CutInbound | Self::CutOutbound)
     }
 
     fn is_pairwise(self) -> bool {
@@ -98,6 +114,10 @@ impl Effect {
 
     fn validate_limits(self) -> Result<()> {
         match self {
+            Self::Slowdown(factor) => ensure!(
+                (1.0..=MAX_SLOWDOWN).contains(&factor),
+                "slowdown is {factor}, expected 1 to {MAX_SLOWDOWN}"
+            ),
             Self::DelayMs(delay_ms) => ensure!(
                 delay_ms <= MAX_DELAY_MS,
                 "delay_ms is {delay_ms}, expected at most {MAX_DELAY_MS}"
@@ -123,6 +143,7 @@ impl fmt::Display for Effect {
             Self::Kill => write!(formatter, "kill"),
             Self::Restart => write!(formatter, "restart"),
             Self::Wipe => write!(formatter, "wipe"),
+            Self::Slowdown(factor) => write!(formatter, "{factor}x slowdown"),
             Self::Cut => write!(formatter, "cut"),
             Self::CutInbound => write!(formatter, "inbound cut"),
             Self::CutOutbound => write!(formatter, "outbound cut"),
@@ -262,7 +283,7 @@ impl Fault {
                     effect: self.effect,
                     validators,
                     peers,
-                    is_outage: self.effect.is_process_fault() || lacks_quorum,
+                    is_outage: self.effect.is_process_outage() || lacks_quorum,
                     start_ms,
                     end_ms: length_ms.map(|length_ms| start_ms + length_ms),
                 })
@@ -311,6 +332,7 @@ mod tests {
                 "requires a shorter duration",
             ),
             ("effect = 'kill'\npeers = {}", "peers does not apply"),
+            ("effect.slowdown = 0.5", "slowdown is 0.5"),
             ("effect.loss_percent = 100", "loss_percent is 100"),
         ] {
             let message = schedule_from_toml(text).unwrap_err().to_string();

@@ -4,8 +4,10 @@ mod change;
 mod definition;
 mod fault;
 mod selector;
+mod surge;
 
 pub use change::{PlannedChange, PlannedOperation, Replacements};
 pub use definition::{Scenario, list_built_in_names};
 pub use fault::{Effect, Fault, Peers, ScheduledFault, TimeSpan};
 pub use selector::{Count, Selector};
+pub use surge::PlannedSurge;

@@ -2,6 +2,7 @@
 
 mod placement;
 mod plan;
+mod surge;
 mod transfers;
 
 pub(crate) use placement::BankPlacement;
@@ -9,6 +10,7 @@ pub use plan::{
     IdFormat, LoadPlan, MAX_TRANSFER_BYTES, MIN_TRANSFER_BYTES, SharedHome, Signing, TransferSizes,
     Workload,
 };
+pub use surge::Surge;
 pub(crate) use transfers::{
     Arrival, CONFLICTING_RUN_BIT, GeneratedTransfer, Submission, TransferTag, build_transfer,
 };

@@ -6,13 +6,15 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use super::Surge;
+
 /// Smallest generated transfer: the fixed fields, two accounts and the signature.
 pub const MIN_TRANSFER_BYTES: usize = 161;
 /// Largest generated transfer: [`MIN_TRANSFER_BYTES`] and the longest remittance.
 pub const MAX_TRANSFER_BYTES: usize = MIN_TRANSFER_BYTES + 4096;
 /// UUIDv7 timestamps have 48 bits.
 const MAX_START_TIME_MS: u64 = 1 << 47;
-const MAX_RATE: f64 = 1_000_000.0;
+pub(super) const MAX_RATE: f64 = 1_000_000.0;
 const MAX_BANK_COUNT: u32 = 10_000;
 /// The report stores arrival times as `u32` milliseconds.
 const MAX_RUN_MS: u64 = 24 * 3_600_000;
@@ -73,6 +75,8 @@ pub struct Workload {
     pub conflict_percent: f64,
     /// Each bank follows its statement, which measures the creditors' latency.
     pub follow_statements: bool,
+    /// The time from a transfer's arrival to its deadline. By default it is the client's.
+    pub validity_ms: Option<u64>,
 }
 
 /// Banks, spread evenly over all sizes, that share one home validator.
@@ -103,6 +107,7 @@ impl Default for Workload {
             resend_after_ms: None,
             poll_interval_ms: None,
             conflict_percent: 0.0,
+            validity_ms: None,
         }
     }
 }
@@ -173,6 +178,7 @@ impl Workload {
             self.conflict_percent
         );
         for (name, value, max) in [
+            ("validity_ms", self.validity_ms, MAX_RUN_MS),
             ("resend_after_ms", self.resend_after_ms, MAX_RUN_MS),
             ("poll_interval_ms", self.poll_interval_ms, MAX_RUN_MS),
             (
@@ -272,6 +278,9 @@ pub struct LoadPlan {
     pub duration_ms: u64,
     /// The time from a transfer's arrival to its deadline.
     pub validity_ms: u64,
+    /// The intervals with a higher rate, in order.
+    #[serde(default)]
+    pub surges: Vec<Surge>,
     /// The banks of this shard.
     pub banks: Vec<u32>,
 }
@@ -297,7 +306,7 @@ impl LoadPlan {
             self.duration_ms,
             self.warmup_ms
         );
-        Ok(())
+        Surge::validate_sequence(&self.surges, self.workload.rate, self.get_total_ms())
     }
 
     /// Returns the length of warm-up and measurement together.
@@ -317,9 +326,13 @@ impl LoadPlan {
         self.banks.iter().map(move |&bank| {
             let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
             rng.set_stream(bank.into());
-            let (mean_gap_us, mut time_us) = (1e6 / rates[bank as usize], 0.0);
+            let (mean_gap_us, mut base_time_us) = (1e6 / rates[bank as usize], 0.0);
+            let surges = self.surges.clone();
             let times_us = std::iter::from_fn(move || {
-                time_us -= mean_gap_us * (1.0 - rng.random::<f64>()).ln();
+                base_time_us -= mean_gap_us * (1.0 - rng.random::<f64>()).ln();
+                let time_us = surges.iter().fold(base_time_us, |time_us, surge| {
+                    surge.compress_time_us(time_us)
+                });
                 (time_us < end_us).then_some(time_us as u64)
             });
             (bank, times_us)
@@ -339,6 +352,7 @@ mod tests {
             warmup_ms: 0,
             duration_ms: 10_000,
             validity_ms: 1000,
+            surges: Vec::new(),
             banks: vec![0],
         }
     }
@@ -378,6 +392,34 @@ mod tests {
             .filter(|pair| (pair[1] - pair[0]) as f64 > 1e6 / rate);
         let fraction = long_gaps.count() as f64 / arrivals.len() as f64;
         assert!((fraction - (-1.0f64).exp()).abs() < 0.01, "{fraction}");
+    }
+
+    #[test]
+    fn surges_multiply_the_rate_in_their_intervals_only() {
+        let mut plan = build_plan(1);
+        plan.surges = [(2000, 4000, 3.0), (4000, 5000, 10.0), (7000, 8000, 2.0)]
+            .map(|(start_ms, end_ms, factor)| Surge {
+                start_ms,
+                end_ms,
+                factor,
+            })
+            .to_vec();
+        let arrivals: Vec<u64> = plan
+            .iter_schedules()
+            .flat_map(|(_, times_us)| times_us)
+            .collect();
+        assert!(arrivals.is_sorted());
+        let rate = plan.workload.list_bank_rates()[0];
+        for (second, expected) in (0..).zip([1.0, 1.0, 3.0, 3.0, 10.0, 1.0, 1.0, 2.0, 1.0, 1.0]) {
+            let count = arrivals
+                .iter()
+                .filter(|&time_us| time_us / 1_000_000 == second)
+                .count();
+            assert!(
+                (count as f64 / (rate * expected) - 1.0).abs() < 0.06,
+                "{count} in second {second}"
+            );
+        }
     }
 
     #[test]

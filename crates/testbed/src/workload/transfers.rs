@@ -162,6 +162,7 @@ mod tests {
             warmup_ms: 0,
             duration_ms: 1,
             validity_ms: 1000,
+            surges: Vec::new(),
             banks: vec![3],
         };
         let arrival = Arrival {
