@@ -362,10 +362,14 @@ impl Endpoint {
                 contents,
             );
         };
+        let segment_bytes = transmit.segment_size.unwrap_or(transmit.size);
+        // A probe must carry the shard header, or full shards would exceed the discovered MTU.
+        let is_mtu_probe = segment_bytes > protocol.current_mtu().into();
         // Acknowledgements alone get no parity.
-        if stream_frame_count.is_some_and(|count| protocol.stats().frame_tx.stream > count) {
+        if is_mtu_probe
+            || stream_frame_count.is_some_and(|count| protocol.stats().frame_tx.stream > count)
+        {
             self.group_sequence = self.group_sequence.wrapping_add(1);
-            let segment_bytes = transmit.segment_size.unwrap_or(transmit.size);
             for shards in encode_group(self.group_sequence, contents, segment_bytes) {
                 send_segments(&shards.contents, Some(shards.segment_bytes));
             }

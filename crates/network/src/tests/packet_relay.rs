@@ -19,6 +19,10 @@ pub struct Direction {
     pub loss_period: AtomicUsize,
     /// Datagrams of parity groups.
     pub shard_count: AtomicUsize,
+    /// Longer datagrams are dropped, and none if it is 0.
+    pub max_datagram_bytes: AtomicUsize,
+    /// Such datagrams in parity groups of several datagrams, which excludes MTU probes.
+    pub oversized_shard_count: AtomicUsize,
 }
 
 /// Its threads exit when it is dropped.
@@ -83,6 +87,14 @@ fn filter_datagrams(
         let Ok(byte_count) = socket.recv(&mut buffer) else {
             continue;
         };
+        if (1..byte_count).contains(&direction.max_datagram_bytes.load(Ordering::Relaxed)) {
+            // The fields are the group's datagram length and total length.
+            let is_in_larger_group = buffer[0] == 0 && buffer[5..7] < buffer[7..9];
+            direction
+                .oversized_shard_count
+                .fetch_add(is_in_larger_group.into(), Ordering::Relaxed);
+            continue;
+        }
         datagram_count += 1;
         direction
             .shard_count

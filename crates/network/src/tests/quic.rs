@@ -25,6 +25,24 @@ fn start_relayed_pair(cluster: &Cluster) -> (PacketRelay, [Validator; 2]) {
 fn lossy_path_gets_parity_and_delivers_in_order() {
     let cluster = Cluster::with_transport(Transport::Quic);
     let (relay, [sender, mut receiver]) = start_relayed_pair(&cluster);
+    send_with_loss(&relay, &sender, &mut receiver);
+}
+
+#[test]
+fn shards_fit_a_path_with_a_small_mtu() {
+    let cluster = Cluster::with_transport(Transport::Quic);
+    let relay = PacketRelay::new(&cluster);
+    let direction = &relay.directions[0];
+    // The first probe, of 1,321 bytes, fits only without a shard header.
+    direction.max_datagram_bytes.store(1325, Ordering::Relaxed);
+    let [mut sender, mut receiver] = [0, 1].map(|index| relay.start_validator(&cluster, index));
+    exchange_on_all_lanes(&mut sender, &mut receiver, b"connected");
+    while receiver.receive_event(SILENCE).is_some() {}
+    send_with_loss(&relay, &sender, &mut receiver);
+    assert_eq!(direction.oversized_shard_count.load(Ordering::Relaxed), 0);
+}
+
+fn send_with_loss(relay: &PacketRelay, sender: &Validator, receiver: &mut Validator) {
     relay.set_loss_periods([29, 29]);
     let mut sequence = 0;
     wait_until("1,000 shards are sent", || {
