@@ -5,7 +5,8 @@ mod linux;
 
 #[cfg(target_os = "linux")]
 pub use linux::{
-    grow_receive_buffer, limit_unsent_bytes, measure_queues, needs_warm_up, tune_for_bursts,
+    get_bbr_failure_count, grow_receive_buffer, limit_unsent_bytes, measure_queues, needs_warm_up,
+    tune_for_bursts,
 };
 
 /// Does nothing: only Linux can grow a receive buffer without disabling its autotuning.
@@ -23,6 +24,12 @@ pub fn limit_unsent_bytes<S>(_socket: &S, _byte_count: usize) -> std::io::Result
 /// Does nothing on this system.
 #[cfg(not(target_os = "linux"))]
 pub fn tune_for_bursts<S>(_socket: &S) {}
+
+/// Returns 0: BBR is never requested on this system.
+#[cfg(not(target_os = "linux"))]
+pub fn get_bbr_failure_count() -> u64 {
+    0
+}
 
 /// Fails: only Linux reports a socket's memory.
 #[cfg(not(target_os = "linux"))]

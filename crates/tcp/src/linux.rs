@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use nix::sys::socket::{getsockopt, setsockopt, sockopt};
 use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
@@ -61,11 +62,32 @@ const TCP_DELACK_MAX_US: libc::c_int = 46;
 /// The index of `tcpi_rtt` in `struct tcp_info`, in 32-bit words.
 const ROUND_TRIP_FIELD_INDEX: usize = 17;
 
-/// Tunes `socket` for bursts on a path that may lose packets. Each option needs no privilege, and
-/// the default remains where the kernel lacks it (`journal/peer-transport.md`).
+static BBR_FAILURE_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Returns the number of this process's sockets for which [`tune_for_bursts`] could not select BBR.
+pub fn get_bbr_failure_count() -> u64 {
+    BBR_FAILURE_COUNT.load(Relaxed)
+}
+
+/// Counts every failure, and logs the first. Without `CAP_NET_ADMIN`, the kernel loads no module
+/// and accepts only the algorithms of `net.ipv4.tcp_allowed_congestion_control`.
+fn select_congestion_control(socket: &impl AsFd, algorithm: &str, failure_count: &AtomicU64) {
+    if let Err(error) = setsockopt(socket, sockopt::TcpCongestion, &algorithm.into())
+        && failure_count.fetch_add(1, Relaxed) == 0
+    {
+        tracing::warn!(
+            %error,
+            "cannot select the TCP congestion control {algorithm}, so latency is higher; load the kernel module \
+             tcp_{algorithm}, and check that net.ipv4.tcp_allowed_congestion_control lists it"
+        );
+    }
+}
+
+/// Tunes `socket` for bursts on a path that may lose packets. The default remains where the kernel
+/// lacks an option (`journal/peer-transport.md`).
 pub fn tune_for_bursts(socket: &impl AsFd) {
     // BBR keeps its window through idle periods and random loss, where CUBIC does not.
-    let _ = setsockopt(socket, sockopt::TcpCongestion, &"bbr".into());
+    select_congestion_control(socket, "bbr", &BBR_FAILURE_COUNT);
     // By default the last packet of a burst is retransmitted only after 200 ms.
     let _ = setsockopt(socket, MinRetransmissionTimeoutUs, &20_000);
     let _ = setsockopt(socket, MaxAckDelayUs, &8_000);
@@ -112,6 +134,18 @@ mod tests {
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
+
+    #[test]
+    fn only_an_unavailable_congestion_control_counts_as_a_failure() {
+        let (socket, failure_count) =
+            (TcpListener::bind("127.0.0.1:0").unwrap(), AtomicU64::new(0));
+        // Reno is built into every kernel.
+        for (algorithm, expected) in [("reno", 0), ("missing", 1), ("missing", 2)] {
+            select_congestion_control(&socket, algorithm, &failure_count);
+            assert_eq!(failure_count.load(Relaxed), expected);
+            assert_eq!(getsockopt(&socket, sockopt::TcpCongestion).unwrap(), "reno");
+        }
+    }
 
     #[test]
     fn the_buffer_grows_and_one_byte_still_completes_a_read() {

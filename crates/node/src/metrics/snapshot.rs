@@ -51,6 +51,12 @@ impl Collector for SnapshotCollector {
             "Log lines that standard error did not accept.",
             ConstCounter::new(get_dropped_line_count()),
         )?;
+        encode_metric(
+            &mut encoder,
+            "delmora_tcp_bbr_failures",
+            "TCP connections for which the kernel refused BBR.",
+            ConstCounter::new(delmora_tcp::get_bbr_failure_count()),
+        )?;
         encode_peer_traffic(&mut encoder, &self.network.get_peer_counters())?;
         if let Some(seconds) = process::get_cpu_seconds() {
             encode_metric(
