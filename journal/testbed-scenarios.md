@@ -24,3 +24,16 @@ its drain timeout, and `testbed run` computes the same instant and waits for a b
 ## Lost transfers
 
 An unfinished transfer is no violation while the chain has a backlog. The checker reports one only if its bank retried through 8 s of empty blocks after the last heal, before its deadline.
+
+## Slow validators
+
+`uneven` and `saturation` need a validator on which a computation takes several times as long, without privileges. The first two options were judged, not measured.
+
+| Option | Verdict |
+|---|---|
+| A cgroup's `cpu.max`, or fewer cores | A validator that uses 0.3 cores is not slowed by a limit above that, and cgroups need a delegation |
+| Busy loops on the same cores | The scheduler prefers a thread that has slept, and the loops would take the cores of the other validators |
+| SIGSTOP and SIGCONT, with 2 ms of running time | Chosen. It also delays timers and messages by up to one stop, and does not slow the kernel |
+
+The factor is no model of throughput. On a shared machine without an idle core, four validators at factor 8 fell behind at about 600 transfers a second,
+far below the estimate in `saturation.toml`, which has not been calibrated on separate machines.
