@@ -47,7 +47,7 @@ def encode_network_fields(document: Json) -> bytes:
 
 
 def compute_network_id(genesis: Json) -> bytes:
-    return compute_hash(Domain.GENESIS.tag + encode_network_fields(genesis))
+    return compute_hash(encode_text(f"delmora/v{genesis['version']}/genesis", 1) + encode_network_fields(genesis))
 
 
 def is_valid_signature(public_key: bytes | None, message: bytes, signature: bytes) -> bool:
@@ -87,8 +87,8 @@ class Configuration:
     @classmethod
     def load_genesis(cls, path: Path) -> Self:
         genesis = json.loads(path.read_bytes())
-        if genesis.get("version") != 2:
-            raise ValueError(f"{path} has version {genesis.get('version')}, expected 2")
+        if genesis.get("version") not in (2, 3):
+            raise ValueError(f"{path} has version {genesis.get('version')}, expected 2 or 3")
         if compute_network_id(genesis).hex() != genesis["network_id"]:
             raise ValueError(f"{path}: network_id is not the hash of the other fields")
         return cls(genesis)

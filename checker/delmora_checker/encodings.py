@@ -32,7 +32,6 @@ class Domain(Enum):
     HEADER = "delmora/v1/header"
     COMMIT = "delmora/v1/commit"
     CHECKPOINT = "delmora/v1/checkpoint"
-    GENESIS = "delmora/v2/genesis"
     CONFIGURATION = "delmora/v2/configuration"
     BUNDLE = "delmora/v2/bundle"
     BUNDLE_ID = "delmora/v2/bundle-id"

@@ -123,8 +123,9 @@ impl ConfigurationContents {
             .flat_map(|validator| validator.index.0.to_be_bytes())
             .collect();
         match (self.number, self.protocol_version) {
-            (0, 1) => Hash::compute_in_domain("delmora/v1/genesis", &[&bytes]),
-            (0, _) => Hash::compute_in_domain("delmora/v2/genesis", &[&bytes]),
+            (0, version) => {
+                Hash::compute_in_domain(&format!("delmora/v{version}/genesis"), &[&bytes])
+            }
             (number, protocol_version) => Hash::compute_in_domain(
                 "delmora/v2/configuration",
                 &[
@@ -158,17 +159,25 @@ crate::schema::delegate_schema!("Configuration", Configuration, ConfigurationCon
 impl Configuration {
     /// Limit on the number of validators.
     pub const MAX_VALIDATORS: usize = 1024;
-    /// The highest protocol version that this release implements.
-    pub const MAX_PROTOCOL_VERSION: u32 = 2;
+    /// The highest protocol version that this release implements, and that of a new genesis.
+    pub const MAX_PROTOCOL_VERSION: u32 = 3;
 
     /// Validates the contents of configuration 0 and computes `network_id`.
     pub(crate) fn new_initial(
+        protocol_version: u32,
         parameters: Parameters,
         coin_public_key: CoinPublicKey,
         validators: Vec<ValidatorInfo>,
         members: Vec<MemberInfo>,
     ) -> Result<Self> {
         parameters.validate_ranges()?;
+        let max_version = Self::MAX_PROTOCOL_VERSION.into();
+        check_range("version", protocol_version.into(), 1..=max_version)?;
+        ensure!(
+            parameters.deduplication_window_ms.is_some() == (protocol_version > 1),
+            "version",
+            "deduplication_window_ms is absent in version 1 and required later, found version {protocol_version}"
+        );
         let mut identities = Vec::with_capacity(validators.len());
         for (expected_index, info) in validators.iter().enumerate() {
             ensure!(
@@ -188,8 +197,8 @@ impl Configuration {
         let mut contents = ConfigurationContents {
             number: 0,
             first_slot: Slot(1),
-            protocol_version: 1 + u32::from(parameters.deduplication_window_ms.is_some()),
-            version_2_slot: Slot(parameters.deduplication_window_ms.is_some().into()),
+            protocol_version,
+            version_2_slot: Slot((protocol_version > 1).into()),
             network_id: Hash([0; 32]),
             parameters,
             coin_public_key,

@@ -23,6 +23,14 @@ pub struct DealtNetwork {
 }
 
 impl DealtNetwork {
+    /// See [`Genesis::with_protocol_version`].
+    pub fn with_protocol_version(self, version: u32) -> Result<Self> {
+        Ok(Self {
+            genesis: self.genesis.with_protocol_version(version)?,
+            ..self
+        })
+    }
+
     /// Signs `message` with the first `signer_count` validators.
     pub fn sign_message(&self, message: &[u8], signer_count: usize) -> SignatureSet {
         let signers = (0..).map(ValidatorIndex).zip(&self.validator_keys);

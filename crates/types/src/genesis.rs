@@ -13,13 +13,27 @@ use crate::{
 
 #[derive(Serialize, Deserialize, utoipa::ToSchema)]
 struct Document {
-    /// The protocol version of slot 1: 2 with `deduplication_window_ms`, and 1 without.
+    /// The protocol version of slot 1. Version 1 has no `deduplication_window_ms`.
     version: u32,
     network_id: Hash,
     parameters: Parameters,
     coin_public_key: CoinPublicKey,
     validators: Vec<ValidatorInfo>,
     members: Vec<MemberInfo>,
+}
+
+impl Document {
+    /// Ignores `network_id`.
+    fn build_genesis(self) -> Result<Genesis> {
+        Configuration::new_initial(
+            self.version,
+            self.parameters,
+            self.coin_public_key,
+            self.validators,
+            self.members,
+        )
+        .map(Genesis)
+    }
 }
 
 /// Configuration 0, whose hash is `network_id`. Cheap to clone.
@@ -29,14 +43,27 @@ pub struct Genesis(Configuration);
 
 impl Genesis {
     /// Validates the contents and computes `network_id`. `validators` must be in index order from
-    /// 0, and `members` in ascending order of `id`.
+    /// 0, and `members` in ascending order of `id`. The protocol version is the highest, or 1
+    /// without `deduplication_window_ms`.
     pub fn new(
         parameters: Parameters,
         coin_public_key: CoinPublicKey,
         validators: Vec<ValidatorInfo>,
         members: Vec<MemberInfo>,
     ) -> Result<Self> {
-        Configuration::new_initial(parameters, coin_public_key, validators, members).map(Self)
+        let version =
+            (parameters.deduplication_window_ms).map_or(1, |_| Configuration::MAX_PROTOCOL_VERSION);
+        Configuration::new_initial(version, parameters, coin_public_key, validators, members)
+            .map(Self)
+    }
+
+    /// Returns the genesis of another network, which has these contents and starts with `version`.
+    pub fn with_protocol_version(&self, version: u32) -> Result<Self> {
+        Document {
+            version,
+            ..self.clone().into()
+        }
+        .build_genesis()
     }
 
     /// Reads and validates a genesis file.
@@ -75,19 +102,9 @@ impl TryFrom<Document> for Genesis {
     type Error = Error;
 
     fn try_from(document: Document) -> Result<Self> {
-        let genesis = Self::new(
-            document.parameters,
-            document.coin_public_key,
-            document.validators,
-            document.members,
-        )?;
-        let (version, expected_version) = (document.version, genesis.get_protocol_version());
-        ensure!(
-            version == expected_version,
-            "version",
-            "expected {expected_version}, found {version}"
-        );
-        let (stated_id, computed_id) = (document.network_id, genesis.get_network_id());
+        let stated_id = document.network_id;
+        let genesis = document.build_genesis()?;
+        let computed_id = genesis.get_network_id();
         ensure!(
             stated_id == computed_id,
             "network_id",

@@ -14,7 +14,9 @@ fn invalid_genesis_is_rejected_with_the_cause() {
     let get_value = |pointer| original.pointer(pointer).unwrap().clone();
     let identity = format!("01{}", "00".repeat(31));
     for (pointer, value, expected) in [
-        ("/version", json!(1), "expected 2, found 1"),
+        ("/version", json!(1), "found version 1"),
+        ("/version", json!(3), "network_id"),
+        ("/version", json!(4), "4 is outside 1..=3"),
         (
             "/parameters/window",
             json!(65),

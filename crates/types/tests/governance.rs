@@ -295,7 +295,7 @@ fn a_change_needs_a_quorum_and_is_executed_whole() {
         ),
         (
             Operation::SetProtocolVersion {
-                protocol_version: 3,
+                protocol_version: 4,
                 deduplication_window_ms: Some(50_000),
             },
             "never changes",

@@ -40,8 +40,8 @@ class Genesis:
     def from_json(cls, document: dict[str, Any]) -> Self:
         try:
             version = document["version"]
-            require(version in (1, 2), f"genesis version {version} is not supported")
-            fields = {"number": 0, "first_slot": 1, "protocol_version": version, "version_2_slot": version - 1}
+            require(version in (1, 2, 3), f"genesis version {version} is not supported")
+            fields = {"number": 0, "first_slot": 1, "protocol_version": version, "version_2_slot": int(version > 1)}
             configuration = Configuration.from_json(document | fields)
             require(configuration.hash.hex() == document["network_id"], "network_id does not match the genesis content")
         except KeyError as error:

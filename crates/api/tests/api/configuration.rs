@@ -54,7 +54,7 @@ async fn a_record_that_a_block_would_skip_is_refused_with_its_cause() {
         ),
         (
             build_first(vec![Operation::SetProtocolVersion {
-                protocol_version: 3,
+                protocol_version: 4,
                 deduplication_window_ms: None,
             }]),
             422,

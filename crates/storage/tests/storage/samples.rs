@@ -46,9 +46,16 @@ fn push_sample_block(fixture: &mut Fixture) {
     fixture.push_block(bodies.collect());
 }
 
+/// The samples run protocol version 1 or 2.
+fn deal_sample_genesis(deduplication_window_ms: Option<u64>) -> Genesis {
+    let version = 1 + u32::from(deduplication_window_ms.is_some());
+    let genesis = deal_genesis(deduplication_window_ms);
+    genesis.with_protocol_version(version).unwrap()
+}
+
 /// Unpacks the sample `name`, whose genesis has `deduplication_window_ms`, and builds its model.
 pub fn load_sample(name: &str, deduplication_window_ms: Option<u64>) -> (Fixture, ColdStoreConfig) {
-    let mut fixture = Fixture::from_genesis(deal_genesis(deduplication_window_ms));
+    let mut fixture = Fixture::from_genesis(deal_sample_genesis(deduplication_window_ms));
     let config = build_directory_config(&fixture, 0);
     extract_sample(name, fixture.directory.path());
     assert_eq!(
@@ -192,7 +199,7 @@ fn version_1_sample_opens_and_grows() {
 
 #[test]
 fn new_sample_opens_and_grows() {
-    let mut fixture = Fixture::from_genesis(deal_genesis(Some(WINDOW_MS)));
+    let mut fixture = Fixture::from_genesis(deal_sample_genesis(Some(WINDOW_MS)));
     let config = build_directory_config(&fixture, 0);
     let mut ledger = fixture.open_ledger(Some(config.clone()));
     for slot in 1..=SLOT_COUNT {
