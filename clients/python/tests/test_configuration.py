@@ -51,8 +51,9 @@ def test_client_follows_an_upgrade_a_new_key_and_a_new_validator(version_1_netwo
         return subprocess.check_output([binary, *command.split()], cwd=tmp_path, stdin=subprocess.DEVNULL, text=True)
 
     def apply_change(number, operations):
-        run_command(f"configuration propose {operations} --config bank.toml")
-        run_command(f"configuration approve change-{number}.json --key-file validator-key.json --config bank.toml")
+        description = run_command(f"configuration propose {operations} --config bank.toml")
+        options = f"--change-hash {description.split('change_hash')[1].split()[0]} --key-file validator-key.json"
+        run_command(f"configuration approve change-{number}.json {options} --config bank.toml")
         run_command(f"configuration submit change-{number}.json change-{number}.approval-0.json --config bank.toml")
 
     def build_transfer():

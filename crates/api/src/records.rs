@@ -33,7 +33,7 @@ impl RecordAdmitter {
     ) -> Result<(), ApiError> {
         let slot = tip.get_link().slot.next();
         check_limits(tip, &record)?;
-        (tip.get_governance().check_record(slot, record.clone())).map_err(convert_error)?;
+        tip.check_record(&record).map_err(convert_error)?;
         let author = match record {
             GovernanceRecord::Change { .. } => Author::Quorum,
             GovernanceRecord::Suspension { member, .. } => Author::Member(member),
@@ -64,9 +64,7 @@ pub(crate) fn check_change(tip: &ChainState, change: Change) -> Result<(), ApiEr
             approvals,
         },
     )?;
-    tip.get_governance()
-        .check_change(&change)
-        .map_err(convert_error)
+    tip.check_change(&change).map_err(convert_error)
 }
 
 /// Checks what execution does not, because it depends on the release.

@@ -34,19 +34,16 @@ pub struct Proposal {
 }
 
 impl Proposal {
-    /// Returns a proposal without operations.
+    /// Returns a proposal of `change`. Operations that name a new key are added with their entries.
     pub fn new(
         network_id: Hash,
-        number: u64,
+        change: Change,
         configuration_proofs: Vec<ConfigurationProof>,
     ) -> Self {
         Self {
             version: FormatVersion,
             network_id,
-            change: Change {
-                number,
-                operations: Vec::new(),
-            },
+            change,
             member_entries: Vec::new(),
             validator_entries: Vec::new(),
             configuration_proofs,
@@ -124,6 +121,7 @@ impl Proposal {
     }
 
     fn check_operations(&self) -> Result<()> {
+        self.change.check_upgrade_window()?;
         for operation in &self.change.operations {
             let (public_key, result) = match operation {
                 &(Operation::AddMember { id, public_key }

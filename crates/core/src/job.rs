@@ -148,12 +148,7 @@ impl Job {
                 sender,
                 mut records,
             } => {
-                records.retain(|record| {
-                    state
-                        .get_governance()
-                        .check_record(state.get_link().slot.next(), record.clone())
-                        .is_ok()
-                });
+                records.retain(|record| state.check_record(record).is_ok());
                 Completion::RecordsChecked(sender, records)
             }
             Task::CombineCoin {

@@ -248,12 +248,16 @@ impl Simulation {
             let change = Change {
                 number: self.get_governance().get_change_count() + 1,
                 operations: self.choose_operations(planned),
+                expires_at_ms: None,
             };
             self.trace(format_args!("operators approve {change:?}"));
             self.summary.count_injection(planned.into());
             self.operators.approved = Some(change);
         }
         if let Some(change) = self.find_unexecuted_change().cloned() {
+            // A switch to protocol version 3 voids the earlier approvals.
+            let in_force = self.chain.get_state(self.get_tip()).get_configuration();
+            let change = Change::new(in_force, change.number, change.operations, u64::MAX);
             let (validators, message) = (
                 self.get_latest_validators(),
                 change.build_approval_message(&self.keyring.genesis.get_network_id()),

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::deduplication::{Deduplicated, Deduplicator};
 use crate::error::ensure;
 use crate::finalized_block::build_step;
-use crate::governance::{Governance, GovernanceSnapshot};
+use crate::governance::{Change, Governance, GovernanceRecord, GovernanceSnapshot};
 use crate::mutation::WindowMutation;
 use crate::outcomes::OutcomeTree;
 use crate::{
@@ -168,6 +168,18 @@ impl ChainState {
     /// The configurations of the coming slots, and the changes in progress.
     pub fn get_governance(&self) -> &Governance {
         &self.governance
+    }
+
+    /// Returns why the next slot must not execute `change`, apart from its approvals.
+    pub fn check_change(&self, change: &Change) -> Result<()> {
+        let slot = self.get_link().slot.next();
+        (self.governance).check_change(slot, self.get_next_start_ms(), change)
+    }
+
+    /// Returns why the next slot must not execute `record`.
+    pub fn check_record(&self, record: &GovernanceRecord) -> Result<()> {
+        let slot = self.get_link().slot.next();
+        (self.governance).check_record(slot, self.get_next_start_ms(), record)
     }
 
     /// The link of the last slot.

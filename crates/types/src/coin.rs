@@ -36,6 +36,11 @@ impl CoinPublicKey {
         Self(point.to_compressed())
     }
 
+    /// Returns whether this is the identity, whose secret is zero.
+    pub(crate) fn is_identity(&self) -> bool {
+        *self == Self::from_point(&G2Projective::identity())
+    }
+
     /// Decompresses the key, requiring a point of the subgroup other than the identity.
     fn decompress(&self) -> Result<G2Projective> {
         G2Projective::from_compressed(&self.0)
@@ -47,6 +52,14 @@ impl CoinPublicKey {
                     format!("{self} is not a G2 point of prime order"),
                 )
             })
+    }
+
+    /// Like [`Self::decompress`], but accepts the identity: a faulty dealer can make its own share zero.
+    fn decompress_share(&self) -> Result<G2Projective> {
+        match self.is_identity() {
+            true => Ok(G2Projective::identity()),
+            false => self.decompress(),
+        }
     }
 }
 
@@ -250,7 +263,7 @@ impl CoinKeys {
         public_shares: impl Iterator<Item = (ValidatorIndex, CoinPublicKey)>,
         threshold: usize,
     ) -> Result<Self> {
-        let public_shares = public_shares.map(|(index, key)| Ok((index, key.decompress()?.into())));
+        let public_shares = public_shares.map(|(index, key)| Ok((index, key.decompress_share()?.into())));
         Ok(Self {
             public_key: public_key.decompress()?.into(),
             public_shares: public_shares.collect::<Result<_>>()?,

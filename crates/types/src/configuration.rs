@@ -186,6 +186,11 @@ impl Configuration {
                 "expected index {expected_index}, found {}",
                 info.index
             );
+            ensure!(
+                !info.coin_public_share.is_identity(),
+                "coin_public_share",
+                "that of validator {expected_index} is not a G2 point of prime order"
+            );
             identities.push((info.public_key, info.region.as_str(), info.address.as_str()));
         }
         validate_participants(&identities, &members)?;

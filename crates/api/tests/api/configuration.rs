@@ -13,6 +13,7 @@ const RECORDS_PATH: &str = "/v1/configuration/records";
 pub fn build_change(number: u64) -> Change {
     Change {
         number,
+        expires_at_ms: Some(u64::MAX),
         operations: vec![Operation::SetMaxBlockBytes {
             max_block_bytes: 1_000_000 + number,
         }],
@@ -41,8 +42,8 @@ fn approve_change(fixture: &Fixture, change: Change, signer_count: usize) -> Rec
 async fn a_record_that_a_block_would_skip_is_refused_with_its_cause() {
     let fixture = Fixture::start().await;
     let build_first = |operations| Change {
-        number: 1,
         operations,
+        ..build_change(1)
     };
     let suspend_member = |id| Operation::SuspendMember { id: MemberId(id) };
     for (change, status, expected) in [

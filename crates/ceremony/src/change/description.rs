@@ -2,6 +2,7 @@
 
 use delmora_types::governance::{Change, Operation};
 use delmora_types::{Configuration, MemberId, ValidatorIndex};
+use jiff::Timestamp;
 
 /// Escapes everything but printable ASCII, so that text can neither imitate a line nor another name.
 pub fn describe_location(region: &str, address: &str) -> String {
@@ -93,6 +94,16 @@ fn describe_operation(operation: &Operation, configuration: &Configuration) -> S
     }
 }
 
+fn describe_expiry(expires_at_ms: Option<u64>) -> String {
+    let Some(expires_at_ms) = expires_at_ms else {
+        return "Approvals stay valid until a change with this number is executed, or protocol version 3 is in force.".to_owned();
+    };
+    match i64::try_from(expires_at_ms).map(Timestamp::from_millisecond) {
+        Ok(Ok(timestamp)) => format!("Approvals expire at {timestamp}."),
+        _ => "Approvals NEVER expire.".to_owned(),
+    }
+}
+
 /// Returns every signed field of `change`, with the values that it replaces in `configuration`.
 pub fn describe_change(change: &Change, configuration: &Configuration) -> String {
     let network_id = configuration.get_network_id();
@@ -131,6 +142,7 @@ pub fn describe_change(change: &Change, configuration: &Configuration) -> String
             configuration.get_max_faults()
         ));
     }
+    lines.push(describe_expiry(change.expires_at_ms));
     lines.push(format!("change_hash {}", change.compute_hash(&network_id)));
     lines.join("\n")
 }

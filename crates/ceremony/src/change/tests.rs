@@ -14,7 +14,12 @@ fn a_proposal_has_no_field_that_is_neither_signed_nor_verified() {
     let (exchange, network_id) = (Exchange::new(build_path("exchange")), Hash([1; 32]));
     register_member(&exchange, &build_path("member"), MemberId(7)).unwrap();
     let key = register_validator(&exchange, &build_path("validator"), "eu", "host:1").unwrap();
-    let mut proposal = Proposal::new(network_id, 1, Vec::new());
+    let change = Change {
+        number: 1,
+        operations: Vec::new(),
+        expires_at_ms: Some(1),
+    };
+    let mut proposal = Proposal::new(network_id, change, Vec::new());
     proposal
         .add_member(&build_path("exchange/members/7.json"))
         .unwrap();
@@ -28,6 +33,7 @@ fn a_proposal_has_no_field_that_is_neither_signed_nor_verified() {
     assert_eq!(load_document(json!(proposal)).as_ref(), Ok(&proposal));
     let other_key = json!(SecretKey::generate().get_public_key());
     let two_lines = json!([{"type": "move_validator", "index": 0, "region": "eu\n  2. Nothing", "address": "host:1"}]);
+    let short_window = json!([{"type": "set_protocol_version", "protocol_version": 2, "deduplication_window_ms": 86_400_000}]);
     for (pointers, field, value, expected) in [
         (
             &[""][..],
@@ -43,6 +49,7 @@ fn a_proposal_has_no_field_that_is_neither_signed_nor_verified() {
         ),
         (&[""], "version", json!(2), "expected 1, found 2"),
         (&["/change"], "operations", two_lines, "printable ASCII"),
+        (&["/change"], "operations", short_window, "take effect twice"),
         (
             &["/change/operations/0"],
             "name",
@@ -86,6 +93,7 @@ fn text_of_the_configuration_is_escaped() {
     .unwrap();
     let change = Change {
         number: 1,
+        expires_at_ms: None,
         operations: vec![Operation::RemoveValidator {
             index: ValidatorIndex(0),
         }],

@@ -5,9 +5,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use delmora_ceremony::{Proposal, describe_change};
-use delmora_types::{Configuration, SecretKey};
+use delmora_types::{Configuration, SecretKey, get_unix_time_ms};
 
 use crate::banking::OfflineArguments;
+
+pub(super) const HOUR_MS: u64 = 3_600_000;
+/// 31 days.
+pub(super) const MAX_VALIDITY_HOURS: u64 = 744;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -17,7 +21,7 @@ pub struct Arguments {
     /// The validator's key file.
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
-    /// Signs only a change with this change_hash. Without it, a terminal is asked to confirm.
+    /// Signs only a change with this change_hash. Required unless a terminal confirms the change.
     #[arg(long, value_name = "HASH")]
     change_hash: Option<String>,
     /// The public approval file to create [default: PROPOSAL with the extension approval-INDEX.json].
@@ -48,13 +52,23 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         .get_validator_by_key(secret_key.get_public_key())
         .context("--key-file")?
         .index;
+    // The extra hour allows for the proposer's clock.
+    let max_expiry_ms = get_unix_time_ms() + (MAX_VALIDITY_HOURS + 1) * HOUR_MS;
+    ensure!(
+        proposal.change.expires_at_ms <= Some(max_expiry_ms),
+        "nothing was signed: expires_at_ms is more than {MAX_VALIDITY_HOURS} hours after this machine's time"
+    );
     if let Some(expected) = arguments.change_hash {
         let hash = proposal.compute_hash().to_string();
         ensure!(
             hash.eq_ignore_ascii_case(expected.trim()),
             "nothing was signed: --change-hash is {expected:?}, but the change has {hash}"
         );
-    } else if stdin().is_terminal() {
+    } else {
+        ensure!(
+            stdin().is_terminal(),
+            "nothing was signed: without a terminal to confirm it, pass the --change-hash that the operators agreed on"
+        );
         eprint!("An approval cannot be withdrawn. Sign this change as validator {index}? [y/N] ");
         let answer = stdin().lines().next().transpose()?.unwrap_or_default();
         ensure!(

@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use delmora_ceremony::{Proposal, describe_change};
 use delmora_types::api::ChangeStatus;
-use delmora_types::governance::Operation;
-use delmora_types::{MemberId, ValidatorIndex};
+use delmora_types::governance::{Change, Operation};
+use delmora_types::{MemberId, ValidatorIndex, get_unix_time_ms};
 
+use super::approve::{HOUR_MS, MAX_VALIDITY_HOURS};
 use crate::banking::{NetworkArguments, run_until_interrupt};
 
 #[derive(clap::Args)]
@@ -15,6 +16,10 @@ pub struct Arguments {
     /// The public proposal file to create [default: change-NUMBER.json].
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// The hours after which approvals expire, at most 744. Protocol versions before 3 have no expiry.
+    #[arg(long, value_name = "HOURS", default_value_t = 168)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_VALIDITY_HOURS))]
+    valid_hours: u64,
     #[command(flatten)]
     operations: Operations,
     #[command(flatten)]
@@ -55,9 +60,6 @@ struct Operations {
     /// Switches to the next protocol version.
     #[arg(long, value_name = "VERSION")]
     protocol_version: Option<u32>,
-    /// The window that the switch to version 2 sets for ever [default: 72 hours].
-    #[arg(long, value_name = "MILLISECONDS", requires = "protocol_version")]
-    deduplication_window_ms: Option<u64>,
 }
 
 fn parse_move(text: &str) -> Result<Operation> {
@@ -109,7 +111,7 @@ impl Operations {
         operations.extend(self.protocol_version.map(|protocol_version| {
             Operation::SetProtocolVersion {
                 protocol_version,
-                deduplication_window_ms: self.deduplication_window_ms,
+                deduplication_window_ms: None,
             }
         }));
         Ok(())
@@ -139,9 +141,11 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let build_proposal = async {
         let client = network.start_client()?;
         let status = client.fetch_change_status().await?;
+        let expires_at_ms = get_unix_time_ms() + arguments.valid_hours * HOUR_MS;
+        let number = status.next_change_number;
         let mut proposal = Proposal::new(
             configuration.get_network_id(),
-            status.next_change_number,
+            Change::new(&configuration, number, Vec::new(), expires_at_ms),
             network.verifier.list_proofs(0),
         );
         arguments.operations.extend_proposal(&mut proposal)?;

@@ -78,6 +78,7 @@ static CHAIN: LazyLock<ModelChain> = LazyLock::new(|| {
             let change = Change {
                 number: ledger.state.get_governance().get_change_count() + 1,
                 operations: vec![operation],
+                expires_at_ms: None,
             };
             let approvals = network.sign_message(
                 &change.build_approval_message(&network.genesis.get_network_id()),

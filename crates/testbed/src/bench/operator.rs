@@ -139,10 +139,12 @@ impl<'a> Operator<'a> {
                 }));
             }
         }
-        let change = Change {
-            number: status.next_change_number,
+        let change = Change::new(
+            &self.client.get_configuration(),
+            status.next_change_number,
             operations,
-        };
+            u64::MAX,
+        );
         let message = change.build_approval_message(&latest.get_network_id());
         let approvals = latest.get_validators()[..latest.get_quorum()]
             .iter()

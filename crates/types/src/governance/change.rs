@@ -61,7 +61,7 @@ pub enum Operation {
     CancelValidatorChange,
     /// Sets the parameter of that name.
     SetMaxBlockBytes { max_block_bytes: u64 },
-    /// Moves to the next protocol version. Version 2 may set `deduplication_window_ms`.
+    /// Moves to the next protocol version. `deduplication_window_ms` is absent or the default.
     SetProtocolVersion {
         protocol_version: u32,
         deduplication_window_ms: Option<u64>,
@@ -79,23 +79,16 @@ impl Operation {
 }
 
 /// A numbered list of operations. It is executed whole or not at all.
-#[derive(
-    Clone,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    utoipa::ToSchema,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Change {
     /// One more than the number of changes that were executed before it.
     pub number: u64,
     /// The operations, in order.
     pub operations: Vec<Operation>,
+    /// No block with a later timestamp executes it. Required from protocol version 3 on, and absent before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at_ms: Option<u64>,
 }
 
 /// The result of [`Change::compute_effect`].
@@ -127,12 +120,52 @@ fn reject_validator(index: ValidatorIndex) -> Error {
 }
 
 impl Change {
+    /// Returns change `number`. It has `expires_at_ms` if `configuration`, the one in force, supports an expiry.
+    pub fn new(
+        configuration: &Configuration,
+        number: u64,
+        operations: Vec<Operation>,
+        expires_at_ms: u64,
+    ) -> Self {
+        Self {
+            number,
+            operations,
+            expires_at_ms: (configuration.get_protocol_version() >= 3).then_some(expires_at_ms),
+        }
+    }
+
     /// Returns the hash that operators compare before they approve.
     pub fn compute_hash(&self, network_id: &Hash) -> Hash {
-        Hash::compute_in_domain(
-            "delmora/v2/change",
-            &[&network_id.0, &codec::encode_value(self)],
-        )
+        let content = codec::encode_value(&(self.number, &self.operations));
+        match self.expires_at_ms {
+            None => Hash::compute_in_domain("delmora/v2/change", &[&network_id.0, &content]),
+            Some(expires_at_ms) => Hash::compute_in_domain(
+                "delmora/v3/change",
+                &[&network_id.0, &content, &expires_at_ms.to_be_bytes()],
+            ),
+        }
+    }
+
+    /// Requires that an upgrade keeps the window from which protocol version 1 derives deadlines. With
+    /// another, one row with one date has two deadlines, and both bodies can take effect.
+    ///
+    /// Approval and admission call it. Execution does not, because existing chains may hold such a change.
+    pub fn check_upgrade_window(&self) -> Result<()> {
+        let expected = Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS;
+        for operation in &self.operations {
+            if let Operation::SetProtocolVersion {
+                deduplication_window_ms: Some(window_ms),
+                ..
+            } = *operation
+            {
+                ensure!(
+                    window_ms == expected,
+                    "deduplication_window_ms",
+                    "expected {expected}, found {window_ms}; with another window, a transfer that is signed before and after the upgrade can take effect twice"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Returns the bytes that an operator signs with its validator's key.

@@ -1,12 +1,13 @@
 //! The records that blocks carry beside transfers. An invalid or stale one is skipped (G2).
 
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Change, Dealing};
 use crate::{
-    Batch, CoinSecretShare, Hash, MemberId, MemberKey, Result, SecretKey, Signature, SignatureSet,
+    Batch, CoinSecretShare, Error, Hash, MemberId, MemberKey, Result, SecretKey, Signature, SignatureSet,
     Slot, ValidatorIndex, build_signed_message, codec,
 };
 
@@ -65,7 +66,7 @@ impl ValidatorAction {
 }
 
 /// The content of a batch without transfers.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GovernanceRecord {
     /// A change with a quorum of signatures on [`Change::build_approval_message`].
     Change {
@@ -84,6 +85,64 @@ pub enum GovernanceRecord {
         action: ValidatorAction,
         signature: Signature,
     },
+}
+
+const CHANGE_TAG: u8 = 0;
+const SUSPENSION_TAG: u8 = 1;
+const VALIDATOR_TAG: u8 = 2;
+/// A release without protocol version 3 cannot decode this tag, and so skips the record.
+const EXPIRING_CHANGE_TAG: u8 = 3;
+
+impl BorshSerialize for GovernanceRecord {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Change { change, approvals } => {
+                match change.expires_at_ms {
+                    None => CHANGE_TAG.serialize(writer),
+                    Some(expires_at_ms) => (EXPIRING_CHANGE_TAG, expires_at_ms).serialize(writer),
+                }?;
+                (change.number, &change.operations, approvals).serialize(writer)
+            }
+            Self::Suspension {
+                member,
+                change_count,
+                signature,
+            } => (SUSPENSION_TAG, member, change_count, signature).serialize(writer),
+            Self::Validator {
+                validator,
+                action,
+                signature,
+            } => (VALIDATOR_TAG, validator, action, signature).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for GovernanceRecord {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(match u8::deserialize_reader(reader)? {
+            tag @ (CHANGE_TAG | EXPIRING_CHANGE_TAG) => Self::Change {
+                change: Change {
+                    expires_at_ms: (tag == EXPIRING_CHANGE_TAG)
+                        .then(|| u64::deserialize_reader(reader))
+                        .transpose()?,
+                    number: u64::deserialize_reader(reader)?,
+                    operations: Vec::deserialize_reader(reader)?,
+                },
+                approvals: SignatureSet::deserialize_reader(reader)?,
+            },
+            SUSPENSION_TAG => Self::Suspension {
+                member: MemberId::deserialize_reader(reader)?,
+                change_count: u64::deserialize_reader(reader)?,
+                signature: Signature::deserialize_reader(reader)?,
+            },
+            VALIDATOR_TAG => Self::Validator {
+                validator: ValidatorIndex::deserialize_reader(reader)?,
+                action: ValidatorAction::deserialize_reader(reader)?,
+                signature: Signature::deserialize_reader(reader)?,
+            },
+            tag => return Err(Error::reject_field("record", format!("unknown tag {tag}")).into()),
+        })
+    }
 }
 
 pub(super) fn build_suspension_message(

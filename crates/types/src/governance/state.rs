@@ -9,9 +9,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::executor::Executor;
 use super::{
-    Amendment, Change, ConfigurationProof, EncryptedShares, GovernanceRecord, Participant,
+    Amendment, Change, ConfigurationProof, EncryptedShares, GovernanceRecord, Operation, Participant,
     ValidatorChange,
 };
+use crate::error::ensure;
 use crate::{
     Batch, Block, ChainLink, CoinSecretShare, CommitCertificate, Configuration,
     ConfigurationContents, FinalizedBlock, Genesis, Hash, Header, Result, SecretKey, Slot,
@@ -42,6 +43,18 @@ pub(crate) struct GovernanceSnapshot {
     coin_shares: Vec<EncryptedShares>,
     /// The slot in which each validator last changed its own address.
     move_slots: BTreeMap<ValidatorIndex, Slot>,
+}
+
+impl GovernanceSnapshot {
+    fn check_cancellation(&self, change: &Change) -> Result<()> {
+        ensure!(
+            self.validator_change.is_some()
+                || !(change.operations).contains(&Operation::CancelValidatorChange),
+            "operations",
+            "no key generation is in progress, so nothing can be cancelled; to undo a scheduled validator set, propose the reverse change"
+        );
+        Ok(())
+    }
 }
 
 /// The configurations of the next `window` slots, and the changes in progress. Cheap to clone.
@@ -184,14 +197,30 @@ impl Governance {
             .filter(|share| share.get_public_share() == validator.coin_public_share)
     }
 
-    /// Returns why `change` would be skipped in the next slot, apart from its approvals.
-    pub fn check_change(&self, change: &Change) -> Result<()> {
-        Executor::new(self, Slot(0)).execute_change(change)
+    /// See [`crate::ChainState::check_change`].
+    pub(crate) fn check_change(&self, slot: Slot, start_ms: u64, change: &Change) -> Result<()> {
+        Executor::new(self, slot, start_ms).execute_change(change)?;
+        self.check_admission(change)
     }
 
-    /// Returns why `record` would be skipped in `slot`, the next slot.
-    pub fn check_record(&self, slot: Slot, record: GovernanceRecord) -> Result<()> {
-        Executor::new(self, slot).execute_record(record)
+    /// See [`crate::ChainState::check_record`].
+    pub(crate) fn check_record(
+        &self,
+        slot: Slot,
+        start_ms: u64,
+        record: &GovernanceRecord,
+    ) -> Result<()> {
+        Executor::new(self, slot, start_ms).execute_record(record.clone())?;
+        match record {
+            GovernanceRecord::Change { change, .. } => self.check_admission(change),
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses the changes that a protocol version before 3 executes although they are wrong.
+    fn check_admission(&self, change: &Change) -> Result<()> {
+        change.check_upgrade_window()?;
+        self.state.check_cancellation(change)
     }
 
     /// Returns the proof that the next slot's certified `header` completes, if any.
@@ -261,13 +290,12 @@ impl Governance {
         if records.peek().is_none() {
             return;
         }
-        let mut executor = Executor::new(self, slot);
+        let mut executor = Executor::new(self, slot, block.get_header().timestamp_ms);
         for record in records.flat_map(GovernanceRecord::decode) {
             // G2: a record that fails is skipped.
             let _ = executor.execute_record(record);
         }
-        // This fails only for a coin key or share that is the identity, which no honest dealer permits.
-        if let Ok(governance) = executor.finish_slot() {
+        if let Some(governance) = executor.finish_slot() {
             *self = governance;
         }
     }

@@ -31,6 +31,9 @@ fn verify_signature(key: Option<PublicKey>, message: &[u8], signature: &Signatur
 pub(super) struct Executor<'a> {
     parent: &'a Governance,
     slot: Slot,
+    timestamp_ms: u64,
+    /// The version in force in `slot`. Until a later one is, releases that lack it execute the same blocks.
+    protocol_version: u32,
     state: GovernanceSnapshot,
     contents: ConfigurationContents,
     reveal_count: usize,
@@ -38,7 +41,7 @@ pub(super) struct Executor<'a> {
 }
 
 impl<'a> Executor<'a> {
-    pub(super) fn new(parent: &'a Governance, slot: Slot) -> Self {
+    pub(super) fn new(parent: &'a Governance, slot: Slot, timestamp_ms: u64) -> Self {
         let (state, contents) = (
             GovernanceSnapshot::clone(&parent.state),
             parent.get_latest().get_contents().clone(),
@@ -46,6 +49,8 @@ impl<'a> Executor<'a> {
         Self {
             parent,
             slot,
+            timestamp_ms,
+            protocol_version: parent.get_configuration(slot).get_protocol_version(),
             state,
             contents,
             reveal_count: 0,
@@ -65,7 +70,7 @@ impl<'a> Executor<'a> {
         );
         match record {
             GovernanceRecord::Change { change, approvals } => {
-                self.check_change_number(&change)?;
+                self.check_change_validity(&change)?;
                 // An honest proposer takes one record of each origin, so `f` origins cannot use these up.
                 self.approval_check_count += 1;
                 ensure!(
@@ -115,18 +120,33 @@ impl<'a> Executor<'a> {
         }
     }
 
-    fn check_change_number(&self, change: &Change) -> Result<()> {
+    fn check_change_validity(&self, change: &Change) -> Result<()> {
         let (expected, found) = (self.state.change_count + 1, change.number);
         ensure!(
             found == expected,
             "number",
             "expected {expected}, found {found}"
         );
+        let (version, timestamp_ms) = (self.protocol_version, self.timestamp_ms);
+        ensure!(
+            change.expires_at_ms.is_some() == (version >= 3),
+            "expires_at_ms",
+            "a change has it from protocol version 3 on, and version {version} is in force; propose the change again"
+        );
+        let expires_at_ms = change.expires_at_ms.unwrap_or(u64::MAX);
+        ensure!(
+            timestamp_ms <= expires_at_ms,
+            "expires_at_ms",
+            "the change expired at {expires_at_ms}, and the chain's time is {timestamp_ms}; propose it again"
+        );
         Ok(())
     }
 
     pub(super) fn execute_change(&mut self, change: &Change) -> Result<()> {
-        self.check_change_number(change)?;
+        self.check_change_validity(change)?;
+        if self.protocol_version >= 3 {
+            self.state.check_cancellation(change)?;
+        }
         let (known, mut next_index) = (
             self.parent.list_participants(),
             self.state.next_validator_index,
@@ -232,10 +252,13 @@ impl<'a> Executor<'a> {
         Ok(())
     }
 
-    pub(super) fn finish_slot(self) -> Result<Governance> {
+    /// Returns the state after the slot. `None`, which discards all its records, occurs only before
+    /// protocol version 3.
+    pub(super) fn finish_slot(self) -> Option<Governance> {
         let Self {
             parent,
             slot,
+            protocol_version,
             mut state,
             mut contents,
             ..
@@ -243,9 +266,19 @@ impl<'a> Executor<'a> {
         let result = (state.validator_change.as_ref())
             .and_then(|change| change.compute_result(&contents.validators));
         if let Some((set, shares)) = result {
-            (contents.coin_public_key, contents.validators) = (set.coin_public_key, set.validators);
-            state.coin_shares.push(shares);
-            state.validator_change = None;
+            let is_key_zero = set.coin_public_key.is_identity();
+            let has_zero_share =
+                (set.validators.iter()).any(|validator| validator.coin_public_share.is_identity());
+            if protocol_version < 3 && (is_key_zero || has_zero_share) {
+                return None;
+            }
+            // A zero key takes more than `f` faulty participants. The old set then continues.
+            if !is_key_zero {
+                contents.coin_public_key = set.coin_public_key;
+                contents.validators = set.validators;
+                state.coin_shares.push(shares);
+                state.validator_change = None;
+            }
         }
         let (latest, mut configurations) = (parent.get_latest(), parent.configurations.clone());
         if contents != *latest.get_contents() {
@@ -255,14 +288,15 @@ impl<'a> Executor<'a> {
                 _ => slot + latest.get_parameters().window + 1,
             };
             let amendment = Amendment::compute(latest, contents, first_slot);
-            configurations.push(amendment.amend_configuration(latest)?);
+            let next = amendment.amend_configuration(latest);
+            configurations.push(next.expect("execution validates every location and coin key"));
             state.scheduled.push(Scheduled {
                 slot,
                 amendment,
                 evidence: None,
             });
         }
-        Ok(Governance {
+        Some(Governance {
             state: Arc::new(state),
             configurations,
         })

@@ -1,0 +1,7 @@
+//! Configuration changes, the key generation over the chain, and the proofs that clients follow.
+
+mod chain;
+mod changes;
+#[path = "../common/mod.rs"]
+mod common;
+mod key_generation;
