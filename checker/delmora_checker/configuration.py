@@ -68,6 +68,7 @@ class Configuration:
         self.network_id = bytes.fromhex(document["network_id"])
         self.number: int = document.get("number", 0)
         self.first_slot: int = document.get("first_slot", 1)
+        self.protocol_version: int = document.get("protocol_version") or document["version"]
         parameters = document["parameters"]
         self.genesis_time_ms: int = parameters["genesis_time_ms"]
         self.slot_interval_ms: int = parameters["slot_interval_ms"]
@@ -100,7 +101,7 @@ class Configuration:
         return compute_hash(
             Domain.CONFIGURATION.tag
             + self.network_id
-            + struct.pack(">QQIQ", self.number, self.first_slot, document["protocol_version"], version_2_slot)
+            + struct.pack(">QQIQ", self.number, self.first_slot, self.protocol_version, version_2_slot)
             + encode_network_fields(document)
             + b"".join(index.to_bytes(2) for index in self.validator_keys)
             + bytes(member not in self.debtor_keys for member in self.members)

@@ -39,6 +39,8 @@ class Domain(Enum):
     EXECUTION = "delmora/v2/execution"
     EXECUTION_ROOT = "delmora/v2/execution-root"
     STATEMENT = "delmora/v2/statement"
+    BLOCK_SALT = "delmora/v3/block-salt"
+    SALT_SEED = "delmora/v3/salt-seed"
     ATTESTATION = "delmora/v2/attestation"
     ABSENCES = "delmora/v2/absences"
 

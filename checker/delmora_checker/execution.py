@@ -3,7 +3,9 @@
 import struct
 from collections.abc import Iterable
 from hashlib import sha256
+from itertools import groupby
 
+from .batches import SignedBody
 from .encodings import (
     EXPIRY_OFFSET,
     FINGERPRINT_BYTES,
@@ -12,6 +14,7 @@ from .encodings import (
     ExecutionSummary,
     Json,
     compute_hash,
+    compute_merkle_root,
 )
 
 STATEMENT_HEAD = struct.Struct(">QQ32s")
@@ -64,6 +67,21 @@ def advance_statement_head(head: bytes, step: bytes) -> bytes:
 
 def compute_statement_leaf(member: int, head: bytes) -> bytes:
     return compute_hash(b"\x07" + member.to_bytes(4) + head)
+
+
+def compute_block_salt(transfers: Iterable[SignedBody]) -> bytes:
+    runs = groupby(transfers, key=lambda transfer: transfer.body[:4])
+    return compute_hash(Domain.BLOCK_SALT.tag + b"".join(next(run).signature for _, run in runs))
+
+
+def compute_statements_root(heads: dict[int, bytes], salt_seed: bytes | None) -> bytes:
+    """`heads` is in ascending order of member. `salt_seed` exists from protocol version 3 on."""
+    leaves = []
+    for member, head in heads.items():
+        leaves.append(compute_statement_leaf(member, head))
+        if salt_seed:
+            leaves.append(compute_hash(b"\x0e" + salt_seed + member.to_bytes(4)))
+    return compute_merkle_root(leaves, b"\x08")
 
 
 def compute_chain_hash(

@@ -18,6 +18,7 @@ from ..encodings import (
     compute_merkle_root,
 )
 from ..execution import (
+    compute_block_salt,
     compute_chain_hash,
     compute_deadline_ms,
     compute_fingerprint,
@@ -38,6 +39,8 @@ class CheckedBlock:
     block: FinalizedBlock | None = None
     candidates: bytes = b""
     statement_steps: dict[int, bytes] = field(default_factory=dict)
+    # Empty before protocol version 3.
+    salt: bytes = b""
     byte_size: int = 0
     verified_signature_count: int = 0
     violations: list[tuple[str, str]] = field(default_factory=list)
@@ -101,6 +104,8 @@ def check_block(
         encode_candidate(body, block.slot, header.timestamp_ms, window_ms) for body in bodies
     )
     result.statement_steps = compute_statement_steps(block, bodies)
+    if configuration.protocol_version >= 3:
+        result.salt = compute_block_salt(transfer for transfers in batches for transfer in transfers)
 
     outcomes_root = compute_outcomes_root(digests, list(map(len, batches)), block.outcomes)
     chain_hash = compute_chain_hash(

@@ -58,8 +58,8 @@ class Chain:
                 self.report.add_violation(
                     label, f"slot {slot}: {name} contradicts the earlier blocks or proofs"
                 )
-        self.ledger.apply_transfers(block, checked.candidates, start_ms)
-        self.ledger.append_statement_steps(block, checked.statement_steps, latest.members)
+        self.ledger.apply_transfers(block, checked.candidates, start_ms, checked.salt)
+        self.ledger.append_statement_steps(block, checked.statement_steps, latest.members, checked.salt)
         self.blocks[slot] = block
         self.byte_sizes[slot] = checked.byte_size
 

@@ -8,12 +8,12 @@ from typing import NamedTuple
 from ..encodings import (
     INDEX_UPDATE,
     KEY_BYTES,
+    Domain,
     FinalizedBlock,
     Outcome,
     compute_hash,
-    compute_merkle_root,
 )
-from ..execution import EMPTY_STATEMENT_HEAD, advance_statement_head, compute_statement_leaf
+from ..execution import EMPTY_STATEMENT_HEAD, advance_statement_head, compute_statements_root
 from .blocks import CANDIDATE
 from .report import Report
 
@@ -42,6 +42,7 @@ class Ledger:
         # key -> each APPLICATION, oldest first; one bytes object per key bounds the memory for millions.
         self.applications: dict[bytes, bytes] = {}
         self.statements: dict[int, list[StatementEntry]] = defaultdict(list)
+        self.salt_seed: bytes | None = None
 
     def list_applications(self, key: bytes) -> list[Application]:
         return list(map(Application._make, APPLICATION.iter_unpack(self.applications.get(key, b""))))
@@ -51,7 +52,7 @@ class Ledger:
         index = bisect_right(entries, slot, key=lambda entry: entry.slot)
         return entries[index - 1].head if index else EMPTY_STATEMENT_HEAD
 
-    def apply_transfers(self, block: FinalizedBlock, candidates: bytes, start_ms: int) -> None:
+    def apply_transfers(self, block: FinalizedBlock, candidates: bytes, start_ms: int, salt: bytes) -> None:
         """Recomputes the outcomes and index updates of `block`, whose slot starts at `start_ms`."""
         timestamp_ms = block.header.timestamp_ms
         outcomes = bytearray(len(candidates) // CANDIDATE.size)
@@ -76,17 +77,19 @@ class Ledger:
                     self.applications[key] = earlier[: -APPLICATION.size] + extended
                     extensions.append(INDEX_UPDATE.pack(key, entry.slot, entry.fingerprint, deadline_ms))
         self._check_outcomes(block, outcomes)
-        self._check_index_updates(block, new_entries, extensions)
+        self._check_index_updates(block, new_entries, extensions, salt)
 
     def append_statement_steps(
-        self, block: FinalizedBlock, steps: dict[int, bytes], members: list[int]
+        self, block: FinalizedBlock, steps: dict[int, bytes], members: list[int], salt: bytes
     ) -> None:
         slot = block.slot
         for member, step in steps.items():
             head = advance_statement_head(self.get_statement_head(member, slot), step)
             self.statements[member].append(StatementEntry(slot, step, head))
-        leaves = [compute_statement_leaf(member, self.get_statement_head(member, slot)) for member in members]
-        if compute_merkle_root(leaves, b"\x08") != block.summary.statements_root:
+        if salt:
+            self.salt_seed = compute_hash(Domain.SALT_SEED.tag + (self.salt_seed or bytes(32)) + salt)
+        heads = {member: self.get_statement_head(member, slot) for member in members}
+        if compute_statements_root(heads, self.salt_seed) != block.summary.statements_root:
             self.report.add_violation("statement", f"slot {slot}: statements_root contradicts the transfers")
 
     def _check_outcomes(self, block: FinalizedBlock, expected: bytearray) -> None:
@@ -101,11 +104,11 @@ class Ledger:
             self.report.add_violation("P6", f"slot {block.slot}: transfer {index} {message}")
 
     def _check_index_updates(
-        self, block: FinalizedBlock, new_entries: list[bytes], extensions: list[bytes]
+        self, block: FinalizedBlock, new_entries: list[bytes], extensions: list[bytes], salt: bytes
     ) -> None:
         self.report.counts["index extensions"] += len(extensions)
         updates = new_entries + extensions
-        index_hash = compute_hash(len(updates).to_bytes(4) + b"".join(updates))
+        index_hash = compute_hash(len(updates).to_bytes(4) + b"".join(updates) + salt)
         retain_until_ms = int.from_bytes(max((update[-8:] for update in updates), default=b""))
         for name, holds in [
             ("index_hash", index_hash == block.summary.index_hash),

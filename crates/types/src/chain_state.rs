@@ -1,5 +1,6 @@
 //! The replicated state apart from the index, and the execution of a block on it (R7, S5).
 
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,6 +11,7 @@ use crate::finalized_block::build_step;
 use crate::governance::{Change, Governance, GovernanceRecord, GovernanceSnapshot};
 use crate::mutation::WindowMutation;
 use crate::outcomes::OutcomeTree;
+use crate::salt::{read_salt_prefix, write_salt_prefix};
 use crate::{
     AbsenceClaim, Block, ChainLink, CommitCertificate, Configuration, ExecutionRecord,
     ExecutionSummary, FinalizedBlock, Genesis, Hash, Header, HistoryQuery, IndexUpdate,
@@ -18,21 +20,36 @@ use crate::{
 };
 
 /// The stored and transferred form of a [`ChainState`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChainSnapshot {
-    #[borsh(
-        serialize_with = "codec::write_list",
-        deserialize_with = "codec::read_list"
-    )]
+    salt_seed: Option<Hash>,
     links: Vec<ChainLink>,
-    #[borsh(
-        serialize_with = "codec::write_list",
-        deserialize_with = "codec::read_list"
-    )]
     /// The statement heads, in ascending order of member.
     pub heads: Vec<(MemberId, StatementHead)>,
     leaders: LeaderSchedule,
     governance: Arc<GovernanceSnapshot>,
+}
+
+impl BorshSerialize for ChainSnapshot {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        write_salt_prefix(self.salt_seed, writer)?;
+        codec::write_list(&self.links, writer)?;
+        codec::write_list(&self.heads, writer)?;
+        (&self.leaders, &self.governance).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ChainSnapshot {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (salt_seed, mut reader) = read_salt_prefix(reader)?;
+        Ok(Self {
+            salt_seed,
+            links: codec::read_list(&mut reader)?,
+            heads: codec::read_list(&mut reader)?,
+            leaders: LeaderSchedule::deserialize_reader(&mut reader)?,
+            governance: Arc::deserialize_reader(&mut reader)?,
+        })
+    }
 }
 
 /// The state after one slot. Its size does not depend on the chain's age.
@@ -81,7 +98,7 @@ impl ChainState {
         Self {
             governance: Governance::from_genesis(genesis),
             links: vec![ChainLink::from_genesis(genesis)],
-            statements: StatementTree::new(heads.collect()),
+            statements: StatementTree::new(heads.collect(), None),
             leaders: LeaderSchedule::new(genesis, Slot(0)),
         }
     }
@@ -96,7 +113,7 @@ impl ChainState {
         Ok(Self {
             governance: Governance::from_snapshot(genesis, snapshot.governance)?,
             links: snapshot.links,
-            statements: StatementTree::new(snapshot.heads),
+            statements: StatementTree::new(snapshot.heads, snapshot.salt_seed),
             leaders: snapshot.leaders,
         })
     }
@@ -117,6 +134,7 @@ impl ChainState {
     /// Returns the form that [`Self::from_snapshot`] takes.
     pub fn to_snapshot(&self) -> ChainSnapshot {
         ChainSnapshot {
+            salt_seed: self.statements.get_salt_seed(),
             links: self.links.clone(),
             heads: self.statements.get_heads().to_vec(),
             leaders: self.leaders.clone(),
@@ -308,11 +326,13 @@ impl ChainState {
         }
         let execution = (latest.get_protocol_version() >= 2).then(|| {
             state.statements.add_members(latest.get_members());
-            state.statements.append_block(block, &outcomes);
+            let has_salt = self.get_configuration().get_protocol_version() >= 3;
+            let salt = has_salt.then(|| block.compute_salt());
+            state.statements.append_block(block, &outcomes, salt);
             let summary = ExecutionSummary {
                 outcomes_root: OutcomeTree::new(block, &outcomes).compute_root(),
                 statements_root: state.statements.compute_root(),
-                index_hash: IndexUpdate::compute_list_hash(&index_updates),
+                index_hash: IndexUpdate::compute_list_hash(&index_updates, salt),
                 index_retain_until_ms: (index_updates
                     .iter()
                     .map(|update| update.entry.retain_until_ms))

@@ -263,7 +263,8 @@ impl CoinKeys {
         public_shares: impl Iterator<Item = (ValidatorIndex, CoinPublicKey)>,
         threshold: usize,
     ) -> Result<Self> {
-        let public_shares = public_shares.map(|(index, key)| Ok((index, key.decompress_share()?.into())));
+        let public_shares =
+            public_shares.map(|(index, key)| Ok((index, key.decompress_share()?.into())));
         Ok(Self {
             public_key: public_key.decompress()?.into(),
             public_shares: public_shares.collect::<Result<_>>()?,

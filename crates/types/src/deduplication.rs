@@ -121,11 +121,12 @@ impl IndexUpdate {
     /// The size of the encoding.
     pub const BYTE_SIZE: usize = 52;
 
-    /// Returns the `index_hash` of a slot with these `updates`.
-    pub fn compute_list_hash(updates: &[Self]) -> Hash {
+    /// Returns the `index_hash` of a slot with these `updates`. `salt` is [`Block::compute_salt`] from
+    /// protocol version 3 on.
+    pub fn compute_list_hash(updates: &[Self], salt: Option<Hash>) -> Hash {
         let mut bytes = Vec::with_capacity(size_of::<u32>() + updates.len() * Self::BYTE_SIZE);
         codec::write_list(updates, &mut bytes).expect("sequence lengths fit in u32");
-        Hash::compute(&[&bytes])
+        Hash::compute(&[&bytes, salt.as_ref().map_or(&[], |salt| &salt.0)])
     }
 }
 

@@ -8,7 +8,7 @@ use crate::deduplication::Deduplicator;
 use crate::error::ensure;
 use crate::outcomes::OutcomeTree;
 use crate::{
-    Block, ChainLink, ChainStep, CommitCertificate, Configuration, ExecutionSummary, Hash,
+    Block, ChainLink, ChainStep, CommitCertificate, Configuration, Error, ExecutionSummary, Hash,
     IndexUpdate, Outcome, Parameters, Result, SlotCommitment, StepResult, TransferRef, Verifier,
     codec,
 };
@@ -107,17 +107,22 @@ impl FinalizedBlock {
     /// Requires that `index_hash` covers [`Self::list_index_updates`]. Decoding checks every other
     /// field against the chain hash.
     pub fn check_index_updates(&self, parameters: &Parameters) -> Result<()> {
-        let Some(execution) = &self.execution else {
-            return Ok(());
-        };
-        let stated = execution.summary.index_hash;
-        let computed = IndexUpdate::compute_list_hash(&self.list_index_updates(parameters));
-        ensure!(
-            stated == computed,
-            "index_hash",
-            "expected {computed}, found {stated}"
-        );
+        if self.execution.is_some() {
+            self.find_index_salt(&self.list_index_updates(parameters))?;
+        }
         Ok(())
+    }
+
+    /// Returns the salt with which `updates` yield `index_hash`. A block does not state its protocol
+    /// version, and the hash binds the updates in either form.
+    pub fn find_index_salt(&self, updates: &[IndexUpdate]) -> Result<Option<Hash>> {
+        let stated = (self.execution.as_ref()).map(|execution| execution.summary.index_hash);
+        [Some(self.block.compute_salt()), None]
+            .into_iter()
+            .find(|salt| Some(IndexUpdate::compute_list_hash(updates, *salt)) == stated)
+            .ok_or_else(|| {
+                Error::reject_field("index_hash", "it does not cover the slot's updates")
+            })
     }
 
     /// Requires consistent fields and a valid certificate. The outcomes are proved only by a

@@ -35,6 +35,7 @@ mod outcomes;
 mod parameters;
 mod primitives;
 mod receipt;
+pub mod salt;
 mod schema;
 mod signature_set;
 mod slot_proof;

@@ -9,6 +9,9 @@ use crate::{
     codec,
 };
 
+/// Differs from the tag of every leaf and inner node.
+const SALT_TAG: u8 = 0x0e;
+
 /// A commitment to a member's whole statement through one slot.
 #[derive(
     Clone,
@@ -111,17 +114,48 @@ fn hash_leaf(leaf: &(MemberId, StatementHead)) -> Hash {
 }
 
 /// The heads of all members, and the tree whose root is `statements_root`.
+///
+/// From protocol version 3 on, each head's sibling is a salt that changes in every slot. So does every
+/// other hash in its path, whether or not the heads below it change.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StatementTree {
     heads: Vec<(MemberId, StatementHead)>,
+    /// The hash chain of the blocks' salts, which no member receives.
+    salt_seed: Option<Hash>,
+    /// Its leaves are the heads' leaves, or with `salt_seed` their parents.
     tree: MerkleTree,
+}
+
+fn build_salt_message(seed: &Hash, member: MemberId) -> [u8; 37] {
+    let mut message = [SALT_TAG; 37];
+    message[1..33].copy_from_slice(&seed.0);
+    message[33..].copy_from_slice(&member.0.to_be_bytes());
+    message
 }
 
 impl StatementTree {
     /// Hashes `heads`, which are in ascending order of member.
-    pub fn new(heads: Vec<(MemberId, StatementHead)>) -> Self {
-        let tree = MerkleTree::new(TreeKind::Statements, heads.iter().map(hash_leaf).collect());
-        Self { heads, tree }
+    pub fn new(heads: Vec<(MemberId, StatementHead)>, salt_seed: Option<Hash>) -> Self {
+        let mut nodes: Vec<_> = heads.iter().map(hash_leaf).collect();
+        if let Some(seed) = &salt_seed {
+            let messages = heads.iter().map(|head| build_salt_message(seed, head.0));
+            let salts = Hash::compute_many(&messages.collect::<Vec<_>>());
+            let pairs = nodes
+                .iter()
+                .zip(salts)
+                .flat_map(|(leaf, salt)| [*leaf, salt]);
+            nodes = TreeKind::Statements.compute_parents(&pairs.collect::<Vec<_>>());
+        }
+        Self {
+            heads,
+            salt_seed,
+            tree: MerkleTree::new(TreeKind::Statements, nodes),
+        }
+    }
+
+    /// The seed of the salts, from protocol version 3 on.
+    pub fn get_salt_seed(&self) -> Option<Hash> {
+        self.salt_seed
     }
 
     /// The heads, in ascending order of member.
@@ -137,7 +171,10 @@ impl StatementTree {
     /// Returns the head of `member` and its path to the root.
     pub fn build_proof(&self, member: MemberId) -> Option<(StatementHead, Vec<Sibling>)> {
         let index = self.find_index(member)?;
-        Some((self.heads[index].1, self.tree.build_path(index)))
+        let salt = (self.salt_seed.iter())
+            .map(|seed| Sibling::Right(Hash::compute(&[&build_salt_message(seed, member)])));
+        let path = salt.chain(self.tree.build_path(index)).collect();
+        Some((self.heads[index].1, path))
     }
 
     /// Returns what follows a path within subtree `index`. `roots` are those of consecutive groups
@@ -173,15 +210,16 @@ impl StatementTree {
                 (self.find_index(member.id))
                     .map_or((member.id, StatementHead::EMPTY), |index| self.heads[index])
             };
-            *self = Self::new(members.iter().map(get_head).collect());
+            *self = Self::new(members.iter().map(get_head).collect(), self.salt_seed);
         }
     }
 
-    pub(crate) fn append_block(&mut self, block: &Block, outcomes: &[Outcome]) {
+    /// `salt` is [`Block::compute_salt`] from protocol version 3 on.
+    pub(crate) fn append_block(&mut self, block: &Block, outcomes: &[Outcome], salt: Option<Hash>) {
         let header = block.get_header();
         let batches = block.get_batches().iter();
         let body_hashes: Vec<_> = batches.flat_map(Batch::get_body_hashes).collect();
-        let mut leaves = Vec::new();
+        let mut changed_indexes = Vec::new();
         for entries in Self::list_entries(block, outcomes).chunk_by(|left, right| left.0 == right.0)
         {
             // S2: a certified block names only members of its configuration.
@@ -195,9 +233,16 @@ impl StatementTree {
                 header.timestamp_ms,
                 hashes,
             ));
-            leaves.push((index, hash_leaf(leaf)));
+            changed_indexes.push(index);
         }
-        self.tree.replace_leaves(leaves);
+        let Some(salt) = salt else {
+            let build_leaf = |index: usize| (index, hash_leaf(&self.heads[index]));
+            let leaves = changed_indexes.into_iter().map(build_leaf).collect();
+            return self.tree.replace_leaves(leaves);
+        };
+        let previous_seed = self.salt_seed.unwrap_or(Hash([0; 32]));
+        let seed = Hash::compute_in_domain("delmora/v3/salt-seed", &[&previous_seed.0, &salt.0]);
+        *self = Self::new(std::mem::take(&mut self.heads), Some(seed));
     }
 }
 

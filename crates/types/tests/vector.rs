@@ -79,7 +79,16 @@ fn documentation_quotes_the_vector() {
 
 #[test]
 fn version_1_genesis_and_block_keep_their_hashes() {
-    let vector: Value = serde_json::from_str(include_str!("vector-v1.json")).unwrap();
+    assert_block_is_reproduced(include_str!("vector-v1.json"));
+}
+
+#[test]
+fn version_3_genesis_and_block_keep_their_hashes() {
+    assert_block_is_reproduced(include_str!("vector-v3.json"));
+}
+
+fn assert_block_is_reproduced(vector: &str) {
+    let vector: Value = serde_json::from_str(vector).unwrap();
     let genesis: Genesis = serde_json::from_value(vector["genesis"].clone()).unwrap();
     assert_eq!(json!(genesis), vector["genesis"]);
     let FinalizedBlock {

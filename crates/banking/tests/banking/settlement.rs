@@ -258,7 +258,8 @@ async fn an_export_verifies_offline_and_any_alteration_fails() {
         ..block
     };
     hidden.execution.as_mut().unwrap().summary.outcomes_root = hidden.compute_outcomes_root();
-    hidden.execution.as_mut().unwrap().summary.index_hash = IndexUpdate::compute_list_hash(&[]);
+    hidden.execution.as_mut().unwrap().summary.index_hash =
+        IndexUpdate::compute_list_hash(&[], None);
     hidden.link.chain_hash = ChainStep::from(&hidden).compute_chain_hash(&hidden.parent_chain_hash);
     for (text, expected) in [
         (export.replace("\"500\"", "\"501\""), "batches_root"),

@@ -49,7 +49,12 @@ fn a_proposal_has_no_field_that_is_neither_signed_nor_verified() {
         ),
         (&[""], "version", json!(2), "expected 1, found 2"),
         (&["/change"], "operations", two_lines, "printable ASCII"),
-        (&["/change"], "operations", short_window, "take effect twice"),
+        (
+            &["/change"],
+            "operations",
+            short_window,
+            "take effect twice",
+        ),
         (
             &["/change/operations/0"],
             "name",

@@ -241,7 +241,7 @@ impl<'a, 'b> Validator<'a, 'b> {
             SyncPayload::KeyLists(lists) => require_condition(
                 lists.iter().all(|list| {
                     list.updates.is_empty()
-                        || IndexUpdate::compute_list_hash(&list.updates)
+                        || IndexUpdate::compute_list_hash(&list.updates, list.salt)
                             == list.commitment.summary.index_hash
                 }),
                 "key list does not match its index_hash",

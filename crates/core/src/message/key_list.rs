@@ -3,16 +3,39 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use delmora_types::salt::{read_salt_prefix, write_salt_prefix};
 use delmora_types::{Hash, IndexEntry, IndexUpdate, Slot, SlotCommitment, TransferKey};
 
 /// What state sync needs of one version 2 slot (R11).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KeyList {
     pub block_hash: Hash,
     pub commitment: SlotCommitment,
     /// The preimage of `index_hash`, or empty if no update is live.
-    #[borsh(serialize_with = "write_runs", deserialize_with = "read_runs")]
     pub updates: Vec<IndexUpdate>,
+    /// The rest of that preimage, from protocol version 3 on.
+    pub salt: Option<Hash>,
+}
+
+impl BorshSerialize for KeyList {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.block_hash, self.commitment).serialize(writer)?;
+        write_salt_prefix(self.salt, writer)?;
+        write_runs(&self.updates, writer)
+    }
+}
+
+impl BorshDeserialize for KeyList {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (block_hash, commitment) = BorshDeserialize::deserialize_reader(reader)?;
+        let (salt, mut reader) = read_salt_prefix(reader)?;
+        Ok(Self {
+            block_hash,
+            commitment,
+            updates: read_runs(&mut reader)?,
+            salt,
+        })
+    }
 }
 
 impl KeyList {

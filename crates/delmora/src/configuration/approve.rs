@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use delmora_ceremony::{Proposal, describe_change};
-use delmora_types::{Configuration, SecretKey, get_unix_time_ms};
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{Configuration, SecretKey};
 
 use crate::banking::OfflineArguments;
 

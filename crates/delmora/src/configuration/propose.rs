@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use delmora_ceremony::{Proposal, describe_change};
 use delmora_types::api::ChangeStatus;
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{Change, Operation};
-use delmora_types::{MemberId, ValidatorIndex, get_unix_time_ms};
+use delmora_types::{MemberId, ValidatorIndex};
 
 use super::approve::{HOUR_MS, MAX_VALIDITY_HOURS};
 use crate::banking::{NetworkArguments, run_until_interrupt};

@@ -123,12 +123,20 @@ fn a_member_joins_with_a_quorum_of_valid_approvals() {
     );
     let approve = "configuration approve join.json --genesis genesis.json --key-file key-3.json";
     assert_fails_with(path, approve, "without a terminal");
-    assert_prints(path, "configuration show join.json --genesis genesis.json", "Approvals expire at");
+    assert_prints(
+        path,
+        "configuration show join.json --genesis genesis.json",
+        "Approvals expire at",
+    );
     let mut proposal: serde_json::Value =
         serde_json::from_slice(&fs::read(path.join("join.json")).unwrap()).unwrap();
     proposal["change"]["expires_at_ms"] = u64::MAX.into();
     fs::write(path.join("permanent.json"), proposal.to_string()).unwrap();
-    assert_fails_with(path, &approve.replace("join", "permanent"), "more than 744 hours");
+    assert_fails_with(
+        path,
+        &approve.replace("join", "permanent"),
+        "more than 744 hours",
+    );
     assert!(!path.join("join.approval-3.json").exists());
     assert_fails_with(
         path,

@@ -29,7 +29,9 @@ pub fn approve_change(
         &format!("configuration propose {operations} --output {name}.json --config member.toml"),
     );
     let mut lines = description.lines();
-    let hash = lines.find_map(|line| line.strip_prefix("change_hash ")).unwrap();
+    let hash = lines
+        .find_map(|line| line.strip_prefix("change_hash "))
+        .unwrap();
     approvers.fold(format!("configuration submit --config member.toml {name}.json"), |command, index| {
         run_successfully(directory, &format!("configuration approve {name}.json --genesis genesis.json --key-file key-{index}.json --change-hash {hash}"));
         format!("{command} {name}.approval-{index}.json")

@@ -34,7 +34,7 @@ fn replace_chain_hash(snapshot: &ChainSnapshot, old: Hash, new: Hash) -> ChainSn
 
 fn forge_key_list(list: &mut KeyList) {
     list.updates.pop();
-    list.commitment.summary.index_hash = IndexUpdate::compute_list_hash(&list.updates);
+    list.commitment.summary.index_hash = IndexUpdate::compute_list_hash(&list.updates, list.salt);
 }
 
 impl Behavior for FalseHistory {

@@ -29,7 +29,7 @@ pub fn run_benchmark(chain: &Chain, index: &DiskIndex) {
         let loader = scope.spawn(|| {
             for slot in (1..=last_slot).rev() {
                 let updates = chain.build_key_list(slot);
-                std::hint::black_box(IndexUpdate::compute_list_hash(&updates));
+                std::hint::black_box(IndexUpdate::compute_list_hash(&updates, None));
                 index
                     .load_key_lists(Slot(slot)..=Slot(slot), &updates)
                     .unwrap();

@@ -1,5 +1,6 @@
 //! The file of one period: a header, pages of members, their runs, and the rest of the chain state.
 
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -41,6 +42,21 @@ struct Page {
     heads: Vec<(MemberId, StatementHead)>,
     /// The concatenated runs of each of those members.
     runs: Vec<Extent>,
+    /// The page ends before it in a period that ends before protocol version 3.
+    #[borsh(serialize_with = "write_trailing", deserialize_with = "read_trailing")]
+    salt_seed: Option<Hash>,
+}
+
+fn write_trailing<W: Write>(hash: &Option<Hash>, writer: &mut W) -> io::Result<()> {
+    hash.iter().try_for_each(|hash| hash.serialize(writer))
+}
+
+fn read_trailing<R: Read>(reader: &mut R) -> io::Result<Option<Hash>> {
+    let mut bytes = Vec::new();
+    reader.read_to_end(&mut bytes)?;
+    (!bytes.is_empty())
+        .then(|| borsh::from_slice(&bytes))
+        .transpose()
 }
 
 pub(super) fn format_name(period: Period) -> String {
@@ -66,11 +82,12 @@ fn encode_file(slots: &[Arc<SlotLocations>], state: &ChainState, seed: u64) -> V
         let page = Page {
             heads: heads.to_vec(),
             runs: heads.iter().map(append_runs).collect(),
+            salt_seed: state.get_statements().get_salt_seed(),
         };
         PageEntry {
             first_member: heads[0].0,
             page: Extent::append_value(&mut content, &page),
-            root: StatementTree::new(page.heads).compute_root(),
+            root: StatementTree::new(page.heads, page.salt_seed).compute_root(),
         }
     };
     let header = Header {
@@ -181,7 +198,7 @@ impl PeriodFile {
     pub fn read_head(&self, member: MemberId) -> Result<Option<(StatementHead, Vec<Sibling>)>> {
         let (page, index) = self.read_page(member)?;
         let roots = self.header.pages.iter().map(|entry| entry.root).collect();
-        let proof = StatementTree::new(page.heads).build_proof(member);
+        let proof = StatementTree::new(page.heads, page.salt_seed).build_proof(member);
         Ok(proof.map(|(head, path)| {
             (
                 head,

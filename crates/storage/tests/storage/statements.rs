@@ -19,6 +19,7 @@ use crate::simulated::{
 
 const UPGRADE_SLOT: u64 = 11;
 const JOINING_SLOT: u64 = 42;
+const VERSION_3_CHANGE_SLOT: u64 = 50;
 const LAST_SLOT: u64 = 83;
 /// Three pages of heads.
 const MEMBER_COUNT: u32 = 300;
@@ -67,6 +68,10 @@ static CHAIN: LazyLock<ModelChain> = LazyLock::new(|| {
                 id: MemberId(MEMBER_COUNT),
                 public_key: SecretKey::from_seed([1; 32]).get_public_key(),
             }),
+            VERSION_3_CHANGE_SLOT => Some(Operation::SetProtocolVersion {
+                protocol_version: 3,
+                deduplication_window_ms: None,
+            }),
             _ => None,
         };
         let mut batches = certified.block.get_batches().to_vec();
@@ -105,6 +110,7 @@ static CHAIN: LazyLock<ModelChain> = LazyLock::new(|| {
             .count
             > 0
     );
+    assert!(ledger.state.get_statements().get_salt_seed().is_some());
     ModelChain {
         genesis: network.genesis,
         blocks,

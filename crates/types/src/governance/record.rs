@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Change, Dealing};
 use crate::{
-    Batch, CoinSecretShare, Error, Hash, MemberId, MemberKey, Result, SecretKey, Signature, SignatureSet,
-    Slot, ValidatorIndex, build_signed_message, codec,
+    Batch, CoinSecretShare, Error, Hash, MemberId, MemberKey, Result, SecretKey, Signature,
+    SignatureSet, Slot, ValidatorIndex, build_signed_message, codec,
 };
 
 /// What one validator, or one participant of a [`super::ValidatorChange`], may do alone.

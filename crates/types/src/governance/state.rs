@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::executor::Executor;
 use super::{
-    Amendment, Change, ConfigurationProof, EncryptedShares, GovernanceRecord, Operation, Participant,
-    ValidatorChange,
+    Amendment, Change, ConfigurationProof, EncryptedShares, GovernanceRecord, Operation,
+    Participant, ValidatorChange,
 };
 use crate::error::ensure;
 use crate::{
@@ -199,7 +199,8 @@ impl Governance {
 
     /// See [`crate::ChainState::check_change`].
     pub(crate) fn check_change(&self, slot: Slot, start_ms: u64, change: &Change) -> Result<()> {
-        Executor::new(self, slot, start_ms).execute_change(change)?;
+        self.create_executor(slot, start_ms)
+            .execute_change(change)?;
         self.check_admission(change)
     }
 
@@ -210,11 +211,17 @@ impl Governance {
         start_ms: u64,
         record: &GovernanceRecord,
     ) -> Result<()> {
-        Executor::new(self, slot, start_ms).execute_record(record.clone())?;
+        self.create_executor(slot, start_ms)
+            .execute_record(record.clone())?;
         match record {
             GovernanceRecord::Change { change, .. } => self.check_admission(change),
             _ => Ok(()),
         }
+    }
+
+    fn create_executor(&self, slot: Slot, start_ms: u64) -> Executor<'_> {
+        let version = self.get_configuration(slot).get_protocol_version();
+        Executor::new(self, slot, start_ms, version)
     }
 
     /// Refuses the changes that a protocol version before 3 executes although they are wrong.
@@ -274,6 +281,8 @@ impl Governance {
     /// Executes the records of `block`, which follows `parent`.
     pub(crate) fn execute_block(&mut self, parent: &ChainLink, block: &Block) {
         let slot = parent.slot.next();
+        // A configuration is removed in its last slot, so this comes first.
+        let version = self.get_configuration(slot).get_protocol_version();
         if self
             .state
             .scheduled
@@ -290,7 +299,7 @@ impl Governance {
         if records.peek().is_none() {
             return;
         }
-        let mut executor = Executor::new(self, slot, block.get_header().timestamp_ms);
+        let mut executor = Executor::new(self, slot, block.get_header().timestamp_ms, version);
         for record in records.flat_map(GovernanceRecord::decode) {
             // G2: a record that fails is skipped.
             let _ = executor.execute_record(record);

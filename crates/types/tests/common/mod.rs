@@ -8,7 +8,8 @@ use delmora_types::*;
 
 pub const GENESIS_TIME_MS: u64 = 1_800_000_000_000;
 
-pub static NETWORK: LazyLock<DealtNetwork> = LazyLock::new(|| deal_test_network(4).with_protocol_version(2).unwrap());
+pub static NETWORK: LazyLock<DealtNetwork> =
+    LazyLock::new(|| deal_test_network(4).with_protocol_version(2).unwrap());
 pub static VERIFIER: LazyLock<GenesisVerifier> =
     LazyLock::new(|| GenesisVerifier::new(&NETWORK.genesis));
 

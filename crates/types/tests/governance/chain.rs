@@ -68,12 +68,7 @@ impl Chain {
     pub fn sign_by_quorum(&self, configuration: &Configuration, message: &[u8]) -> SignatureSet {
         let signers = configuration.get_validators()[..configuration.get_quorum()].iter();
         signers
-            .map(|signer| {
-                (
-                    signer.index,
-                    self.find_key(signer.public_key).sign(message),
-                )
-            })
+            .map(|signer| (signer.index, self.find_key(signer.public_key).sign(message)))
             .collect()
     }
 
@@ -214,4 +209,3 @@ impl Chain {
         batches
     }
 }
-

@@ -190,7 +190,6 @@ fn version_1_switches_in_the_slot_of_its_change_and_keeps_its_ids() {
     );
 }
 
-
 fn build_suspension_change(number: u64, expires_at_ms: Option<u64>) -> Change {
     Change {
         number,
@@ -260,5 +259,8 @@ fn an_upgrade_to_another_window_is_not_admitted() {
     for window_ms in [default_ms / 3, default_ms + 1] {
         assert_error_contains(check_upgrade(Some(window_ms)), "take effect twice");
     }
-    assert_eq!([None, Some(default_ms)].map(check_upgrade), [Ok(()), Ok(())]);
+    assert_eq!(
+        [None, Some(default_ms)].map(check_upgrade),
+        [Ok(()), Ok(())]
+    );
 }

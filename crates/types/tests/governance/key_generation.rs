@@ -183,7 +183,10 @@ fn a_zero_share_stops_neither_the_key_generation_nor_other_records() {
     let verifier = GenesisVerifier::new(configuration);
     let coin = verifier.combine_coin(b"view", &[6, 7].map(sign_share));
     assert!(coin.is_ok());
-    assert_eq!(verifier.combine_coin(b"view", &[4, 5].map(sign_share)), coin);
+    assert_eq!(
+        verifier.combine_coin(b"view", &[4, 5].map(sign_share)),
+        coin
+    );
 }
 
 #[test]

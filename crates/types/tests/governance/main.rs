@@ -5,3 +5,4 @@ mod changes;
 #[path = "../common/mod.rs"]
 mod common;
 mod key_generation;
+mod privacy;

@@ -47,9 +47,12 @@ pub fn build_sync_reply(
                     block_hash,
                     commitment,
                     updates: Vec::new(),
+                    salt: None,
                 };
                 if list.has_live_updates(live_from_ms) {
-                    list.updates = history.read_block(slot)?.list_index_updates(parameters);
+                    let block = history.read_block(slot)?;
+                    list.updates = block.list_index_updates(parameters);
+                    list.salt = block.find_index_salt(&list.updates).ok()?;
                 }
                 Some(list)
             };

@@ -41,7 +41,12 @@ pub(super) struct Executor<'a> {
 }
 
 impl<'a> Executor<'a> {
-    pub(super) fn new(parent: &'a Governance, slot: Slot, timestamp_ms: u64) -> Self {
+    pub(super) fn new(
+        parent: &'a Governance,
+        slot: Slot,
+        timestamp_ms: u64,
+        protocol_version: u32,
+    ) -> Self {
         let (state, contents) = (
             GovernanceSnapshot::clone(&parent.state),
             parent.get_latest().get_contents().clone(),
@@ -50,7 +55,7 @@ impl<'a> Executor<'a> {
             parent,
             slot,
             timestamp_ms,
-            protocol_version: parent.get_configuration(slot).get_protocol_version(),
+            protocol_version,
             state,
             contents,
             reveal_count: 0,

@@ -1,0 +1,43 @@
+//! The salts that keep a member from testing guesses about other members' transfers against a
+//! slot's commitment. They exist from protocol version 3 on.
+
+use std::io::{self, Read, Write};
+
+use borsh::BorshDeserialize;
+
+use crate::{Block, Hash};
+
+/// No list is this long.
+const SALT_MARKER: [u8; 4] = [0xff; 4];
+
+impl Block {
+    /// Returns the hash of one signature for each run of transfers with one debtor. No statement or
+    /// receipt holds another member's signature, so only the block's sole debtor can compute it.
+    pub fn compute_salt(&self) -> Hash {
+        let (mut signatures, mut previous_debtor) = (Vec::new(), None);
+        for transfer in self.iter_transfers() {
+            let debtor = transfer.get_debtor_member();
+            if previous_debtor.replace(debtor) != Some(debtor) {
+                signatures.push(transfer.get_signature().0);
+            }
+        }
+        Hash::compute_in_domain("delmora/v3/block-salt", &[signatures.as_flattened()])
+    }
+}
+
+/// Writes `salt` ahead of a list. `None` takes no bytes, which yields the encoding of protocol version 2.
+pub fn write_salt_prefix<W: Write>(salt: Option<Hash>, writer: &mut W) -> io::Result<()> {
+    salt.map_or(Ok(()), |salt| {
+        writer.write_all(&[&SALT_MARKER[..], &salt.0].concat())
+    })
+}
+
+/// Reads what [`write_salt_prefix`] wrote. The returned reader continues with the list.
+pub fn read_salt_prefix<R: Read>(reader: &mut R) -> io::Result<(Option<Hash>, impl Read)> {
+    let (mut salt, mut length) = (None, <[u8; 4]>::deserialize_reader(reader)?);
+    if length == SALT_MARKER {
+        salt = Some(Hash::deserialize_reader(reader)?);
+        length = BorshDeserialize::deserialize_reader(reader)?;
+    }
+    Ok((salt, io::Cursor::new(length).chain(reader)))
+}
