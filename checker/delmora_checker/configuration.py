@@ -47,7 +47,9 @@ def encode_network_fields(document: Json) -> bytes:
 
 
 def compute_network_id(genesis: Json) -> bytes:
-    return compute_hash(encode_text(f"delmora/v{genesis['version']}/genesis", 1) + encode_network_fields(genesis))
+    return compute_hash(
+        encode_text(f"delmora/v{genesis['version']}/genesis", 1) + encode_network_fields(genesis)
+    )
 
 
 def is_valid_signature(public_key: bytes | None, message: bytes, signature: bytes) -> bool:
