@@ -47,3 +47,19 @@ Two test problems, neither a bug in the core:
 Seeds 10061 and 10623 at 100 validators decide their slots in coin views, with 33 Byzantine validators and no local delay, so nearly every message is a step and an fsync of its own. A trace of 10623 showed steady progress, 107 slots in 15 minutes.
 Three costs grew with the run or the network: a WAL sync scanned all segments, of which 10061 has one for each kilobyte (27% of one profile); each message of a coin view rescanned all its candidates and certificates; and each step measured the whole pool.
 All three are removed. Both seeds now draw other misbehaviors, so their times are not comparable.
+
+## A false absence, a permanent halt and an oversized block in 0.2.0
+
+A review by a model that did not write the code found these. No invariant covered the first and the last.
+
+| Fault | Cause | Options | Choice |
+|---|---|---|---|
+| A repaired index attested the absence of applied transfers | The index split a gap at its last flush, and the core fetched by the ledger's time, up to 256 slots later | Keep the difference as a history gap; fetch from the index's time | The index states the time, and closes no gap that the lists do not cover. It costs at most 256 more lists, and the history is whole at once |
+| A bootstrap peer's proposal was dropped and never requested | Its role changed on the same link | Record that drop; reset on each change of role or set; ask again on a timer | The last two. The timer covers drops that nobody has found yet |
+| No peer could serve a block of repeats | The limit was an estimate | One constant for the largest configuration, 35 MB; a function of the configuration | The function: `f` peers can each make a validator buffer one message a lane |
+
+- The first reset on a change of role asked only for the validator's own window, as a link reset does. A directed schedule still halted: the peer's slot was above that window, and the peer knew of no loss. It now asks for all open slots.
+- The timer would hide every other defect of R5, such as the mutation `SkipEntryForwarding`. Three seeds of five and all mutation schedules therefore run without it.
+- The timer asks for one slot and only while a quorum is reachable, so a halt without a quorum sends nothing more.
+- Auditing every applied transfer after every step of the index takes quadratic time. The audit is complete whenever a gap changes, and otherwise covers 16 transfers a step.
+- The limit on a line of an export assumed 8 bytes of JSON for each byte of a block. A bundled body of 47 bytes takes over 1,000.

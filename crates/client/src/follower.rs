@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use delmora_types::api::BlockStreamItem;
-use delmora_types::{ChainStep, FinalizedBlock, Parameters, Slot};
+use delmora_types::size_limits::MAX_FRAME_BYTES;
+use delmora_types::{ChainStep, FinalizedBlock, Slot};
 use tokio::time::Instant;
 
 use crate::connection::apply_timeout;
@@ -126,10 +127,7 @@ impl BlockFollower {
             }
         };
         let parameters = self.pool.verifier.get_genesis().get_parameters();
-        match stream
-            .read_item(2 * Parameters::MAX_BLOCK_BYTES + (1 << 20))
-            .await?
-        {
+        match stream.read_item(MAX_FRAME_BYTES).await? {
             BlockStreamItem::Block(block) => {
                 self.chain
                     .accept_block(&block)

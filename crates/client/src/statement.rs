@@ -4,11 +4,11 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_types::Parameters;
 use delmora_types::api::{
     EvidenceVerifier, HeadProof, StatementFrame, StatementPart, StatementRange, StatementStart,
     StatementVerifier,
 };
+use delmora_types::size_limits::MAX_FRAME_BYTES;
 use http::StatusCode;
 use tokio::time::Instant;
 
@@ -112,9 +112,7 @@ impl StatementFollower {
         let proof_verifier = &*self.pool.verifier;
         loop {
             let parameters = proof_verifier.get_parameters();
-            let mut frame: StatementFrame = stream
-                .read_item(Parameters::MAX_BLOCK_BYTES + (1 << 20))
-                .await?;
+            let mut frame: StatementFrame = stream.read_item(MAX_FRAME_BYTES).await?;
             if let StatementFrame::Start(StatementStart { slot_proof, .. })
             | StatementFrame::Proof(HeadProof { slot_proof, .. })
             | StatementFrame::End(slot_proof) = &mut frame

@@ -55,6 +55,10 @@ pub enum Mutation {
     SkipStateRequest,
     /// R5: coin view votes are not sent again to their proposer.
     SkipResendToProposer,
+    /// R5: a peer that becomes active is not asked for its state.
+    SkipResetOnRoleChange,
+    /// R6.1: a validator is ready before it has executed the slots that its WAL certifies.
+    ReadyBeforeReplay,
     /// R6: a validator that lost state sets no signing floor.
     SkipSigningFloor,
     /// R11: one peer's chain hash confirms a state.
@@ -67,6 +71,8 @@ pub enum Mutation {
     AcceptOmittedKeyList,
     /// R12: no entry is expected to outlive its block by more than one deduplication window.
     FetchOneWindowOfKeyLists,
+    /// R12: key lists are complete only from the start of the ledger's next slot, whatever the gap.
+    OmitKeyListsByLedgerTime,
     /// S2: a batch that was verified under one configuration is valid under all.
     KeepRevokedBatches,
     /// G3: a validator signs for slots whose configuration omits it.
@@ -96,6 +102,10 @@ pub struct Config {
     /// Sign despite lost state or a signing floor (R6.4). Set only by an operator's command.
     #[serde(skip)]
     pub override_signing_floor: bool,
+    /// A stalled slot asks for state again (R5). The simulator also runs without this, so that it
+    /// detects a drop which the other rules of R5 miss.
+    #[serde(skip)]
+    pub requests_stalled_state: bool,
     #[cfg(feature = "mutations")]
     #[serde(skip)]
     pub mutation: Option<Mutation>,
@@ -112,6 +122,7 @@ impl Default for Config {
             // Range sync executes these in about a minute, and leaves no gap to restore.
             max_replayed_slots: 4_096,
             override_signing_floor: false,
+            requests_stalled_state: true,
             #[cfg(feature = "mutations")]
             mutation: None,
         }

@@ -39,6 +39,7 @@ pub enum Event {
     DroppedForFutureSlot,
     DroppedForWrongLeader,
     StateRequested,
+    StalledStateRequested,
     StateSent,
     BatchSealed,
     BatchResent,

@@ -179,9 +179,10 @@ pub struct VerifiedState {
 pub enum Restoration {
     /// Consecutive blocks, oldest first.
     Blocks(Vec<FinalizedBlock>),
-    /// Every index update of `slots` that is still live, in any order.
+    /// Every index update of `slots` that is retained until `live_from_ms` or later, in any order.
     KeyLists {
         slots: RangeInclusive<Slot>,
+        live_from_ms: u64,
         updates: Vec<IndexUpdate>,
     },
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use delmora_types::governance::{Governance, Participant};
+use delmora_types::size_limits::get_max_message_bytes;
 use delmora_types::{ChainState, Configuration, Slot, ValidatorIndex};
 
 use crate::{Committee, Setup};
@@ -44,7 +45,22 @@ struct Roster {
     active: Vec<ValidatorIndex>,
     regions: Vec<Vec<ValidatorIndex>>,
     locations: BTreeMap<ValidatorIndex, (usize, usize)>,
+    limits: SizeLimits,
+}
+
+/// They never fall, because peers serve the blocks of every earlier configuration.
+#[derive(Clone, Debug, Default)]
+struct SizeLimits {
     max_block_bytes: usize,
+    max_message_bytes: usize,
+}
+
+impl SizeLimits {
+    fn raise_for(&mut self, configuration: &Configuration) {
+        let max_block_bytes = configuration.get_parameters().max_block_bytes;
+        self.max_block_bytes = self.max_block_bytes.max(max_block_bytes);
+        self.max_message_bytes = (self.max_message_bytes).max(get_max_message_bytes(configuration));
+    }
 }
 
 fn select_committee(committees: &[Arc<Committee>], slot: Slot) -> &Arc<Committee> {
@@ -113,9 +129,7 @@ impl Membership {
                 .proved
                 .dedup_by_key(|committee| committee.get_coin_public_key());
             roster.proved.push(self.create_committee(configuration));
-            roster.max_block_bytes = roster
-                .max_block_bytes
-                .max(configuration.get_parameters().max_block_bytes);
+            roster.limits.raise_for(configuration);
         }
         self.roster = Arc::new(roster.assign_roles(self.finalized));
     }
@@ -214,7 +228,12 @@ impl Membership {
 
     /// The highest `max_block_bytes` of any known configuration.
     pub fn get_max_block_bytes(&self) -> usize {
-        self.roster.max_block_bytes
+        self.roster.limits.max_block_bytes
+    }
+
+    /// The highest limit on a peer message of any known configuration.
+    pub fn get_max_message_bytes(&self) -> usize {
+        self.roster.limits.max_message_bytes
     }
 
     /// Returns the index of an active validator's region, and its index in that region.
@@ -268,9 +287,7 @@ impl Roster {
                     last_readable,
                 });
             self.handover_end = self.handover_end.or(end.filter(|end| *end > finalized));
-            self.max_block_bytes = self
-                .max_block_bytes
-                .max(committee.get_parameters().max_block_bytes);
+            self.limits.raise_for(committee);
             committee
                 .get_validators()
                 .iter()

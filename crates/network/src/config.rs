@@ -1,4 +1,4 @@
-//! Configuration, size limits and start-up errors.
+//! Configuration and start-up errors.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -55,15 +55,6 @@ impl Config {
             .map(parse_entry)
             .collect()
     }
-}
-
-/// Returns the size limit of one message: a full block with its per-batch encoding overhead
-/// (under half of the smallest batch) and its certificates.
-pub fn get_max_message_bytes(max_block_bytes: usize) -> usize {
-    const CERTIFICATE_ALLOWANCE_BYTES: usize = 256 << 10;
-    max_block_bytes
-        .saturating_add(max_block_bytes / 2 + CERTIFICATE_ALLOWANCE_BYTES)
-        .min(u32::MAX as usize)
 }
 
 /// The reason why a [`Network`](crate::Network) did not start.

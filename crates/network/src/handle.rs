@@ -18,7 +18,7 @@ use crate::{Counters, Lane, Outgoing, Topology};
 const PAGE_PEER_COUNT: usize = 128;
 const PAGE_COUNT: usize = (u16::MAX as usize + 1) / PAGE_PEER_COUNT;
 
-/// A message exceeded [`crate::get_max_message_bytes`] and was not sent.
+/// A message exceeded [`Topology::max_message_bytes`] and was not sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{} message of {payload_bytes} bytes exceeds the limit of {limit_bytes} bytes", lane.as_str())]
 pub struct MessageTooLarge {
@@ -38,6 +38,7 @@ pub(crate) struct SharedState {
     pub own_index: ValidatorIndex,
     pub topology: Mutex<Arc<Topology>>,
     max_message_bytes: AtomicUsize,
+    send_queue_bytes: AtomicUsize,
     pub ready_links: Arc<ReadyLinks>,
     pub counters: CounterTable,
     pub connected_peer_count: AtomicUsize,
@@ -51,7 +52,8 @@ impl SharedState {
     pub fn new(topology: Topology, waker: Waker) -> Self {
         Self {
             own_index: topology.own_index,
-            max_message_bytes: topology.get_max_message_bytes().into(),
+            max_message_bytes: topology.max_message_bytes.into(),
+            send_queue_bytes: topology.get_send_queue_bytes().into(),
             topology: Mutex::new(Arc::new(topology)),
             ready_links: Arc::new(ReadyLinks::new(waker)),
             counters: CounterTable::new(),
@@ -123,6 +125,7 @@ impl Handle {
         let shared = &self.0;
         let mut result = Ok(());
         let mut scheduled_links = Vec::new();
+        let queue_bytes = shared.send_queue_bytes.load(Ordering::Relaxed);
         for Outgoing {
             recipients,
             lane,
@@ -145,7 +148,7 @@ impl Handle {
                 let link = LinkId { lane, peer };
                 let outcome = shared
                     .lock_queue(link)
-                    .push_message(lane, &payload, limit_bytes);
+                    .push_message(lane, &payload, queue_bytes);
                 match outcome {
                     PushOutcome::Scheduled => scheduled_links.push(link),
                     PushOutcome::Appended => {}
@@ -162,7 +165,8 @@ impl Handle {
         // The limit never falls, since a peer may still send what an earlier one allowed.
         self.0
             .max_message_bytes
-            .fetch_max(topology.get_max_message_bytes(), Ordering::Relaxed);
+            .fetch_max(topology.max_message_bytes, Ordering::Relaxed);
+        (self.0.send_queue_bytes).fetch_max(topology.get_send_queue_bytes(), Ordering::Relaxed);
         *self.0.topology.lock() = Arc::new(topology);
         self.0.ready_links.wake_thread();
     }

@@ -29,7 +29,7 @@ mod tests;
 mod tls;
 mod topology;
 
-pub use config::{Config, StartError, Transport, get_max_message_bytes};
+pub use config::{Config, StartError, Transport};
 pub use counters::{Counters, Scope};
 pub use handle::{Handle, MessageTooLarge};
 pub use message::{Event, Lane, Outgoing};

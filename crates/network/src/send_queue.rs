@@ -37,12 +37,11 @@ impl SendQueue {
         &mut self,
         lane: Lane,
         payload: &Bytes,
-        max_message_bytes: usize,
+        capacity_bytes: usize,
     ) -> PushOutcome {
-        let message_count = if lane == Lane::Sync { 4 } else { 2 };
+        let lane_factor = if lane == Lane::Sync { 2 } else { 1 };
         let queued_bytes = self.queued_bytes + payload.len() + MESSAGE_OVERHEAD_BYTES;
-        self.has_overflowed |=
-            queued_bytes > message_count * (max_message_bytes + MESSAGE_OVERHEAD_BYTES);
+        self.has_overflowed |= queued_bytes > lane_factor * capacity_bytes;
         if !self.is_open || self.has_overflowed {
             return PushOutcome::Dropped;
         }

@@ -1,14 +1,8 @@
 //! The peers that the network links with. They change with the configuration (G5).
 
 use delmora_types::governance::Participant;
+use delmora_types::size_limits::get_max_message_bytes;
 use delmora_types::{Genesis, Hash, ValidatorIndex};
-
-use crate::get_max_message_bytes;
-
-/// A member's statement head and its entry in the configuration.
-const STATE_BYTES_PER_MEMBER: usize = 128;
-/// A share and a third of a commitment in each dealing of a key generation, and a revealed share.
-const STATE_BYTES_PER_VALIDATOR_PAIR: usize = 64;
 
 /// One validator that may connect.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,8 +21,10 @@ pub struct Topology {
     pub own_index: ValidatorIndex,
     /// In index order. It may include the local validator.
     pub peers: Vec<Peer>,
+    /// Sizes the send queues.
     pub max_block_bytes: usize,
-    pub member_count: usize,
+    /// A longer message is not sent, and closes the connection on which it arrives.
+    pub max_message_bytes: usize,
 }
 
 impl Topology {
@@ -43,17 +39,13 @@ impl Topology {
             own_index,
             peers: peers.collect(),
             max_block_bytes: genesis.get_parameters().max_block_bytes,
-            member_count: genesis.get_members().len(),
+            max_message_bytes: get_max_message_bytes(genesis),
         }
     }
 
-    /// State sync sends a block with the whole chain state in one message.
-    pub(crate) fn get_max_message_bytes(&self) -> usize {
-        let validator_count = self.peers.iter().filter(|peer| peer.is_dialed).count();
-        let state_bytes = self.member_count * STATE_BYTES_PER_MEMBER
-            + validator_count.pow(2) * STATE_BYTES_PER_VALIDATOR_PAIR;
-        get_max_message_bytes(self.max_block_bytes)
-            .max(self.max_block_bytes + get_max_message_bytes(state_bytes))
+    /// Returns the capacity of a send queue of live messages: three blocks, or the longest message.
+    pub(crate) fn get_send_queue_bytes(&self) -> usize {
+        (3 * self.max_block_bytes + (512 << 10)).max(self.max_message_bytes + (64 << 10))
     }
 
     /// Returns the length of a table by validator index.

@@ -301,7 +301,7 @@ pub(crate) fn build_topology(membership: &Membership, own_index: ValidatorIndex)
         own_index,
         peers: peers.collect(),
         max_block_bytes: membership.get_max_block_bytes(),
-        member_count: current.get_members().len(),
+        max_message_bytes: membership.get_max_message_bytes(),
     }
 }
 

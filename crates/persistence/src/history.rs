@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use delmora_core::{History, Restoration};
 use delmora_storage::{LedgerReader, Result};
-use delmora_types::{ChainSnapshot, FinalizedBlock, Hash, Slot, SlotCommitment};
+use delmora_types::{ChainState, FinalizedBlock, Hash, Slot, SlotCommitment};
 
 /// The history in a ledger. Storage itself reports why a read fails.
 pub struct LedgerHistory<'a> {
@@ -41,9 +41,8 @@ impl History for LedgerHistory<'_> {
         Some(self.get_reader(slot)?.read_link(slot).ok()?.chain_hash)
     }
 
-    fn get_snapshot(&self) -> (Slot, ChainSnapshot) {
-        let state = self.reader.get_state();
-        (state.get_link().slot, state.to_snapshot())
+    fn get_state(&self) -> Arc<ChainState> {
+        self.reader.get_state()
     }
 }
 
@@ -51,6 +50,10 @@ impl History for LedgerHistory<'_> {
 pub fn store_restoration(reader: &LedgerReader, restoration: &Restoration) -> Result<()> {
     match restoration {
         Restoration::Blocks(blocks) => reader.restore_blocks(blocks),
-        Restoration::KeyLists { slots, updates } => reader.load_key_lists(slots.clone(), updates),
+        Restoration::KeyLists {
+            slots,
+            live_from_ms,
+            updates,
+        } => reader.load_key_lists(slots.clone(), *live_from_ms, updates),
     }
 }

@@ -1,7 +1,7 @@
 //! P6 across the deduplication window: no block contradicts an answer that a client could hold.
 //! It follows `docs/encodings.md`, and shares no logic with the ledger.
 
-use delmora_types::{AbsenceClaim, FinalizedBlock, Hash, Outcome, TransferKey};
+use delmora_types::{AbsenceClaim, FinalizedBlock, Hash, Outcome, Slot, TransferKey};
 use rustc_hash::FxHashMap;
 
 use crate::Verdict;
@@ -20,7 +20,8 @@ struct KeyAnswers {
 #[derive(Default)]
 pub(crate) struct Answers {
     keys: FxHashMap<TransferKey, KeyAnswers>,
-    pub applied_count: usize,
+    /// The claim that each applied transfer refutes, and its slot.
+    pub applied: Vec<(AbsenceClaim, Slot)>,
 }
 
 impl Answers {
@@ -54,7 +55,7 @@ impl Answers {
                     None => u64::MAX,
                 });
                 answers.applied_expiries_ms.push(expires_at_ms);
-                self.applied_count += 1;
+                self.applied.push((transfer.into(), slot));
             }
             if (outcome == Outcome::Applied || outcome.is_repeat())
                 && !answers.settled_bodies.contains(&body_hash)

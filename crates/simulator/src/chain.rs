@@ -85,7 +85,7 @@ impl Chain {
     }
 
     pub fn get_applied_count(&self) -> usize {
-        self.answers.applied_count
+        self.answers.applied.len()
     }
 
     /// Returns the slot in which `key` took effect, if that is at or before `last`.

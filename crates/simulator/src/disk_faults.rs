@@ -75,6 +75,20 @@ impl Simulation {
         node.may_lack_blocks |= store == Store::ColdStore && !REPORTED_FAULTS.contains(&fault);
     }
 
+    /// Deletes every live table of the index of `validator`, which is down.
+    pub fn delete_index_tables(&mut self, validator: ValidatorIndex) {
+        self.trace(format_args!("v{validator} loses its index tables"));
+        let root = self.nodes[validator.to_usize()].disk.file_system.get_root();
+        let directory = root.get_subdirectory(Store::Index.into());
+        let delete_tables = || {
+            (directory.list_files()?.iter())
+                .filter(|name| name.ends_with(".table"))
+                .try_for_each(|name| directory.remove_file(name))?;
+            directory.sync_entries()
+        };
+        delete_tables().expect("the disk works");
+    }
+
     /// Inverts one byte of the record of `slot`, wherever `validator` stores it.
     pub fn damage_archive(&mut self, validator: ValidatorIndex, slot: Slot) {
         self.trace(format_args!("v{validator} archive damaged at slot {slot}"));

@@ -112,9 +112,10 @@ impl Simulation {
             Work::FireTimer => {}
             Work::DeliverInput(input) => self.push_input(node, *input),
             Work::SendMessage(peer, message) => {
+                self.check_message_size(node, &message)?;
                 self.send_through_behaviors(node, &[peer], *message)
             }
-            Work::FinishRestoration(restoration) => self.finish_restoration(node, &restoration),
+            Work::FinishRestoration(restoration) => self.finish_restoration(node, &restoration)?,
             Work::CompleteWalWrite => self.complete_wal_write(node)?,
             Work::RunLedgerTasks { is_retry } => self.run_ledger_tasks(node, is_retry)?,
             Work::RunBackgroundStep(task) => self.run_background_step(node, task)?,
@@ -166,6 +167,7 @@ impl Simulation {
         self.serve_banks(node);
         self.run_behaviors(node, |behavior, actor| behavior.handle_step(actor));
         self.check_footprint(node)?;
+        self.check_readiness(node)?;
         self.schedule_timer(node, now)
     }
 

@@ -70,6 +70,7 @@ impl Simulation {
         if !self.nodes[node].is_honest {
             return Ok(());
         }
+        self.check_message_size(node, message)?;
         self.history.check_message(&self.chain, sender, message)?;
         if let Message::Vote(vote) = message
             && !matches!(vote.statement.kind, VoteKind::Lock(_))
@@ -85,6 +86,32 @@ impl Simulation {
                 vote.statement
             );
         }
+        Ok(())
+    }
+
+    /// The network refuses to send a message that exceeds the limit.
+    pub(crate) fn check_message_size(&mut self, node: NodeIndex, message: &Message) -> Verdict {
+        let byte_count = borsh::object_length(message).expect("messages are encodable");
+        let membership = self.get_running_process(node).replica.get_membership();
+        let max_bytes = membership.get_max_message_bytes();
+        require!(
+            byte_count <= max_bytes,
+            WellFormedMessage,
+            "node {node} sends a {} of {byte_count} bytes, and its limit is {max_bytes}",
+            <&str>::from(message)
+        );
+        Ok(())
+    }
+
+    /// R6.1: a ready validator is not below a slot that it showed before its restart.
+    pub(crate) fn check_readiness(&mut self, node: NodeIndex) -> Verdict {
+        let process = self.get_running_process(node);
+        let (executed, published) = (process.executed, process.published_before_start);
+        require!(
+            executed >= published || !process.replica.is_ready(),
+            Order,
+            "node {node} is ready at slot {executed} after it published slot {published}"
+        );
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 //! A [`Scenario`] fixes the network, a [`Simulation`] runs it on a virtual clock and checks the
 //! invariants after every step, and [`Fault`]s disturb it. [`run_seed`] draws all of them from a seed.
 
+mod absence_audit;
 mod adversary;
 mod answers;
 mod api;

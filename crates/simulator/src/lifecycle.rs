@@ -188,11 +188,12 @@ impl Simulation {
             delivered: tip,
             executed: tip,
             restored_through,
+            published_before_start: self.nodes[node].published,
             is_ledger_retry_scheduled: false,
         });
         self.report_gaps(node);
         self.start_background_tasks(node);
-        Ok(())
+        self.check_all_absences(node)
     }
 
     /// Stops the process at a random point of its pending writes, and returns its replica.

@@ -95,7 +95,7 @@ impl Simulation {
                             .is_some_and(|report| report.is_ready && !report.is_awaiting_floor)
                 })
             },
-        )
-        .map(drop)
+        )?;
+        (0..self.nodes.len()).try_for_each(|node| self.check_all_absences(node))
     }
 }

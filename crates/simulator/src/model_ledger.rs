@@ -8,8 +8,8 @@ use delmora_persistence::BlockStore;
 use delmora_storage::{Result, StorageError};
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
-    Block, CertifiedBlock, ChainLink, ChainSnapshot, ChainState, FinalizedBlock, Gap, GapContent,
-    Hash, Slot, SlotCommitment,
+    Block, CertifiedBlock, ChainLink, ChainState, FinalizedBlock, Gap, GapContent, Hash, Slot,
+    SlotCommitment,
 };
 
 use crate::chain::Chain;
@@ -36,7 +36,8 @@ impl BlockStore for ModelLedger<'_> {
 
     fn install_state(&mut self, verified: &VerifiedState) -> Result<()> {
         let (first, tip) = (self.sync_archive()?.next(), &verified.tip);
-        for content in [GapContent::Blocks, GapContent::KeyLists] {
+        let live_from_ms = verified.state.get_next_start_ms();
+        for content in [GapContent::Blocks, GapContent::KeyLists { live_from_ms }] {
             let gap = Gap {
                 content,
                 first,
@@ -81,7 +82,11 @@ impl Disk {
                 GapContent::Blocks,
                 blocks[0].link.slot..=blocks[blocks.len() - 1].link.slot,
             ),
-            Restoration::KeyLists { slots, .. } => (GapContent::KeyLists, slots.clone()),
+            &Restoration::KeyLists {
+                ref slots,
+                live_from_ms,
+                ..
+            } => (GapContent::KeyLists { live_from_ms }, slots.clone()),
         };
         self.model_gaps.retain_mut(|gap| {
             if gap.content == content && slots.contains(&gap.last) {
@@ -124,8 +129,7 @@ impl History for ModelHistory<'_> {
         Some(self.get_block(slot)?.link.chain_hash)
     }
 
-    fn get_snapshot(&self) -> (Slot, ChainSnapshot) {
-        let slot = self.disk.archive_tip;
-        (slot, self.chain.get_state(slot).to_snapshot())
+    fn get_state(&self) -> Arc<ChainState> {
+        self.chain.get_state(self.disk.archive_tip).clone().into()
     }
 }

@@ -183,7 +183,14 @@ impl Simulation {
             self.queue
                 .schedule_after(interval_us.start / 1_000 - now_ms, task);
         } else if self.network.links[from][to].generation == generation {
-            self.push_arrival(to, Arrival::Message(self.nodes[from].validator, packet));
+            let is_oversized = self.nodes[to].process.as_ref().is_some_and(|process| {
+                packet.byte_count > process.replica.get_membership().get_max_message_bytes() as u64
+            });
+            if !is_oversized {
+                self.push_arrival(to, Arrival::Message(self.nodes[from].validator, packet));
+            } else if self.network.links[from][to].state == LinkState::Open {
+                self.start_closing(from, to, false);
+            }
         }
     }
 
@@ -254,6 +261,7 @@ impl Simulation {
                 };
                 if !self.has_link_effect(from, to, is_dropping)
                     && mem::take(&mut self.network.links[from][to].has_dropped)
+                    && self.scenario.reports_dropped_messages
                 {
                     self.push_input(from, Input::LinkReset(self.nodes[to].validator));
                 }

@@ -9,6 +9,7 @@ use delmora_storage::{Ledger, MemoryFileSystem};
 use delmora_types::{Slot, ValidatorIndex};
 
 use crate::ValidatorSet;
+use crate::absence_audit::AbsenceAudit;
 use crate::byzantine::Behavior;
 use crate::cost::Processor;
 use crate::disk::Disk;
@@ -37,6 +38,7 @@ pub(crate) struct Node {
     pub published: Slot,
     /// R6.4: the disk was lost, and the validator has not finalized through a floor since.
     pub is_recovering: bool,
+    pub absence_audit: AbsenceAudit,
 }
 
 /// An input that waits for the process.
@@ -78,6 +80,8 @@ pub(crate) struct Process {
     pub executed: Slot,
     /// The highest slot with agreement state in the WAL when the process started.
     pub restored_through: Slot,
+    /// The highest slot that earlier processes on this disk showed to clients.
+    pub published_before_start: Slot,
     pub is_ledger_retry_scheduled: bool,
 }
 

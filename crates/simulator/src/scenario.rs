@@ -129,6 +129,8 @@ pub struct Scenario {
     pub misbehaviors: Vec<(ValidatorIndex, Misbehavior)>,
     /// A ban closes the link. Otherwise a mock keeps attacking, as it can between two bans.
     pub enforces_bans: bool,
+    /// A link that has dropped messages resets, as real links do. Otherwise nobody learns of a drop.
+    pub reports_dropped_messages: bool,
     /// Ed25519 and BLS instead of a keyed hash, and every message passes through its encoding.
     pub uses_real_crypto: bool,
     /// Only the first recipient that accepts a message verifies it. Otherwise each coin view of a
@@ -215,6 +217,7 @@ impl Scenario {
             configs: vec![Config::default(); validator_count],
             misbehaviors: Vec::new(),
             enforces_bans: false,
+            reports_dropped_messages: true,
             uses_real_crypto: false,
             shares_verification: validator_count > MAX_DRAWN_VALIDATOR_COUNT,
             uses_real_storage: true,
@@ -302,6 +305,11 @@ impl Scenario {
         if seed % 3 == 1 {
             // Short outages then end in a state sync (R11).
             (scenario.configs.iter_mut()).for_each(|config| config.max_replayed_slots = 0);
+        }
+        // A stalled slot's requests recover from any drop, and so would hide one that R5 should report.
+        scenario.reports_dropped_messages = !seed.is_multiple_of(5);
+        for config in &mut scenario.configs {
+            config.requests_stalled_state = seed % 5 < 2;
         }
         scenario.enforces_bans = seed % 4 == 3;
         scenario.max_region_delay_ms = draw_choice(random, &[1, 20, 100, 200]);

@@ -97,6 +97,7 @@ fn create_nodes(scenario: &Scenario, random: &mut SmallRng) -> Vec<Node> {
             process: None,
             published: Slot(0),
             is_recovering: false,
+            absence_audit: Default::default(),
         });
     }
     nodes

@@ -209,6 +209,14 @@ impl Simulation {
             self.check_damaged_archive(node)?;
             self.report_gaps(node);
         }
+        if matches!(
+            task,
+            BackgroundTask::IndexMaintain
+                | BackgroundTask::IndexRefill
+                | BackgroundTask::IndexHistory
+        ) {
+            self.check_absences(node)?;
+        }
         self.publish_ledger_progress(node)
     }
 }

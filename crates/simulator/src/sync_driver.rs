@@ -129,7 +129,7 @@ impl Simulation {
                     );
                 }
             }
-            Restoration::KeyLists { slots, updates } => {
+            Restoration::KeyLists { slots, updates, .. } => {
                 self.check_key_lists(node, slots, updates)?;
                 self.sync_traffic.loaded_key_bytes += updates.len() as u64 * KEY_BYTES;
                 let cost_us = cost::get_index_load_us(updates.len() as u64);
@@ -175,7 +175,11 @@ impl Simulation {
         Ok(())
     }
 
-    pub(crate) fn finish_restoration(&mut self, node: NodeIndex, restoration: &Restoration) {
+    pub(crate) fn finish_restoration(
+        &mut self,
+        node: NodeIndex,
+        restoration: &Restoration,
+    ) -> Verdict {
         match self
             .get_ledger_reader(node)
             .map(|reader| store_restoration(&reader, restoration))
@@ -185,5 +189,6 @@ impl Simulation {
             None => self.nodes[node].disk.shrink_model_gaps(restoration),
         }
         self.push_input(node, Input::Restored(self.list_gaps(node)));
+        self.check_absences(node)
     }
 }

@@ -8,7 +8,10 @@ pub enum GapContent {
     /// The archive's blocks, which were skipped or are damaged.
     Blocks,
     /// The slots' writes to the index.
-    KeyLists,
+    KeyLists {
+        /// Only the writes with a lower `retain_until_ms` may be left out.
+        live_from_ms: u64,
+    },
 }
 
 /// Consecutive finalized slots whose content must be fetched from peers, newest first.

@@ -38,6 +38,7 @@ mod receipt;
 pub mod salt;
 mod schema;
 mod signature_set;
+pub mod size_limits;
 mod slot_proof;
 mod slot_summary;
 mod statement;

@@ -7,14 +7,12 @@ use anyhow::{Context, Result, ensure};
 use delmora_client::ProofVerifier;
 use delmora_storage::{ArchiveReader, ColdStoreConfig};
 use delmora_types::governance::Governance;
-use delmora_types::{FinalizedBlock, Genesis, Parameters, Slot};
+use delmora_types::size_limits::MAX_JSON_LINE_BYTES;
+use delmora_types::{FinalizedBlock, Genesis, Slot};
 
 use crate::carried_proofs::{MAX_CARRIED_BYTES, add_carried_proofs};
 use crate::export::Trailer;
 use crate::receipt_file::iter_lines;
-
-/// JSON needs up to 6 bytes for each byte of text.
-const JSON_EXPANSION: usize = 8;
 
 #[expect(clippy::large_enum_variant, reason = "most items are blocks")]
 pub(super) enum Item {
@@ -36,10 +34,7 @@ pub(super) enum Source {
 
 /// Yields the numbered lines of an export or a statement.
 pub(super) fn iter_export_lines(file: File) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
-    iter_lines(
-        file,
-        JSON_EXPANSION * Parameters::MAX_BLOCK_BYTES + MAX_CARRIED_BYTES,
-    )
+    iter_lines(file, MAX_JSON_LINE_BYTES + MAX_CARRIED_BYTES)
 }
 
 impl Source {

@@ -27,6 +27,8 @@ pub(crate) struct Rejoin {
     answers: BTreeMap<ValidatorIndex, Answer>,
     /// The position when the rejoin ended. Earlier processes signed none above it, unless state was lost.
     start_position: Position,
+    /// The WAL certified every slot through this one at the start, so clients may have seen them.
+    pub restored_through: Slot,
     /// R6.1 is done.
     pub is_ready: bool,
     /// The highest watermark of each peer, and the peers whose one is not logged yet.
@@ -50,6 +52,7 @@ impl Rejoin {
             nonce,
             answers: BTreeMap::new(),
             start_position: Position::default(),
+            restored_through: Slot(0),
             is_ready: false,
             watermarks: BTreeMap::new(),
             unlogged: BTreeSet::new(),
@@ -160,7 +163,9 @@ impl Rejoin {
         }
         if let (Some(answer), Some(status)) = (self.answers.get_mut(&peer), status) {
             // A peer that lost its disk can no longer serve the slot that it reported.
-            answer.finalized = answer.finalized.min(status.finalized);
+            if !status.has_certificate(answer.finalized) {
+                answer.finalized = status.finalized;
+            }
             if answer.is_active || !status.is_active() || !self.state.is_state_lost {
                 return;
             }
@@ -178,7 +183,7 @@ impl Rejoin {
         Message::RejoinAnswer(Box::new(RejoinAnswer {
             nonce,
             watermark: self.watermarks.get(&peer).copied(),
-            finalized,
+            finalized: finalized.max(self.restored_through),
             highest_certificate: self.highest_certificate.clone(),
             is_active: context.signs_above.is_some_and(|floor| floor <= finalized),
         }))
@@ -291,6 +296,9 @@ impl Rejoin {
 
     /// R6.1.
     fn has_caught_up(&self, context: &Context) -> bool {
+        if context.chain.get_finalized() < self.restored_through {
+            return false;
+        }
         let is_ahead = |answer: &&Answer| answer.finalized > context.chain.get_finalized();
         iter_live_committees(context).all(|committee| {
             self.iter_answers(committee).count()

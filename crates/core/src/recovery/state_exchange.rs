@@ -1,8 +1,8 @@
-//! R5: state is sent again when a message is known to be lost, never on a timer.
+//! R5: state is sent again when a message is known to be lost, or the oldest open slot stalls.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use delmora_types::{Slot, ValidatorIndex};
+use delmora_types::{Slot, ValidatorIndex, View};
 
 use crate::agreement::Instance;
 use crate::context::Context;
@@ -10,6 +10,10 @@ use crate::outbox::Outbox;
 use crate::routing::Router;
 use crate::timers::Timer;
 use crate::{Event, Message, Mutation, timing};
+
+/// The first and the longest interval between the requests of a stalled slot.
+const MIN_STALL_INTERVAL_MS: u64 = 2_000;
+const MAX_STALL_INTERVAL_MS: u64 = 16_000;
 
 /// For each peer, the smallest slot range that covers all slots recorded for it.
 #[derive(Default)]
@@ -29,6 +33,13 @@ struct DeferredState {
     due_ms: u64,
 }
 
+/// The oldest open slot and its lowest open view, since they last changed.
+struct Stall {
+    position: (Slot, View),
+    interval_ms: u64,
+    due_ms: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct StateExchange {
     /// The slots whose state each peer must be sent.
@@ -38,6 +49,7 @@ pub(crate) struct StateExchange {
     deferred: BTreeMap<ValidatorIndex, DeferredState>,
     /// Messages that were dropped because their slot was above the window.
     dropped: SlotRanges,
+    stall: Option<Stall>,
 }
 
 impl StateExchange {
@@ -47,16 +59,17 @@ impl StateExchange {
         }
     }
 
-    /// Schedules the whole state for `peer`. The lost messages may include an own request, so it asks again.
-    pub fn handle_link_reset(
+    /// Schedules the whole state for `peer`, and asks for the peer's open slots through `last`.
+    pub fn exchange_state(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
         peer: ValidatorIndex,
+        last: Slot,
     ) {
         self.requested.add_range(peer, Slot(0), Slot(u64::MAX));
         if !context.config.is_mutated(Mutation::SkipStateRequest) {
-            let (first, last) = context.chain.get_window().into_inner();
+            let first = context.chain.get_finalized().next();
             outbox.send_message(vec![peer], Message::StateRequest { first, last });
         }
     }
@@ -86,6 +99,42 @@ impl StateExchange {
             }
             first <= last
         });
+    }
+
+    /// Asks every peer for the state of the oldest open slot while that makes no progress despite a
+    /// quorum, which recovers from a drop that nobody noticed. The quorum's statuses cause the polls.
+    pub fn request_stalled_state(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        instances: &BTreeMap<Slot, Instance>,
+    ) {
+        let oldest = instances.values().next().filter(|instance| {
+            context.config.requests_stalled_state
+                && context.peers.is_quorum_reachable()
+                && context.get_slot_age_ms(instance.slot) > Some(0)
+                && context.may_sign(instance.slot)
+        });
+        let position = oldest.map(|instance| (instance.slot, instance.get_next_open_view()));
+        self.stall.take_if(|stall| Some(stall.position) != position);
+        let (Some(position @ (slot, _)), now_ms) = (position, context.now.monotonic_ms) else {
+            return;
+        };
+        let stall = self.stall.get_or_insert(Stall {
+            position,
+            interval_ms: MIN_STALL_INTERVAL_MS,
+            due_ms: now_ms + MIN_STALL_INTERVAL_MS,
+        });
+        if stall.due_ms <= now_ms {
+            stall.interval_ms = (2 * stall.interval_ms).min(MAX_STALL_INTERVAL_MS);
+            stall.due_ms = now_ms + stall.interval_ms;
+            outbox.count_event(Event::StalledStateRequested);
+            let (first, last) = (slot, slot);
+            outbox.send_message(
+                context.get_all_peers(),
+                Message::StateRequest { first, last },
+            );
+        }
     }
 
     /// Sends the requested state. The rate limit defers a request and never drops it.

@@ -1,7 +1,7 @@
 //! What a change of the configuration does to the components (G3, G5, G6).
 
-use delmora_types::ValidatorIndex;
 use delmora_types::governance::GovernanceRecord;
+use delmora_types::{Slot, ValidatorIndex};
 
 use super::Replica;
 use crate::job::Task;
@@ -33,10 +33,8 @@ impl Replica {
     /// Call it after each update of the membership.
     pub(super) fn apply_membership(&mut self) {
         let context = &mut self.context;
-        if self
-            .applied_membership
-            .replace(context.membership.clone())
-            .is_some_and(|applied| applied.is_same_roster(&context.membership))
+        let previous = self.applied_membership.replace(context.membership.clone());
+        if (previous.as_ref()).is_some_and(|previous| previous.is_same_roster(&context.membership))
         {
             return;
         }
@@ -48,9 +46,35 @@ impl Replica {
         self.relay.apply_membership(context);
         self.server.apply_membership(context);
         self.mark_all_slots_dirty();
+        if let Some(previous) = previous {
+            self.recover_dropped_messages(&previous);
+        }
         if let Some(reason) = self.find_stop_reason() {
             self.is_stopped = true;
             self.outbox.emit_action(Action::Stop(reason));
+        }
+    }
+
+    /// R5: a peer that was not active got no messages, and its own were dropped. Under another set,
+    /// false statuses may have made this validator skip slots that are still open.
+    fn recover_dropped_messages(&mut self, previous: &Membership) {
+        if self
+            .context
+            .config
+            .is_mutated(Mutation::SkipResetOnRoleChange)
+        {
+            return;
+        }
+        let has_set_changed = previous.get_current().get_coin_public_key()
+            != self.context.committee.get_coin_public_key();
+        // The peers know of no loss. Their state above the window is dropped again, and then recorded.
+        let last = Slot(u64::MAX);
+        for peer in self.context.get_all_peers() {
+            if previous.get_role(peer) != Some(Role::Active) {
+                self.reset_peer(peer, last);
+            } else if has_set_changed {
+                (self.state_exchange).exchange_state(&self.context, &mut self.outbox, peer, last);
+            }
         }
     }
 

@@ -15,7 +15,7 @@ use crate::data::{DataStore, Origin, Relay, Verification};
 use crate::outbox::Outbox;
 use crate::recovery::{Rejoin, Server, StateExchange, StatusSchedule, Synchronizer, verify_proofs};
 use crate::routing::Router;
-use crate::{Now, Record, Setup};
+use crate::{Mutation, Now, Record, Setup};
 
 /// Takes the WAL's records one at a time and yields the [`Replica`]. A first start has no records.
 pub struct Restorer {
@@ -147,6 +147,14 @@ impl Restorer {
         if is_wal_damaged {
             replica.rejoin.mark_state_lost(context, &mut replica.outbox);
         }
+        let finalized = context.chain.get_finalized();
+        let certified = (finalized.0 + 1..)
+            .map(Slot)
+            .take_while(|slot| replica.store.blocks.get_certificate(*slot).is_some());
+        let restored_through = certified.last().unwrap_or(finalized);
+        if !context.config.is_mutated(Mutation::ReadyBeforeReplay) {
+            replica.rejoin.restored_through = restored_through;
+        }
         let mut seen = BTreeSet::new();
         submitted.retain(|transfer| {
             seen.insert(transfer.as_ref().as_bytes().to_vec()) && is_pending(transfer)
@@ -158,13 +166,8 @@ impl Restorer {
                 submitted.clone(),
                 context.chain.state.get_configuration(),
             );
-            let finalized = context.chain.get_finalized();
-            let certified = (finalized.0 + 1..)
-                .map(Slot)
-                .take_while(|slot| replica.store.blocks.get_certificate(*slot).is_some());
-            replica.origin.restored_through = Some(certified.last().unwrap_or(finalized));
+            replica.origin.restored_through = Some(restored_through);
         }
-        let finalized = context.chain.get_finalized();
         replica.store.pool.remove_expired(finalized);
         replica.open_slots(finalized.next());
         (replica, submitted)

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use delmora_types::ValidatorIndex;
+use delmora_types::size_limits::get_max_message_bytes;
 
 use super::harness::*;
-use crate::{Lane, MessageTooLarge, Outgoing, Scope, get_max_message_bytes};
+use crate::{Lane, MessageTooLarge, Outgoing, Scope};
 
 #[test]
 fn messages_of_every_size_arrive_in_order() {
@@ -15,7 +16,7 @@ fn messages_of_every_size_arrive_in_order() {
             16_384,
             131_068,
             131_069,
-            get_max_message_bytes(2_000_000),
+            get_max_message_bytes(&cluster.dealt.genesis),
             100,
         ];
         let mut payloads: Vec<_> = (0..)
@@ -73,7 +74,7 @@ fn recipients_and_scopes_are_respected() {
 fn oversized_message_is_refused_and_the_others_are_sent() {
     let cluster = Cluster::new();
     let [sender, mut receiver] = cluster.start_connected();
-    let (lane, limit_bytes) = (Lane::Sync, get_max_message_bytes(2_000_000));
+    let (lane, limit_bytes) = (Lane::Sync, get_max_message_bytes(&cluster.dealt.genesis));
     let messages = [vec![0; limit_bytes + 1], vec![1]].map(|payload| Outgoing {
         recipients: vec![receiver.index],
         lane,

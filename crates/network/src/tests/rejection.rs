@@ -5,12 +5,13 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use delmora_link_proxy::get_source_ip;
+use delmora_types::size_limits::get_max_message_bytes;
 use delmora_types::{SecretKey, ValidatorIndex};
 
 use super::harness::*;
 use crate::tcp::create_socket;
 use crate::tls::TlsContext;
-use crate::{Event, Lane, Network, Topology, get_max_message_bytes};
+use crate::{Event, Lane, Network, Topology};
 
 fn connect_from(source_node: usize, address: SocketAddr) -> TcpStream {
     let socket = create_socket(address.ip(), Some(get_source_ip(source_node))).unwrap();
@@ -48,7 +49,7 @@ fn oversized_length_prefix_closes_the_link() {
     let cluster = Cluster::new();
     let mut validator = cluster.start_validator(0);
     let mut stream = connect_from(1, cluster.get_direct_address(0));
-    let length = get_max_message_bytes(2_000_000) as u32 + 1;
+    let length = get_max_message_bytes(&cluster.dealt.genesis) as u32 + 1;
     let plaintext = [b"\0\0\0\x02ok".as_slice(), &length.to_be_bytes()].concat();
     send_plaintext(
         &cluster,

@@ -23,7 +23,7 @@ impl Behavior for BadCoinShare {
         if let Some((slot, view)) =
             coin_view.filter(|(_, view)| !actor.committee.is_leader_view(*view))
         {
-            let share = actor.signer.sign_coin_share(b"another message");
+            let share = actor.forge_coin_share(b"another message");
             actor.broadcast(Message::CoinShare { slot, view, share });
             actor.broadcast(Message::Coin {
                 slot,

@@ -41,7 +41,7 @@ fn draw_message(actor: &mut Actor<'_>) -> Option<Message> {
         1 => Message::CoinShare {
             slot,
             view,
-            share: actor.signer.sign_coin_share(&block_hash.0),
+            share: actor.forge_coin_share(&block_hash.0),
         },
         2 => {
             let batch = actor.forge_batch();

@@ -12,6 +12,8 @@ use delmora_simulator::{
 use delmora_types::{Slot, ValidatorIndex};
 use strum::IntoEnumIterator;
 
+use crate::fault_cases::index_repair::lose_index_tables_in_turn;
+use crate::fault_cases::rejoin::restart_all_on_slow_disks;
 use crate::fault_cases::state_sync::restore_from_a_lying_neighbour;
 use crate::reconfiguration;
 use crate::support::{
@@ -62,6 +64,18 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
         Mutation::AcceptOmittedKeyList | Mutation::FetchOneWindowOfKeyLists => (
             Detector::Schedule(restore_from_a_lying_neighbour),
             Invariant::ExactlyOnce,
+        ),
+        Mutation::OmitKeyListsByLedgerTime => (
+            Detector::Schedule(lose_index_tables_in_turn),
+            Invariant::ExactlyOnce,
+        ),
+        Mutation::ReadyBeforeReplay => (
+            Detector::Schedule(restart_all_on_slow_disks),
+            Invariant::Order,
+        ),
+        Mutation::SkipResetOnRoleChange => (
+            Detector::Schedule(reconfiguration::drop_messages_of_a_bootstrap_peer),
+            Invariant::Liveness,
         ),
         Mutation::ForgetTimeoutsOnEntry => (
             Detector::Schedule(time_out_view_before_entering_it),
@@ -232,7 +246,10 @@ fn every_mutation_violates_an_invariant() {
                 );
             }
             (Detector::Schedule(run_schedule), expected) => {
-                let scenario = Scenario::new(1, 4);
+                // A stalled slot's requests would make up for the other rules of R5.
+                let scenario = configure_validators(Scenario::new(1, 4), |config| {
+                    config.requests_stalled_state = false
+                });
                 assert_eq!(
                     run_schedule(scenario.clone()),
                     Ok(()),

@@ -37,6 +37,23 @@ pub fn replace_all_validators(mut scenario: Scenario) -> Verdict {
     simulation.require_full_recovery()
 }
 
+/// Validator 7 first starts when the new set needs its votes in coin views. Its peers' proposals
+/// arrive before the proof that lists those peers, and no link resets afterwards.
+pub fn drop_messages_of_a_bootstrap_peer(scenario: Scenario) -> Verdict {
+    let mut scenario = configure_validators(scenario, |config| config.max_leader_timeout_ms = 0);
+    (scenario.retired_behavior, scenario.parameters.backup_views) = (RetiredBehavior::Stop, 0);
+    let mut simulation = start_with_changes(scenario, 4, &[REPLACE_ALL])?;
+    let (faulty, laggard) = (ValidatorIndex(4).into(), ValidatorIndex(7).into());
+    simulation.start_fault(Fault::Crash(laggard, Crash::Kill))?;
+    simulation.require_planned_changes()?;
+    simulation.run_for(10_000)?;
+    let votes = Selector::new(&[MessageClass::PrepareVote, MessageClass::LockVote]);
+    simulation.start_fault(drop_selected(faulty, simulation.get_all(), votes))?;
+    simulation.run_for(3_000)?;
+    simulation.replace_faults(Fault::Crash(faulty, Crash::PowerLoss))?;
+    simulation.require_progress((5..8).into())
+}
+
 pub fn grow_the_set(scenario: Scenario) -> Verdict {
     start_with_changes(
         scenario,

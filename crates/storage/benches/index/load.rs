@@ -31,7 +31,7 @@ pub fn run_benchmark(chain: &Chain, index: &DiskIndex) {
                 let updates = chain.build_key_list(slot);
                 std::hint::black_box(IndexUpdate::compute_list_hash(&updates, None));
                 index
-                    .load_key_lists(Slot(slot)..=Slot(slot), &updates)
+                    .load_key_lists(Slot(slot)..=Slot(slot), 0, &updates)
                     .unwrap();
             }
             report_progress("loaded");

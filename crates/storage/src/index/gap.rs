@@ -46,6 +46,14 @@ impl Manifest {
         self.gaps.iter().any(|gap| self.is_live_gap(gap))
     }
 
+    /// Returns a `retain_until_ms` below which no live gap lacks an entry.
+    pub fn get_live_from_ms(&self) -> u64 {
+        let live_gaps = self.gaps.iter().filter(|gap| self.is_live_gap(gap));
+        live_gaps.fold(self.tip.next_start_ms, |lowest_ms, gap| {
+            lowest_ms.min(gap.retention.first)
+        })
+    }
+
     /// Advances to `tip` without the key lists in between.
     pub fn skip_to(&mut self, tip: IndexTip) {
         let slots = Interval::new(self.tip.link.slot.0 + 1, tip.link.slot.0);

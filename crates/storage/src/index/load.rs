@@ -62,17 +62,26 @@ impl DiskIndex {
         .collect()
     }
 
+    /// Returns the `retain_until_ms` from which the key lists of the missing ranges must be complete.
+    /// It follows the last flush, so it can be well before the start of the ledger's next slot.
+    pub fn get_live_from_ms(&self) -> u64 {
+        self.get_manifest().get_live_from_ms()
+    }
+
     /// Takes the verified key lists of `slots`, which should include the last slot of a missing
-    /// range. Dead updates may be omitted. It blocks while merges are behind. After a crash, up to
-    /// a million entries are missing again.
+    /// range. `updates` may omit what is retained until before `live_from_ms`, so a gap that reaches
+    /// below that time stays. It blocks while merges are behind. After a crash, up to a million
+    /// entries are missing again.
     pub fn load_key_lists(
         &self,
         slots: RangeInclusive<Slot>,
+        live_from_ms: u64,
         updates: &[IndexUpdate],
     ) -> Result<()> {
-        let manifest = self.get_manifest();
         match Interval::new(slots.start().0, slots.end().0) {
-            Some(slots) => self.fill_gaps(|gap| manifest.is_live_gap(gap), slots, updates),
+            Some(slots) => {
+                self.fill_gaps(|gap| gap.retention.first >= live_from_ms, slots, updates)
+            }
             None => Ok(()),
         }
     }

@@ -11,10 +11,12 @@ impl LedgerReader {
     pub fn check_assertion(&self, assertion: &Assertion) -> Result<bool> {
         match assertion {
             Assertion::Absences(claims) => self.check_absences(claims),
+            Assertion::Outcomes { slot, .. } if *slot > self.get_last_slot() => Ok(false),
+            // A client takes attested outcomes for those of version 1, whose entries are permanent.
             Assertion::Outcomes {
                 slot,
                 outcomes_root,
-            } => Ok(*slot <= self.get_last_slot()
+            } => Ok(self.read_summary(*slot)?.execution.is_none()
                 && self.read_block(*slot)?.compute_outcomes_root() == *outcomes_root),
         }
     }

@@ -135,14 +135,8 @@ impl LedgerReader {
     /// Answers from the live entries and from history, which can be in the cold store. `Absent` is
     /// final only if the next slot started after the deadline before this call.
     pub fn look_up_history(&self, queries: &[HistoryQuery]) -> Result<Vec<HistoryAnswer>> {
-        let mut answers = self.0.index.look_up_history(queries)?;
-        let last_slot = self.get_last_slot();
-        for answer in &mut answers {
-            if matches!(answer, HistoryAnswer::Applied(entry) if entry.slot > last_slot) {
-                *answer = HistoryAnswer::Absent;
-            }
-        }
-        Ok(answers)
+        // An append inserts into the index before its block is readable.
+        self.0.index.look_up_history(queries, self.get_last_slot())
     }
 
     /// See [`DiskIndex::list_missing_ranges`].
@@ -154,9 +148,10 @@ impl LedgerReader {
     pub fn load_key_lists(
         &self,
         slots: RangeInclusive<Slot>,
+        live_from_ms: u64,
         updates: &[IndexUpdate],
     ) -> Result<()> {
-        self.0.index.load_key_lists(slots, updates)
+        self.0.index.load_key_lists(slots, live_from_ms, updates)
     }
 
     /// Returns the counters and sizes of the index.

@@ -50,8 +50,9 @@ impl LedgerReader {
     /// first. A gap can also shrink by itself, and an old one is omitted while the cold store lags.
     pub fn list_gaps(&self) -> Vec<Gap> {
         let get_recent_hash = |slot| Some(self.0.get_recent_link(slot)?.chain_hash);
+        let live_from_ms = self.0.index.get_live_from_ms();
         let key_lists = self.list_missing_ranges().into_iter().map(|range| Gap {
-            content: GapContent::KeyLists,
+            content: GapContent::KeyLists { live_from_ms },
             first: *range.start(),
             last: *range.end(),
             last_chain_hash: get_recent_hash(*range.end()),

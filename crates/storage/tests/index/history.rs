@@ -25,7 +25,9 @@ fn local_files_and_the_reads_of_a_lookup_do_not_grow_with_the_chain() {
         deadline_ms: Some(get_time_ms(500)),
     };
     assert_eq!(
-        index.look_up_history(&[query]).unwrap(),
+        index
+            .look_up_history(&[query], index.get_tip().link.slot)
+            .unwrap(),
         [HistoryAnswer::Absent]
     );
     assert!((1..20).contains(&index.get_statistics().history_read_count));
@@ -51,11 +53,18 @@ fn query_without_a_deadline_is_absent_only_while_all_history_is_within_two_windo
         HistoryAnswer::Applied(expired.entry),
         HistoryAnswer::Absent,
     ];
-    assert_eq!(index.look_up_history(&queries).unwrap(), expected);
+    assert_eq!(
+        index
+            .look_up_history(&queries, index.get_tip().link.slot)
+            .unwrap(),
+        expected
+    );
     chain.push_mixed_slots(200);
     chain.catch_up(&index).unwrap();
     assert_eq!(
-        index.look_up_history(&queries).unwrap(),
+        index
+            .look_up_history(&queries, index.get_tip().link.slot)
+            .unwrap(),
         [
             expected[0],
             HistoryAnswer::Indeterminate,

@@ -185,7 +185,7 @@ impl Chain {
                 });
             }
         }
-        let answers = index.look_up_history(&queries)?;
+        let answers = index.look_up_history(&queries, index.get_tip().link.slot)?;
         for (query, answer) in queries.iter().zip(&answers) {
             let entries = self.entries.get(&query.key).map_or(&[][..], Vec::as_slice);
             let expected = entries.iter().find(|entry| {

@@ -65,8 +65,11 @@ pub fn load_missing_slots(chain: &Chain, index: &DiskIndex, slot_count: u64) -> 
         *missing.end(),
     );
     let mut updates = chain.key_lists[first.0 as usize - 1..last.0 as usize].concat();
-    updates.retain(|update| update.entry.retain_until_ms >= index.get_tip().next_start_ms);
-    index.load_key_lists(first..=last, &updates).unwrap();
+    let live_from_ms = index.get_live_from_ms();
+    updates.retain(|update| update.entry.retain_until_ms >= live_from_ms);
+    index
+        .load_key_lists(first..=last, live_from_ms, &updates)
+        .unwrap();
     true
 }
 

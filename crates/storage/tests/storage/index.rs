@@ -66,9 +66,10 @@ fn absence_is_attested_from_history_and_not_across_its_gap() {
         let updates = chain
             .get_block(slots.end().0)
             .list_index_updates(chain.genesis.get_parameters());
+        let live_from_ms = synced.get_reader().get_state().get_next_start_ms();
         synced
             .get_reader()
-            .load_key_lists(*slots.end()..=*slots.end(), &updates)
+            .load_key_lists(*slots.end()..=*slots.end(), live_from_ms, &updates)
             .unwrap();
     }
     run_tasks(&complete, 100);

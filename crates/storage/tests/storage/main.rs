@@ -1,6 +1,7 @@
 //! Tests of the storage crate through its public interface.
 
 mod archive;
+mod assertions;
 mod chain;
 mod cold_store;
 mod data_directory;

@@ -106,8 +106,10 @@ impl ModelChain {
                 .flat_map(|block| block.list_index_updates(self.genesis.get_parameters()));
             match gap.content {
                 GapContent::Blocks => reader.restore_blocks(blocks),
-                GapContent::KeyLists => {
-                    reader.load_key_lists(first..=gap.last, &updates.collect::<Vec<_>>())
+                GapContent::KeyLists { live_from_ms } => {
+                    let live =
+                        updates.filter(|update| update.entry.retain_until_ms >= live_from_ms);
+                    reader.load_key_lists(first..=gap.last, live_from_ms, &Vec::from_iter(live))
                 }
             }
         })
@@ -165,14 +167,17 @@ impl Machine {
         self.open_ledger_with(IndexOptions::SMALL)
     }
 
-    pub fn open_ledger_with(&self, index: IndexOptions) -> Result<Ledger> {
+    pub fn open_directory(&self) -> Result<DataDirectory> {
         let genesis = &self.chain.genesis;
         let (network_id, public_key) = (
             genesis.get_network_id(),
             genesis.get_validators()[0].public_key,
         );
-        let directory =
-            DataDirectory::open_unlocked(self.disk.get_root(), &network_id, &public_key)?;
+        DataDirectory::open_unlocked(self.disk.get_root(), &network_id, &public_key)
+    }
+
+    pub fn open_ledger_with(&self, index: IndexOptions) -> Result<Ledger> {
+        let (genesis, directory) = (&self.chain.genesis, self.open_directory()?);
         let options = LedgerOptions {
             slots_per_segment: SLOTS_PER_SEGMENT,
             min_staged_bytes: 0,

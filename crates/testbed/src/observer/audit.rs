@@ -7,7 +7,8 @@ use anyhow::{Context, Result, ensure};
 use bytes::BytesMut;
 use delmora_client::ProofVerifier;
 use delmora_types::api::{BINARY_CONTENT_TYPE, BlockStreamItem};
-use delmora_types::{FinalizedBlock, Genesis, Outcome, Parameters};
+use delmora_types::size_limits::MAX_FRAME_BYTES;
+use delmora_types::{FinalizedBlock, Genesis, Outcome};
 
 use super::api::ValidatorApi;
 use crate::history::{AuditedBlock, Inclusion, Record, Recorder};
@@ -15,8 +16,6 @@ use crate::workload::TransferTag;
 
 const SEGMENT_SLOT_COUNT: u64 = 16;
 const SEGMENT_TIMEOUT: Duration = Duration::from_secs(60);
-/// An allowance for a frame's certificate, outcomes and length prefixes.
-const FRAME_OVERHEAD_BYTES: usize = 1 << 20;
 
 /// Splits `slots` into numbered segments. The numbers do not depend on the bounds of `slots`.
 pub(crate) fn iter_segments(
@@ -116,7 +115,6 @@ impl Auditor {
         slots: RangeInclusive<u64>,
         recorder: &Recorder,
     ) -> Result<()> {
-        let max_frame_bytes = 2 * Parameters::MAX_BLOCK_BYTES + FRAME_OVERHEAD_BYTES;
         let read_blocks = async {
             let mut has_more = true;
             while has_more {
@@ -131,7 +129,7 @@ impl Auditor {
             let mut buffer = BytesMut::new();
             for slot in slots.clone() {
                 let finalized = loop {
-                    match BlockStreamItem::decode_next(&mut buffer, max_frame_bytes)? {
+                    match BlockStreamItem::decode_next(&mut buffer, MAX_FRAME_BYTES)? {
                         Some(BlockStreamItem::Block(finalized)) => break finalized,
                         Some(BlockStreamItem::Proof(_)) => {}
                         None => buffer.extend_from_slice(
@@ -221,7 +219,7 @@ mod tests {
         let validators: Vec<_> = (1..=4)
             .map(|port| ("region", format!("127.0.0.1:{port}")))
             .collect();
-        deal_network(1, Parameters::new(0), &validators, 2).unwrap()
+        deal_network(1, delmora_types::Parameters::new(0), &validators, 2).unwrap()
     }
 
     #[test]

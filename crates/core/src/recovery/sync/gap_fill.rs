@@ -19,12 +19,18 @@ pub(super) struct GapFill {
     pub remainder: Option<(Gap, ChainHashQuery)>,
 }
 
-/// Returns the time from which index entries can still affect an outcome (R7).
-fn get_live_from_ms(context: &Context) -> u64 {
-    let schedule = context
-        .chain
-        .get_schedule(context.chain.get_finalized().next());
-    schedule.map_or(0, |schedule| schedule.start_ms)
+/// Returns the `retain_until_ms` from which the key lists of `gap` must be complete.
+fn get_live_from_ms(context: &Context, gap: &Gap) -> u64 {
+    match gap.content {
+        _ if context
+            .config
+            .is_mutated(Mutation::OmitKeyListsByLedgerTime) =>
+        {
+            context.chain.state.get_next_start_ms()
+        }
+        GapContent::KeyLists { live_from_ms } => live_from_ms,
+        GapContent::Blocks => 0,
+    }
 }
 
 /// Returns the chain hash before the descending `blocks`, if that after them is `chain_hash`.
@@ -36,10 +42,15 @@ fn verify_blocks(context: &Context, blocks: &[FinalizedBlock], chain_hash: Hash)
 }
 
 /// Like [`verify_blocks`]. It also requires that no live updates were left out.
-fn verify_key_lists(context: &Context, lists: &[KeyList], chain_hash: Hash) -> Option<Hash> {
+fn verify_key_lists(
+    context: &Context,
+    lists: &[KeyList],
+    live_from_ms: u64,
+    chain_hash: Hash,
+) -> Option<Hash> {
     lists.iter().try_fold(chain_hash, |chain_hash, list| {
         let is_complete = !list.updates.is_empty()
-            || !list.has_live_updates(get_live_from_ms(context))
+            || !list.has_live_updates(live_from_ms)
             || context.config.is_mutated(Mutation::AcceptOmittedKeyList);
         (is_complete && list.commitment.compute_chain_hash(list.block_hash) == chain_hash)
             .then_some(list.commitment.parent_chain_hash)
@@ -48,7 +59,7 @@ fn verify_key_lists(context: &Context, lists: &[KeyList], chain_hash: Hash) -> O
 
 /// Returns whether no version 2 slot through that of `list` wrote a live entry. None is stamped
 /// above `window_start_ms`, and an entry outlives its block by at most two windows.
-fn is_before_live_slots(context: &Context, list: &KeyList) -> bool {
+fn is_before_live_slots(context: &Context, list: &KeyList, live_from_ms: u64) -> bool {
     let window_count = 2 - u64::from(
         context
             .config
@@ -58,7 +69,7 @@ fn is_before_live_slots(context: &Context, list: &KeyList) -> bool {
     list.commitment
         .window_start_ms
         .saturating_add(max_retention_ms)
-        < get_live_from_ms(context)
+        < live_from_ms
 }
 
 impl GapFill {
@@ -95,11 +106,11 @@ impl GapFill {
         if let Some((gap, query)) = &mut self.remainder {
             query.send_requests(context, outbox);
             // The chain hash of a version 1 slot covers its keys only through its block.
-            if gap.content == GapContent::KeyLists
+            if gap.content != GapContent::Blocks
                 && gap.last > context.committee.get_last_version_1_slot()
             {
                 content = SyncContent::KeyLists {
-                    live_from_ms: get_live_from_ms(context),
+                    live_from_ms: get_live_from_ms(context, gap),
                 };
             }
         }
@@ -114,6 +125,7 @@ impl GapFill {
     ) -> Option<Restoration> {
         let (gap, query) = self.remainder.as_mut()?;
         let (chain_hash, last) = (query.chain_hash.as_mut()?, gap.last);
+        let live_from_ms = get_live_from_ms(context, gap);
         let (mut blocks, mut updates) = (Vec::new(), Vec::<IndexUpdate>::new());
         for _ in 0..MAX_RESTORED_PIECE_COUNT {
             let Some(payload) = self
@@ -131,13 +143,13 @@ impl GapFill {
                     })
                 }
                 SyncPayload::KeyLists(lists) => {
-                    verify_key_lists(context, lists, *chain_hash).map(|parent| {
+                    verify_key_lists(context, lists, live_from_ms, *chain_hash).map(|parent| {
                         lists
                             .iter()
                             .for_each(|list| updates.extend_from_slice(&list.updates));
                         let is_rest_dead = lists
                             .last()
-                            .is_some_and(|list| is_before_live_slots(context, list));
+                            .is_some_and(|list| is_before_live_slots(context, list, live_from_ms));
                         (
                             parent,
                             if is_rest_dead {
@@ -170,14 +182,18 @@ impl GapFill {
                 blocks.reverse();
                 Restoration::Blocks(blocks)
             }
-            GapContent::KeyLists => {
+            GapContent::KeyLists { live_from_ms } => {
                 let parameters = context.get_parameters();
                 updates.extend(
                     blocks
                         .iter()
                         .flat_map(|block| block.list_index_updates(parameters)),
                 );
-                Restoration::KeyLists { slots, updates }
+                Restoration::KeyLists {
+                    slots,
+                    live_from_ms,
+                    updates,
+                }
             }
         })
     }

@@ -58,7 +58,7 @@ impl Gaps {
         }
         let (mut key_list_gaps, block_gaps): (Vec<Gap>, Vec<Gap>) = gaps
             .iter()
-            .partition(|gap| gap.content == GapContent::KeyLists);
+            .partition(|gap| gap.content != GapContent::Blocks);
         self.missing_key_list_count = (key_list_gaps.iter())
             .map(|gap| gap.last.0 - gap.first.0 + 1)
             .sum();

@@ -1,11 +1,17 @@
 //! Builds the reply to a [`SyncRequest`]. Drivers run it off the consensus thread.
 
+use std::sync::Arc;
+
 use borsh::BorshSerialize;
+use delmora_types::size_limits::get_max_message_bytes;
 use delmora_types::{
-    CertifiedBlock, ChainSnapshot, FinalizedBlock, Hash, Parameters, Slot, SlotCommitment,
+    CertifiedBlock, ChainState, FinalizedBlock, Hash, Parameters, Slot, SlotCommitment,
 };
 
 use crate::message::{KeyList, SyncContent, SyncPayload, SyncReply, SyncRequest};
+
+/// The message's tag and the reply's id.
+const REPLY_PREFIX_BYTES: usize = 1 + size_of::<u64>();
 
 /// A validator's finalized history. A method returns `None` for what it cannot read.
 pub trait History {
@@ -16,8 +22,8 @@ pub trait History {
 
     fn read_chain_hash(&self, slot: Slot) -> Option<Hash>;
 
-    /// Returns the last executed slot and the state after it.
-    fn get_snapshot(&self) -> (Slot, ChainSnapshot);
+    /// Returns the state after the last executed slot.
+    fn get_state(&self) -> Arc<ChainState>;
 }
 
 /// Answers `request` from `history`.
@@ -58,10 +64,7 @@ pub fn build_sync_reply(
             };
             read_items(request, parameters, read_list).map(SyncPayload::KeyLists)
         }
-        SyncContent::State => {
-            let (slot, snapshot) = history.get_snapshot();
-            (history.read_block(slot)).map(|tip| SyncPayload::State(snapshot, tip.into()))
-        }
+        SyncContent::State => read_state(history),
         SyncContent::ChainHash => history
             .read_chain_hash(request.last)
             .map(SyncPayload::ChainHash),
@@ -70,6 +73,17 @@ pub fn build_sync_reply(
         id: request.id,
         payload: payload.unwrap_or(SyncPayload::Unavailable),
     }
+}
+
+/// Returns `None` while many scheduled amendments or a much larger next set make the state exceed
+/// the limit of the configuration in force. The requester may know no later one.
+fn read_state(history: &impl History) -> Option<SyncPayload> {
+    let state = history.get_state();
+    let tip = history.read_block(state.get_link().slot)?;
+    let payload = SyncPayload::State(state.to_snapshot(), tip.into());
+    let byte_count = borsh::object_length(&payload).expect("counting bytes cannot fail");
+    (REPLY_PREFIX_BYTES + byte_count <= get_max_message_bytes(state.get_configuration()))
+        .then_some(payload)
 }
 
 /// Reads the newest requested slots that fit in a reply. Returns `None` if there is none.

@@ -1,10 +1,12 @@
-//! The only peer that saw a validator's last watermark answers after the rejoin has ended.
+//! Restarts: late answers with a watermark, and blocks that only the WAL holds.
 
 use delmora_core::Event;
-use delmora_simulator::{Crash, DiskLoss, Fault, LinkEffect, Simulation, ValidatorSet, Verdict};
+use delmora_simulator::{
+    Crash, DiskLoss, Fault, LinkEffect, Scenario, Simulation, ValidatorSet, Verdict,
+};
 use delmora_types::ValidatorIndex;
 
-use crate::support::{Steps, start_default_network};
+use crate::support::{Steps, start_default_network, start_network};
 
 const RESTARTED: ValidatorIndex = ValidatorIndex(0);
 const LATE_PEER: ValidatorIndex = ValidatorIndex(1);
@@ -63,4 +65,31 @@ fn late_watermark_of_an_intact_validator_sets_no_floor() -> Verdict {
     simulation.run_for(5_000)?;
     assert_eq!(simulation.get_event_count(Event::StateLost), 0);
     simulation.require_full_recovery()
+}
+
+/// Peers answer the rejoin before any disk has let a validator execute its last blocks again.
+pub fn restart_all_on_slow_disks(scenario: Scenario) -> Verdict {
+    let mut simulation = start_network(scenario, 3_000)?;
+    let validators = simulation.get_all();
+    for _ in 0..4 {
+        let tip = simulation.get_tip();
+        simulation.run_until("all publish another slot", 10_000, |simulation| {
+            simulation.get_lowest_finalized(validators) > tip
+        })?;
+        let crash = simulation.start_fault(Fault::Crash(validators, Crash::Kill))?;
+        let slow_disks = simulation.start_fault(Fault::SlowDisk {
+            validators,
+            delay_ms: 1_000,
+        })?;
+        simulation.end_fault(crash)?;
+        simulation.wait_for_signing(validators, 10_000)?;
+        simulation.end_fault(slow_disks)?;
+        simulation.require_full_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_validator_is_ready_below_a_slot_that_it_published() -> Verdict {
+    (1..=5).try_for_each(|seed| restart_all_on_slow_disks(Scenario::new(seed, 4)))
 }

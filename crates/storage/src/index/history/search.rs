@@ -1,6 +1,6 @@
 //! Answers whether an id was applied, also after its entry has left the window.
 
-use delmora_types::{HistoryAnswer, HistoryQuery, IndexEntry};
+use delmora_types::{HistoryAnswer, HistoryQuery, IndexEntry, Slot};
 
 use super::{HistoryItem, read_catalog};
 use crate::Result;
@@ -70,8 +70,13 @@ impl Search {
 }
 
 impl DiskIndex {
-    /// Answers each query from the live entries and from history. It can wait for the cold store.
-    pub fn look_up_history(&self, queries: &[HistoryQuery]) -> Result<Vec<HistoryAnswer>> {
+    /// Answers each query from the live entries and from history, as of `last_slot`, which is at
+    /// most the tip. It can wait for the cold store.
+    pub fn look_up_history(
+        &self,
+        queries: &[HistoryQuery],
+        last_slot: Slot,
+    ) -> Result<Vec<HistoryAnswer>> {
         let keys: Vec<_> = queries.iter().map(|query| query.key).collect();
         let hashes = self.hash_keys(&keys);
         let state = self.lock_complete_state()?;
@@ -100,6 +105,7 @@ impl DiskIndex {
             ..std::sync::Arc::unwrap_or_clone(manifest)
         };
         for search in &mut searches {
+            search.entries.retain(|entry| entry.slot <= last_slot);
             search.retention = match search.query.deadline_ms {
                 Some(deadline_ms) => Interval::new(
                     deadline_ms.saturating_sub(window_ms),
@@ -120,7 +126,7 @@ impl DiskIndex {
         self.search_items(&manifest, &manifest.history.items, &mut searches)?;
         let finish_search = |(mut search, (_, hash)): (Search, (usize, KeyHash))| {
             // Adopted history can be ahead of the ledger.
-            search.entries.retain(|entry| entry.slot <= tip.link.slot);
+            search.entries.retain(|entry| entry.slot <= last_slot);
             search
                 .entries
                 .sort_unstable_by_key(|entry| (entry.slot, entry.retain_until_ms));

@@ -1,0 +1,61 @@
+//! Upper bounds on the encodings that validators and clients receive.
+
+use crate::{Configuration, IndexUpdate, Parameters, Signature, Transfer};
+
+/// A transfer in a bundle takes no more of a block than its body.
+const MIN_BODY_BYTES: usize = Transfer::MIN_BYTE_SIZE - size_of::<Signature>();
+/// A repeat has an outcome, and can extend its index entry.
+const MAX_RESULT_BYTES: usize = 1 + IndexUpdate::BYTE_SIZE;
+/// The smallest body in JSON, with its bundle's signature and path, and its extension. A longer
+/// body adds fewer bytes for each of its own.
+const MAX_JSON_BYTES_PER_BODY: usize = 1_300;
+/// The tags, lengths, hashes, header and links around the parts that vary in size.
+const FIXED_BYTES: usize = 4 << 10;
+/// The bitmap of all validator indexes, and a signature of each validator.
+const MAX_SIGNATURE_SET_BYTES: usize =
+    (1 << u16::BITS) / 8 + Configuration::MAX_VALIDATORS * size_of::<Signature>();
+/// An index, a public key, a region, an address and a coin public share.
+const MAX_VALIDATOR_BYTES: usize = 2 + 32 + 2 * 256 + 96;
+/// An id, a public key and a flag.
+const MEMBER_BYTES: usize = 4 + 32 + 1;
+/// A member's id and statement head.
+const HEAD_BYTES: usize = 4 + 8 + 8 + 32;
+/// The links and leaders of 64 slots with 65 views each, and the failed leaders.
+const MAX_SCHEDULE_BYTES: usize = 32 << 10;
+/// A validator as a participant, with its review count, its last move, the fixed fields of its
+/// dealing, and its encrypted shares in two coin keys.
+const MAX_PARTICIPANT_BYTES: usize = MAX_VALIDATOR_BYTES + 512;
+/// In one dealing: a share, a third of a commitment, and a revealed share with its index.
+const MAX_PAIR_BYTES: usize = 32 + 96 / 3 + 2 + 32;
+
+/// Limit on a frame of a block stream or of a statement, under any configuration.
+pub const MAX_FRAME_BYTES: usize = get_max_finalized_block_bytes(Parameters::MAX_BLOCK_BYTES);
+
+/// Limit on a block as one line of JSON, under any configuration.
+pub const MAX_JSON_LINE_BYTES: usize =
+    Parameters::MAX_BLOCK_BYTES / MIN_BODY_BYTES * MAX_JSON_BYTES_PER_BODY;
+
+/// Returns a bound on a [`crate::FinalizedBlock`] with the message or frame around it. A batch's
+/// length prefix is covered, because a batch also has a signature or a record's prefix. A key list is
+/// smaller than its block's bound.
+pub const fn get_max_finalized_block_bytes(max_block_bytes: usize) -> usize {
+    let max_result_bytes = max_block_bytes.div_ceil(MIN_BODY_BYTES) * MAX_RESULT_BYTES;
+    max_block_bytes + max_result_bytes + MAX_SIGNATURE_SET_BYTES + FIXED_BYTES
+}
+
+/// Returns the limit on a peer message under `configuration`. It holds a finalized block with the
+/// chain state, during a key generation and with one scheduled amendment. It also holds the proof
+/// of the next configuration, whose new members fit in a block, and so every smaller message.
+pub fn get_max_message_bytes(configuration: &Configuration) -> usize {
+    let validator_count = configuration.get_validator_count();
+    let member_count = configuration.get_members().len();
+    let amendment_bytes =
+        Configuration::MAX_VALIDATORS * MAX_VALIDATOR_BYTES + member_count * MEMBER_BYTES;
+    let state_bytes = MAX_SCHEDULE_BYTES
+        + member_count * (MEMBER_BYTES + HEAD_BYTES)
+        + validator_count * (MAX_VALIDATOR_BYTES + MAX_PARTICIPANT_BYTES)
+        + validator_count.pow(2) * MAX_PAIR_BYTES;
+    get_max_finalized_block_bytes(configuration.get_parameters().max_block_bytes)
+        + amendment_bytes
+        + state_bytes
+}
