@@ -225,8 +225,7 @@ def test_validators_that_answer_but_never_finalize_are_polled_once(devnet, start
 
 
 def test_a_paid_transfer_with_a_later_expiry_is_finalized(devnet):
-    original = devnet.sign_transfer(id=uuid4())
-    assert 0 < original.expires_at_ms - time.time() * 1000 <= 3_600_000
+    original = devnet.sign_transfer(id=uuid4(), expires_at_ms=int(time.time() * 1000) + 3_600_000)
     extended = devnet.sign_transfer(id=original.id, expires_at_ms=original.expires_at_ms + 1000)
     with Client(devnet.genesis, devnet.urls[:1]) as client:
         [first], [second] = client.submit_transfers([original]), client.submit_transfers([extended])
@@ -248,6 +247,7 @@ def test_silent_validator_is_passed_over(devnet):
         ("currency", "eur"),
         ("currency", "ERU"),
         ("id", "INV-9"),
+        ("id", uuid4()),
         ("remittance", None),
         ("expires_at_ms", 2**50),
         ("remittance", "x" * 4097),

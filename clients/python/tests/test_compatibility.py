@@ -135,6 +135,7 @@ def test_expired_certificate_is_named_without_a_retry(devnet, tmp_path, name, ow
 def test_protocol_version_1_proves_every_result(version_1_network, tmp_path):
     network = version_1_network
     body = Transfer(id=uuid4(), debtor_member=0, creditor_member=0, amount_minor=1, currency="EUR")
+    body = replace(body, expires_at_ms=compute_expiry_ms(network.genesis, datetime.now(UTC)))
     others = [replace(body, amount_minor=2), replace(body, id=uuid4(), expires_at_ms=1), body]
     with network.create_client() as client:
         [paid] = client.submit_transfers([network.sign_transfer(body)])
@@ -187,8 +188,11 @@ def test_documented_example_runs(devnet, tmp_path, monkeypatch, capsys):
     )
     (tmp_path / "devnet").symlink_to(devnet.directory)
     monkeypatch.chdir(tmp_path)
-    exec(example, {})
+    runs = [{}, {}]
+    for variables in runs:
+        exec(example, variables)
     assert "amount_minor=1250" in capsys.readouterr().out
+    assert runs[0]["result"].transfer.body == runs[1]["transfer"].encode()
 
 
 def test_signature_that_only_zip215_accepts_is_valid():

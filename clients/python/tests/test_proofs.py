@@ -10,6 +10,7 @@ import pytest
 from delmora import Client, Genesis, Outcome, Receipt, SignedTransfer, Status, VerificationError
 from delmora.block import Block
 from delmora.codec import Reader
+from delmora.deadline import get_time_ms
 from delmora.failover import resolve_items
 from delmora.json_form import RECEIPT
 from delmora.pool import Pool
@@ -38,7 +39,7 @@ def test_vector_verifies_and_no_byte_of_its_receipt_can_change():
 
 
 def test_a_body_that_a_block_skipped_is_not_finalized(devnet):
-    paid = devnet.sign_transfer(id=uuid4())
+    paid = devnet.sign_transfer(id=uuid4(), expires_at_ms=get_time_ms() + 3_600_000)
     header = fetch_answer(devnet, paid).receipt.header
     with Client(devnet.genesis, devnet.urls) as client:
         list(client.follow_blocks(header.slot, header.slot + 2))
@@ -72,7 +73,7 @@ def test_a_proof_of_expiry_covers_only_its_own_deadline(devnet):
 
 def test_results_outlast_the_deduplication_window(short_window_devnet):
     devnet = short_window_devnet
-    paid, unsent = (devnet.sign_transfer(id=uuid4()) for _ in range(2))
+    paid, unsent = (devnet.sign_transfer(id=uuid4(), expires_at_ms=get_time_ms() + 10_000) for _ in range(2))
     with Client(devnet.genesis, devnet.urls[:1]) as client:
         header = client.submit_transfers([paid])[0].receipt.header
         end_ms = header.timestamp_ms + devnet.genesis.deduplication_window_ms * 5 // 4

@@ -1,69 +1,171 @@
-//! Remembers which rows were submitted under each batch id.
+//! Remembers which rows were sent under each batch id, and with which dates.
 //!
 //! A row without an id gets one from its content, so the ledger cannot tell an edited row from a
 //! new payment. The record can: an edit removes one id and adds another.
+//!
+//! `NAME.v2` lists `id (16) ‖ date_ms be64`. `NAME.v1` lists only ids, and is only read.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 use delmora_types::Hash;
 
-use crate::input::Row;
+use crate::input::{Row, normalize_text};
 use crate::network::Network;
+use crate::range::TimeMs;
+use crate::results::OutcomeOpen;
+use crate::submit::SubmitOptions;
 
 const ID_BYTES: usize = 16;
+const ENTRY_BYTES: usize = ID_BYTES + size_of::<u64>();
 
-/// Durably adds `rows` to the record of `batch_id`, unless they replace recorded rows.
-pub fn record_batch(network: &Network, batch_id: &str, rows: &[Row]) -> Result<()> {
-    ensure!(
-        !batch_id.trim().is_empty(),
-        "an empty --batch-id only looks up a file that was paid without one; to pay the rest of that file, submit its --dry-run output"
-    );
-    let directory = network.state_directory.join("batches");
-    let lowest_debtor = rows.iter().map(|row| row.get_key().debtor_member.0).min();
-    let name = Hash::compute(&[
-        &network.get_configuration().get_network_id().0,
-        &lowest_debtor.unwrap_or_default().to_be_bytes(),
-        batch_id.as_bytes(),
-    ]);
-    let path = directory.join(format!("{name}.v1"));
-    let describe_failure = || format!("cannot update {} in state_directory", path.display());
-    let read_record = || {
-        fs::create_dir_all(&directory)?;
-        let mut file = File::options()
-            .read(true)
-            .append(true)
-            .create(true)
-            .open(&path)?;
-        file.lock()?;
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
-        anyhow::Ok((file, bytes))
-    };
-    let (mut file, bytes) = read_record().with_context(describe_failure)?;
-    let (stored_ids, _torn_id) = bytes.as_chunks::<ID_BYTES>();
-    let mut missing_ids: HashSet<_> = stored_ids.iter().collect();
-    let new_rows: Vec<_> = rows
-        .iter()
-        .filter(|row| !missing_ids.remove(&row.get_key().id))
-        .collect();
-    if let Some(row) = new_rows.first()
-        && !missing_ids.is_empty()
-    {
-        bail!(
-            "line {} is new, and {} rows that were submitted under --batch-id {batch_id:?} are missing: an edited row would be paid beside its original. Nothing was sent; put only the rows that are still to be paid into a file with a new --batch-id",
-            row.line,
-            missing_ids.len()
+pub(crate) const EDIT_REMEDY: &str = "an edited row would be paid beside its original. Nothing was sent; put only the rows that are still to be paid into a file with a new --batch-id";
+
+/// The latest date under which an id was sent.
+#[derive(Clone, Copy)]
+enum RecordedDate {
+    Exactly(u64),
+    /// A record of version 1 has no dates, but no row is sent before its date.
+    AtMost(u64),
+}
+
+/// The record of one batch, locked against other runs until it is dropped.
+pub(crate) struct BatchRecord<'a> {
+    batch_id: &'a str,
+    path: PathBuf,
+    file: File,
+    /// The length of the file without a torn entry.
+    byte_count: usize,
+    dates: HashMap<[u8; ID_BYTES], RecordedDate>,
+}
+
+impl<'a> BatchRecord<'a> {
+    pub fn open(network: &Network, batch_id: &'a str, rows: &[Row]) -> Result<Self> {
+        ensure!(
+            !batch_id.trim().is_empty(),
+            "an empty --batch-id only looks up a file that was paid without one; to pay the rest of that file, submit its --dry-run output"
         );
+        let directory = network.state_directory.join("batches");
+        let lowest_debtor = rows.iter().map(|row| row.get_key().debtor_member.0).min();
+        let build_path = |name: &str, extension| {
+            let hash = Hash::compute(&[
+                &network.get_configuration().get_network_id().0,
+                &lowest_debtor.unwrap_or_default().to_be_bytes(),
+                name.as_bytes(),
+            ]);
+            directory.join(format!("{hash}.{extension}"))
+        };
+        // Names that yield the same ids share a record.
+        let path = build_path(&normalize_text(batch_id), "v2");
+        let read_record = || {
+            fs::create_dir_all(&directory)?;
+            let mut file = File::options()
+                .read(true)
+                .append(true)
+                .create(true)
+                .open(&path)?;
+            file.lock()?;
+            let mut bytes = Vec::new();
+            file.read_to_end(&mut bytes)?;
+            let (entries, _torn_entry) = bytes.as_chunks::<ENTRY_BYTES>();
+            let mut dates = read_version_1(&build_path(batch_id, "v1"))?;
+            for entry in entries {
+                let (id, date) = entry.split_at(ID_BYTES);
+                let date_ms = u64::from_be_bytes(date.try_into()?);
+                dates.insert(id.try_into()?, RecordedDate::Exactly(date_ms));
+            }
+            anyhow::Ok(Self {
+                batch_id,
+                path: path.clone(),
+                file,
+                byte_count: size_of_val(entries),
+                dates,
+            })
+        };
+        (read_record().with_context(|| describe_failure(&path)))
+            .with_context(OutcomeOpen::before_sending)
     }
-    let new_ids: Vec<_> = new_rows.iter().flat_map(|row| row.get_key().id).collect();
-    let mut append_ids = || {
-        file.set_len(size_of_val(stored_ids) as u64)?;
-        file.write_all(&new_ids)?;
-        file.sync_all()?;
-        File::open(&directory)?.sync_all()
+
+    pub fn contains_id(&self, row: &Row) -> bool {
+        self.dates.contains_key(&row.get_key().id)
+    }
+
+    /// Fails if `rows` replace recorded rows, or give one a later date without naming the recorded one.
+    pub fn check_rows(&self, rows: &[Row], options: &SubmitOptions) -> Result<()> {
+        let batch_id = self.batch_id;
+        let missing_count =
+            self.dates.len() - rows.iter().filter(|row| self.contains_id(row)).count();
+        if let Some(row) = rows.iter().find(|row| !self.contains_id(row))
+            && missing_count > 0
+        {
+            bail!(
+                "line {} is new, and {missing_count} rows that were submitted under --batch-id {batch_id:?} are missing: {EDIT_REMEDY}",
+                row.line
+            );
+        }
+        for row in rows.iter().filter(|_| !options.reuses_ids) {
+            let (date_ms, previous_ms) = (row.date_ms.unwrap_or(0), options.previous_date_ms);
+            // An earlier date repeats a run from before a renewal, which cannot pay: its deadline has passed.
+            let recorded = match self.dates.get(&row.get_key().id) {
+                Some(&RecordedDate::Exactly(recorded_ms))
+                    if date_ms > recorded_ms && previous_ms != Some(recorded_ms) =>
+                {
+                    format!("with the date {}", TimeMs(recorded_ms))
+                }
+                Some(&RecordedDate::AtMost(time_ms))
+                    if previous_ms.unwrap_or(date_ms) > time_ms =>
+                {
+                    format!("before {}", TimeMs(time_ms))
+                }
+                _ => continue,
+            };
+            bail!(
+                "line {} was submitted under --batch-id {batch_id:?} {recorded}. Nothing was sent; keep its date, or pass it as --previous-date to pay the rows that expired, or give a new payment a new --batch-id",
+                row.line
+            );
+        }
+        Ok(())
+    }
+
+    /// Durably adds `rows`, which are about to be sent.
+    pub fn append_rows(mut self, rows: &[&Row]) -> Result<()> {
+        let mut bytes = Vec::new();
+        for row in rows {
+            let (id, date_ms) = (row.get_key().id, row.date_ms.unwrap_or(0));
+            if !matches!(self.dates.get(&id), Some(RecordedDate::Exactly(recorded_ms)) if *recorded_ms == date_ms)
+            {
+                bytes.extend(id.into_iter().chain(date_ms.to_be_bytes()));
+            }
+        }
+        let mut append_bytes = || {
+            self.file.set_len(self.byte_count as u64)?;
+            self.file.write_all(&bytes)?;
+            self.file.sync_all()?;
+            File::open(self.path.with_file_name("."))?.sync_all()
+        };
+        append_bytes().with_context(|| describe_failure(&self.path))
+    }
+}
+
+fn read_version_1(path: &Path) -> Result<HashMap<[u8; ID_BYTES], RecordedDate>> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(HashMap::new()),
+        result => result?,
     };
-    append_ids().with_context(describe_failure)
+    let modified_ms = path
+        .metadata()?
+        .modified()?
+        .duration_since(UNIX_EPOCH)?
+        .as_millis();
+    let date = RecordedDate::AtMost(modified_ms.try_into()?);
+    let (ids, _torn_id) = bytes.as_chunks::<ID_BYTES>();
+    Ok(ids.iter().map(|id| (*id, date)).collect())
+}
+
+fn describe_failure(path: &Path) -> String {
+    format!("cannot update {} in state_directory", path.display())
 }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::io::Write;
 
 use anyhow::Result;
-use delmora_types::{MemberId, Parameters, Slot, TransferKey, TransferRef};
+use delmora_types::{MemberId, Slot, TransferKey, TransferRef};
 use uuid::Uuid;
 
 use crate::input::{Column, Row, TransferFile, normalize_line_endings};
@@ -107,13 +107,10 @@ impl<'a> Comparison<'a> {
         slot: Slot,
         timestamp_ms: u64,
         transfer: TransferRef<'_>,
-        parameters: &Parameters,
     ) -> Result<()> {
         let key = transfer.get_key();
         let row = self.unmatched_rows.get(&key).copied();
-        let Some(row) =
-            row.filter(|row| !row.is_paid_before_date(transfer, timestamp_ms, parameters))
-        else {
+        let Some(row) = row.filter(|row| !row.is_paid_before_date(transfer, timestamp_ms)) else {
             if transfer.get_debtor_member() == self.member
                 || (self.includes_incoming && transfer.get_creditor_member() == self.member)
             {

@@ -1,11 +1,13 @@
 //! Writes verified blocks as JSON Lines, or their applied transfers as CSV.
 
 use std::io::Write;
+use std::mem;
+use std::ops::RangeInclusive;
 use std::pin::pin;
 
 use anyhow::Result;
 use delmora_client::ChainEvidence;
-use delmora_types::{FinalizedBlock, MemberId, Outcome, Slot, TransferRef};
+use delmora_types::{ChainStep, FinalizedBlock, Header, MemberId, Outcome, Slot, TransferRef};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -13,10 +15,11 @@ use crate::carried_proofs::LineEncoder;
 use crate::input::Column;
 use crate::network::Network;
 use crate::output::{OutputKind, escape_cell};
-use crate::range::{Range, RangeReader};
+use crate::range::{Range, RangeReader, TimeMs, TimeRange};
 
-/// Version 2 can hold blocks of either protocol version.
-pub(crate) const EXPORT_VERSION: u32 = 2;
+/// Version 2 can hold blocks of either protocol version, and version 3 also `omitted_blocks`.
+/// An export states the lowest version that it needs.
+pub(crate) const EXPORT_VERSIONS: RangeInclusive<u32> = 1..=3;
 
 /// The last column of a statement in CSV.
 pub(crate) const NUMBER_COLUMN: &str = "statement_number";
@@ -53,6 +56,22 @@ pub(crate) struct Trailer {
     pub evidence: ChainEvidence,
 }
 
+/// Stands for a block that is stamped outside an export's time range, between two that are inside.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OmittedBlock {
+    pub header: Header,
+    pub step: ChainStep,
+}
+
+#[derive(Serialize)]
+struct BlockLine<'a> {
+    #[serde(flatten)]
+    block: &'a FinalizedBlock,
+    /// The slots between the previous line and this one.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    omitted_blocks: Vec<OmittedBlock>,
+}
+
 /// What was read from the chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Coverage {
@@ -66,6 +85,8 @@ pub struct Coverage {
     pub skipped_count: u64,
     /// Set if only this member's statement was read, which has no blocks or skipped transfers.
     pub member: Option<MemberId>,
+    /// Set if a statement lists only the transfers of these times among those of `slots`.
+    pub time_range: Option<TimeRange>,
 }
 
 impl Coverage {
@@ -91,15 +112,21 @@ impl std::fmt::Display for Coverage {
             applied_count,
             skipped_count,
             member,
+            time_range,
         } = self
         else {
             return formatter.write_str("no blocks");
         };
         if let Some(member) = member {
-            return write!(
-                formatter,
-                "the statement of member {member}, slots {first_slot} to {last_slot}: {applied_count} transfers"
-            );
+            write!(formatter, "the statement of member {member}, ")?;
+            let TimeRange { from_ms, to_ms } = time_range.unwrap_or_default();
+            match (from_ms.map(TimeMs), to_ms.map(TimeMs)) {
+                (None, None) => write!(formatter, "slots {first_slot} to {last_slot}"),
+                (Some(from), None) => write!(formatter, "from {from} through slot {last_slot}"),
+                (None, Some(to)) => write!(formatter, "from slot {first_slot} and before {to}"),
+                (Some(from), Some(to)) => write!(formatter, "from {from} and before {to}"),
+            }?;
+            return write!(formatter, ": {applied_count} transfers");
         }
         write!(
             formatter,
@@ -109,8 +136,6 @@ impl std::fmt::Display for Coverage {
 }
 
 /// Writes `range` to `writer`. When `stop` completes, the export ends validly after the current block.
-///
-/// JSON Lines needs contiguous slots, so for a time range it includes the blocks around the bounds.
 pub async fn export_blocks(
     network: &Network,
     range: Range,
@@ -124,15 +149,31 @@ pub async fn export_blocks(
         write_csv_header(&mut writer, false)?;
     }
     let (mut encoder, mut buffer) = (LineEncoder::default(), Vec::new());
+    let (mut omitted_blocks, mut export_version) = (Vec::new(), 2);
     while let Some(block) =
         tokio::select! { biased; _ = &mut stop => None, block = reader.read_block() => block? }
     {
+        if !range.contains_timestamp(&block) {
+            omitted_blocks.extend(coverage.slots.map(|_| OmittedBlock {
+                header: *block.block.get_header(),
+                step: ChainStep::from(&block),
+            }));
+            continue;
+        }
+        let omitted_blocks = mem::take(&mut omitted_blocks);
         buffer.clear();
         match format {
             ExportFormat::JsonLines => {
-                encoder.append_line(&block, &network.verifier, &mut buffer)?
+                if !omitted_blocks.is_empty() {
+                    export_version = 3;
+                }
+                let line = BlockLine {
+                    block: &block,
+                    omitted_blocks,
+                };
+                encoder.append_line(&line, &network.verifier, &mut buffer)?
             }
-            ExportFormat::Csv if range.contains_timestamp(&block) => {
+            ExportFormat::Csv => {
                 let applied = block.iter_outcomes().filter_map(|(transfer, outcome)| {
                     (outcome == Outcome::Applied).then_some(transfer)
                 });
@@ -144,7 +185,6 @@ pub async fn export_blocks(
                     &mut buffer,
                 )?
             }
-            ExportFormat::Csv => continue,
         }
         writer.write_all(&buffer)?;
         if range.follow {
@@ -152,13 +192,14 @@ pub async fn export_blocks(
         }
         coverage.add_block(&block);
     }
-    if let (ExportFormat::JsonLines, Some(_), Some(evidence)) =
+    if let (ExportFormat::JsonLines, Some(_), Some(mut evidence)) =
         (format, coverage.slots, reader.build_evidence())
     {
+        (evidence.steps).splice(..0, omitted_blocks.into_iter().map(|omitted| omitted.step));
         buffer.clear();
         encoder.append_line(
             &Trailer {
-                export_version: EXPORT_VERSION,
+                export_version,
                 evidence,
             },
             &network.verifier,

@@ -1,6 +1,7 @@
 //! Transfer files: CSV and JSON Lines, validated completely before any row is used.
 
 mod column;
+mod control;
 mod csv_file;
 mod date;
 mod identity;
@@ -18,6 +19,7 @@ use delmora_types::{Configuration, MemberId, Parameters, Transfer, TransferKey, 
 pub use self::column::Column;
 pub use self::date::compute_expiry_ms;
 pub use self::identity::parse_id;
+pub(crate) use self::identity::{iter_content_ids, normalize_text};
 use self::row::RowCollector;
 use crate::amount::DecimalSeparator;
 
@@ -33,6 +35,8 @@ pub struct InputOptions {
     pub batch_id: Option<String>,
     /// The date of rows without one, in Unix milliseconds.
     pub date_ms: Option<u64>,
+    /// The date that the rows had before. `date_ms` replaces it in a `date` column.
+    pub previous_date_ms: Option<u64>,
     /// Resolves amounts such as `1,234`.
     pub decimal_separator: Option<DecimalSeparator>,
     /// A WHATWG encoding label for files without a byte order mark. The default is UTF-8.
@@ -43,6 +47,10 @@ pub struct InputOptions {
     pub ignores_leading_zeros: bool,
     /// The rows are looked up and not paid, so they may be an export and have any currency code.
     pub is_lookup: bool,
+    /// The file is refused unless it has this many rows.
+    pub expected_row_count: Option<usize>,
+    /// The file is refused unless its amounts, in major units of any currency, have this sum.
+    pub control_sum: Option<String>,
 }
 
 /// One validated row.
@@ -79,22 +87,27 @@ impl Row {
         }
     }
 
-    /// Returns whether `paid`, which took effect with this row's id at `timestamp_ms`, is so much
-    /// older than the row's date that the row may mean a new payment. An id that the user chose
-    /// names one payment for a window; one from the content does so only from its date.
-    pub(crate) fn is_paid_before_date(
-        &self,
-        paid: TransferRef<'_>,
-        timestamp_ms: u64,
-        parameters: &Parameters,
-    ) -> bool {
-        let tolerance_ms = if self.reference.is_empty() {
-            0
-        } else {
-            parameters.get_deduplication_window_ms()
-        };
+    /// Returns whether `paid`, which took effect with this row's id at `timestamp_ms`, precedes the
+    /// row's date, so that the row may mean a new payment.
+    pub(crate) fn is_paid_before_date(&self, paid: TransferRef<'_>, timestamp_ms: u64) -> bool {
         ![0, self.unsigned.as_ref().get_expires_at_ms()].contains(&paid.get_expires_at_ms())
-            && Some(timestamp_ms + tolerance_ms) < self.date_ms
+            && Some(timestamp_ms) < self.date_ms
+    }
+
+    /// Returns the row as it was signed under the date `date_ms`.
+    pub(crate) fn with_date(&self, date_ms: u64, parameters: &Parameters) -> Result<Self> {
+        let mut body = self.unsigned.as_ref().to_body();
+        let derived_expiry_ms = self
+            .date_ms
+            .map(|date_ms| compute_expiry_ms(date_ms, 0, parameters));
+        let stated_ms =
+            Some(body.expires_at_ms).filter(|time_ms| Some(*time_ms) != derived_expiry_ms);
+        body.expires_at_ms = compute_expiry_ms(date_ms, stated_ms.unwrap_or(0), parameters);
+        Ok(Self {
+            date_ms: Some(date_ms),
+            unsigned: body.with_signature(self.unsigned.as_ref().get_signature())?,
+            ..self.clone()
+        })
     }
 }
 
@@ -171,13 +184,13 @@ impl TransferFile {
             }
             csv_file::read_rows(&text, collector)
         })?;
+        control::check_totals(&file.rows, options)?;
         if !options.is_lookup
             && let Some(row) = file.rows.iter().find(|row| row.date_ms.is_none())
         {
             bail!(
-                "line {} has no date; pass the file's date, such as --date {}, or add a date column. Running a file again with the same date never pays twice",
-                row.line,
-                jiff::Timestamp::now().strftime("%F")
+                "line {} has no date; pass --date YYYY-MM-DD or add a date column. Use the date on which the file is first submitted, and keep it in every repeat: with the same date, no row is paid twice",
+                row.line
             );
         }
         Ok(file)
@@ -189,11 +202,13 @@ impl TransferFile {
         configuration: &Configuration,
         options: &InputOptions,
     ) -> Result<Self> {
-        RowCollector::collect_rows(configuration, options, |collector| {
+        let file = RowCollector::collect_rows(configuration, options, |collector| {
             collector
                 .add_fields(1, fields.iter().copied())
                 .map_err(|error| anyhow!(error))
-        })
+        })?;
+        control::check_totals(&file.rows, options)?;
+        Ok(file)
     }
 }
 

@@ -1,7 +1,8 @@
 //! The work behind `delmora transfer`, `blocks`, `reconcile` and `verify`.
 
 pub mod amount;
-pub mod batch_record;
+mod batch_record;
+mod batch_search;
 mod carried_proofs;
 mod comparison;
 pub mod export;
@@ -12,6 +13,7 @@ pub mod range;
 pub mod receipt_file;
 pub mod reconcile;
 pub mod results;
+mod selection;
 pub mod statement;
 pub mod status;
 pub mod submit;

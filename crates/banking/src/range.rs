@@ -8,6 +8,7 @@ use delmora_types::{FinalizedBlock, Slot};
 use indicatif::ProgressBar;
 use jiff::Timestamp;
 use jiff::civil::Date;
+use serde::{Deserialize, Serialize};
 
 use crate::output::create_progress_bar;
 
@@ -61,9 +62,31 @@ impl Range {
         self.contains_time(TimeMs(block.block.get_header().timestamp_ms))
     }
 
+    /// Returns `None` without a time bound.
+    pub(crate) fn get_time_range(&self) -> Option<TimeRange> {
+        let [from_ms, to_ms] = [self.from_time, self.to_time].map(|time| time.map(|time| time.0));
+        from_ms.or(to_ms).map(|_| TimeRange { from_ms, to_ms })
+    }
+
     pub(crate) fn contains_time(&self, time: TimeMs) -> bool {
         self.from_time.is_none_or(|from_time| time >= from_time)
             && self.to_time.is_none_or(|to_time| time < to_time)
+    }
+}
+
+/// The bounds of a [`Range`] on block timestamps, as a saved statement states them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TimeRange {
+    /// The lowest timestamp.
+    pub from_ms: Option<u64>,
+    /// The end of the timestamps, excluded.
+    pub to_ms: Option<u64>,
+}
+
+impl From<TimeRange> for std::ops::Range<u64> {
+    fn from(times: TimeRange) -> Self {
+        times.from_ms.unwrap_or(0)..times.to_ms.unwrap_or(u64::MAX)
     }
 }
 

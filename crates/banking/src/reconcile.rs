@@ -14,7 +14,7 @@ use crate::export::Coverage;
 use crate::network::Network;
 use crate::output::OutputKind;
 use crate::range::{Range, RangeReader};
-use crate::statement::{StatementReader, list_unsigned_transfers};
+use crate::statement::{StatementReader, find_default_first_slot, list_unsigned_transfers};
 
 /// The CSV file of [`Positions::write_csv`].
 pub const POSITIONS_OUTPUT: OutputKind = OutputKind {
@@ -136,20 +136,13 @@ pub struct Reconciliation {
 fn add_slot<'a>(
     (slot, timestamp_ms): (Slot, u64),
     transfers: impl Iterator<Item = TransferRef<'a>>,
-    network: &Network,
     positions: &mut Positions,
     comparison: &mut Option<Comparison<'_>>,
 ) -> Result<()> {
-    let configuration = network.get_configuration();
     for transfer in transfers {
         positions.add_transfer(transfer);
         if let Some(comparison) = comparison {
-            comparison.add_transfer(
-                slot,
-                timestamp_ms,
-                transfer,
-                configuration.get_parameters(),
-            )?;
+            comparison.add_transfer(slot, timestamp_ms, transfer)?;
         }
     }
     Ok(())
@@ -175,7 +168,6 @@ pub async fn reconcile_range(
         add_slot(
             (header.slot, header.timestamp_ms),
             applied,
-            network,
             &mut positions,
             &mut comparison,
         )?;
@@ -204,7 +196,16 @@ pub async fn reconcile_member(
             format!("rows without member {member} are compared with whole blocks")
         });
     }
-    let mut reader = StatementReader::open(&network.start_client()?, member, range).await?;
+    let (client, mut range) = (network.start_client()?, range);
+    if let Some(slot) = find_default_first_slot(&network.get_configuration(), range)
+        && let Err(Error::Unauthorized { .. }) = client.get_certified_block(Slot(1)).await
+    {
+        eprintln!(
+            "the range starts at slot {slot}, the first of protocol version 2; this certificate cannot read earlier transfers, which `delmora transfer status` looks up"
+        );
+        range.from_slot = Some(slot);
+    }
+    let mut reader = StatementReader::open(&client, member, range).await?;
     let mut next_part = match reader.read_part().await {
         Err(error) if matches!(error.downcast_ref(), Some(Error::NoStatement { .. })) => {
             let result = reconcile_range(network, range, comparison).await;
@@ -219,7 +220,6 @@ pub async fn reconcile_member(
             add_slot(
                 (slot.slot, slot.timestamp_ms),
                 transfers.iter().map(Transfer::as_ref),
-                network,
                 &mut positions,
                 &mut comparison,
             )?;

@@ -11,6 +11,7 @@ use indicatif::ProgressBar;
 use uuid::Uuid;
 
 use crate::amount::describe_amount;
+use crate::input::Row;
 use crate::network::Network;
 use crate::output::{OutputFile, OutputKind, create_progress_bar, escape_cell};
 use crate::receipt_file::ReceiptAppender;
@@ -30,7 +31,9 @@ pub enum RowStatus {
     AlreadyFinalized,
     /// An equal transfer with this id took effect before the row's date, and the row was not paid again.
     PaidBeforeDate,
-    /// The id is finalized with other content.
+    /// The id took effect with other content under another date, and the row was not sent.
+    IdInUse,
+    /// The id is finalized with other content, and the row never takes effect.
     Conflict,
     /// The transfer can no longer take effect.
     Expired,
@@ -38,11 +41,11 @@ pub enum RowStatus {
     Rejected,
     /// The transfer was sent and may still take effect.
     Pending,
-    /// The validators have no record of the id.
+    /// The validators have no record of the id. That is no proof, and the row may still take effect.
     Unknown,
     /// No validator can tell whether the transfer took effect.
     Indeterminate,
-    /// This run stopped before the row, or its date has not come.
+    /// This run did not send the row. Another run may have.
     NotSent,
 }
 
@@ -53,6 +56,7 @@ impl RowStatus {
             Self::Finalized => "finalized",
             Self::AlreadyFinalized => "already_finalized",
             Self::PaidBeforeDate => "paid_before_date",
+            Self::IdInUse => "id_in_use",
             Self::Conflict => "conflict",
             Self::Expired => "expired",
             Self::Rejected => "rejected",
@@ -63,7 +67,12 @@ impl RowStatus {
         }
     }
 
-    fn is_finalized(self) -> bool {
+    /// Returns whether the row has an id that took effect under another date.
+    pub(crate) fn is_id_reuse(self) -> bool {
+        matches!(self, Self::PaidBeforeDate | Self::IdInUse)
+    }
+
+    pub(crate) fn is_finalized(self) -> bool {
         matches!(self, Self::Finalized | Self::AlreadyFinalized)
     }
 }
@@ -120,6 +129,11 @@ pub struct OutcomeOpen(pub String);
 impl OutcomeOpen {
     /// The exit status of such a command.
     pub const EXIT_STATUS: u8 = 3;
+
+    /// The context of a failure before this run sent a row, which an earlier run may have sent.
+    pub fn before_sending() -> Self {
+        Self("nothing was sent by this run".into())
+    }
 }
 
 impl std::fmt::Display for OutcomeOpen {
@@ -153,13 +167,13 @@ pub struct Summary {
 impl Summary {
     /// Returns whether a row may still be paid, so that the command has to be run again.
     pub fn has_open_rows(&self) -> bool {
-        [
-            RowStatus::Pending,
-            RowStatus::Indeterminate,
-            RowStatus::NotSent,
-        ]
-        .iter()
-        .any(|status| self.counts.contains_key(status))
+        // A reused id makes the whole input invalid, and running it again changes nothing.
+        let is_refused = self.counts.keys().any(|status| status.is_id_reuse());
+        self.counts.keys().any(|status| match status {
+            RowStatus::Pending | RowStatus::Unknown | RowStatus::Indeterminate => true,
+            RowStatus::NotSent => !is_refused,
+            _ => false,
+        })
     }
 
     /// Returns the number of rows that no receipt proves.
@@ -221,10 +235,15 @@ impl Record {
     }
 }
 
+fn create_results_file(path: Option<&Path>) -> Result<Option<OutputFile>> {
+    path.map(|path| OutputFile::create(path, RESULTS_OUTPUT))
+        .transpose()
+}
+
 /// Receives the results in any order and reports them in row order. Receipts are written as they arrive.
 pub struct ResultWriter {
     records: Vec<Record>,
-    results: Option<OutputFile>,
+    results_path: Option<PathBuf>,
     receipts: Option<ReceiptAppender>,
     progress: ProgressBar,
 }
@@ -245,13 +264,18 @@ impl ResultWriter {
             );
             Ok(appender)
         };
-        let create_results = |path| OutputFile::create(path, RESULTS_OUTPUT);
+        // The path is only checked now, so that a killed run leaves no temporary file.
+        create_results_file(paths.results.as_deref())?;
         Ok(Self {
             records: Vec::with_capacity(row_count),
-            results: paths.results.as_deref().map(create_results).transpose()?,
+            results_path: paths.results.clone(),
             receipts: paths.receipts.as_deref().map(open_receipts).transpose()?,
             progress: create_progress_bar(row_count as u64, "transfers"),
         })
+    }
+
+    pub(crate) fn write_row(&mut self, row: &Row, result: RowResult) -> Result<()> {
+        self.write_result(row.line, &row.reference, row.get_key(), result)
     }
 
     pub(crate) fn write_result(
@@ -285,7 +309,8 @@ impl ResultWriter {
     pub(crate) fn finish(mut self) -> Result<Summary> {
         self.receipts.map(ReceiptAppender::sync_file).transpose()?;
         self.records.sort_unstable_by_key(|record| record.line);
-        if let Some(file) = &mut self.results {
+        let mut results_file = create_results_file(self.results_path.as_deref())?;
+        if let Some(file) = &mut results_file {
             writeln!(file, "{},reference", RESULTS_OUTPUT.prefix)?;
             let mut writer = csv::Writer::from_writer(file);
             for Record {
@@ -309,7 +334,7 @@ impl ResultWriter {
             }
             writer.flush()?;
         }
-        self.results.map(OutputFile::commit).transpose()?;
+        results_file.map(OutputFile::commit).transpose()?;
         let mut counts = BTreeMap::new();
         for record in &self.records {
             *counts.entry(record.status).or_default() += 1;
@@ -317,11 +342,12 @@ impl ResultWriter {
         let details = match &self.records[..] {
             [record] => vec![record.describe_result()],
             records => {
-                let listed = records
-                    .iter()
+                // The rows that stopped a run come before those that it did not send.
+                let (unsent, others): (Vec<_>, Vec<_>) = (records.iter())
                     .filter(|record| !record.status.is_finalized())
-                    .take(MAX_LISTED_ROW_COUNT);
-                listed
+                    .partition(|record| record.status == RowStatus::NotSent);
+                (others.into_iter().chain(unsent))
+                    .take(MAX_LISTED_ROW_COUNT)
                     .map(|record| format!("line {}: {}", record.line, record.describe_result()))
                     .collect()
             }

@@ -6,20 +6,30 @@ use std::pin::pin;
 use anyhow::{Context, Result};
 use delmora_client::{Client, StatementFollower};
 use delmora_types::api::{StatementFrame, StatementPart, StatementSlot};
-use delmora_types::{EncodedBody, MemberId, Slot, Transfer};
+use delmora_types::{Configuration, EncodedBody, MemberId, Slot, Transfer};
 use indicatif::ProgressBar;
+use serde::{Deserialize, Serialize};
 
 use crate::carried_proofs::LineEncoder;
 use crate::export::{Coverage, ExportFormat, write_csv_header, write_csv_rows};
 use crate::network::Network;
 use crate::output::OutputKind;
-use crate::range::{Range, TimeMs, resolve_range, retry_while_following};
+use crate::range::{Range, TimeMs, TimeRange, resolve_range, retry_while_following};
 
 /// A statement in JSON Lines.
 pub const STATEMENT_OUTPUT: OutputKind = OutputKind {
     prefix: "{\"start\":",
     is_evidence: true,
 };
+
+/// A line of a saved statement. Only the first has `time_range`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StatementLine<F> {
+    #[serde(flatten)]
+    pub frame: F,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time_range: Option<TimeRange>,
+}
 
 /// Yields consecutive parts that cover a [`Range`]. Near the ends of a time range, they also hold
 /// slots outside it.
@@ -44,6 +54,7 @@ impl StatementReader {
             next_start: TimeMs(0),
             coverage: Coverage {
                 member: Some(member),
+                time_range: range.get_time_range(),
                 ..Coverage::default()
             },
             progress,
@@ -90,13 +101,21 @@ impl StatementReader {
     }
 }
 
+/// Returns the slot of the upgrade to protocol version 2, if `range` has no start and reaches it.
+pub fn find_default_first_slot(configuration: &Configuration, range: Range) -> Option<Slot> {
+    let slot = Slot(configuration.get_last_version_1_slot().0.checked_add(1)?);
+    let has_start = range.follow || range.from_slot.is_some() || range.from_time.is_some();
+    (slot > Slot(1) && !has_start && range.to_slot.is_none_or(|to_slot| slot <= to_slot))
+        .then_some(slot)
+}
+
 pub(crate) fn list_unsigned_transfers(slot: &StatementSlot) -> Vec<Transfer> {
     Vec::from_iter(slot.transfers.iter().map(EncodedBody::to_unsigned_transfer))
 }
 
 /// Writes the statement of `member` over `range`. When `stop` completes, it ends validly after the current part.
 ///
-/// JSON Lines needs contiguous slots, so for a time range it includes the slots around the bounds.
+/// A proof needs contiguous slots, so in JSON Lines a slot outside the time bounds is a step without transfers.
 pub async fn export_statement(
     network: &Network,
     member: MemberId,
@@ -116,8 +135,19 @@ pub async fn export_statement(
     {
         match format {
             ExportFormat::JsonLines => {
-                for frame in &part.frames {
-                    encoder.append_line(frame, &network.verifier, &mut buffer)?;
+                for frame in &mut part.frames {
+                    if let StatementFrame::Entries(slot) = frame
+                        && !range.contains_time(TimeMs(slot.timestamp_ms))
+                    {
+                        *frame = StatementFrame::Step(slot.compute_step());
+                    }
+                    let is_start = matches!(frame, StatementFrame::Start(_));
+                    let time_range = range.get_time_range().filter(|_| is_start);
+                    encoder.append_line(
+                        &StatementLine { frame, time_range },
+                        &network.verifier,
+                        &mut buffer,
+                    )?;
                 }
             }
             ExportFormat::Csv => {

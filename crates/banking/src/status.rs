@@ -1,7 +1,7 @@
 //! Looks up transfers without sending or signing anything.
 
 use anyhow::Result;
-use delmora_client::{Client, Finality, Lookup, LookupKey};
+use delmora_client::{Client, Finality, Lookup, LookupKey, compute_horizon_ms};
 use delmora_types::{Parameters, Transfer};
 
 use crate::comparison::iter_differences;
@@ -10,6 +10,8 @@ use crate::network::Network;
 use crate::range::TimeMs;
 use crate::results::{ResultWriter, RowResult, RowStatus, Summary, describe_content};
 
+const REUSE_REMEDY: &str = "pass that date as --previous-date to pay only the rows that expired, or give a new payment a new id or --batch-id, or pass --reuse-ids";
+
 /// Looks up one key and describes the finalized content.
 pub async fn look_up_key(
     network: &Network,
@@ -17,38 +19,41 @@ pub async fn look_up_key(
     key: LookupKey,
     mut writer: ResultWriter,
 ) -> Result<Summary> {
-    let lookup = connect_client(network).await?.look_up_transfer(key).await?;
-    let result = convert_lookup(lookup, key, |transfer, finality| RowResult {
-        reason: describe_content(transfer.as_ref()),
-        ..RowResult::from_finality(RowStatus::Finalized, transfer, finality)
-    });
+    let client = connect_client(network).await?;
+    let result = match client.check_transfers(&[key]).await?.remove(0) {
+        Lookup::Finalized { transfer, finality } => RowResult {
+            reason: describe_content(transfer.as_ref()),
+            ..RowResult::from_finality(RowStatus::Finalized, transfer, *finality)
+        },
+        Lookup::OtherUse { transfer, finality } => build_reuse_result(&transfer, &finality),
+        lookup => convert_absence(
+            lookup,
+            key,
+            true,
+            client.get_configuration().get_parameters(),
+        ),
+    };
     writer.write_result(1, reference, key.key, result)?;
     writer.finish()
 }
 
-/// Looks up `rows`. A row whose id is finalized with other content is a conflict.
+/// Looks up `rows`, and searches the other uses of each id that is not paid.
 pub async fn look_up_rows(
     network: &Network,
     rows: &[Row],
     mut writer: ResultWriter,
 ) -> Result<Summary> {
+    let client = connect_client(network).await?;
+    let configuration = client.get_configuration();
     let keys: Vec<_> = rows.iter().map(Row::get_lookup_key).collect();
     let write_lookup = |index: usize, lookup| {
-        let row = &rows[index];
-        let result = convert_lookup(lookup, keys[index], |transfer, finality| {
-            compare_payment(
-                row,
-                transfer,
-                finality,
-                network.get_configuration().get_parameters(),
-            )
-        });
-        writer.write_result(row.line, &row.reference, keys[index].key, result)
+        let (row, parameters) = (&rows[index], configuration.get_parameters());
+        writer.write_row(
+            row,
+            convert_lookup(row, keys[index], lookup, true, parameters),
+        )
     };
-    connect_client(network)
-        .await?
-        .visit_lookups(&keys, write_lookup)
-        .await?;
+    client.visit_checks(&keys, write_lookup).await?;
     writer.finish()
 }
 
@@ -59,40 +64,100 @@ async fn connect_client(network: &Network) -> Result<Client> {
     Ok(client)
 }
 
-fn convert_lookup(
-    lookup: Lookup,
+/// Returns the result of `row`, given the `lookup` of `key`. `is_checked` says that the id's other
+/// uses were searched.
+pub(crate) fn convert_lookup(
+    row: &Row,
     key: LookupKey,
-    convert_payment: impl FnOnce(Transfer, Finality) -> RowResult,
+    lookup: Lookup,
+    is_checked: bool,
+    parameters: &Parameters,
 ) -> RowResult {
-    match (lookup, key.expires_at_ms) {
-        (Lookup::Finalized { transfer, finality }, _) => convert_payment(transfer, *finality),
-        (Lookup::Expired, Some(expires_at_ms)) => build_expired_result(expires_at_ms),
-        (Lookup::Indeterminate { reason }, Some(_)) => {
-            RowResult::new(RowStatus::Indeterminate, reason)
+    match lookup {
+        Lookup::Finalized { transfer, finality } => {
+            // A receipt of protocol version 1 holds for every date.
+            let is_permanent = finality.receipt.get_commitment().is_none();
+            let mut result = compare_payment(row, transfer, *finality);
+            if result.status == RowStatus::Conflict && key.expires_at_ms.is_none() && !is_permanent
+            {
+                result.status = RowStatus::Indeterminate;
+                result.reason += "; that may be another use of the id, so pass the row's --date";
+            }
+            result
         }
-        (Lookup::Expired | Lookup::Indeterminate { .. }, None) => RowResult::new(
-            RowStatus::Indeterminate,
-            "it was not paid recently; pass its --date to search older blocks",
-        ),
-        (Lookup::Pending, _) => RowResult::new(RowStatus::Pending, ""),
-        (Lookup::Unknown, _) => RowResult::new(RowStatus::Unknown, ""),
+        Lookup::OtherUse { transfer, finality } => {
+            if row.unsigned.as_ref().is_same_payment(transfer.as_ref()) {
+                return compare_payment(row, transfer, *finality);
+            }
+            build_reuse_result(&transfer, &finality)
+        }
+        lookup => convert_absence(lookup, key, is_checked, parameters),
     }
 }
 
-pub(crate) fn build_expired_result(deadline_ms: u64) -> RowResult {
+/// Converts a `lookup` that has no receipt.
+fn convert_absence(
+    lookup: Lookup,
+    key: LookupKey,
+    is_checked: bool,
+    parameters: &Parameters,
+) -> RowResult {
+    match (lookup, key.expires_at_ms) {
+        (Lookup::Pending, _) => RowResult::new(RowStatus::Pending, ""),
+        (Lookup::Expired, Some(_)) => build_expired_result(key, is_checked, parameters),
+        (Lookup::Indeterminate { reason }, Some(_)) => {
+            RowResult::new(RowStatus::Indeterminate, reason)
+        }
+        (Lookup::Indeterminate { .. }, None) => RowResult::new(
+            RowStatus::Indeterminate,
+            "no validator found a recent payment; pass its --date to search older blocks",
+        ),
+        (_, None) => RowResult::new(
+            RowStatus::Unknown,
+            "a proof that it expired needs its --date or its expiry",
+        ),
+        (_, Some(_)) => RowResult::new(RowStatus::Unknown, ""),
+    }
+}
+
+/// Names the period that the proofs of an expired `key` cover.
+pub(crate) fn build_expired_result(
+    key: LookupKey,
+    is_checked: bool,
+    parameters: &Parameters,
+) -> RowResult {
+    let window_ms = parameters.get_deduplication_window_ms();
+    let deadline_ms = key
+        .key
+        .get_deadline_ms(key.expires_at_ms.unwrap_or(0), window_ms)
+        .unwrap_or(0);
+    let start_ms = match is_checked {
+        true => compute_horizon_ms(deadline_ms, parameters),
+        false => deadline_ms.saturating_sub(window_ms),
+    };
+    let (start, deadline) = (TimeMs(start_ms.min(deadline_ms)), TimeMs(deadline_ms));
     RowResult::new(
         RowStatus::Expired,
-        format!("it was not paid by its deadline, {}", TimeMs(deadline_ms)),
+        format!(
+            "it was not paid from {start} through its deadline, {deadline}; the proof covers no other time"
+        ),
     )
 }
 
+fn build_reuse_result(transfer: &Transfer, finality: &Finality) -> RowResult {
+    let reason = format!(
+        "the id paid {} at {} under another date; give a new payment a new id, or pass --reuse-ids",
+        describe_content(transfer.as_ref()),
+        TimeMs(finality.receipt.header.timestamp_ms)
+    );
+    RowResult {
+        slot: Some(finality.slot),
+        ..RowResult::new(RowStatus::IdInUse, reason)
+    }
+}
+
 /// Returns the result of `row`, given the verified `transfer` that took effect with its id.
-pub(crate) fn compare_payment(
-    row: &Row,
-    transfer: Transfer,
-    finality: Finality,
-    parameters: &Parameters,
-) -> RowResult {
+pub(crate) fn compare_payment(row: &Row, transfer: Transfer, finality: Finality) -> RowResult {
     let (expected, paid) = (row.unsigned.as_ref(), transfer.as_ref());
     if !expected.is_same_payment(paid) {
         let differences: Vec<_> = iter_differences(Column::iter_body_fields(), expected, paid)
@@ -111,12 +176,12 @@ pub(crate) fn compare_payment(
         }
     }
     let timestamp_ms = finality.receipt.header.timestamp_ms;
-    if !row.is_paid_before_date(paid, timestamp_ms, parameters) {
+    if !row.is_paid_before_date(paid, timestamp_ms) {
         return RowResult::from_finality(RowStatus::Finalized, transfer, finality);
     }
     RowResult {
         reason: format!(
-            "it was paid at {} under an earlier date; a new payment needs a new id or --batch-id",
+            "it was paid at {} under an earlier date; {REUSE_REMEDY}",
             TimeMs(timestamp_ms)
         ),
         ..RowResult::from_finality(RowStatus::PaidBeforeDate, transfer, finality)

@@ -6,23 +6,32 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, bail};
-use delmora_client::{
-    Client, ClientConfig, Error, Finality, LookupKey, Resolution, sign_transfers,
-};
-use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{MemberId, Parameters, Receipt, SecretKey, Slot, Transfer};
+use delmora_client::{Client, ClientConfig, Error, Resolution, sign_transfers};
+use delmora_types::{MemberId, Parameters, SecretKey, Slot, Transfer};
 use futures_util::{StreamExt, stream};
 
 use crate::amount::Totals;
-use crate::input::{Column, Row, compute_expiry_ms};
+use crate::input::{Column, Row};
 use crate::network::Network;
 use crate::range::TimeMs;
 use crate::results::{OutcomeOpen, ResultWriter, RowResult, RowStatus, Summary};
+use crate::selection::select_payable_rows;
 use crate::status::{build_expired_result, compare_payment};
 
 const CHUNK_ROW_COUNT: usize = 1000;
 /// About 1.5 s of full blocks, which keeps the chain busy without queueing the whole file.
 const OPEN_CHUNK_COUNT: usize = 60;
+
+/// How rows relate to earlier runs.
+#[derive(Clone, Debug, Default)]
+pub struct SubmitOptions {
+    /// The name from which the ids were derived, if the file has none.
+    pub batch_id: Option<String>,
+    /// Sends only the rows that provably expired under this date.
+    pub previous_date_ms: Option<u64>,
+    /// Pays a row although its id was used under another date, once the ledger has forgotten that use.
+    pub reuses_ids: bool,
+}
 
 /// Writes `rows` as JSON Lines with their ids, which is itself a valid transfer file.
 pub fn write_rows(rows: &[Row], mut writer: impl Write) -> Result<()> {
@@ -81,16 +90,19 @@ fn find_valid_key(network: &Network, member: MemberId) -> Result<&SecretKey> {
         Some(info) if info.public_key == secret_key.get_public_key() => return Ok(secret_key),
         _ => format!("key_file is not the key of member {member}"),
     };
-    bail!(
-        "{cause} in configuration {}. Nothing was sent; `delmora transfer status` shows what earlier runs paid",
+    bail!(OutcomeOpen(format!(
+        "{cause} in configuration {}. Nothing was sent, and `delmora transfer status` shows what earlier runs paid",
         configuration.get_number()
-    )
+    )))
 }
 
 /// Submits `rows` and waits for their outcomes. After a timeout, the remaining rows are not sent.
+///
+/// An error is [`OutcomeOpen`] unless the input is invalid, since an earlier run may have sent a row.
 pub async fn submit_rows(
     network: &Network,
     rows: &[Row],
+    options: &SubmitOptions,
     mut writer: ResultWriter,
 ) -> Result<Summary> {
     let keys = Arc::new(collect_secret_keys(network, rows)?);
@@ -99,14 +111,11 @@ pub async fn submit_rows(
         max_pending_bytes,
         ..network.client_config.clone()
     })?;
-    let start_slot = client
-        .get_finalized_slot()
-        .await
-        .context("nothing was sent")?;
-    let rows = select_payable_rows(&client, rows, &mut writer)
-        .await
-        .context("nothing was sent")?;
-    (send_rows(&client, &keys, &rows, start_slot, writer).await)
+    let start_slot =
+        (client.get_finalized_slot().await).with_context(OutcomeOpen::before_sending)?;
+    let rows =
+        select_payable_rows(network, &client, rows, options, start_slot, &mut writer).await?;
+    (send_rows(&client, &keys, &rows, options, start_slot, writer).await)
         .with_context(|| OutcomeOpen("the submission is incomplete".into()))
 }
 
@@ -114,6 +123,7 @@ async fn send_rows(
     client: &Client,
     keys: &Arc<HashMap<MemberId, SecretKey>>,
     rows: &[&Row],
+    options: &SubmitOptions,
     start_slot: Slot,
     mut writer: ResultWriter,
 ) -> Result<Summary> {
@@ -125,7 +135,7 @@ async fn send_rows(
                 .map(|_| RowResult::new(RowStatus::NotSent, "an earlier row timed out"))
                 .collect());
         }
-        let results = submit_chunk(client, keys, chunk, start_slot).await?;
+        let results = submit_chunk(client, keys, chunk, options, start_slot).await?;
         has_timed_out.fetch_or(
             results
                 .iter()
@@ -140,83 +150,17 @@ async fn send_rows(
     let mut remaining_rows = rows.iter();
     while let Some(results) = chunks.next().await {
         for (result, row) in results?.into_iter().zip(&mut remaining_rows) {
-            writer.write_result(row.line, &row.reference, row.get_key(), result)?;
+            writer.write_row(row, result)?;
         }
     }
     writer.finish()
-}
-
-/// Reports the rows that are paid or whose date has not come, and returns the others in file order.
-async fn select_payable_rows<'a>(
-    client: &Client,
-    rows: &'a [Row],
-    writer: &mut ResultWriter,
-) -> Result<Vec<&'a Row>> {
-    let configuration = client.get_configuration();
-    let (now_ms, parameters) = (get_unix_time_ms(), configuration.get_parameters());
-    let (early_rows, mut rows): (Vec<_>, _) =
-        rows.iter().partition(|row| row.date_ms > Some(now_ms));
-    for row in early_rows {
-        let date = TimeMs(row.date_ms.unwrap_or_default());
-        let reason = format!(
-            "its date, {date}, has not come; a date without a time and offset means 00:00 UTC"
-        );
-        writer.write_result(
-            row.line,
-            &row.reference,
-            row.get_key(),
-            RowResult::new(RowStatus::NotSent, reason),
-        )?;
-    }
-    rows = skip_paid_rows(client, rows, Row::get_lookup_key, writer).await?;
-    // The ledger would pay a row again under a date more than a window later; only history knows it.
-    if now_ms > parameters.genesis_time_ms + parameters.get_deduplication_window_ms() {
-        rows = skip_paid_rows(client, rows, |row| row.get_key().into(), writer).await?;
-    }
-    Ok(rows)
-}
-
-async fn skip_paid_rows<'a>(
-    client: &Client,
-    rows: Vec<&'a Row>,
-    get_key: fn(&Row) -> LookupKey,
-    writer: &mut ResultWriter,
-) -> Result<Vec<&'a Row>> {
-    let configuration = client.get_configuration();
-    let parameters = configuration.get_parameters();
-    let keys: Vec<_> = rows.iter().copied().map(get_key).collect();
-    let mut resent_indices = Vec::new();
-    let report_row = |index: usize, transfer: Transfer, finality: Finality| {
-        let row = rows[index];
-        let is_extensible = transfer.as_ref().is_same_payment(row.unsigned.as_ref())
-            && can_extend_retention(row, &finality.receipt, parameters);
-        let mut result = compare_payment(row, transfer, finality, parameters);
-        if result.status == RowStatus::Finalized {
-            if is_extensible {
-                resent_indices.push(index);
-                return Ok(());
-            }
-            result.status = RowStatus::AlreadyFinalized;
-        }
-        writer.write_result(row.line, &row.reference, row.get_key(), result)
-    };
-    let mut indices = client.find_finalized_transfers(&keys, report_row).await?;
-    indices.extend(resent_indices);
-    indices.sort_unstable();
-    Ok(indices.into_iter().map(|index| rows[index]).collect())
-}
-
-/// Returns whether a paid row now has a deadline past its id's retention, while enough of that
-/// remains to send it as a duplicate. The ledger then remembers the id through the new deadline (R7).
-fn can_extend_retention(row: &Row, receipt: &Receipt, parameters: &Parameters) -> bool {
-    !receipt.covers_deadline(row.unsigned.as_ref(), parameters)
-        && get_unix_time_ms() < compute_expiry_ms(receipt.header.timestamp_ms, 0, parameters)
 }
 
 async fn submit_chunk(
     client: &Client,
     keys: &Arc<HashMap<MemberId, SecretKey>>,
     rows: &[&Row],
+    options: &SubmitOptions,
     start_slot: Slot,
 ) -> Result<Vec<RowResult>> {
     let (configuration, keys) = (client.get_configuration(), keys.clone());
@@ -238,7 +182,7 @@ async fn submit_chunk(
     for (row, submission) in rows.iter().zip(submissions) {
         let mut result = match submission {
             Ok((resolution, transfer)) => {
-                convert_resolution(row, transfer, resolution.await, parameters)
+                convert_resolution(row, transfer, resolution.await, options, parameters)
             }
             Err(error) => RowResult::new(RowStatus::Rejected, error.to_string()),
         };
@@ -254,22 +198,20 @@ fn convert_resolution(
     row: &Row,
     transfer: Transfer,
     resolution: Result<Resolution, Error>,
+    options: &SubmitOptions,
     parameters: &Parameters,
 ) -> RowResult {
     match resolution {
         Ok(Resolution::Finalized(mut finality)) => {
             let applied = finality.applied_transfer.take().unwrap_or(transfer);
-            compare_payment(row, applied, finality, parameters)
+            compare_payment(row, applied, finality)
         }
         Ok(Resolution::Conflict) => RowResult::new(
             RowStatus::Conflict,
             "this id is finalized with other content, which `delmora transfer status` shows",
         ),
         Ok(Resolution::Expired) => {
-            let deadline_ms = transfer
-                .as_ref()
-                .get_deadline_ms(parameters.get_deduplication_window_ms());
-            build_expired_result(deadline_ms.unwrap_or_default())
+            build_expired_result((&transfer).into(), !options.reuses_ids, parameters)
         }
         Err(error @ Error::Rejected { .. }) => {
             RowResult::new(RowStatus::Indeterminate, error.to_string())

@@ -12,8 +12,8 @@ use anyhow::{Context, Result, ensure};
 use delmora_client::{ChainVerifier, ProofVerifier};
 use delmora_storage::ColdStoreConfig;
 use delmora_types::{
-    CertifiedBlock, ChainLink, FinalizedBlock, Genesis, GenesisVerifier, Hash, MemoryLedger, Slot,
-    Verifier,
+    CertifiedBlock, ChainLink, FinalizedBlock, Genesis, GenesisVerifier, Hash, Header,
+    MemoryLedger, Slot, Verifier,
 };
 use url::Url;
 
@@ -21,7 +21,7 @@ pub use self::live::{ValidatorCheck, compare_validators};
 pub use self::receipts::{ReceiptReport, verify_receipts};
 use self::source::{Item, Source};
 pub use self::statement::{PaymentStatus, StatementReport, is_statement_file, verify_statement};
-use crate::export::{Coverage, EXPORT_VERSION};
+use crate::export::{Coverage, EXPORT_VERSIONS, OmittedBlock};
 use crate::output::create_progress_bar;
 
 /// What the audit of one data directory or export established.
@@ -40,8 +40,8 @@ pub struct AuditReport {
 pub struct AuditOptions {
     /// Check every transfer's signature and recompute the outcomes. Memory then grows with the number of transfers.
     pub replay: bool,
-    /// The cold store that holds the older segments of the data directories.
-    pub cold_store_url: Option<Url>,
+    /// The cold stores that hold the older segments: one for all data directories, or one for each in order.
+    pub cold_store_urls: Vec<Url>,
 }
 
 /// Recomputes the outcomes from slot 1 (R7) and checks every transfer's signature (S2).
@@ -90,6 +90,9 @@ struct Audit<'a> {
     chain: ChainVerifier,
     /// The verified block that has not been compared with the other sources yet.
     current: Option<FinalizedBlock>,
+    /// The lowest and highest timestamp of the blocks.
+    listed_times_ms: (u64, u64),
+    omitted_headers: Vec<Header>,
     report: AuditReport,
 }
 
@@ -102,7 +105,7 @@ impl<'a> Audit<'a> {
         let mut source = Source::open(path, verifier.get_genesis(), cold_store)?;
         let item = source.read_item(verifier)?;
         let first_slot = match (&source, &item) {
-            (Source::Export { .. }, Some(Item::Block(block))) => block.link.slot,
+            (Source::Export { .. }, Some(Item::Block(block, _))) => block.link.slot,
             _ => Slot(1),
         };
         let report = AuditReport {
@@ -116,6 +119,8 @@ impl<'a> Audit<'a> {
             verifier,
             chain: ChainVerifier::new(verifier.clone(), first_slot),
             current: None,
+            listed_times_ms: (u64::MAX, 0),
+            omitted_headers: Vec::new(),
             report,
         };
         audit.accept_item(item)?;
@@ -131,7 +136,15 @@ impl<'a> Audit<'a> {
         self.current = None;
         let last_slot = self.chain.get_last_slot();
         match item {
-            Some(Item::Block(block)) => {
+            Some(Item::Block(block, omitted_blocks)) => {
+                for OmittedBlock { header, step } in omitted_blocks {
+                    (self.chain.accept_step(&header, &step))
+                        .with_context(|| format!("slot {}", header.slot))?;
+                    self.omitted_headers.push(header);
+                }
+                let (timestamp_ms, (first_ms, last_ms)) =
+                    (block.block.get_header().timestamp_ms, self.listed_times_ms);
+                self.listed_times_ms = (first_ms.min(timestamp_ms), last_ms.max(timestamp_ms));
                 self.chain
                     .accept_block(&block)
                     .with_context(|| format!("slot {}", last_slot.next()))?;
@@ -143,10 +156,20 @@ impl<'a> Audit<'a> {
             Some(Item::Trailer(trailer)) => {
                 let version = trailer.export_version;
                 ensure!(
-                    (1..=EXPORT_VERSION).contains(&version),
+                    EXPORT_VERSIONS.contains(&version),
                     "export_version {version} is not supported"
                 );
                 self.chain.verify_evidence(&trailer.evidence)?;
+                let (first_ms, last_ms) = self.listed_times_ms;
+                for Header {
+                    slot, timestamp_ms, ..
+                } in &self.omitted_headers
+                {
+                    ensure!(
+                        !(first_ms..=last_ms).contains(timestamp_ms),
+                        "slot {slot} is omitted, but is stamped within the export's time range"
+                    );
+                }
                 ensure!(
                     self.source.read_item(self.verifier)?.is_none(),
                     "data follows the trailer"
@@ -169,12 +192,22 @@ pub fn audit_chains(
     paths: &[PathBuf],
     options: &AuditOptions,
 ) -> Result<Vec<AuditReport>> {
-    let cold_store = options.cold_store_url.clone().map(|url| ColdStoreConfig {
-        url,
+    let (urls, directory_count) = (
+        &options.cold_store_urls,
+        paths.iter().filter(|path| path.is_dir()).count(),
+    );
+    ensure!(
+        urls.len() <= 1 || urls.len() == directory_count,
+        "--cold-store is given {} times; expected once, or once for each of the {directory_count} directories",
+        urls.len()
+    );
+    let mut cold_stores = urls.iter().cycle().map(|url| ColdStoreConfig {
+        url: url.clone(),
         local_budget_bytes: u64::MAX,
         options: Default::default(),
     });
     let audits = paths.iter().map(|path| {
+        let cold_store = path.is_dir().then(|| cold_stores.next()).flatten();
         Audit::open(path, verifier, cold_store.as_ref()).with_context(|| path.display().to_string())
     });
     let mut audits = audits.collect::<Result<Vec<_>>>()?;

@@ -10,12 +10,13 @@ use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::failover::timing::get_lookup_timeout;
-use crate::lookup::{look_up_keys, request_results};
+use crate::lookup::{MergedLookup, look_up_keys, request_results};
 use crate::pool::Pool;
 use crate::{Error, Finality, Lookup, LookupKey};
 
 const OPEN_REQUEST_COUNT: usize = 4;
-/// One key in this many is asked for first. If none of them is finalized, too few are to justify a request for each.
+/// One key in this many is asked for first. If none of them is finalized, too few are to justify a request for
+/// each slot. That selects only the order of requests.
 const SAMPLE_INTERVAL: usize = 250;
 
 /// Implements [`crate::Client::find_finalized_transfers`].
@@ -47,8 +48,8 @@ pub(crate) async fn find_finalized_transfers<E: From<Error>>(
         .collect();
     hinted.sort_unstable();
     let hinted_indices: Vec<_> = hinted.into_iter().map(|(_, index)| index).collect();
-    look_up_indices(pool, keys, &hinted_indices, |index, lookup| {
-        let Lookup::Finalized { transfer, finality } = lookup else {
+    look_up_indices(pool, keys, &hinted_indices, |index, merged| {
+        let Lookup::Finalized { transfer, finality } = merged.lookup else {
             return Ok(());
         };
         is_found[index] = true;
@@ -58,12 +59,37 @@ pub(crate) async fn find_finalized_transfers<E: From<Error>>(
     Ok(list_open_indices(&is_found))
 }
 
+/// Calls `visit` once for each index of `keys`, in any order.
+pub(crate) async fn visit_lookups<E: From<Error>>(
+    pool: &Arc<Pool>,
+    keys: &[impl Into<LookupKey> + Copy + Sync],
+    mut visit: impl FnMut(usize, MergedLookup) -> Result<(), E>,
+) -> Result<(), E> {
+    let open_indices = if keys.len() <= MAX_KEYS_PER_LOOKUP {
+        (0..keys.len()).collect()
+    } else {
+        find_finalized_transfers(pool, keys, |index, transfer, finality| {
+            let finality = Box::new(finality);
+            let (lookup, is_confirmed) = (Lookup::Finalized { transfer, finality }, true);
+            visit(
+                index,
+                MergedLookup {
+                    lookup,
+                    is_confirmed,
+                },
+            )
+        })
+        .await?
+    };
+    look_up_indices(pool, keys, &open_indices, visit).await
+}
+
 /// Looks up the keys at `indices`, in that order.
 pub(crate) async fn look_up_indices<E: From<Error>>(
     pool: &Arc<Pool>,
     keys: &[impl Into<LookupKey> + Copy + Sync],
     indices: &[usize],
-    mut visit: impl FnMut(usize, Lookup) -> Result<(), E>,
+    mut visit: impl FnMut(usize, MergedLookup) -> Result<(), E>,
 ) -> Result<(), E> {
     let mut responses = request_in_chunks(pool, keys, indices, async |pool, keys| {
         look_up_keys(&pool, &keys).await

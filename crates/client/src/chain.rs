@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use delmora_types::{ChainProof, ChainStep, Error, FinalizedBlock, Hash, Result, Slot};
+use delmora_types::{ChainProof, ChainStep, Error, FinalizedBlock, Hash, Header, Result, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::ProofVerifier;
@@ -79,6 +79,21 @@ impl ChainVerifier {
             certificate: block.certificate.clone(),
         })?;
         self.unproved_hashes.push_back(block.link.chain_hash);
+        Ok(())
+    }
+
+    /// Accepts the next slot by its header and its step. The next block's parent confirms both.
+    pub fn accept_step(&mut self, header: &Header, step: &ChainStep) -> Result<()> {
+        let parent = (self.get_last_hash())
+            .ok_or_else(|| Error::reject_field("step", "no block precedes it"))?;
+        if header.compute_hash() != step.block_hash {
+            return Err(Error::reject_field(
+                "step",
+                "its block_hash is not that of its header",
+            ));
+        }
+        self.unproved_hashes
+            .push_back(step.compute_chain_hash(&parent));
         Ok(())
     }
 

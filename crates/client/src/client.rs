@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use delmora_types::api::{MAX_KEYS_PER_LOOKUP, StatementRange, Status};
+use delmora_types::api::{StatementRange, Status};
 use delmora_types::{
     CertifiedBlock, Configuration, Genesis, Header, MemberId, SecretKey, Slot, Transfer,
     TransferBody, ValidatorIndex,
@@ -208,16 +208,10 @@ impl Client {
         keys: &[impl Into<LookupKey> + Copy + Sync],
         mut visit: impl FnMut(usize, Lookup) -> Result<(), E>,
     ) -> Result<(), E> {
-        let open_indices = if keys.len() <= MAX_KEYS_PER_LOOKUP {
-            (0..keys.len()).collect()
-        } else {
-            self.find_finalized_transfers(keys, |index, transfer, finality| {
-                let finality = Box::new(finality);
-                visit(index, Lookup::Finalized { transfer, finality })
-            })
-            .await?
-        };
-        bulk_lookup::look_up_indices(&self.pool, keys, &open_indices, visit).await
+        bulk_lookup::visit_lookups(&self.pool, keys, |index, merged| {
+            visit(index, merged.into())
+        })
+        .await
     }
 
     /// Calls `visit` with the index, content and verified proof of most finalized keys, in any order.

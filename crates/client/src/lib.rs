@@ -6,14 +6,16 @@
 //! ```no_run
 //! use std::sync::Arc;
 //!
-//! use delmora_client::{Client, ClientConfig, Devnet, ProofVerifier, Resolution, generate_transfer_id};
+//! use delmora_client::{Client, ClientConfig, Devnet, ProofVerifier, Resolution, compute_expiry_ms};
 //! use delmora_types::TransferBody;
 //!
-//! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
+//! # async fn pay(id: [u8; 16], date_ms: u64) -> Result<(), Box<dyn std::error::Error>> {
 //! let devnet = Devnet::load("devnet")?;
+//! // `id` and `date_ms` come from the payment's record, so running this again never pays twice.
 //! let body = TransferBody {
 //!     debtor_member: devnet.members[0].id,
-//!     id: generate_transfer_id(),
+//!     id,
+//!     expires_at_ms: compute_expiry_ms(date_ms, devnet.genesis.get_parameters()),
 //!     creditor_member: devnet.members[1].id,
 //!     amount_minor: 1250,
 //!     currency: "EUR".into(),
@@ -39,6 +41,7 @@ pub mod failover;
 mod follower;
 mod frame_stream;
 mod governance;
+mod id_check;
 mod lookup;
 #[cfg(feature = "mock")]
 pub mod mock;
@@ -60,10 +63,11 @@ pub use devnet::{Devnet, fetch_genesis};
 pub use error::Error;
 pub use follower::BlockFollower;
 pub use governance::Activation;
+pub use id_check::{Renewal, compute_horizon_ms};
 pub use lookup::{Lookup, LookupKey};
 pub use proof_verifier::ProofVerifier;
 pub use resolution::{Finality, Resolution};
-pub use signing::{get_default_validity_ms, sign_transfer, sign_transfers};
+pub use signing::{compute_expiry_ms, sign_transfer, sign_transfers};
 pub use statement::StatementFollower;
 
 /// Returns a new UUIDv7. Store it before submitting: a retry under a new id pays twice.

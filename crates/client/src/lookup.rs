@@ -1,6 +1,6 @@
 //! Verified reads: transfers by key, single blocks and the finalized slot.
 
-use delmora_types::api::{EvidenceVerifier, LookupRequest, TransferResult, TransferStatus};
+use delmora_types::api::{LookupRequest, TransferResult, TransferStatus, Verdict};
 use delmora_types::{AbsenceClaim, Transfer, TransferBody, TransferKey};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -63,7 +63,8 @@ impl From<LookupKey> for AbsenceClaim {
 /// The state of one transfer key. Only `Finalized` and `Expired` are proved.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lookup {
-    /// `transfer` took effect. Compare it with the expected content.
+    /// `transfer` took effect, and no other body with this key and `expires_at_ms` ever does.
+    /// Compare it with the expected content. Without an expiry, it is any use of the id.
     Finalized {
         /// The finalized content.
         transfer: Transfer,
@@ -72,6 +73,14 @@ pub enum Lookup {
     },
     /// A transfer with this key and `expires_at_ms` never took effect and never will.
     Expired,
+    /// The id took effect under an earlier or later deadline. That says nothing about a body with
+    /// this `expires_at_ms`, of which f + 1 validators, or all of several listed ones, have no proof.
+    OtherUse {
+        /// The content that took effect.
+        transfer: Transfer,
+        /// Its verified proof.
+        finality: Box<Finality>,
+    },
     /// A validator lacks the history, or the transfer's deadline, to tell whether it took effect.
     Indeterminate {
         /// That validator's explanation.
@@ -92,15 +101,40 @@ impl Lookup {
     fn get_precedence(&self) -> u8 {
         match self {
             Self::Unknown => 0,
-            Self::Indeterminate { .. } => 1,
-            Self::Pending => 2,
-            Self::Finalized { .. } | Self::Expired => 3,
+            Self::OtherUse { .. } => 1,
+            Self::Indeterminate { .. } => 2,
+            Self::Pending => 3,
+            Self::Finalized { .. } | Self::Expired => 4,
+        }
+    }
+}
+
+/// The best of the validators' answers about one key.
+pub(crate) struct MergedLookup {
+    pub lookup: Lookup,
+    /// Whether it is proved, or so many validators answered that a better proof is not being withheld.
+    pub is_confirmed: bool,
+}
+
+impl From<MergedLookup> for Lookup {
+    fn from(merged: MergedLookup) -> Self {
+        match merged.lookup {
+            Self::OtherUse { finality, .. } if !merged.is_confirmed => Self::Indeterminate {
+                reason: format!(
+                    "the id took effect under another deadline in slot {}, and too few validators state that this transfer did not",
+                    finality.slot
+                ),
+            },
+            lookup => lookup,
         }
     }
 }
 
 /// Asks one validator, then up to f more about the keys that it did not prove, so that no liar can hide a transfer.
-pub(crate) async fn look_up_keys(pool: &Pool, keys: &[LookupKey]) -> Result<Vec<Lookup>, Error> {
+pub(crate) async fn look_up_keys(
+    pool: &Pool,
+    keys: &[LookupKey],
+) -> Result<Vec<MergedLookup>, Error> {
     let timeout = get_lookup_timeout(keys.len());
     let (first, mut lookups) = pool
         .read_with_failover(timeout, |endpoint| request_lookups(pool, endpoint, keys))
@@ -109,7 +143,8 @@ pub(crate) async fn look_up_keys(pool: &Pool, keys: &[LookupKey]) -> Result<Vec<
         .filter(|&index| !lookups[index].is_proved())
         .collect();
     let open_keys: Vec<_> = open_indices.iter().map(|&index| keys[index]).collect();
-    let mut missing_count = pool.verifier.get_configuration().get_max_faults();
+    let max_faults = pool.verifier.get_configuration().get_max_faults();
+    let mut missing_count = max_faults;
     let ask_endpoint = async |endpoint| {
         (
             endpoint,
@@ -141,7 +176,13 @@ pub(crate) async fn look_up_keys(pool: &Pool, keys: &[LookupKey]) -> Result<Vec<
             }
         }
     }
-    Ok(lookups)
+    let answer_count = 1 + max_faults - missing_count;
+    let has_enough_answers = missing_count == 0 || answer_count >= pool.connections.len().max(2);
+    let merge_lookup = |lookup: Lookup| MergedLookup {
+        is_confirmed: has_enough_answers || lookup.is_proved(),
+        lookup,
+    };
+    Ok(lookups.into_iter().map(merge_lookup).collect())
 }
 
 pub(crate) async fn request_results(
@@ -165,48 +206,37 @@ async fn request_lookups(
     keys: &[LookupKey],
 ) -> Result<Vec<Lookup>, RequestError> {
     let mut results = request_results(pool, endpoint, keys, true).await?;
-    let verify_signatures = || {
-        for (key, result) in keys.iter().zip(&mut results) {
-            if let Some(receipt) = &mut result.receipt {
-                pool.verifier.accept_slot_proof(&mut receipt.slot_proof)?;
-            }
-            // Without the expiry, the certificate may be about another body than the caller's.
-            result.absence.take_if(|_| key.expires_at_ms.is_none());
-            if let Some(absence) = &result.absence {
-                pool.verifier.verify_absence(&(*key).into(), absence)?;
-            }
-        }
-        Ok(())
+    let verify_results = || -> delmora_types::Result<Vec<_>> {
+        (keys.iter().zip(&mut results))
+            .map(|(key, result)| pool.verifier.accept_result((*key).into(), None, result))
+            .collect()
     };
-    pool.verify_response(endpoint, verify_signatures).await?;
-    keys.iter()
-        .zip(results)
-        .map(|(key, result)| verify_lookup(pool, endpoint, *key, result))
+    let verdicts = pool.verify_response(endpoint, verify_results).await?;
+    (results.into_iter().zip(verdicts))
+        .map(|(result, verdict)| convert_result(pool, endpoint, result, verdict))
         .collect()
 }
 
-/// The signatures in `result` are already verified.
-fn verify_lookup(
+/// Derives the answer from the proved `verdict`. The status counts only without a proof.
+fn convert_result(
     pool: &Pool,
     endpoint: EndpointIndex,
-    key: LookupKey,
     result: TransferResult,
+    verdict: Option<Verdict>,
 ) -> Result<Lookup, RequestError> {
     if let (Some(transfer), Some(receipt)) = (result.transfer, result.receipt) {
-        if transfer.as_ref().get_key() != key.key
-            || transfer.as_ref().get_signature() != receipt.proof.signature
-        {
+        if transfer.as_ref().get_signature() != receipt.proof.signature {
             return Err(RequestError::from_invalid(
-                "the transfer's key or signature is not the expected one",
+                "the transfer's signature is not the receipt's",
             ));
         }
-        receipt
-            .verify_inclusion(transfer.as_ref())
-            .map_err(RequestError::from_invalid)?;
         let finality = Box::new(Finality::new(pool.connections[endpoint].validator, receipt));
-        return Ok(Lookup::Finalized { transfer, finality });
+        return Ok(match verdict {
+            Some(Verdict::Finalized) => Lookup::Finalized { transfer, finality },
+            _ => Lookup::OtherUse { transfer, finality },
+        });
     }
-    if result.absence.is_some() {
+    if verdict == Some(Verdict::Expired) {
         return Ok(Lookup::Expired);
     }
     match result.status {

@@ -6,6 +6,7 @@ mod server;
 mod statement;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::{DealtNetwork, deal_network};
@@ -34,10 +35,15 @@ pub struct MockNetwork {
 impl MockNetwork {
     /// Starts honest validators on loopback, with 50 ms slots and a window of 8.
     pub async fn start(validator_count: usize) -> Self {
+        Self::start_in_past(validator_count, 0).await
+    }
+
+    /// Like [`Self::start`], with a genesis and block timestamps `lag_ms` ago. See [`Self::set_lag_ms`].
+    pub async fn start_in_past(validator_count: usize, lag_ms: u64) -> Self {
         let parameters = Parameters {
             slot_interval_ms: 50,
             window: 8,
-            ..Parameters::new(get_unix_time_ms())
+            ..Parameters::new(get_unix_time_ms() - lag_ms)
         };
         let locations: Vec<_> = (0..validator_count)
             .map(|index| {
@@ -49,6 +55,7 @@ impl MockNetwork {
             .collect();
         let keys = deal_network(1, parameters, &locations, 3).expect("the parameters are valid");
         let chain = Arc::new(Chain::new(keys.clone()));
+        chain.lag_ms.store(lag_ms, Ordering::Relaxed);
         let mut tasks = JoinSet::new();
         tasks.spawn(chain.clone().produce_blocks());
         let (mut endpoints, mut validators) = (Vec::new(), Vec::new());
@@ -80,6 +87,19 @@ impl MockNetwork {
     /// Changes how validator `index` answers, also on its open requests.
     pub fn set_behavior(&self, index: usize, behavior: Behavior) {
         *self.validators[index].behavior.lock() = behavior;
+    }
+
+    /// Stamps later blocks `lag_ms` ago, and waits until the slots' start times have followed.
+    pub async fn set_lag_ms(&self, lag_ms: u64) {
+        self.chain.lag_ms.store(lag_ms, Ordering::Relaxed);
+        let window = self.keys.genesis.get_parameters().window;
+        self.wait_for_block(self.get_finalized_slot() + (window + 2))
+            .await;
+    }
+
+    /// Appends consecutive blocks that are stamped `lags_ms` ago, and returns their slots.
+    pub fn finalize_with_lags(&self, lags_ms: &[u64]) -> Vec<Slot> {
+        self.chain.append_lagging_blocks(lags_ms)
     }
 
     /// Stops or resumes the production of blocks.

@@ -166,16 +166,17 @@ impl ProofVerifier {
         Ok(())
     }
 
-    /// Returns what `result` proves about `submitted`. See [`Self::accept_slot_proof`].
+    /// Returns what `result` proves about `claim`, whose body is `submitted` if known. See [`Self::accept_slot_proof`].
     pub(crate) fn accept_result(
         &self,
-        submitted: &Transfer,
+        claim: AbsenceClaim,
+        submitted: Option<&Transfer>,
         result: &mut TransferResult,
     ) -> Result<Option<Verdict>> {
         if let Some(receipt) = &mut result.receipt {
             self.accept_slot_proof(&mut receipt.slot_proof)?;
         }
-        result.verify(submitted.as_ref(), self)
+        result.verify_claim(claim, submitted.map(Transfer::as_ref), self)
     }
 
     fn lock_cache_entry(&self, proof: &SlotProof) -> MutexGuard<'_, Option<Arc<SlotProof>>> {

@@ -1,27 +1,28 @@
-//! Bundling, default deadlines, and the checks that precede signing and sending.
+//! Bundling, deadlines, and the checks that precede signing and sending.
 
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::currency::check_currency_code;
 use delmora_types::{
-    Configuration, MemberId, SecretKey, Signature, Transfer, TransferBody, TransferKey,
+    Configuration, MemberId, Parameters, SecretKey, Signature, Transfer, TransferBody, TransferKey,
 };
 
 use crate::Error;
 
-const MAX_DEFAULT_VALIDITY_MS: u64 = 3_600_000;
-
-/// Returns how long a transfer stays valid by default: an hour, or half of a shorter window.
-pub fn get_default_validity_ms(configuration: &Configuration) -> u64 {
-    MAX_DEFAULT_VALIDITY_MS.min(configuration.get_parameters().get_deduplication_window_ms() / 2)
+/// Returns the `expires_at_ms` of a payment dated `date_ms`, as `delmora transfer submit --date` signs it.
+///
+/// Take the date from the payment's record, never from the clock: an id is paid at most once for
+/// each date. This is a stored format, since a later deadline would let an old payment be repeated.
+pub fn compute_expiry_ms(date_ms: u64, parameters: &Parameters) -> u64 {
+    // An eighth of the window remains for a clock that runs ahead of the chain.
+    let window_ms = parameters.get_deduplication_window_ms();
+    date_ms + window_ms - window_ms / 8
 }
 
-/// Signs `body`. Unless it has an expiry or a UUIDv7 id, it expires after [`get_default_validity_ms`].
-///
-/// Store the result and retry those bytes: an id that is signed again after the deduplication window is paid again.
+/// Signs `body`, which needs an expiry or a UUIDv7 id. Signing the same body again never pays twice.
 ///
 /// # Errors
 /// [`Error::InvalidTransfer`] for a malformed field, a currency outside ISO 4217, or a deadline
-/// more than one deduplication window ahead.
+/// that is missing or more than one deduplication window ahead.
 pub fn sign_transfer(
     body: TransferBody,
     configuration: &Configuration,
@@ -36,10 +37,7 @@ pub fn sign_transfers<'a>(
     configuration: &Configuration,
     get_secret_key: impl Fn(MemberId) -> &'a SecretKey,
 ) -> Vec<Result<Transfer, Error>> {
-    let prepare_body = |mut body: TransferBody| {
-        if !has_deadline(&body) {
-            body.expires_at_ms = get_unix_time_ms() + get_default_validity_ms(configuration);
-        }
+    let prepare_body = |body: TransferBody| {
         check_currency_code(&body.currency).map_err(build_error)?;
         check_deadline(get_key(&body), body.expires_at_ms, configuration)?;
         encode_unsigned(&body)
@@ -62,15 +60,11 @@ pub(crate) fn get_key(body: &TransferBody) -> TransferKey {
     }
 }
 
-fn has_deadline(body: &TransferBody) -> bool {
-    body.expires_at_ms != 0 || get_key(body).get_time_ms().is_some()
-}
-
 /// Validates `body` and attaches a signature of zeros, which [`sign_in_place`] replaces.
 pub(crate) fn encode_unsigned(body: &TransferBody) -> Result<Transfer, Error> {
-    if !has_deadline(body) {
+    if body.expires_at_ms == 0 && get_key(body).get_time_ms().is_none() {
         return Err(build_error(
-            "the body has no deadline; set expires_at_ms or use a UUIDv7 id",
+            "the body has no deadline; set expires_at_ms to compute_expiry_ms of the payment's date, which every repeat must keep, or use a UUIDv7 id",
         ));
     }
     body.with_signature(Signature([0; 64])).map_err(build_error)

@@ -123,7 +123,10 @@ async fn verify_results(
 ) -> Result<Vec<Option<Verdict>>, RequestError> {
     let verify = |results: &mut [TransferResult]| -> delmora_types::Result<Vec<_>> {
         (transfers.iter().zip(results))
-            .map(|(transfer, result)| pool.verifier.accept_result(transfer, result))
+            .map(|(transfer, result)| {
+                pool.verifier
+                    .accept_result(transfer.as_ref().into(), Some(transfer), result)
+            })
             .collect()
     };
     let verdicts = pool.verify_response(endpoint, || verify(results)).await?;

@@ -100,7 +100,7 @@ struct InputArguments {
     /// The paying member [default: the configured key's member, or a devnet's first].
     #[arg(long, value_name = "ID")]
     member: Option<u32>,
-    /// The file's date, unless it has a date column: 2027-01-06 (UTC) or 2027-01-06T09:00:00+01:00.
+    /// The date of the transfer, or of a file without a date column: 2027-01-06 (UTC) or 2027-01-06T09:00:00+01:00.
     ///
     /// Nothing is sent before it, and it fixes the deadline. With the same date, no row is ever paid twice.
     #[arg(long)]
@@ -120,6 +120,12 @@ struct InputArguments {
     /// States that references such as 000777 and 777 name the same payment.
     #[arg(long)]
     ignore_leading_zeros: bool,
+    /// Refuses the file unless it has this many transfer rows.
+    #[arg(long, value_name = "N")]
+    expected_rows: Option<usize>,
+    /// Refuses the file unless its amounts have this sum, in major units of any currency.
+    #[arg(long, value_name = "AMOUNT")]
+    control_sum: Option<String>,
 }
 
 impl InputArguments {
@@ -138,6 +144,9 @@ impl InputArguments {
             ignored_columns: self.ignore_column,
             ignores_leading_zeros: self.ignore_leading_zeros,
             is_lookup: true,
+            previous_date_ms: None,
+            expected_row_count: self.expected_rows,
+            control_sum: self.control_sum,
         }
     }
 }

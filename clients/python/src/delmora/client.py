@@ -2,14 +2,14 @@
 
 import ssl
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import pairwise
 from typing import Self, TypeVar
 from uuid import UUID
 
-from . import follower, statement
+from . import follower, id_check, statement
 from .block import Block
 from .configuration import Configuration
 from .deadline import check_deadline
@@ -18,8 +18,8 @@ from .genesis import Genesis
 from .history import store_proofs
 from .pool import Pool, UnavailableError
 from .response import Answer, Status
-from .transfer import SignedTransfer, encode_transfers
-from .verdict import Result, verify_lookup, verify_submission
+from .transfer import SignedTransfer, Transfer, encode_transfers
+from .verdict import KEY_BYTES, Result, build_other_use, verify_claim, verify_submission
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -84,13 +84,37 @@ class Client:
         """Return FINALIZED for each id, or an unproved status once f + 1 validators have no receipt for it.
 
         `expires_at_ms`, one for all ids or one for each, is the signed value. It lets validators find a transfer of any
-        age, and prove EXPIRED.
+        age, and prove EXPIRED. With it, a use of the id under another deadline is INDETERMINATE, with `other_use`.
         """
-        queries, path = [debtor_member.to_bytes(4) + id.bytes for id in ids], "/v1/lookups?"
+        queries = [debtor_member.to_bytes(4) + id.bytes for id in ids]
         if expires_at_ms is not None:
             expiries = [expires_at_ms] * len(queries) if isinstance(expires_at_ms, int) else expires_at_ms
             queries = [key + expiry.to_bytes(8) for key, expiry in zip(queries, expiries, strict=True)]
-            path += "deadlines=true&"
+        return self._look_up_claims(queries)
+
+    def check_transfers(self, transfers: Iterable[Transfer]) -> list[Result]:
+        """Look up each transfer, and search the other uses of its id in at least the last three windows.
+
+        UNKNOWN, PENDING and EXPIRED are returned only with proofs that the id has no use that the ledger has
+        forgotten, so only such a transfer is safe to submit under a date that may be new.
+        """
+        return id_check.check_transfers(self._genesis, self._look_up_claims, list(transfers))
+
+    def renew_transfers(
+        self, transfers: Iterable[Transfer], expires_at_ms: int, secret_keys: Mapping[int, bytes]
+    ) -> list[SignedTransfer | Result]:
+        """Sign each transfer again with the later `expires_at_ms`, if it provably expired and its id is unused.
+
+        Any other transfer gets the result that prevents that. Repeating the call never pays twice.
+        """
+        self.fetch_configuration()
+        return id_check.renew_transfers(
+            self._genesis, self._look_up_claims, list(transfers), expires_at_ms, secret_keys
+        )
+
+    def _look_up_claims(self, queries: list[bytes]) -> list[Result]:
+        """`queries` are keys, either all with or all without an expiry."""
+        path = "/v1/lookups?deadlines=true&" if queries and len(queries[0]) > KEY_BYTES else "/v1/lookups?"
         look_up_chunk = partial(self._look_up_chunk, path + "receipts=true")
         if len(queries) <= CHUNK_SIZE:
             return look_up_chunk(queries)
@@ -166,10 +190,12 @@ class Client:
         claims: defaultdict[int, dict[int, Result]] = defaultdict(dict)
 
         def judge_answer(item: int, endpoint: int, answer: Answer) -> Result | None:
-            if result := verify_lookup(self._genesis, answer, queries[item]):
+            if result := verify_claim(self._genesis, answer, queries[item]):
                 self._pool.preferred_endpoint = endpoint
                 return result
-            if answer.status in UNPROVED_STATUSES:
+            if answer.receipt and answer.transfer:
+                claims[item][endpoint] = build_other_use(answer.transfer, answer.receipt)
+            elif answer.status in UNPROVED_STATUSES:
                 claims[item][endpoint] = Result(answer.status, reason=answer.reason)
             return self._tally_claims(claims[item])
 

@@ -5,7 +5,6 @@ from datetime import UTC, date, datetime, timedelta
 
 from .genesis import Genesis
 
-MAX_DEFAULT_VALIDITY_MS = 3_600_000
 UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
 
 
@@ -33,16 +32,13 @@ def compute_expiry_ms(genesis: Genesis, value_date: date | datetime) -> int:
     """Return the `expires_at_ms` that `delmora transfer submit --date` signs. A date means its start in UTC.
 
     A transfer that is always signed with the same expiry never takes effect twice, however late it is repeated.
+    So take `value_date` from the payment's record, never from the clock.
     """
     if not isinstance(value_date, datetime):
         value_date = datetime(value_date.year, value_date.month, value_date.day, tzinfo=UTC)
     if value_date.utcoffset() is None:
         raise ValueError(f"value_date is {value_date}, expected a time with a UTC offset")
     return compute_dated_deadline_ms(genesis, (value_date - UNIX_EPOCH) // timedelta(milliseconds=1))
-
-
-def compute_default_expiry_ms(genesis: Genesis) -> int:
-    return get_time_ms() + min(MAX_DEFAULT_VALIDITY_MS, genesis.deduplication_window_ms // 2)
 
 
 def check_deadline(genesis: Genesis, deadline_ms: int) -> None:

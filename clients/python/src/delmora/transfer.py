@@ -17,7 +17,7 @@ from nacl.signing import SigningKey
 
 from .bundle import MAX_BUNDLE_TRANSFERS, Bundle, is_run
 from .codec import Reader, VerificationError, compute_hash, encode_text, is_signature_valid, require
-from .deadline import check_deadline, compute_deadline_ms, compute_default_expiry_ms
+from .deadline import check_deadline, compute_deadline_ms
 from .genesis import Genesis
 
 FIXED_FIELDS = struct.Struct(">I16sIQ3sQ")
@@ -106,21 +106,27 @@ class Transfer:
         texts = encode_text(self.debtor_account) + encode_text(self.creditor_account) + encode_text(self.remittance, 2)
         return FIXED_FIELDS.pack(self.debtor_member, self.id.bytes, *numbers) + texts
 
+    def require_deadline_ms(self, genesis: Genesis) -> int:
+        """Return the deadline, or raise ValueError: one from the clock would let a later repeat pay again."""
+        if (deadline_ms := compute_deadline_ms(genesis, self.id.bytes, self.expires_at_ms)) is None:
+            raise ValueError(
+                f"id {self.id} is not a UUIDv7, so the transfer needs expires_at_ms: set it to "
+                "compute_expiry_ms(genesis, date) with the payment's date, which every repeat must keep"
+            )
+        return deadline_ms
+
     def sign(self, genesis: Genesis, secret_key: bytes) -> "SignedTransfer":
-        """Sign with the debtor's 32-byte Ed25519 seed. Without a deadline, the transfer expires within an hour."""
+        """Sign with the debtor's 32-byte Ed25519 seed. The transfer needs `expires_at_ms` or a UUIDv7 id."""
         return sign_transfers(genesis, [self], {self.debtor_member: secret_key})[0]
 
     def encode_for_signing(self, genesis: Genesis, secret_keys: Mapping[int, bytes]) -> bytes:
-        """Return the body with a deadline, or raise ValueError if validators would refuse it."""
+        """Return the body, or raise ValueError if validators would refuse it."""
         if self.debtor_member not in secret_keys:
             raise ValueError(f"no key for debtor_member {self.debtor_member} is configured")
         body, key = self.encode(), load_signing_key(secret_keys[self.debtor_member])
         if self.currency not in CURRENCY_CODES:
             raise ValueError(f"currency {self.currency!r} is not a current ISO 4217 code")
-        if (deadline_ms := compute_deadline_ms(genesis, body[4:20], self.expires_at_ms)) is None:
-            body = body[: EXPIRY.start] + compute_default_expiry_ms(genesis).to_bytes(8) + body[EXPIRY.stop :]
-        else:
-            check_deadline(genesis, deadline_ms)
+        check_deadline(genesis, self.require_deadline_ms(genesis))
         if genesis.configuration.member_keys.get(self.debtor_member) != bytes(key.verify_key):
             raise MembershipError(f"secret_key is not the key of debtor_member {self.debtor_member}")
         if cause := find_member_defect(genesis, self.debtor_member, self.creditor_member):
@@ -199,7 +205,7 @@ class EncodedBody:
         """Return the last block timestamp at which the transfer can take effect."""
         return compute_deadline_ms(genesis, self.body[4:20], self.expires_at_ms)
 
-    def is_same_payment(self, other: Self) -> bool:
+    def is_same_payment(self, other: "EncodedBody") -> bool:
         """Return whether the bodies are equal apart from `expires_at_ms`."""
         return all(self.body[part] == other.body[part] for part in (slice(EXPIRY.start), slice(EXPIRY.stop, None)))
 

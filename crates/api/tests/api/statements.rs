@@ -145,7 +145,7 @@ async fn no_omitted_altered_or_withheld_frame_verifies() {
     let assert_refused = |range, frames: Vec<StatementFrame>| {
         for mut verifier in [
             StatementVerifier::new(range),
-            StatementVerifier::for_saved_statement(range),
+            StatementVerifier::for_saved_statement(range, 0..u64::MAX),
         ] {
             let result = accept_frames(&fixture, &mut verifier, frames.clone());
             assert!(result.is_err() || !verifier.is_complete(), "{frames:?}");

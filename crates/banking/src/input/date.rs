@@ -22,15 +22,13 @@ const SPREADSHEET_FORMATS: [&str; 11] = [
     "%B %d, %Y",
 ];
 
-/// Returns the expiry of a row dated `date_ms` whose own expiry is `stated_ms`, or 0 if it has none.
-///
-/// An eighth of the window remains for a clock that runs ahead of the chain.
+/// Returns the expiry of a row dated `date_ms`. `stated_ms` is its own expiry, or 0 if it has none.
 pub fn compute_expiry_ms(date_ms: u64, stated_ms: u64, parameters: &Parameters) -> u64 {
     let window_ms = parameters.get_deduplication_window_ms();
     if (1..=date_ms + window_ms).contains(&stated_ms) {
         return stated_ms;
     }
-    date_ms + window_ms - window_ms / 8
+    delmora_client::compute_expiry_ms(date_ms, parameters)
 }
 
 /// Parses a cell of the `date` column into Unix milliseconds.

@@ -66,22 +66,7 @@ impl ContentIds {
         batch_id: &str,
         date_ms: Option<u64>,
     ) -> Result<[u8; 16], String> {
-        let mut content = Vec::with_capacity(256);
-        content.extend(body.debtor_member.0.to_be_bytes());
-        content.extend(body.creditor_member.0.to_be_bytes());
-        content.extend(body.amount_minor.to_be_bytes());
-        for text in [
-            batch_id,
-            &body.currency,
-            &body.debtor_account,
-            &body.creditor_account,
-            &body.remittance,
-        ] {
-            let text = normalize_text(text);
-            content.extend((text.len() as u32).to_be_bytes());
-            content.extend(text.as_bytes());
-        }
-        let content_hash = Hash::compute(&[&content]);
+        let content_hash = hash_content(body, batch_id);
         let (occurrence_count, first_date_ms) =
             self.occurrences.entry(content_hash).or_insert((0, date_ms));
         // Reordering such rows would give a paid id a later deadline.
@@ -89,11 +74,43 @@ impl ContentIds {
             return Err("an earlier row differs only in its date; add an id column".into());
         }
         *occurrence_count += 1;
-        Ok(build_uuid(&Hash::compute_in_domain(
-            "delmora/v1/content-id",
-            &[&content_hash.0, &occurrence_count.to_be_bytes()],
-        )))
+        Ok(build_content_id(&content_hash, *occurrence_count))
     }
+}
+
+/// Iterates over the ids of the first, second and later rows of `batch_id` with the content of `body`.
+pub(crate) fn iter_content_ids(
+    body: &TransferBody,
+    batch_id: &str,
+) -> impl Iterator<Item = [u8; 16]> + use<> {
+    let content_hash = hash_content(body, batch_id);
+    (1..).map(move |occurrence| build_content_id(&content_hash, occurrence))
+}
+
+fn hash_content(body: &TransferBody, batch_id: &str) -> Hash {
+    let mut content = Vec::with_capacity(256);
+    content.extend(body.debtor_member.0.to_be_bytes());
+    content.extend(body.creditor_member.0.to_be_bytes());
+    content.extend(body.amount_minor.to_be_bytes());
+    for text in [
+        batch_id,
+        &body.currency,
+        &body.debtor_account,
+        &body.creditor_account,
+        &body.remittance,
+    ] {
+        let text = normalize_text(text);
+        content.extend((text.len() as u32).to_be_bytes());
+        content.extend(text.as_bytes());
+    }
+    Hash::compute(&[&content])
+}
+
+fn build_content_id(content_hash: &Hash, occurrence: u64) -> [u8; 16] {
+    build_uuid(&Hash::compute_in_domain(
+        "delmora/v1/content-id",
+        &[&content_hash.0, &occurrence.to_be_bytes()],
+    ))
 }
 
 fn build_uuid(hash: &Hash) -> [u8; 16] {
@@ -103,7 +120,7 @@ fn build_uuid(hash: &Hash) -> [u8; 16] {
 }
 
 /// Removes the differences that saving can introduce: spacing, Unicode composition and leading zeros.
-fn normalize_text(text: &str) -> String {
+pub(crate) fn normalize_text(text: &str) -> String {
     if is_integer(text) {
         return format!("{:0>1}", text.trim_start_matches('0'));
     }

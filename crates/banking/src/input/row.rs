@@ -13,6 +13,7 @@ use super::identity::{
 };
 use super::{Column, InputOptions, Row, TransferFile};
 use crate::amount::{DecimalSeparator, parse_amount};
+use crate::range::TimeMs;
 
 const MAX_LISTED_ERROR_COUNT: usize = 20;
 const DIGIT_GROUP_LENGTH: usize = 3;
@@ -135,9 +136,7 @@ impl<'a> RowCollector<'a> {
             self.columns.insert(column);
         }
         let mut body = self.parse_body(&fields)?;
-        let date_ms = fields
-            .parse_optional(Column::Date, parse_date)?
-            .or(self.options.date_ms);
+        let date_ms = self.determine_date(&fields)?;
         body.id = self.determine_id(&fields, &body, date_ms)?;
         if let Some(date_ms) = date_ms {
             body.expires_at_ms = compute_expiry_ms(
@@ -306,6 +305,31 @@ impl<'a> RowCollector<'a> {
             ));
         }
         parse_id(text, self.options.ignores_leading_zeros)
+    }
+
+    fn determine_date(&self, fields: &Fields<'_>) -> Result<Option<u64>, String> {
+        let InputOptions {
+            date_ms,
+            previous_date_ms,
+            ..
+        } = *self.options;
+        let cell_ms = fields.parse_optional(Column::Date, parse_date)?;
+        if let (Some(cell_ms), Some(date_ms)) = (cell_ms, date_ms)
+            && ![Some(date_ms), previous_date_ms].contains(&Some(cell_ms))
+        {
+            let (cell, date) = (TimeMs(cell_ms), TimeMs(date_ms));
+            return Err(format!(
+                "date: it is {cell}, but --date is {date}; omit --date, or pass --previous-date {cell} to give expired rows the new date"
+            ));
+        }
+        let date_ms = date_ms.or(cell_ms);
+        match previous_date_ms {
+            Some(previous_ms) if date_ms <= Some(previous_ms) => Err(format!(
+                "date: --previous-date {} needs a later --date",
+                TimeMs(previous_ms)
+            )),
+            _ => Ok(date_ms),
+        }
     }
 
     fn determine_id(

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use delmora_client::Error;
 use delmora_types::api::Status;
 use delmora_types::{Slot, ValidatorIndex};
 use futures_util::future::join_all;
@@ -59,6 +60,10 @@ pub async fn compare_validators(
         };
         if slot <= max_slot && !proved_hashes.contains_key(&slot) {
             let block = client.follow_blocks(slot, Some(slot)).next_block().await;
+            if let Err(error @ Error::Unauthorized { .. }) = block {
+                return Err(error)
+                    .context("comparing validators reads blocks, which requires the role auditor");
+            }
             proved_hashes.insert(
                 slot,
                 block.ok().flatten().map(|block| block.link.chain_hash),

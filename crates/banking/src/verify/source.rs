@@ -11,12 +11,13 @@ use delmora_types::size_limits::MAX_JSON_LINE_BYTES;
 use delmora_types::{FinalizedBlock, Genesis, Slot};
 
 use crate::carried_proofs::{MAX_CARRIED_BYTES, add_carried_proofs};
-use crate::export::Trailer;
+use crate::export::{OmittedBlock, Trailer};
 use crate::receipt_file::iter_lines;
 
 #[expect(clippy::large_enum_variant, reason = "most items are blocks")]
 pub(super) enum Item {
-    Block(FinalizedBlock),
+    /// A block, and the omitted ones directly before it.
+    Block(FinalizedBlock, Vec<OmittedBlock>),
     Trailer(Trailer),
 }
 
@@ -89,7 +90,7 @@ impl Source {
                     .add_proofs(governance.replay_block(&block).as_slice())
                     .with_context(|| format!("slot {next_slot}"))?;
                 *next_slot = next_slot.next();
-                Ok(Some(Item::Block(block)))
+                Ok(Some(Item::Block(block, Vec::new())))
             }
             Self::Export { lines } => {
                 let parse_line = |(number, line): (u64, Vec<u8>)| {
@@ -108,7 +109,7 @@ fn parse_item(line: &[u8], verifier: &ProofVerifier) -> Result<Item> {
     );
     add_carried_proofs(line, verifier)?;
     match serde_json::from_slice(line) {
-        Ok(block) => Ok(Item::Block(block)),
+        Ok(block) => Ok(Item::Block(block, parse_omitted_blocks(line)?)),
         Err(error) => Ok(Item::Trailer(serde_json::from_slice(line).map_err(
             |trailer_error| {
                 if line.starts_with(b"{\"export_version\"") {
@@ -119,4 +120,17 @@ fn parse_item(line: &[u8], verifier: &ProofVerifier) -> Result<Item> {
             },
         )?)),
     }
+}
+
+fn parse_omitted_blocks(line: &[u8]) -> Result<Vec<OmittedBlock>> {
+    #[derive(serde::Deserialize)]
+    struct Field {
+        #[serde(default)]
+        omitted_blocks: Vec<OmittedBlock>,
+    }
+    // The search is far cheaper than a second parse of every line.
+    if !str::from_utf8(line)?.contains("\"omitted_blocks\"") {
+        return Ok(Vec::new());
+    }
+    Ok(serde_json::from_slice::<Field>(line)?.omitted_blocks)
 }

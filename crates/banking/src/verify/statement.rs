@@ -18,7 +18,7 @@ use crate::export::Coverage;
 use crate::input::Row;
 use crate::output::{escape_cell, read_prefix};
 use crate::range::TimeMs;
-use crate::statement::STATEMENT_OUTPUT;
+use crate::statement::{STATEMENT_OUTPUT, StatementLine};
 
 /// What a statement proves about one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -26,9 +26,9 @@ use crate::statement::STATEMENT_OUTPUT;
 pub enum PaymentStatus {
     /// The statement lists a transfer with the row's debtor and id.
     Paid,
-    /// It lists none, and covers the row's whole validity. The row never takes effect.
+    /// It lists none, and covers the row's whole validity. That says nothing about times outside the statement.
     NotPaid,
-    /// The same for the validity since an upgrade. The slots of protocol version 1 could apply any expiry.
+    /// The same for the part of the validity since an upgrade, before which there are no statements.
     NotPaidSinceUpgrade,
     /// It lists none, but lacks a part of the validity or belongs to neither party.
     NotCovered,
@@ -49,9 +49,24 @@ impl StatementReport {
     /// Writes `rows` as CSV.
     pub fn write_csv(&self, writer: impl Write) -> Result<()> {
         let mut writer = csv::Writer::from_writer(writer);
-        writer.write_record(["line", "debtor_member", "id", "status", "slot", "reference"])?;
+        writer.write_record([
+            "line",
+            "debtor_member",
+            "id",
+            "status",
+            "slot",
+            "reference",
+            "not_paid_from",
+            "not_paid_before",
+        ])?;
         for (row, status, slot) in &self.rows {
             let TransferKey { debtor_member, id } = row.get_key();
+            let is_unpaid = matches!(
+                status,
+                PaymentStatus::NotPaid | PaymentStatus::NotPaidSinceUpgrade
+            );
+            let [start, end] =
+                [self.times.start, self.times.end].map(|time| is_unpaid.then(|| time.to_string()));
             writer.serialize((
                 row.line,
                 debtor_member,
@@ -59,6 +74,8 @@ impl StatementReport {
                 status,
                 slot,
                 escape_cell(&row.reference),
+                start,
+                end,
             ))?;
         }
         Ok(writer.flush()?)
@@ -77,22 +94,31 @@ pub fn verify_statement(
     path: &Path,
     load_rows: impl FnOnce(MemberId) -> Result<Vec<Row>>,
 ) -> Result<StatementReport> {
-    let mut frames = iter_export_lines(File::open(path)?).map(|item| {
+    let mut lines = iter_export_lines(File::open(path)?);
+    let (number, line) = lines.next().context("the file is empty")??;
+    let StatementLine {
+        frame: StatementFrame::Start(start),
+        time_range,
+    } = parse_line(&line, verifier).with_context(|| format!("line {number}"))?
+    else {
+        bail!("the first line is not the start of a statement");
+    };
+    let frames = lines.map(|item| {
         let (number, line) = item?;
         anyhow::Ok((
             number,
             parse_line(&line, verifier).with_context(|| format!("line {number}"))?,
         ))
     });
-    let Some((number, StatementFrame::Start(start))) = frames.next().transpose()? else {
-        bail!("the first line is not the start of a statement");
-    };
+    let listed_times_ms = std::ops::Range::from(time_range.unwrap_or_default());
     let (member, first_slot) = (start.range.member, start.range.from);
     let rows = load_rows(member)?;
     let mut paid_slots: HashMap<_, _> = rows.iter().map(|row| (row.get_key(), None)).collect();
-    let mut statement = StatementVerifier::for_saved_statement(start.range);
+    let mut statement =
+        StatementVerifier::for_saved_statement(start.range, listed_times_ms.clone());
     let mut coverage = Coverage {
         member: Some(member),
+        time_range,
         ..Coverage::default()
     };
     let earlier_slots = start
@@ -131,33 +157,27 @@ pub fn verify_statement(
     );
     let configuration = verifier.get_configuration();
     let window_ms = configuration.get_parameters().get_deduplication_window_ms();
-    let has_first_version_2_slot =
-        first_slot.saturating_sub(1) == configuration.get_last_version_1_slot();
-    let judge_row = |row: Row| {
-        let is_covered = row
-            .unsigned
-            .as_ref()
-            .get_deadline_ms(window_ms)
-            .is_some_and(|deadline_ms| {
-                row.has_party(member)
-                    && (has_first_version_2_slot
-                        || times.start.0 <= deadline_ms.saturating_sub(window_ms))
-                    && deadline_ms < times.end.0
-            });
+    let has_first_version_2_slot = listed_times_ms.start <= times.start.0
+        && first_slot.saturating_sub(1) == configuration.get_last_version_1_slot();
+    let times =
+        times.start.max(TimeMs(listed_times_ms.start))..times.end.min(TimeMs(listed_times_ms.end));
+    let classify_row = |row: Row| {
+        let deadline_ms = (row.unsigned.as_ref().get_deadline_ms(window_ms))
+            .filter(|deadline_ms| row.has_party(member) && *deadline_ms < times.end.0);
         let paid_slot = paid_slots[&row.get_key()];
-        let status = match paid_slot {
-            Some(_) => PaymentStatus::Paid,
-            None if !is_covered => PaymentStatus::NotCovered,
-            None if verifier.get_genesis().get_protocol_version() == 1 => {
-                PaymentStatus::NotPaidSinceUpgrade
+        let status = match (paid_slot, deadline_ms) {
+            (Some(_), _) => PaymentStatus::Paid,
+            (None, Some(deadline_ms)) if times.start.0 <= deadline_ms.saturating_sub(window_ms) => {
+                PaymentStatus::NotPaid
             }
-            None => PaymentStatus::NotPaid,
+            (None, Some(_)) if has_first_version_2_slot => PaymentStatus::NotPaidSinceUpgrade,
+            (None, _) => PaymentStatus::NotCovered,
         };
         (row, status, paid_slot)
     };
     Ok(StatementReport {
         coverage,
-        rows: rows.into_iter().map(judge_row).collect(),
+        rows: rows.into_iter().map(classify_row).collect(),
         times,
     })
 }

@@ -9,7 +9,7 @@ use uuid::Uuid;
 
 use super::*;
 
-static GENESIS: LazyLock<Genesis> = LazyLock::new(|| {
+pub static GENESIS: LazyLock<Genesis> = LazyLock::new(|| {
     let locations: Vec<_> = (1..=4)
         .map(|port| ("us-east", format!("127.0.0.1:{port}")))
         .collect();
@@ -328,7 +328,11 @@ fn the_date_fixes_the_deadline() {
     const HOUR_MS: u64 = 3_600_000;
     let parse_expiry = |rows: &str| {
         let text = format!("date;expires_at_ms;creditor_member;amount;currency\n{rows};1;5;EUR");
-        TransferFile::parse(text.as_bytes(), &GENESIS, &get_batch_options("january"))
+        let options = InputOptions {
+            date_ms: None,
+            ..get_batch_options("january")
+        };
+        TransferFile::parse(text.as_bytes(), &GENESIS, &options)
             .map(|file| file.rows[0].unsigned.as_ref().get_expires_at_ms())
             .map_err(|error| error.to_string())
     };

@@ -2,6 +2,7 @@
 
 mod files;
 mod payments;
+mod repeats;
 mod samples;
 mod settlement;
 mod statements;
@@ -47,11 +48,15 @@ fn create_verifier(genesis: &Genesis) -> Arc<ProofVerifier> {
 
 async fn start_network() -> (MockNetwork, Network) {
     let mock = MockNetwork::start(4).await;
-    let network = Network {
+    let network = connect_network(&mock);
+    (mock, network)
+}
+
+fn connect_network(mock: &MockNetwork) -> Network {
+    Network {
         verifier: create_verifier(&mock.keys.genesis),
         client_config: ClientConfig::new(mock.endpoints.clone()),
         member_keys: mock.keys.member_keys.clone(),
         state_directory: env!("CARGO_TARGET_TMPDIR").into(),
-    };
-    (mock, network)
+    }
 }

@@ -1,10 +1,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use delmora_banking::batch_record::record_batch;
 use delmora_banking::results::{ResultPaths, ResultWriter, RowStatus, Summary};
 use delmora_banking::status::look_up_rows;
-use delmora_banking::submit::submit_rows;
+use delmora_banking::submit::{SubmitOptions, submit_rows};
 use delmora_banking::verify::verify_receipts;
 use delmora_client::mock::Behavior;
 use delmora_client::{Lookup, sign_transfer};
@@ -21,6 +20,7 @@ async fn submit_text(
     submit_rows(
         network,
         &rows,
+        &SubmitOptions::default(),
         ResultWriter::create(network, paths, rows.len())?,
     )
     .await
@@ -361,13 +361,19 @@ async fn a_batch_may_be_resumed_or_extended_but_not_edited() {
         ("", "1,6,EUR", Some("an empty --batch-id")),
     ] {
         let text = format!("creditor_member,amount,currency\n{rows}");
-        let result = record_batch(
-            &network,
-            batch_id,
-            &parse_text(network.verifier.get_genesis(), &text).rows,
+        let file = TransferFile::parse(
+            text.as_bytes(),
+            network.verifier.get_genesis(),
+            &get_batch_options(batch_id),
         );
+        let options = SubmitOptions {
+            batch_id: Some(batch_id.into()),
+            ..SubmitOptions::default()
+        };
+        let writer = ResultWriter::create(&network, &ResultPaths::default(), 0).unwrap();
+        let result = submit_rows(&network, &file.unwrap().rows, &options, writer).await;
         match expected_error {
-            None => result.unwrap(),
+            None => assert_eq!(result.unwrap().count_unfinalized(), 0),
             Some(expected) => assert!(result.unwrap_err().to_string().starts_with(expected)),
         }
     }

@@ -228,7 +228,7 @@ async fn an_export_verifies_offline_and_any_alteration_fails() {
             &[path],
             &AuditOptions {
                 replay,
-                cold_store_url: None,
+                cold_store_urls: Vec::new(),
             },
         )
         .map_err(|error| format!("{error:#}"))
@@ -365,4 +365,44 @@ async fn running_validators_are_compared_with_the_proved_chain() {
         ),
         "{checks:?}"
     );
+}
+
+#[tokio::test]
+async fn an_export_of_a_time_range_has_exactly_its_blocks_also_if_timestamps_decrease() {
+    let mock = MockNetwork::start_in_past(4, 600_000).await;
+    let network = connect_network(&mock);
+    mock.wait_for_block(Slot(12)).await;
+    // Within one window of slots, a block can be stamped before its predecessor.
+    let slots = mock.finalize_with_lags(&[100_000, 500_000, 100_000]);
+    mock.set_lag_ms(0).await;
+    let now_ms = delmora_types::clock::get_unix_time_ms();
+    let range = Range {
+        from_time: Some(TimeMs(now_ms - 200_000)),
+        to_time: Some(TimeMs(now_ms - 90_000)),
+        ..Range::default()
+    };
+    let text = export_text(&network, range, ExportFormat::JsonLines).await;
+    let audit_text = |text: &str| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        audit_chains(
+            &create_verifier(&mock.keys.genesis),
+            &[file.path().into()],
+            &AuditOptions::default(),
+        )
+    };
+    let coverage = audit_text(&text).unwrap()[0].coverage;
+    assert_eq!(
+        (coverage.slots, coverage.block_count),
+        (Some((slots[0], slots[2])), 2)
+    );
+    assert_eq!(text.lines().count(), 3);
+    let omitted_ms = mock
+        .wait_for_block(slots[1])
+        .await
+        .block
+        .get_header()
+        .timestamp_ms;
+    audit_text(&text.replace(&omitted_ms.to_string(), "1")).unwrap_err();
+    audit_text(&text.replace("omitted_blocks", "other_field")).unwrap_err();
 }

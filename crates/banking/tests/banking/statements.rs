@@ -190,3 +190,61 @@ async fn a_member_reconciles_a_time_range_and_its_csv_statement_without_blocks()
         assert!(positions.ends_with(expected.as_bytes()));
     }
 }
+
+#[tokio::test]
+async fn adjacent_time_ranges_list_each_transfer_once_and_verify() {
+    let (mock, network, slots) = start_chain().await;
+    let boundary = get_time(&mock, slots[1]).await;
+    for (from_time, to_time, expected_count) in
+        [(None, Some(boundary), 1), (Some(boundary), None, 2)]
+    {
+        let range = Range {
+            from_time,
+            to_time,
+            ..Range::default()
+        };
+        let text = export_text(&network, range, ExportFormat::JsonLines).await;
+        assert_eq!(
+            text.matches("\"amount_minor\"").count(),
+            expected_count,
+            "{text}"
+        );
+        let report = verify_text(&mock, &text, &[]).unwrap();
+        assert_eq!(report.coverage.applied_count, expected_count as u64);
+        assert!([report.times.start, report.times.end].contains(&boundary));
+        // Neither a wider nor a narrower range may be claimed for the same lines.
+        let name = if from_time.is_some() {
+            "from_ms"
+        } else {
+            "to_ms"
+        };
+        for claimed_ms in [1, boundary.0 + 3_600_000] {
+            let [stated, claimed] =
+                [boundary.0, claimed_ms].map(|time_ms| format!("\"{name}\":{time_ms}"));
+            verify_text(&mock, &text.replace(&stated, &claimed), &[]).unwrap_err();
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_unpaid_row_names_the_period_of_its_proof() {
+    let (mock, network, slots) = start_chain().await;
+    let end = get_time(&mock, slots[2]).await;
+    let text = format!(
+        "id,creditor_member,amount,currency,expires_at_ms\nX,1,1,EUR,{}",
+        end.0 - 1
+    );
+    let range = Range {
+        to_time: Some(end),
+        ..Range::default()
+    };
+    let statement = export_text(&network, range, ExportFormat::JsonLines).await;
+    let report = verify_text(
+        &mock,
+        &statement,
+        &parse_text(&mock.keys.genesis, &text).rows,
+    );
+    let mut csv = Vec::new();
+    report.unwrap().write_csv(&mut csv).unwrap();
+    assert!(csv.ends_with(format!(",not_paid,,X,{},{end}\n", TimeMs(0)).as_bytes()));
+}

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use delmora_types::api::{TransferResult, TransferStatus};
@@ -23,13 +24,15 @@ pub(super) struct State {
     pub statement_trees: Vec<StatementTree>,
     pending: Vec<Transfer>,
     ledger: Option<MemoryLedger>,
-    /// The first result of each key, by whether that occurrence was applied.
-    results: HashMap<(TransferKey, bool), TransferResult>,
+    /// The results of each key in chain order, by whether those occurrences were applied.
+    results: HashMap<(TransferKey, bool), Vec<TransferResult>>,
 }
 
 pub(super) struct Chain {
     pub keys: DealtNetwork,
     pub state: Mutex<State>,
+    /// How far block timestamps are behind the clock.
+    pub lag_ms: AtomicU64,
 }
 
 impl Chain {
@@ -37,6 +40,7 @@ impl Chain {
         Self {
             keys,
             state: Mutex::default(),
+            lag_ms: AtomicU64::default(),
         }
     }
 
@@ -51,6 +55,17 @@ impl Chain {
                 self.append_block(state);
             }
         }
+    }
+
+    pub fn append_lagging_blocks(&self, lags_ms: &[u64]) -> Vec<Slot> {
+        let state = &mut *self.state.lock();
+        let append_block = |lag_ms: &u64| {
+            let previous_lag_ms = self.lag_ms.swap(*lag_ms, Ordering::Relaxed);
+            self.append_block(state);
+            self.lag_ms.store(previous_lag_ms, Ordering::Relaxed);
+            Slot(state.blocks.len() as u64)
+        };
+        lags_ms.iter().map(append_block).collect()
     }
 
     fn append_block(&self, state: &mut State) {
@@ -91,7 +106,8 @@ impl Chain {
             state
                 .results
                 .entry((key, *outcome == Outcome::Applied))
-                .or_insert(result);
+                .or_default()
+                .push(result);
         }
         state.blocks.push(finalized);
     }
@@ -104,7 +120,8 @@ impl Chain {
         signer_count: usize,
     ) -> CertifiedBlock {
         let digests = batches.iter().map(Batch::get_digest).collect();
-        let manifest = Manifest::new(slot, ValidatorIndex(0), get_unix_time_ms(), anchor, digests)
+        let timestamp_ms = get_unix_time_ms() - self.lag_ms.load(Ordering::Relaxed);
+        let manifest = Manifest::new(slot, ValidatorIndex(0), timestamp_ms, anchor, digests)
             .expect("there is at most one batch");
         let (view, block_hash) = (View(0), manifest.get_block_hash());
         let signatures = self.keys.sign_message(
@@ -157,7 +174,36 @@ impl Chain {
     }
 
     pub fn find_result(&self, key: TransferKey, is_applied: bool) -> Option<TransferResult> {
-        self.state.lock().results.get(&(key, is_applied)).cloned()
+        self.state
+            .lock()
+            .results
+            .get(&(key, is_applied))?
+            .first()
+            .cloned()
+    }
+
+    /// Returns the use of an id that a validator reports for `claim`: the first that is retained
+    /// through the deadline, or else the last of the window before.
+    pub fn find_applied_result(&self, claim: AbsenceClaim) -> Option<TransferResult> {
+        let (state, parameters) = (self.state.lock(), self.keys.genesis.get_parameters());
+        let results = state.results.get(&(claim.key, true))?;
+        let Some(deadline_ms) = (claim.get_deadline_ms(parameters))
+            .filter(|time_ms| *time_ms != AbsenceClaim::UNKNOWN_EXPIRY)
+        else {
+            return results.last().cloned();
+        };
+        let is_within = |window_count: u64| {
+            let start_ms =
+                deadline_ms.saturating_sub(window_count * parameters.get_deduplication_window_ms());
+            move |result: &&TransferResult| {
+                (result.receipt.iter()).any(|receipt| receipt.header.timestamp_ms >= start_ms)
+            }
+        };
+        (results
+            .iter()
+            .find(is_within(1))
+            .or(results.iter().rfind(is_within(2))))
+        .cloned()
     }
 
     /// Returns an `expired` result that `signer_count` validators attest.

@@ -52,6 +52,8 @@ pub enum Behavior {
     ShortCertificates,
     /// Reports a transfer that a block skipped as finalized, with the receipt of that occurrence.
     SkippedReceipts,
+    /// Answers with the receipt of an id's first use, whatever the deadline.
+    FirstUses,
     /// Reports every transfer as expired, with the signatures of f validators.
     ShortAbsences,
     /// Marks every transfer in the block stream with another outcome.
@@ -311,7 +313,14 @@ impl Validator {
         if !is_valid {
             return TransferResult::new(key, TransferStatus::Rejected);
         }
-        let Some(mut result) = self.find_result(transfer.as_ref().into(), behavior) else {
+        let parameters = self.chain.keys.genesis.get_parameters();
+        let is_retained = |result: &TransferResult| {
+            behavior != Behavior::Honest
+                || (result.receipt.iter())
+                    .all(|receipt| receipt.covers_deadline(transfer.as_ref(), parameters))
+        };
+        let result = self.find_result(transfer.as_ref().into(), behavior);
+        let Some(mut result) = result.filter(is_retained) else {
             return TransferResult::new(key, TransferStatus::Pending);
         };
         if result
@@ -332,7 +341,8 @@ impl Validator {
                 Some(self.chain.attest_absence(claim, genesis.get_max_faults()))
             }
             Behavior::SkippedReceipts => self.chain.find_result(claim.key, false),
-            _ => self.chain.find_result(claim.key, true).or_else(|| {
+            Behavior::FirstUses => self.chain.find_result(claim.key, true),
+            _ => self.chain.find_applied_result(claim).or_else(|| {
                 let window_ms = genesis.get_parameters().get_deduplication_window_ms();
                 let deadline_ms = claim.key.get_deadline_ms(claim.expires_at_ms, window_ms)?;
                 (deadline_ms < get_unix_time_ms()).then(|| {

@@ -3,6 +3,7 @@
 mod bundles;
 mod failover;
 mod reads;
+mod renewals;
 mod statements;
 mod submissions;
 mod tls;

@@ -228,7 +228,7 @@ async fn a_paid_transfer_with_a_later_expiry_is_finalized() {
 }
 
 #[tokio::test]
-async fn signing_sets_a_default_deadline_and_invalid_transfers_are_not_sent() {
+async fn signing_takes_no_deadline_from_the_clock_and_invalid_transfers_are_not_sent() {
     let network = MockNetwork::start(4).await;
     let (genesis, secret_key) = (
         &network.keys.genesis,
@@ -238,18 +238,14 @@ async fn signing_sets_a_default_deadline_and_invalid_transfers_are_not_sent() {
         get_unix_time_ms(),
         genesis.get_parameters().get_deduplication_window_ms(),
     );
-    let get_expiry_ms = |body| {
-        sign_transfer(body, genesis, secret_key)
-            .unwrap()
-            .as_ref()
-            .get_expires_at_ms()
-    };
-    assert_eq!(get_expiry_ms(build_body()), 0);
-    let signed_at_ms = get_expiry_ms(TransferBody {
+    let transfer = sign_transfer(build_body(), genesis, secret_key).unwrap();
+    assert_eq!(transfer.as_ref().get_expires_at_ms(), 0);
+    let undated = TransferBody {
         id: [1; 16],
         ..build_body()
-    }) - 3_600_000;
-    assert!((now_ms..=get_unix_time_ms()).contains(&signed_at_ms));
+    };
+    let error = sign_transfer(undated, genesis, secret_key).unwrap_err();
+    assert!(error.to_string().contains("compute_expiry_ms"), "{error}");
 
     let id = uuid::Builder::from_unix_timestamp_millis(now_ms + window_ms, &[0; 10])
         .into_uuid()

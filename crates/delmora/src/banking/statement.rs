@@ -2,9 +2,8 @@
 
 use anyhow::{Context, Result};
 use clap::Args;
-use delmora_banking::range::Range;
-use delmora_banking::statement::{STATEMENT_OUTPUT, export_statement};
-use delmora_types::{Configuration, MemberId, Slot};
+use delmora_banking::statement::{STATEMENT_OUTPUT, export_statement, find_default_first_slot};
+use delmora_types::MemberId;
 
 use super::NetworkArguments;
 use super::export::{ExportArguments, wait_for_stop};
@@ -18,14 +17,6 @@ pub struct Arguments {
     export: ExportArguments,
     #[command(flatten)]
     network: NetworkArguments,
-}
-
-/// Returns the slot of the upgrade to protocol version 2, if `range` has no start and reaches it.
-fn find_default_first_slot(configuration: &Configuration, range: Range) -> Option<Slot> {
-    let slot = Slot(configuration.get_last_version_1_slot().0.checked_add(1)?);
-    let has_start = range.follow || range.from_slot.is_some() || range.from_time.is_some();
-    (slot > Slot(1) && !has_start && range.to_slot.is_none_or(|to_slot| slot <= to_slot))
-        .then_some(slot)
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {

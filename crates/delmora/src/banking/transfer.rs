@@ -1,27 +1,31 @@
 //! `delmora transfer submit` and `delmora transfer status`.
 
-use std::io::{BufWriter, stdout};
+use std::io::{BufWriter, ErrorKind, Write, stdout};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
-use delmora_banking::batch_record::record_batch;
-use delmora_banking::input::{Column, InputOptions, TransferFile, compute_expiry_ms, parse_id};
+use delmora_banking::input::{
+    Column, InputOptions, Row, TransferFile, compute_expiry_ms, parse_id,
+};
+use delmora_banking::range::TimeMs;
 use delmora_banking::receipt_file::read_receipt_rows;
 use delmora_banking::results::{OutcomeOpen, ResultPaths, ResultWriter, RowStatus, Summary};
+use delmora_banking::submit::SubmitOptions;
 use delmora_banking::{status, submit};
-use delmora_client::{LookupKey, get_default_validity_ms};
-use delmora_types::clock::get_unix_time_ms;
+use delmora_client::{LookupKey, compute_horizon_ms};
 use delmora_types::{Configuration, TransferKey};
 
 use super::{InputArguments, NetworkArguments, run_until_interrupt, update_configuration};
+
+const REPEAT_HINT: &str = "run the same command again";
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Signs and submits one transfer or a file, and waits for verified receipts.
     #[command(
-        after_help = "Examples:\n  delmora transfer submit --to 1 --amount 12.50 --currency EUR\n  delmora transfer submit payments.csv --output results.csv"
+        after_help = "Examples:\n  delmora transfer submit --to 1 --amount 12.50 --currency EUR\n  delmora transfer submit payments.csv --date 2027-01-06 --output results.csv\n  delmora transfer submit payments.csv --date 2027-01-11 --previous-date 2027-01-06"
     )]
     Submit(Box<SubmitArguments>),
     /// Looks up one transfer or the rows of a file, and sends nothing.
@@ -36,6 +40,12 @@ pub struct SubmitArguments {
     /// Validates the input, prints its rows with their ids as JSON Lines and sends nothing.
     #[arg(long, conflicts_with_all = ["output", "receipts"])]
     dry_run: bool,
+    /// The date that the rows had before --date. Only those that provably expired under it are signed again.
+    #[arg(long, value_name = "DATE")]
+    previous_date: Option<TimeMs>,
+    /// Pays a row whose id was used under another date, as a new payment. The ledger still skips it for one deduplication window.
+    #[arg(long)]
+    reuse_ids: bool,
     #[command(flatten)]
     common: CommonArguments,
     #[command(flatten)]
@@ -57,7 +67,7 @@ struct SingleTransfer {
     /// The ISO 4217 code, such as EUR.
     #[arg(long, value_name = "CODE")]
     currency: Option<String>,
-    /// A UUID or a reference of your own, which makes a repeat safe [default: a new UUIDv7].
+    /// A UUID or a reference of your own. Unless it is a UUIDv7, it needs --date or --expires-at-ms [default: a new UUIDv7].
     #[arg(long)]
     id: Option<String>,
     /// The account at the paying member.
@@ -69,7 +79,7 @@ struct SingleTransfer {
     /// A message to the receiver.
     #[arg(long, value_name = "TEXT")]
     remittance: Option<String>,
-    /// The Unix time after which the transfer cannot take effect [default: from --date or the UUIDv7, else in 1 hour].
+    /// The Unix time after which the transfer cannot take effect [default: from --date or the UUIDv7].
     #[arg(long, value_name = "MILLISECONDS")]
     expires_at_ms: Option<String>,
 }
@@ -81,27 +91,33 @@ impl SingleTransfer {
         configuration: &Configuration,
         options: &InputOptions,
     ) -> Result<(TransferFile, String)> {
-        let id = self
-            .id
-            .get_or_insert_with(|| uuid::Uuid::now_v7().to_string());
+        let retry_hint = match &self.id {
+            Some(_) => REPEAT_HINT.to_owned(),
+            None => {
+                ensure!(
+                    options.previous_date_ms.is_none(),
+                    "--previous-date needs the --id of the expired transfer"
+                );
+                format!(
+                    "pass --id {}",
+                    self.id.insert(uuid::Uuid::now_v7().to_string())
+                )
+            }
+        };
         ensure!(
-            !id.trim().is_empty(),
+            self.id.as_deref().is_some_and(|id| !id.trim().is_empty()),
             "--id is empty; expected a UUID or a reference"
         );
-        let mut retry_hint = format!("pass --id {id}");
-        let mut file = self.parse_fields(configuration, options)?;
+        let file = self.parse_fields(configuration, options)?;
         let window_ms = configuration.get_parameters().get_deduplication_window_ms();
-        if file.rows[0]
-            .unsigned
-            .as_ref()
-            .get_deadline_ms(window_ms)
-            .is_none()
-        {
-            let expires_at_ms = get_unix_time_ms() + get_default_validity_ms(configuration);
-            retry_hint += &format!(" --expires-at-ms {expires_at_ms}");
-            self.expires_at_ms = Some(expires_at_ms.to_string());
-            file = self.parse_fields(configuration, options)?;
-        }
+        ensure!(
+            file.rows[0]
+                .unsigned
+                .as_ref()
+                .get_deadline_ms(window_ms)
+                .is_some(),
+            "--id needs --date YYYY-MM-DD or --expires-at-ms; nothing was sent. Use the date on which the transfer is first submitted, and keep it in every repeat: with the same date, it is never paid twice"
+        );
         Ok((file, retry_hint))
     }
 
@@ -163,7 +179,12 @@ pub fn run_command(command: Command) -> Result<()> {
     let Some(summary) = summary else {
         return Ok(());
     };
-    println!("{summary}");
+    // The exit status describes the rows, also if their summary cannot be printed.
+    if let Err(error) = writeln!(stdout(), "{summary}")
+        && error.kind() != ErrorKind::BrokenPipe
+    {
+        eprintln!("cannot write to standard output: {error}\n{summary}");
+    }
     let message = format!("transfers not finalized: {}", summary.count_unfinalized());
     ensure!(!summary.has_open_rows(), OutcomeOpen(message));
     ensure!(summary.count_unfinalized() == 0, message);
@@ -174,6 +195,8 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
     let SubmitArguments {
         file: path,
         dry_run,
+        previous_date,
+        reuse_ids,
         common,
         single,
     } = arguments;
@@ -183,16 +206,18 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
     }
     match update_configuration(&network) {
         Err(error) if dry_run => eprintln!("using the stored configuration: {error}"),
-        result => result.context("nothing was sent")?,
+        result => result.with_context(OutcomeOpen::before_sending)?,
     }
     let options = InputOptions {
         is_lookup: false,
+        previous_date_ms: previous_date.map(|date| date.0),
         ..common.input.into_options(&network)
     };
+    let has_new_id = path.is_none() && single.id.is_none();
     let (file, retry_hint) = match &path {
         Some(path) => (
             TransferFile::read(path, &network.get_configuration(), &options)?,
-            "run the same command again".to_owned(),
+            REPEAT_HINT.to_owned(),
         ),
         None => single.build_file(&network.get_configuration(), &options)?,
     };
@@ -215,12 +240,18 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
         },
         file.rows.len(),
     )?;
-    if let Some(batch_id) = &options.batch_id {
-        record_batch(&network, batch_id, &file.rows)?;
-    }
     eprintln!("{description}; to retry safely, {retry_hint}");
+    let options = SubmitOptions {
+        batch_id: options.batch_id,
+        previous_date_ms: options.previous_date_ms,
+        // An id that was just generated has no other use to search.
+        reuses_ids: reuse_ids || has_new_id,
+    };
+    if !options.reuses_ids {
+        print_horizon(&file.rows, &network.get_configuration());
+    }
     let summary = run_until_interrupt(
-        submit::submit_rows(&network, &file.rows, writer),
+        submit::submit_rows(&network, &file.rows, &options, writer),
         OutcomeOpen("interrupted".into()),
     )?;
     if path.is_some() && summary.counts.contains_key(&RowStatus::AlreadyFinalized) {
@@ -231,6 +262,29 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
     Ok(Some(summary))
 }
 
+/// Prints from when on the ids of all `rows` are searched for other uses.
+fn print_horizon(rows: &[Row], configuration: &Configuration) {
+    let parameters = configuration.get_parameters();
+    let get_deadline_ms = |row: &Row| {
+        row.unsigned
+            .as_ref()
+            .get_deadline_ms(parameters.get_deduplication_window_ms())
+    };
+    if let Some(deadline_ms) = rows.iter().filter_map(get_deadline_ms).max() {
+        let horizon = TimeMs(compute_horizon_ms(deadline_ms, parameters));
+        eprintln!("checking for earlier uses of each id back to the horizon {horizon}");
+    }
+}
+
+/// Runs `lookup`. Its failure says nothing about any row.
+fn run_lookup(lookup: impl Future<Output = Result<Summary>>) -> Result<Summary> {
+    run_until_interrupt(lookup, "interrupted").with_context(build_lookup_failure)
+}
+
+fn build_lookup_failure() -> OutcomeOpen {
+    OutcomeOpen("the lookup failed".into())
+}
+
 fn run_status(arguments: StatusArguments) -> Result<Summary> {
     let StatusArguments {
         file: path,
@@ -238,7 +292,8 @@ fn run_status(arguments: StatusArguments) -> Result<Summary> {
         expires_at_ms,
         common,
     } = arguments;
-    let network = common.network.load_current_network()?;
+    let network = common.network.load_network()?;
+    update_configuration(&network).with_context(build_lookup_failure)?;
     let options = common.input.into_options(&network);
     let result_paths = ResultPaths {
         results: common.output,
@@ -250,7 +305,8 @@ fn run_status(arguments: StatusArguments) -> Result<Summary> {
             None => TransferFile::read(&path, &network.get_configuration(), &options)?.rows,
         };
         let writer = ResultWriter::create(&network, &result_paths, rows.len())?;
-        return run_until_interrupt(status::look_up_rows(&network, &rows, writer), "interrupted");
+        print_horizon(&rows, &network.get_configuration());
+        return run_lookup(status::look_up_rows(&network, &rows, writer));
     }
     let reference = id.as_deref().unwrap_or_default().trim();
     let key = TransferKey {
@@ -271,13 +327,6 @@ fn run_status(arguments: StatusArguments) -> Result<Summary> {
         key,
         expires_at_ms: options.date_ms.map(apply_date).or(expires_at_ms),
     };
-    run_until_interrupt(
-        status::look_up_key(
-            &network,
-            reference,
-            key,
-            ResultWriter::create(&network, &result_paths, 1)?,
-        ),
-        "interrupted",
-    )
+    let writer = ResultWriter::create(&network, &result_paths, 1)?;
+    run_lookup(status::look_up_key(&network, reference, key, writer))
 }

@@ -35,10 +35,10 @@ pub struct Arguments {
     /// Also checks every transfer's signature and recomputes the outcomes, with every id in memory.
     #[arg(long, requires = "paths")]
     replay: bool,
-    /// The validators' cold store, for blocks that have left their data directories. S3 settings come from AWS_* variables.
+    /// The validators' cold store, for blocks that have left their data directories: once, or once for each directory. S3 settings come from AWS_* variables.
     #[arg(long, value_name = "URL", requires = "paths")]
-    cold_store: Option<url::Url>,
-    /// Requires that the statement proves that no row of this transfer file was paid.
+    cold_store: Vec<url::Url>,
+    /// Requires that the statement proves that no row of this transfer file was paid in the period that it covers.
     #[arg(long, value_name = "FILE", requires = "paths")]
     unpaid: Option<PathBuf>,
     #[command(flatten)]
@@ -70,7 +70,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     }
     let options = AuditOptions {
         replay: arguments.replay,
-        cold_store_url: arguments.cold_store,
+        cold_store_urls: arguments.cold_store,
     };
     for (path, report) in paths.iter().zip(audit_chains(&verifier, &paths, &options)?) {
         println!("{}: verified {}", path.display(), report.coverage);

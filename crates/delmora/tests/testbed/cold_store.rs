@@ -89,4 +89,12 @@ fn empty_disk_syncs_from_cold_stores_and_failing_stores_lose_nothing() {
         );
         run_successfully(directory, &verify);
     }
+    let [first, second] =
+        [3, 2].map(|index| format!("--cold-store file://{}", get_cold_path(index).display()));
+    run_successfully(
+        directory,
+        &format!(
+            "verify data/validator-3 data/validator-2 --genesis net/genesis.json {first} {second}"
+        ),
+    );
 }

@@ -42,6 +42,13 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
     let date = Timestamp::now();
     let submit = format!("transfer submit paid.csv --date {date}");
     assert_eq!(run_successfully(directory, &submit), "finalized: 2\n");
+    let single = "transfer submit --to 2 --amount 5 --currency CHF --id SINGLE";
+    assert_output(single, 1, "--id needs --date");
+    assert_output(
+        &format!("transfer status extended.csv --date {date}"),
+        3,
+        "unknown: 1",
+    );
     // The margin lets the start of the open slots pass the retention of both ids.
     let end = Timestamp::now() + WINDOW + WINDOW / 4;
     assert_output(&submit, 0, "already_finalized: 2");
@@ -102,5 +109,28 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
         1,
         "2 of 3 rows are not proved unpaid",
     );
+
+    // These payments come last, because they change the totals above.
+    let end = Timestamp::now();
+    let renewal = format!("transfer submit extended.csv --date {end} --previous-date {date}");
+    assert_output(
+        &format!("transfer submit extended.csv --date {end}"),
+        1,
+        "paid_before_date: 2\nnot_sent: 1",
+    );
+    assert_output(&renewal, 0, "finalized: 1\nalready_finalized: 2");
+    assert_output(&renewal, 0, "already_finalized: 3");
+    assert_output(
+        &format!("{single} --date {date}"),
+        1,
+        "it was not paid from",
+    );
+    assert_output(
+        &format!("{single} --date {end} --previous-date {date}"),
+        0,
+        ": finalized in slot",
+    );
+    assert_output(&format!("{single} --date {end}"), 0, "horizon");
+    assert_output("reconcile", 0, "CHF 5.00 in 1 transfers");
     assert!(devnet.stop_with(Signal::SIGTERM));
 }

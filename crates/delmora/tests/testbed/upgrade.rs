@@ -137,6 +137,11 @@ fn files_of_version_1_stay_paid_and_their_receipts_are_replaced() {
         "transfer status without-ids.csv --batch-id= --config member.toml",
         "finalized: 2",
     );
+    assert_fails_with(
+        path,
+        "transfer submit without-ids.csv --batch-id payroll --date 2020-01-01 --config member.toml",
+        "paid without a --batch-id",
+    );
     assert_prints(
         path,
         "transfer status receipts.jsonl --receipts receipts.jsonl --config member.toml",

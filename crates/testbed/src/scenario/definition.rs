@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use delmora_client::get_default_validity_ms;
 use delmora_types::{Configuration, Genesis};
 use serde::Deserialize;
 
@@ -160,10 +159,9 @@ impl Scenario {
             start_time_ms,
             warmup_ms,
             duration_ms,
-            validity_ms: self
-                .load
-                .validity_ms
-                .unwrap_or(get_default_validity_ms(genesis)),
+            validity_ms: (self.load.validity_ms).unwrap_or(
+                (genesis.get_parameters().get_deduplication_window_ms() / 2).min(3_600_000),
+            ),
             surges: self.list_surges(),
             banks,
         }

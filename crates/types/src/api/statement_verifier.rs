@@ -1,6 +1,7 @@
 //! Verifies the frames of a statement, without I/O.
 
 use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::{EvidenceVerifier, StatementFrame, StatementRange, StatementSlot, StatementStart};
@@ -55,6 +56,8 @@ struct Position {
 #[derive(Clone, Debug)]
 pub struct StatementVerifier {
     range: StatementRange,
+    /// The block timestamps whose transfers are listed. The others in `range` are steps.
+    times_ms: Range<u64>,
     may_end_early: bool,
     is_complete: bool,
     /// The end of the last part.
@@ -70,6 +73,7 @@ impl StatementVerifier {
     pub fn new(range: StatementRange) -> Self {
         Self {
             range,
+            times_ms: 0..u64::MAX,
             may_end_early: false,
             is_complete: false,
             released: None,
@@ -80,8 +84,10 @@ impl StatementVerifier {
     }
 
     /// Returns the verifier of a saved statement, whose writer may have ended it after any part.
-    pub fn for_saved_statement(range: StatementRange) -> Self {
+    /// It lists exactly the transfers of `range` whose blocks are stamped in `times_ms`.
+    pub fn for_saved_statement(range: StatementRange, times_ms: Range<u64>) -> Self {
         Self {
+            times_ms,
             may_end_early: true,
             ..Self::new(range)
         }
@@ -204,7 +210,9 @@ impl StatementVerifier {
     ) -> Result<Position> {
         let StatementRange { member, to, .. } = self.range;
         let is_range_proved = matches!(self.frames.last(), Some(StatementFrame::Proof(_)));
-        let is_in_range = |slot| to.is_none_or(|to| slot <= to);
+        let is_in_range = |slot, timestamp_ms| {
+            to.is_none_or(|to| slot <= to) && self.times_ms.contains(&timestamp_ms)
+        };
         let (slot, head) = match frame {
             StatementFrame::Start(_) => {
                 return Err(Error::reject_field(
@@ -234,9 +242,9 @@ impl StatementVerifier {
             StatementFrame::Entries(entries) => {
                 let (slot, number) = (entries.slot, entries.first_number);
                 ensure!(
-                    is_in_range(slot),
+                    is_in_range(slot, entries.timestamp_ms),
                     "entries",
-                    "slot {slot} is after the range"
+                    "slot {slot} is outside the range"
                 );
                 let expected = received.head.count.saturating_add(1);
                 ensure!(
@@ -248,7 +256,7 @@ impl StatementVerifier {
             }
             StatementFrame::Step(step) => {
                 ensure!(
-                    !is_in_range(step.slot),
+                    !is_in_range(step.slot, step.timestamp_ms),
                     "step",
                     "the transfers of slot {} are withheld",
                     step.slot

@@ -3,8 +3,8 @@
 use super::TransferResult;
 use crate::error::ensure;
 use crate::{
-    AbsenceCertificate, AbsenceClaim, Configuration, IndexEntry, Outcome, Parameters, Receipt,
-    Result, SlotProof, Transfer, TransferRef, Verifier,
+    AbsenceCertificate, AbsenceClaim, Configuration, Error, IndexEntry, Outcome, Parameters,
+    Receipt, Result, SlotProof, Transfer, TransferRef, Verifier,
 };
 
 /// Verifies the signatures of proofs. An implementation may cache its results.
@@ -47,27 +47,46 @@ pub enum Verdict {
 impl Receipt {
     /// Returns whether the index entry that this receipt proves outlasts the deadline of `repeat`,
     /// another body with the same key (R7).
-    pub fn covers_deadline(&self, repeat: TransferRef<'_>, parameters: &Parameters) -> bool {
+    pub fn covers_deadline(
+        &self,
+        repeat: impl Into<AbsenceClaim>,
+        parameters: &Parameters,
+    ) -> bool {
+        let AbsenceClaim { key, expires_at_ms } = repeat.into();
         let window_ms = parameters.get_deduplication_window_ms();
         let retain_until_ms = match self.get_commitment() {
             // The window is unknown until the upgrade has its proof.
             Some(_) if parameters.deduplication_window_ms.is_none() => return false,
-            Some(_) => IndexEntry::compute_retention_ms(
-                &repeat.get_key(),
-                self.header.timestamp_ms,
-                window_ms,
-            ),
+            Some(_) => IndexEntry::compute_retention_ms(&key, self.header.timestamp_ms, window_ms),
             None => IndexEntry::PERMANENT,
         };
-        repeat.get_deadline_ms(window_ms) <= Some(retain_until_ms)
+        key.get_deadline_ms(expires_at_ms, window_ms) <= Some(retain_until_ms)
     }
 
     /// Returns whether `other`, another body with the same key, cannot have taken effect before
     /// this receipt's transfer, because its entry would still have counted.
-    pub fn precedes_deadline(&self, other: TransferRef<'_>, parameters: &Parameters) -> bool {
-        let deadline_ms = other.get_deadline_ms(parameters.get_deduplication_window_ms());
+    pub fn precedes_deadline(
+        &self,
+        other: impl Into<AbsenceClaim>,
+        parameters: &Parameters,
+    ) -> bool {
+        let AbsenceClaim { key, expires_at_ms } = other.into();
+        let deadline_ms =
+            key.get_deadline_ms(expires_at_ms, parameters.get_deduplication_window_ms());
         self.get_commitment().is_none()
             || deadline_ms.is_none_or(|deadline_ms| self.header.timestamp_ms <= deadline_ms)
+    }
+
+    /// Returns whether `applied`, which this receipt proves, is the only body that can take effect
+    /// in the validity of `claim`. Otherwise it is an earlier or later use of the id.
+    pub fn decides_claim(
+        &self,
+        applied: TransferRef<'_>,
+        claim: AbsenceClaim,
+        parameters: &Parameters,
+    ) -> bool {
+        applied.get_expires_at_ms() == claim.expires_at_ms
+            || self.covers_deadline(claim, parameters) && self.precedes_deadline(claim, parameters)
     }
 }
 
@@ -79,46 +98,57 @@ impl TransferResult {
         submitted: TransferRef<'_>,
         verifier: &dyn EvidenceVerifier,
     ) -> Result<Option<Verdict>> {
+        self.verify_claim(submitted.into(), Some(submitted), verifier)
+    }
+
+    /// Like [`Self::verify`], for a submission or a lookup of `claim`. Without `submitted`,
+    /// [`Verdict::Finalized`] is about the body in `transfer`, whose content the caller compares.
+    pub fn verify_claim(
+        &self,
+        claim: AbsenceClaim,
+        submitted: Option<TransferRef<'_>>,
+        verifier: &dyn EvidenceVerifier,
+    ) -> Result<Option<Verdict>> {
         let Some(receipt) = &self.receipt else {
             return Ok(self
-                .verify_absence(submitted, verifier)?
+                .verify_absence(claim, verifier)?
                 .then_some(Verdict::Expired));
         };
-        let applied = self.transfer.as_ref().map_or(submitted, Transfer::as_ref);
+        let applied = (self.transfer.as_ref().map(Transfer::as_ref).or(submitted))
+            .ok_or_else(|| Error::reject_field("transfer", "it is missing beside its receipt"))?;
         ensure!(
-            applied.get_key() == submitted.get_key(),
+            applied.get_key() == claim.key,
             "transfer",
             "its debtor_member or id is not the submitted one"
         );
         receipt.verify_inclusion(applied)?;
         verifier.verify_slot_proof(receipt)?;
         let parameters = &verifier.get_parameters();
-        let is_covered = receipt.covers_deadline(submitted, parameters);
-        if applied.is_same_payment(submitted) {
-            let is_definite = applied.get_body() == submitted.get_body()
-                || is_covered
-                || self.verify_repeat(submitted, verifier)?.is_some();
-            return Ok(is_definite.then_some(Verdict::Finalized));
-        }
-        // A key can take effect again after its retention, so `submitted` may be the earlier or the
+        // A key can take effect again after its retention, so `claim` may be the earlier or the
         // later of two applied bodies.
-        let is_definite = is_covered && receipt.precedes_deadline(submitted, parameters)
-            || self.verify_repeat(submitted, verifier)? == Some(Outcome::Conflict)
-            || self.verify_absence(submitted, verifier)?;
-        Ok(is_definite.then_some(Verdict::Conflict))
+        let is_decided = receipt.decides_claim(applied, claim, parameters);
+        Ok(match submitted {
+            None => (is_decided || claim.expires_at_ms == AbsenceClaim::UNKNOWN_EXPIRY)
+                .then_some(Verdict::Finalized),
+            Some(submitted) if applied.is_same_payment(submitted) => (is_decided
+                || receipt.covers_deadline(claim, parameters)
+                || self.verify_repeat(submitted, verifier)?.is_some())
+            .then_some(Verdict::Finalized),
+            Some(submitted) => (is_decided
+                || self.verify_repeat(submitted, verifier)? == Some(Outcome::Conflict)
+                || self.verify_absence(claim, verifier)?)
+            .then_some(Verdict::Conflict),
+        })
     }
 
-    fn verify_absence(
-        &self,
-        submitted: TransferRef<'_>,
-        verifier: &dyn EvidenceVerifier,
-    ) -> Result<bool> {
-        let Some(absence) = &self.absence else {
-            return Ok(false);
-        };
-        verifier
-            .verify_absence(&submitted.into(), absence)
-            .map(|()| true)
+    fn verify_absence(&self, claim: AbsenceClaim, verifier: &dyn EvidenceVerifier) -> Result<bool> {
+        // A certificate of an unknown expiry is not about the caller's body.
+        match &self.absence {
+            Some(absence) if claim.expires_at_ms != AbsenceClaim::UNKNOWN_EXPIRY => {
+                verifier.verify_absence(&claim, absence).map(|()| true)
+            }
+            _ => Ok(false),
+        }
     }
 
     fn verify_repeat(

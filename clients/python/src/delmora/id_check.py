@@ -1,0 +1,88 @@
+"""The check for other uses of an id, and new dates for expired transfers.
+
+The ledger itself skips a body if its id took effect in the window before the body's deadline. Each earlier window is
+covered by a probe: a lookup with an expiry at that window's end, whose proof of absence covers that window.
+"""
+
+from collections.abc import Callable, Mapping
+from dataclasses import replace
+
+from .deadline import get_time_ms
+from .genesis import Genesis
+from .receipt import Receipt
+from .response import Status
+from .transfer import EncodedBody, SignedTransfer, Transfer, sign_transfers
+from .verdict import Result, build_conflict, build_other_use, is_claim_decided
+
+# A deadline is at most one window ahead, so the probes reach this many windows back.
+PROBED_WINDOW_COUNT = 3
+LookUpClaims = Callable[[list[bytes]], list[Result]]
+
+
+def list_probe_expiries(genesis: Genesis, deadline_ms: int, now_ms: int) -> list[int]:
+    """Cover the windows before the validity and, for an old deadline, those before `now_ms` that left the index."""
+    if genesis.configuration.protocol_version == 1:
+        return []
+    window_ms = genesis.deduplication_window_ms
+    expiries_ms = [deadline_ms - count * window_ms for count in range(1, PROBED_WINDOW_COUNT + 1)]
+    later_ms = (now_ms - count * window_ms for count in range(1, PROBED_WINDOW_COUNT))
+    expiries_ms += (expiry_ms for expiry_ms in later_ms if expiry_ms > deadline_ms)
+    return [expiry_ms for expiry_ms in expiries_ms if genesis.genesis_time_ms <= expiry_ms <= now_ms]
+
+
+def get_use(result: Result) -> tuple[SignedTransfer, Receipt] | None:
+    return result.get_proof() if result.status == Status.FINALIZED else result.other_use
+
+
+def classify_use(genesis: Genesis, body: EncodedBody, applied: SignedTransfer, receipt: Receipt) -> Result:
+    if not is_claim_decided(genesis, applied, receipt, body.get_claim()):
+        return build_other_use(applied, receipt)
+    if not body.is_same_payment(applied):
+        return build_conflict(applied, receipt)
+    return Result(Status.FINALIZED, applied, receipt)
+
+
+def check_transfers(genesis: Genesis, look_up_claims: LookUpClaims, transfers: list[Transfer]) -> list[Result]:
+    """Implements `Client.check_transfers`."""
+    bodies = [EncodedBody(transfer.encode()) for transfer in transfers]
+    deadlines_ms = [transfer.require_deadline_ms(genesis) for transfer in transfers]
+    results, now_ms = look_up_claims([body.get_claim() for body in bodies]), get_time_ms()
+    uses = [get_use(result) for result in results]
+    probes = [
+        (index, body.get_key() + expiry_ms.to_bytes(8))
+        for index, body in enumerate(bodies)
+        if uses[index] is None
+        for expiry_ms in list_probe_expiries(genesis, deadlines_ms[index], now_ms)
+    ]
+    for (index, _), probe in zip(probes, look_up_claims([claim for _, claim in probes]), strict=True):
+        uses[index] = uses[index] or get_use(probe)
+        if probe.status != Status.EXPIRED:
+            cause = probe.reason or "the validators gave no proof"
+            reason = f"cannot tell whether the id was used under another date: {cause}"
+            results[index] = Result(Status.INDETERMINATE, reason=reason)
+    return [
+        classify_use(genesis, body, *use) if use else result
+        for body, use, result in zip(bodies, uses, results, strict=True)
+    ]
+
+
+def renew_transfers(
+    genesis: Genesis,
+    look_up_claims: LookUpClaims,
+    transfers: list[Transfer],
+    expires_at_ms: int,
+    secret_keys: Mapping[int, bytes],
+) -> list[SignedTransfer | Result]:
+    """Implements `Client.renew_transfers`."""
+    renewed = [replace(transfer, expires_at_ms=expires_at_ms) for transfer in transfers]
+    previous_results = check_transfers(genesis, look_up_claims, transfers)
+    results: list[SignedTransfer | Result] = []
+    payable: dict[int, Transfer] = {}
+    for index, result in enumerate(check_transfers(genesis, look_up_claims, renewed)):
+        is_expired = previous_results[index].status == Status.EXPIRED
+        if is_expired and result.status in (Status.UNKNOWN, Status.PENDING):
+            payable[index] = renewed[index]
+        results.append(result if is_expired or result.status == Status.FINALIZED else previous_results[index])
+    for index, signed in zip(payable, sign_transfers(genesis, payable.values(), secret_keys), strict=True):
+        results[index] = signed
+    return results

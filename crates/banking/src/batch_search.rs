@@ -1,0 +1,108 @@
+//! Finds what the ledger paid for a batch under other ids than the file's, with no local record.
+
+use std::collections::{BTreeSet, HashSet};
+
+use anyhow::{Context, Result, bail};
+use delmora_client::{Client, Lookup, LookupKey, compute_horizon_ms};
+use delmora_types::{MemberId, Slot, TransferBody};
+
+use crate::batch_record::EDIT_REMEDY;
+use crate::input::{Row, iter_content_ids};
+use crate::range::{Range, TimeMs};
+use crate::results::{OutcomeOpen, describe_content};
+use crate::statement::{StatementReader, list_unsigned_transfers};
+use crate::submit::SubmitOptions;
+
+/// Fails if a transfer of `batch_id` that `rows` lack took effect since their date.
+pub(crate) async fn check_paid_batch(
+    client: &Client,
+    batch_id: &str,
+    rows: &[Row],
+    options: &SubmitOptions,
+    finalized_slot: Slot,
+) -> Result<()> {
+    // Protocol version 1 has no statements.
+    let last_version_1_slot = client.get_configuration().get_last_version_1_slot();
+    if last_version_1_slot >= finalized_slot {
+        return Ok(());
+    }
+    let dates_ms = rows.iter().filter_map(|row| row.date_ms);
+    let range = Range {
+        from_slot: Some(last_version_1_slot.next()),
+        to_slot: Some(finalized_slot),
+        from_time: dates_ms.chain(options.previous_date_ms).min().map(TimeMs),
+        ..Range::default()
+    };
+    let ids: HashSet<_> = rows.iter().map(|row| row.get_key().id).collect();
+    let is_missing = |body: &TransferBody| {
+        iter_content_ids(body, batch_id).find(|id| !ids.contains(id)) == Some(body.id)
+    };
+    for debtor in BTreeSet::from_iter(rows.iter().map(|row| row.get_key().debtor_member)) {
+        let found = find_sent_transfer(client, debtor, range, is_missing).await;
+        if let Some(description) = found.with_context(OutcomeOpen::before_sending)? {
+            bail!(
+                "{description} under --batch-id {batch_id:?}, but the file has new rows and lacks that one: {EDIT_REMEDY}"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Fails if release 0.1 paid one of `rows` without a batch id, since the row's horizon.
+pub(crate) async fn check_unnamed_batch(client: &Client, rows: &[Row]) -> Result<()> {
+    if client.get_genesis().get_protocol_version() > 1 {
+        return Ok(());
+    }
+    let mut unnamed_ids = HashSet::new();
+    let build_key = |row: &Row| {
+        let mut body = row.unsigned.as_ref().to_body();
+        let id = iter_content_ids(&body, "").find(|id| unnamed_ids.insert(*id));
+        body.id = id.expect("the ids have no end");
+        LookupKey::from(&body)
+    };
+    let keys: Vec<_> = rows.iter().map(build_key).collect();
+    let (configuration, mut first_paid) = (client.get_configuration(), None);
+    let visit_lookup = |index: usize, lookup| {
+        let deadline_ms = rows[index].unsigned.as_ref().get_expires_at_ms();
+        if let Lookup::Finalized { finality, .. } = lookup
+            && finality.receipt.header.timestamp_ms
+                >= compute_horizon_ms(deadline_ms, configuration.get_parameters())
+        {
+            first_paid.get_or_insert((rows[index].line, finality.slot));
+        }
+        anyhow::Ok(())
+    };
+    (client.visit_lookups(&keys, visit_lookup).await).with_context(OutcomeOpen::before_sending)?;
+    if let Some((line, slot)) = first_paid {
+        bail!(
+            "line {line} equals a row that slot {slot} paid without a --batch-id. Nothing was sent; look that file up with --batch-id '', or pass --reuse-ids if this is a new payment"
+        );
+    }
+    Ok(())
+}
+
+/// Describes the first transfer of `debtor` in `range` that `is_match` accepts.
+async fn find_sent_transfer(
+    client: &Client,
+    debtor: MemberId,
+    range: Range,
+    is_match: impl Fn(&TransferBody) -> bool,
+) -> Result<Option<String>> {
+    let mut reader = StatementReader::open(client, debtor, range).await?;
+    while let Some(part) = reader.read_part().await? {
+        for slot in part.iter_slots() {
+            let found = list_unsigned_transfers(slot).into_iter().find(|transfer| {
+                transfer.as_ref().get_debtor_member() == debtor
+                    && is_match(&transfer.as_ref().to_body())
+            });
+            if let Some(transfer) = found {
+                return Ok(Some(format!(
+                    "slot {} paid {}",
+                    slot.slot,
+                    describe_content(transfer.as_ref())
+                )));
+            }
+        }
+    }
+    Ok(None)
+}

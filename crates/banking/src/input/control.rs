@@ -1,0 +1,43 @@
+//! The row count and the control sum, which reveal a truncated or altered file.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use delmora_types::currency::get_decimal_count;
+
+use super::{InputOptions, Row};
+use crate::amount::{format_amount, parse_amount};
+
+/// Fails unless `rows` match `expected_row_count` and `control_sum`.
+pub(super) fn check_totals(rows: &[Row], options: &InputOptions) -> Result<()> {
+    if let Some(expected_count) = options.expected_row_count {
+        ensure!(
+            rows.len() == expected_count,
+            "--expected-rows is {expected_count}, but the file has {} rows; no row was used",
+            rows.len()
+        );
+    }
+    let Some(text) = &options.control_sum else {
+        return Ok(());
+    };
+    // A currency without a minor unit counts whole units.
+    let count_decimals =
+        |row: &Row| get_decimal_count(row.unsigned.as_ref().get_currency()).unwrap_or(0);
+    let decimal_count = rows.iter().map(count_decimals).max().unwrap_or(0);
+    let scale_amount = |row: &Row| {
+        i128::from(row.unsigned.as_ref().get_amount_minor())
+            * 10_i128.pow((decimal_count - count_decimals(row)) as u32)
+    };
+    let sum: i128 = rows.iter().map(scale_amount).sum();
+    let sum_text = format_amount(sum, decimal_count);
+    // The form that the message prints is never ambiguous.
+    if *text == sum_text {
+        return Ok(());
+    }
+    let expected_sum = parse_amount(text, decimal_count, options.decimal_separator)
+        .map_err(|reason| anyhow!(reason))
+        .context("--control-sum")?;
+    ensure!(
+        sum == expected_sum.into(),
+        "--control-sum is {text}, but the amounts add up to {sum_text}; no row was used"
+    );
+    Ok(())
+}

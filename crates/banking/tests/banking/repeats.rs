@@ -1,0 +1,431 @@
+//! Repeated and re-dated files on a mock chain whose timestamps cross deduplication windows.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use delmora_banking::input::Row;
+use delmora_banking::range::TimeMs;
+use delmora_banking::results::RowStatus::{self, *};
+use delmora_banking::results::{OutcomeOpen, ResultPaths, ResultWriter, Summary};
+use delmora_banking::status::look_up_rows;
+use delmora_banking::submit::{SubmitOptions, submit_rows};
+use delmora_client::mock::Behavior;
+use delmora_client::sign_transfers;
+use delmora_types::api::TransferStatus;
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{Hash, Parameters};
+
+use super::*;
+
+const HEADER: &str = "id,creditor_member,amount,currency\n";
+const BATCH_HEADER: &str = "creditor_member,amount,currency\n";
+
+/// Ages are in tenths of a deduplication window before `now_ms`.
+struct Fixture {
+    mock: MockNetwork,
+    network: Network,
+    now_ms: u64,
+    options: SubmitOptions,
+    state_directory: tempfile::TempDir,
+}
+
+fn convert_age_to_ms(age: u64) -> u64 {
+    age * Parameters::new(0).get_deduplication_window_ms() / 10
+}
+
+impl Fixture {
+    /// Starts a chain on which `text` was paid at `age`, with that time as its date.
+    async fn start(text: &str, age: u64) -> Self {
+        let now_ms = get_unix_time_ms();
+        let mock = MockNetwork::start_in_past(4, convert_age_to_ms(100)).await;
+        let state_directory = tempfile::tempdir().unwrap();
+        let fixture = Self {
+            network: Network {
+                state_directory: state_directory.path().into(),
+                ..connect_network(&mock)
+            },
+            mock,
+            now_ms,
+            options: SubmitOptions {
+                batch_id: text.starts_with(BATCH_HEADER).then(|| "payroll".into()),
+                ..SubmitOptions::default()
+            },
+            state_directory,
+        };
+        fixture.mock.set_lag_ms(convert_age_to_ms(age)).await;
+        let rows = fixture.parse_rows(text, age);
+        let bodies = rows.iter().map(|row| row.unsigned.as_ref().to_body());
+        let keys = &fixture.mock.keys;
+        let transfers = sign_transfers(bodies, &keys.genesis, |_| &keys.member_keys[0].secret_key);
+        let transfers: Vec<_> = transfers.into_iter().map(Result::unwrap).collect();
+        fixture.mock.finalize_transfers(&transfers).await;
+        fixture.mock.set_lag_ms(0).await;
+        fixture
+    }
+
+    fn get_date_ms(&self, age: u64) -> u64 {
+        self.now_ms - convert_age_to_ms(age)
+    }
+
+    fn parse_rows(&self, text: &str, age: u64) -> Vec<Row> {
+        let options = InputOptions {
+            date_ms: Some(self.get_date_ms(age)),
+            batch_id: self.options.batch_id.clone(),
+            ..get_default_options()
+        };
+        TransferFile::parse(text.as_bytes(), &self.mock.keys.genesis, &options)
+            .unwrap()
+            .rows
+    }
+
+    fn create_writer(&self) -> ResultWriter {
+        ResultWriter::create(&self.network, &ResultPaths::default(), 0).unwrap()
+    }
+
+    async fn submit_text(&self, text: &str, age: u64) -> anyhow::Result<Summary> {
+        let rows = self.parse_rows(text, age);
+        submit_rows(&self.network, &rows, &self.options, self.create_writer()).await
+    }
+
+    async fn look_up_text(&self, text: &str, age: u64) -> Summary {
+        look_up_rows(
+            &self.network,
+            &self.parse_rows(text, age),
+            self.create_writer(),
+        )
+        .await
+        .unwrap()
+    }
+
+    fn count_sent_transfers(&self) -> usize {
+        (0..4)
+            .map(|index| self.mock.count_submissions(index).1)
+            .sum()
+    }
+}
+
+#[track_caller]
+fn assert_counts(summary: &Summary, expected: &[(RowStatus, u64)], has_open_rows: bool) {
+    assert_eq!(
+        summary.counts,
+        BTreeMap::from_iter(expected.iter().copied()),
+        "{summary}"
+    );
+    assert_eq!(summary.has_open_rows(), has_open_rows, "{summary}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_paid_row_of_a_large_file_with_a_new_date_stops_it_at_any_age_within_the_horizon() {
+    let new_rows: String = (0..1001)
+        .map(|index| format!("N{index},1,5,EUR\n"))
+        .collect();
+    let text = format!("{HEADER}{new_rows}A,1,5,EUR");
+    for age in [1, 11, 21, 31] {
+        let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), age).await;
+        let summary = fixture.submit_text(&text, 0).await.unwrap();
+        assert_counts(&summary, &[(PaidBeforeDate, 1), (NotSent, 1001)], false);
+        assert!(summary.details[0].starts_with("line 1003"), "{summary}");
+        assert_eq!(fixture.count_sent_transfers(), 0);
+    }
+}
+
+#[tokio::test]
+async fn one_validator_cannot_clear_a_row() {
+    let text = format!("{HEADER}A,1,5,EUR");
+    for status in [
+        TransferStatus::Unknown,
+        TransferStatus::Expired,
+        TransferStatus::Pending,
+    ] {
+        let mut fixture = Fixture::start(&text, 25).await;
+        fixture.mock.set_behavior(0, Behavior::FixedStatus(status));
+        assert_eq!(
+            fixture
+                .submit_text(&text, 0)
+                .await
+                .unwrap()
+                .count_unfinalized(),
+            1
+        );
+        fixture.network.client_config.endpoints.truncate(1);
+        let summary = fixture.submit_text(&text, 0).await.unwrap();
+        assert_counts(&summary, &[(Indeterminate, 1)], true);
+        assert_eq!(fixture.count_sent_transfers(), 0);
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_sent_while_the_validators_lack_the_history() {
+    let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 25).await;
+    let set_behaviors =
+        |behavior| (0..4).for_each(|index| fixture.mock.set_behavior(index, behavior));
+    set_behaviors(Behavior::FixedStatus(TransferStatus::Indeterminate));
+    let text = format!("{HEADER}B,1,5,EUR");
+    assert_counts(
+        &fixture.submit_text(&text, 0).await.unwrap(),
+        &[(Indeterminate, 1)],
+        true,
+    );
+    assert_eq!(fixture.count_sent_transfers(), 0);
+    set_behaviors(Behavior::Honest);
+    assert_counts(
+        &fixture.submit_text(&text, 0).await.unwrap(),
+        &[(Finalized, 1)],
+        false,
+    );
+}
+
+#[tokio::test]
+async fn previous_date_pays_only_the_expired_rows_and_only_once() {
+    for (age, endpoint_count) in [(10, 4), (20, 1), (60, 4)] {
+        let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), age).await;
+        fixture
+            .network
+            .client_config
+            .endpoints
+            .truncate(endpoint_count);
+        let text = format!("{HEADER}A,1,5,EUR\nB,1,7,EUR");
+        let summary = fixture.submit_text(&text, age).await.unwrap();
+        assert_counts(&summary, &[(AlreadyFinalized, 1), (Expired, 1)], false);
+        fixture.options.previous_date_ms = Some(fixture.get_date_ms(age));
+        let summary = fixture.submit_text(&text, 0).await.unwrap();
+        assert_counts(&summary, &[(AlreadyFinalized, 1), (Finalized, 1)], false);
+        let sent_count = fixture.count_sent_transfers();
+        assert_counts(
+            &fixture.submit_text(&text, 0).await.unwrap(),
+            &[(AlreadyFinalized, 2)],
+            false,
+        );
+        assert_eq!(fixture.count_sent_transfers(), sent_count);
+    }
+}
+
+#[tokio::test]
+async fn previous_date_signs_nothing_before_the_old_deadline_or_after_a_wrong_old_date() {
+    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 25).await;
+    fixture.options.previous_date_ms = Some(fixture.get_date_ms(5));
+    let summary = fixture
+        .submit_text(&format!("{HEADER}B,1,5,EUR"), 0)
+        .await
+        .unwrap();
+    assert_counts(&summary, &[(NotSent, 1)], true);
+    fixture.options.previous_date_ms = Some(fixture.get_date_ms(10));
+    let summary = fixture
+        .submit_text(&format!("{HEADER}A,1,5,EUR"), 0)
+        .await
+        .unwrap();
+    assert_counts(&summary, &[(PaidBeforeDate, 1)], false);
+    assert_eq!(fixture.count_sent_transfers(), 0);
+}
+
+#[tokio::test]
+async fn a_replayed_receipt_of_an_earlier_use_is_no_conflict() {
+    let mut fixture = Fixture::start(&format!("{HEADER}RENT,1,900,EUR"), 25).await;
+    let text = format!("{HEADER}RENT,1,950,EUR");
+    assert_counts(
+        &fixture.submit_text(&text, 0).await.unwrap(),
+        &[(IdInUse, 1)],
+        false,
+    );
+    fixture.options.reuses_ids = true;
+    assert_counts(
+        &fixture.submit_text(&text, 0).await.unwrap(),
+        &[(Finalized, 1)],
+        false,
+    );
+    fixture.options.reuses_ids = false;
+    fixture.mock.set_behavior(0, Behavior::FirstUses);
+    assert_counts(
+        &fixture.look_up_text(&text, 0).await,
+        &[(Finalized, 1)],
+        false,
+    );
+    assert_counts(
+        &fixture.submit_text(&text, 0).await.unwrap(),
+        &[(AlreadyFinalized, 1)],
+        false,
+    );
+    fixture.network.client_config.endpoints.truncate(1);
+    assert_counts(
+        &fixture.look_up_text(&text, 0).await,
+        &[(Indeterminate, 1)],
+        true,
+    );
+}
+
+#[tokio::test]
+async fn status_with_a_wrong_date_finds_the_payment_and_an_expired_row_names_its_period() {
+    let text = format!("{HEADER}A,1,5,EUR");
+    let fixture = Fixture::start(&text, 25).await;
+    assert_counts(
+        &fixture.look_up_text(&text, 10).await,
+        &[(PaidBeforeDate, 1)],
+        false,
+    );
+    assert_counts(
+        &fixture.look_up_text(&text, 70).await,
+        &[(Finalized, 1)],
+        false,
+    );
+    let summary = fixture
+        .look_up_text(&format!("{HEADER}B,1,5,EUR"), 10)
+        .await;
+    assert_counts(&summary, &[(Expired, 1)], false);
+    let deadline_ms =
+        delmora_client::compute_expiry_ms(fixture.get_date_ms(10), &Parameters::new(0));
+    let [start, deadline] = [deadline_ms - convert_age_to_ms(40), deadline_ms].map(TimeMs);
+    assert!(
+        summary.details[0].contains(&format!("from {start} through its deadline, {deadline}")),
+        "{summary}"
+    );
+}
+
+#[tokio::test]
+async fn a_row_without_a_proof_is_open() {
+    let text = format!("{HEADER}B,1,5,EUR");
+    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 1).await;
+    assert_counts(&fixture.look_up_text(&text, 0).await, &[(Unknown, 1)], true);
+    (0..4).for_each(|index| fixture.mock.set_behavior(index, Behavior::Unavailable));
+    fixture.network.set_timeout(Duration::from_millis(100));
+    assert!(
+        fixture
+            .submit_text(&text, 0)
+            .await
+            .unwrap_err()
+            .is::<OutcomeOpen>()
+    );
+}
+
+#[tokio::test]
+async fn an_edited_row_of_a_batch_is_refused_without_a_local_record() {
+    let fixture = Fixture::start(&format!("{BATCH_HEADER}1,5,EUR\n1,5,EUR\n2,7,EUR"), 2).await;
+    for rows in [
+        "1,5,EUR\n1,5,EUR\n2,8,EUR",
+        "1,5,EUR\n1,6,EUR\n2,7,EUR",
+        "2,8,EUR",
+    ] {
+        let error = fixture
+            .submit_text(&format!("{BATCH_HEADER}{rows}"), 2)
+            .await
+            .unwrap_err();
+        assert!(
+            error.to_string().contains("an edited row") && !error.is::<OutcomeOpen>(),
+            "{error}"
+        );
+    }
+    assert_eq!(fixture.count_sent_transfers(), 0);
+    let extended = format!("{BATCH_HEADER}1,5,EUR\n2,8,EUR\n1,5,EUR\n2,7,EUR");
+    let summary = fixture.submit_text(&extended, 2).await.unwrap();
+    assert_counts(&summary, &[(AlreadyFinalized, 3), (Finalized, 1)], false);
+}
+
+#[tokio::test]
+async fn a_recorded_batch_with_a_new_date_is_refused_beyond_the_horizon() {
+    let text = format!("{BATCH_HEADER}1,5,EUR");
+    let mut fixture = Fixture::start(&text, 60).await;
+    let network_id = fixture.mock.keys.genesis.get_network_id();
+    let name = Hash::compute(&[&network_id.0, &0_u32.to_be_bytes(), b"payroll"]);
+    let directory = fixture.state_directory.path().join("batches");
+    let (id, date_ms) = (
+        fixture.parse_rows(&text, 60)[0].get_key().id,
+        fixture.get_date_ms(60),
+    );
+    let contents = [
+        ("v1", id.to_vec()),
+        ("v2", [&id[..], &date_ms.to_be_bytes()].concat()),
+    ];
+    for (extension, content) in contents {
+        std::fs::create_dir_all(&directory).unwrap();
+        let path = directory.join(format!("{name}.{extension}"));
+        std::fs::write(&path, content).unwrap();
+        let modified = std::time::UNIX_EPOCH + Duration::from_millis(date_ms);
+        std::fs::File::open(&path)
+            .unwrap()
+            .set_modified(modified)
+            .unwrap();
+        for previous_age in [None, Some(10)] {
+            fixture.options.previous_date_ms = previous_age.map(|age| fixture.get_date_ms(age));
+            let error = fixture.submit_text(&text, 0).await.unwrap_err();
+            assert!(
+                error.to_string().starts_with("line 2 was submitted"),
+                "{error}"
+            );
+        }
+        for (age, previous_date_ms) in [(60, None), (0, Some(date_ms))] {
+            fixture.options.previous_date_ms = previous_date_ms;
+            assert_counts(
+                &fixture.submit_text(&text, age).await.unwrap(),
+                &[(AlreadyFinalized, 1)],
+                false,
+            );
+        }
+        std::fs::remove_dir_all(&directory).unwrap();
+    }
+    assert_eq!(fixture.count_sent_transfers(), 0);
+}
+
+#[test]
+fn a_date_option_that_contradicts_a_date_column_is_an_error() {
+    let date_ms = |text: &str| Some(text.parse::<TimeMs>().unwrap().0);
+    let parse_date = |date: &str, previous_date: Option<&str>| {
+        let options = InputOptions {
+            date_ms: date_ms(date),
+            previous_date_ms: previous_date.and_then(date_ms),
+            ..get_default_options()
+        };
+        let text = b"id,date,creditor_member,amount,currency\nA,2027-01-06,1,5,EUR";
+        TransferFile::parse(text, &crate::files::GENESIS, &options).map(|file| file.rows[0].date_ms)
+    };
+    assert_eq!(
+        parse_date("2027-01-06", None).unwrap(),
+        date_ms("2027-01-06")
+    );
+    assert_eq!(
+        parse_date("2027-01-11", Some("2027-01-06")).unwrap(),
+        date_ms("2027-01-11")
+    );
+    for (date, previous_date, expected) in [
+        ("2027-01-11", None, "but --date is"),
+        ("2027-01-11", Some("2027-01-07"), "but --date is"),
+        ("2027-01-06", Some("2027-01-06"), "needs a later --date"),
+    ] {
+        let error = parse_date(date, previous_date).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn a_row_count_and_a_control_sum_reveal_a_truncated_file() {
+    let text = format!("{HEADER}A,1,300,JPY\nB,1,0.125,KWD\nC,1,1250.50,EUR");
+    let parse_prefix = |removed_bytes: usize, expected_row_count, control_sum: Option<&str>| {
+        let options = InputOptions {
+            expected_row_count,
+            control_sum: control_sum.map(Into::into),
+            ..get_default_options()
+        };
+        let text = text.replace(
+            "1250.50,EUR",
+            &format!("{},EUR", &"1250.50"[..7 - removed_bytes]),
+        );
+        TransferFile::parse(text.as_bytes(), &crate::files::GENESIS, &options)
+            .map_err(|error| format!("{error:#}"))
+    };
+    for control_sum in ["1550.625", "1,550.625"] {
+        parse_prefix(0, Some(3), Some(control_sum)).unwrap();
+    }
+    assert!(
+        parse_prefix(0, Some(4), None)
+            .unwrap_err()
+            .contains("the file has 3 rows")
+    );
+    assert!(
+        parse_prefix(5, Some(3), Some("1550.625"))
+            .unwrap_err()
+            .contains("add up to 312.125")
+    );
+    assert!(
+        parse_prefix(0, None, Some("-1"))
+            .unwrap_err()
+            .starts_with("--control-sum")
+    );
+}

@@ -1,0 +1,212 @@
+//! The check for other uses of an id, and new dates for expired transfers (`journal/repeated-payments.md`).
+//!
+//! The ledger itself skips a body if its id took effect in the window before the body's deadline.
+//! Each earlier window is covered by a *probe*: a lookup with an expiry at that window's end, whose
+//! absence certificate proves that the id did not take effect in it.
+
+use std::collections::HashMap;
+
+use delmora_types::api::EvidenceVerifier;
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{AbsenceClaim, MemberId, Parameters, SecretKey, Transfer, TransferBody};
+
+use crate::bulk_lookup::{look_up_indices, visit_lookups};
+use crate::lookup::MergedLookup;
+use crate::{Client, Error, Lookup, LookupKey, sign_transfers};
+
+/// The windows that probes cover. A deadline is at most one window ahead, so they reach this many back.
+const PROBED_WINDOW_COUNT: u64 = 3;
+
+/// Returns the earliest block timestamp that [`Client::check_transfers`] covers for `deadline_ms`.
+pub fn compute_horizon_ms(deadline_ms: u64, parameters: &Parameters) -> u64 {
+    // Protocol version 1 forgets no id.
+    let horizon_ms = parameters.deduplication_window_ms.map_or(0, |window_ms| {
+        deadline_ms.saturating_sub((PROBED_WINDOW_COUNT + 1) * window_ms)
+    });
+    horizon_ms.max(parameters.genesis_time_ms)
+}
+
+/// Returns the expiries of the probes for `deadline_ms`: the windows before its validity and, for
+/// an old deadline, those before `now_ms` that have left the index.
+fn list_probe_expiries(deadline_ms: u64, now_ms: u64, parameters: &Parameters) -> Vec<u64> {
+    let Some(window_ms) = parameters.deduplication_window_ms else {
+        return Vec::new();
+    };
+    let step_back = |end_ms: u64| move |count| end_ms.checked_sub(count * window_ms);
+    let earlier = (1..=PROBED_WINDOW_COUNT).filter_map(step_back(deadline_ms));
+    let later = (1..PROBED_WINDOW_COUNT).filter_map(step_back(now_ms));
+    // A deadline that is too far ahead is never signed, and no validator attests a future window.
+    (earlier.chain(later.filter(|expiry_ms| *expiry_ms > deadline_ms)))
+        .filter(|expiry_ms| (parameters.genesis_time_ms.max(1)..=now_ms).contains(expiry_ms))
+        .collect()
+}
+
+/// The result of [`Client::renew_transfers`] for one body.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Renewal {
+    /// It provably expired under its previous expiry. Submit this transfer.
+    Signed(Transfer),
+    /// Nothing was signed, because of this result under the previous or the new expiry.
+    NotSigned(Lookup),
+}
+
+impl Client {
+    /// Like [`Self::look_up_transfers`], and searches each id's other uses since [`compute_horizon_ms`].
+    ///
+    /// `Unknown`, `Pending` and `Expired` are returned only with proofs that the id has no use that
+    /// the ledger has forgotten, so only such a body is safe to submit under a date that may be new.
+    /// A key without a deadline is only looked up.
+    pub async fn check_transfers(
+        &self,
+        keys: &[impl Into<LookupKey> + Copy + Sync],
+    ) -> Result<Vec<Lookup>, Error> {
+        let mut lookups = vec![Lookup::Unknown; keys.len()];
+        self.visit_checks(keys, |index, lookup| {
+            lookups[index] = lookup;
+            Ok::<_, Error>(())
+        })
+        .await?;
+        Ok(lookups)
+    }
+
+    /// Like [`Self::check_transfers`], with the callback of [`Self::visit_lookups`].
+    pub async fn visit_checks<E: From<Error>>(
+        &self,
+        keys: &[impl Into<LookupKey> + Copy + Sync],
+        mut visit: impl FnMut(usize, Lookup) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut open_lookups = Vec::new();
+        visit_lookups(&self.pool, keys, |index, merged| {
+            if matches!(
+                merged.lookup,
+                Lookup::Finalized { .. } | Lookup::OtherUse { .. }
+            ) {
+                return visit(index, merged.into());
+            }
+            open_lookups.push((index, Some(merged)));
+            Ok(())
+        })
+        .await?;
+
+        let (now_ms, parameters) = (get_unix_time_ms(), self.pool.verifier.get_parameters());
+        let get_claim = |index: usize| AbsenceClaim::from(keys[index].into());
+        let (mut probes, mut owner_positions) = (Vec::new(), Vec::new());
+        for (position, (index, merged)) in open_lookups.iter_mut().enumerate() {
+            let claim = get_claim(*index);
+            let deadline_ms = claim.get_deadline_ms(&parameters);
+            let Some(deadline_ms) =
+                deadline_ms.filter(|time_ms| *time_ms != AbsenceClaim::UNKNOWN_EXPIRY)
+            else {
+                continue;
+            };
+            // Before the deadline no history is read, so this claim must not stop a payment.
+            if let Some(MergedLookup {
+                lookup: lookup @ Lookup::Indeterminate { .. },
+                is_confirmed,
+            }) = merged
+                && deadline_ms > now_ms
+            {
+                (*lookup, *is_confirmed) = (Lookup::Unknown, false);
+            }
+            let expiries_ms = list_probe_expiries(deadline_ms, now_ms, &parameters);
+            probes.extend(expiries_ms.into_iter().map(|expiry_ms| LookupKey {
+                key: claim.key,
+                expires_at_ms: Some(expiry_ms),
+            }));
+            owner_positions.resize(probes.len(), position);
+        }
+
+        let mut failures = HashMap::new();
+        let probe_indices = Vec::from_iter(0..probes.len());
+        look_up_indices(&self.pool, &probes, &probe_indices, |probe_index, probe| {
+            let position = owner_positions[probe_index];
+            let (index, open_lookup) = &mut open_lookups[position];
+            let reason = match probe.lookup {
+                Lookup::Expired => return Ok(()),
+                Lookup::Finalized { transfer, finality }
+                | Lookup::OtherUse { transfer, finality } => {
+                    let Some(merged) = open_lookup.take() else {
+                        return Ok(());
+                    };
+                    let (receipt, claim) = (&finality.receipt, get_claim(*index));
+                    if receipt.decides_claim(transfer.as_ref(), claim, &parameters) {
+                        return visit(*index, Lookup::Finalized { transfer, finality });
+                    }
+                    let is_confirmed = merged.is_confirmed
+                        && matches!(merged.lookup, Lookup::Unknown | Lookup::Expired);
+                    let lookup = Lookup::OtherUse { transfer, finality };
+                    return visit(
+                        *index,
+                        MergedLookup {
+                            lookup,
+                            is_confirmed,
+                        }
+                        .into(),
+                    );
+                }
+                Lookup::Indeterminate { reason } => reason,
+                Lookup::Pending | Lookup::Unknown => "the validators gave no proof".into(),
+            };
+            failures.insert(position, reason);
+            Ok(())
+        })
+        .await?;
+
+        for (position, (index, merged)) in open_lookups.into_iter().enumerate() {
+            let Some(merged) = merged else { continue };
+            let lookup = match failures.remove(&position) {
+                Some(reason) => Lookup::Indeterminate {
+                    reason: format!(
+                        "cannot tell whether the id was used under another date: {reason}"
+                    ),
+                },
+                None => merged.into(),
+            };
+            visit(index, lookup)?;
+        }
+        Ok(())
+    }
+
+    /// Signs each of `bodies` again with the later `expires_at_ms`, but only if it provably expired
+    /// under the expiry that it has, and [`Self::check_transfers`] finds no use of its id.
+    ///
+    /// Repeating the call with the same arguments never pays twice.
+    pub async fn renew_transfers<'a>(
+        &self,
+        bodies: &[TransferBody],
+        expires_at_ms: u64,
+        get_secret_key: impl Fn(MemberId) -> &'a SecretKey,
+    ) -> Result<Vec<Renewal>, Error> {
+        let renew_body = |body: &TransferBody| TransferBody {
+            expires_at_ms,
+            ..body.clone()
+        };
+        let renewed: Vec<_> = bodies.iter().map(renew_body).collect();
+        let previous_lookups = self.check_transfers(&Vec::from_iter(bodies)).await?;
+        let lookups = self.check_transfers(&Vec::from_iter(&renewed)).await?;
+
+        let (mut renewals, mut payable_indices, mut payable_bodies) =
+            (Vec::new(), Vec::new(), Vec::new());
+        for (body, lookups) in renewed
+            .into_iter()
+            .zip(previous_lookups.into_iter().zip(lookups))
+        {
+            let lookup = match lookups {
+                (Lookup::Expired, lookup @ (Lookup::Unknown | Lookup::Pending)) => {
+                    payable_indices.push(renewals.len());
+                    payable_bodies.push(body);
+                    lookup
+                }
+                (Lookup::Expired, lookup)
+                | (_, lookup @ Lookup::Finalized { .. })
+                | (lookup, _) => lookup,
+            };
+            renewals.push(Renewal::NotSigned(lookup));
+        }
+        let transfers = sign_transfers(payable_bodies, &self.get_configuration(), get_secret_key);
+        for (index, transfer) in payable_indices.into_iter().zip(transfers) {
+            renewals[index] = Renewal::Signed(transfer?);
+        }
+        Ok(renewals)
+    }
+}

@@ -1,0 +1,94 @@
+use delmora_client::mock::Behavior;
+use delmora_client::{Lookup, Renewal, compute_expiry_ms};
+use delmora_types::Parameters;
+use delmora_types::clock::get_unix_time_ms;
+
+use super::*;
+
+/// Returns a network, a body that it paid 2.5 windows ago, and the expiry for the current date.
+async fn start_network_with_old_payment() -> (MockNetwork, TransferBody, u64) {
+    let (now_ms, parameters) = (get_unix_time_ms(), Parameters::new(0));
+    let age_ms = parameters.get_deduplication_window_ms() * 5 / 2;
+    let network = MockNetwork::start_in_past(4, age_ms).await;
+    let paid = TransferBody {
+        id: [1; 16],
+        expires_at_ms: compute_expiry_ms(now_ms - age_ms, &parameters),
+        ..build_body()
+    };
+    network
+        .finalize_transfers(&[sign_body(&network, &paid)])
+        .await;
+    network.set_lag_ms(0).await;
+    (network, paid, compute_expiry_ms(now_ms, &parameters))
+}
+
+#[tokio::test]
+async fn only_an_expired_body_is_renewed_and_only_once() {
+    let (network, paid, expires_at_ms) = start_network_with_old_payment().await;
+    let build_body = |id, expires_at_ms| TransferBody {
+        id: [id; 16],
+        expires_at_ms,
+        ..paid.clone()
+    };
+    let bodies = [
+        paid.clone(),
+        build_body(2, paid.expires_at_ms),
+        build_body(3, expires_at_ms - 1),
+    ];
+    let (client, secret_key) = (
+        start_client(&network),
+        &network.keys.member_keys[0].secret_key,
+    );
+    let renew_bodies = async || {
+        client
+            .renew_transfers(&bodies, expires_at_ms, |_| secret_key)
+            .await
+            .unwrap()
+    };
+    let renewals = renew_bodies().await;
+    let [
+        Renewal::NotSigned(Lookup::Finalized { .. }),
+        Renewal::Signed(renewed),
+        Renewal::NotSigned(Lookup::Unknown),
+    ] = &renewals[..]
+    else {
+        panic!("{renewals:?}")
+    };
+    assert_eq!(renewed.as_ref().to_body(), build_body(2, expires_at_ms));
+    expect_finality(client.submit_transfer(renewed.clone()).await);
+    assert!(matches!(
+        renew_bodies().await[1],
+        Renewal::NotSigned(Lookup::Finalized { .. })
+    ));
+}
+
+#[tokio::test]
+async fn the_receipt_of_an_earlier_use_decides_no_lookup() {
+    let (network, paid, expires_at_ms) = start_network_with_old_payment().await;
+    let (client, body) = (
+        start_client(&network),
+        TransferBody {
+            expires_at_ms,
+            ..paid
+        },
+    );
+    assert_eq!(client.look_up_transfer(&body).await, Ok(Lookup::Unknown));
+    let lookups = client.check_transfers(&[&body]).await.unwrap();
+    assert!(
+        matches!(lookups[..], [Lookup::OtherUse { .. }]),
+        "{lookups:?}"
+    );
+
+    network.set_behavior(0, Behavior::FirstUses);
+    let lookup = client.look_up_transfer(&body).await;
+    assert!(matches!(lookup, Ok(Lookup::OtherUse { .. })), "{lookup:?}");
+    let expected = sign_body(&network, &body);
+    network
+        .finalize_transfers(std::slice::from_ref(&expected))
+        .await;
+    let lookup = client.look_up_transfer(&body).await;
+    assert!(
+        matches!(&lookup, Ok(Lookup::Finalized { transfer, .. }) if *transfer == expected),
+        "{lookup:?}"
+    );
+}
