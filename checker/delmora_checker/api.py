@@ -15,6 +15,7 @@ from .encodings import Json
 from .record import RecordWriter, get_claimed_slot, get_time_ms, read_events
 
 BINARY_MEDIA_TYPE = "application/vnd.delmora.v1"
+RESULTS_MEDIA_TYPE = "application/vnd.delmora.results.v2"
 CONNECT_TIMEOUT_S = 4
 READ_TIMEOUT_S = 8
 BLOCK_READ_TIMEOUT_S = 3

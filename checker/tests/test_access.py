@@ -15,7 +15,7 @@ import pytest
 from devnet import BINARY, PROJECT_DIRECTORY, WAIT_TIMEOUT_S, Devnet, wait_until
 from nacl.signing import SigningKey
 
-from delmora_checker.api import BINARY_MEDIA_TYPE
+from delmora_checker.api import BINARY_MEDIA_TYPE, RESULTS_MEDIA_TYPE
 from delmora_checker.configuration import Configuration
 from delmora_checker.encodings import Json, encode_key, encode_transfer_body
 from delmora_checker.record import get_time_ms
@@ -123,6 +123,7 @@ class TlsValidator:
                 encode_key(sent) + bytes(8) + encode_key(foreign) + bytes(8),
                 {"auditor"},
             ),
+            (f"/v1/slots/{self.slot}/proof", None, {"client", "auditor"}),
             (f"/v1/members/7/statement{slots}", None, {"client", "auditor"}),
             (f"/v1/members/8/statement{slots}", None, {"auditor"}),
             (f"/v1/blocks/{self.slot}", None, {"auditor"}),
@@ -140,7 +141,7 @@ def validator(tmp_path_factory: pytest.TempPathFactory) -> Iterator[TlsValidator
         yield TlsValidator(devnet)
 
 
-@pytest.mark.parametrize("accept", [JSON_MEDIA_TYPE, BINARY_MEDIA_TYPE])
+@pytest.mark.parametrize("accept", [JSON_MEDIA_TYPE, f"{RESULTS_MEDIA_TYPE}, {BINARY_MEDIA_TYPE}"])
 @pytest.mark.parametrize("certificate", CERTIFICATES)
 def test_role_reads_only_its_own_data(validator: TlsValidator, certificate: str, accept: str) -> None:
     responses = b""

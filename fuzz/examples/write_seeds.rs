@@ -84,9 +84,14 @@ fn write_http_seeds(request: &SubmitRequest, lookup: &LookupRequest) {
         ),
         ("GET /v1/slots?timestamp_ms=1800000000000", "*/*", vec![]),
     ] {
-        let head = format!(
-            "{line} HTTP/1.1\r\nContent-Type: {content_type}\r\nAccept: {content_type}\r\n\r\n"
-        );
+        let is_result = line.starts_with("POST") && content_type == BINARY_CONTENT_TYPE;
+        let accept = if is_result {
+            RESULTS_CONTENT_TYPE
+        } else {
+            content_type
+        };
+        let head =
+            format!("{line} HTTP/1.1\r\nContent-Type: {content_type}\r\nAccept: {accept}\r\n\r\n");
         write_seed("http", &[head.as_bytes(), &body].concat());
     }
 }

@@ -6,12 +6,14 @@ import json
 import re
 import socket
 import ssl
+from base64 import b64decode, b64encode
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from hashlib import sha512
+from io import StringIO
 from ipaddress import ip_address
 from pathlib import Path
 from uuid import uuid4
@@ -39,6 +41,7 @@ from delmora import (
     write_receipts,
 )
 from delmora.codec import is_signature_valid
+from delmora.receipt_file import format_transfer
 
 
 def test_reference_ids_and_receipt_files_match_the_command_line(devnet, tmp_path):
@@ -64,8 +67,18 @@ def test_reference_ids_and_receipt_files_match_the_command_line(devnet, tmp_path
     assert devnet.run_command("verify", "--receipts", receipts_path).endswith("valid receipts: 11\n")
     assert list(read_receipts(devnet.genesis, receipts_path)) == [result.get_proof() for result in results]
 
-    text = receipts_path.read_text()
-    for old, new in [('"1250"', '"1251"'), ('"view"', '"x"'), ('"validator":', '"validator":9'), ("{", "[")]:
+    shared_text, lone_text = receipts_path.read_text(), StringIO()
+    write_receipts(lone_text, [results[0].get_proof()])
+    encoded = json.loads(shared_text)["receipts"]
+    for text, old, new in [
+        (shared_text, encoded, b64encode(b64decode(encoded).replace(b"\4\xe2EUR", b"\4\xe3EUR", 1)).decode()),
+        (shared_text, encoded, encoded[:-8]),
+        (shared_text, '"transfer_count":11', '"transfer_count":12'),
+        (lone_text.getvalue(), '"1250"', '"1251"'),
+        (lone_text.getvalue(), '"view"', '"x"'),
+        (lone_text.getvalue(), '"validator":', '"validator":9'),
+        (lone_text.getvalue(), "{", "["),
+    ]:
         receipts_path.write_text("\n" + text.replace(old, new))
         with pytest.raises(VerificationError, match="line 2"):
             list(read_receipts(devnet.genesis, receipts_path))
@@ -152,6 +165,29 @@ def test_version_1_receipts_file_names_its_replacement():
     directory = Path(__file__).parents[3] / "crates/banking/tests/samples/v1"
     with pytest.raises(VerificationError, match="delmora transfer status"):
         list(read_receipts(Genesis.load(directory / "genesis.json"), directory / "receipts.jsonl"))
+
+
+def test_version_1_receipts_are_skipped_once_the_same_file_replaces_them(devnet, tmp_path):
+    with Client(devnet.genesis, devnet.urls) as client:
+        proofs = [result.get_proof() for result in client.submit_transfers(devnet.sign_transfer() for _ in range(2))]
+    path = tmp_path / "receipts.jsonl"
+    with path.open("w") as file:
+        for transfer, _ in proofs:
+            print(json.dumps({"version": 1, "transfer": format_transfer(transfer), "receipt": {}}), file=file)
+        write_receipts(file, proofs[:1])
+    with pytest.raises(VerificationError, match=r"line 2: .*delmora transfer status"):
+        list(read_receipts(devnet.genesis, path))
+    with path.open("a") as file:
+        write_receipts(file, proofs[1:])
+    assert list(read_receipts(devnet.genesis, path)) == proofs
+
+
+def test_version_3_receipts_file_verifies_and_is_written_again_unchanged():
+    directory = Path(__file__).parents[3] / "crates/banking/tests/samples/receipts-v3"
+    proofs = list(read_receipts(Genesis.load(directory / "genesis.json"), directory / "receipts.jsonl"))
+    assert [transfer.amount_minor for transfer, _ in proofs] == [100, 200, 300, 400, 500]
+    write_receipts(text := StringIO(), proofs)
+    assert text.getvalue() == (directory / "receipts.jsonl").read_text()
 
 
 def test_config_file_connects_with_mutual_tls(devnet, start_proxy, tmp_path):

@@ -1,6 +1,7 @@
 """What a lying validator can build from genuine proofs."""
 
 import json
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 from uuid import uuid4
@@ -14,6 +15,7 @@ from delmora.deadline import get_time_ms
 from delmora.failover import resolve_items
 from delmora.json_form import RECEIPT
 from delmora.pool import Pool
+from delmora.response import decode_answers
 from delmora.verdict import verify_submission
 
 
@@ -36,6 +38,19 @@ def test_vector_verifies_and_no_byte_of_its_receipt_can_change():
     for offset, byte in enumerate(encoding):
         with pytest.raises(VerificationError):
             Receipt.decode(encoding[:offset] + bytes([byte ^ 1]) + encoding[offset + 1 :]).verify(genesis, transfer)
+
+
+@pytest.mark.parametrize("name", ["results_hex", "results_v1_hex"])
+def test_results_of_both_media_types_yield_the_same_receipt(name):
+    vector = json.loads((Path(__file__).parents[3] / "crates/types/tests/vector.json").read_text())
+    genesis, encoding = Genesis.from_json(vector["genesis"]), bytes.fromhex(vector[name])
+    transfer = SignedTransfer.read(Reader(bytes.fromhex(vector["transfer_hex"])))
+    receipt = decode_answers(encoding, 2)[0].receipt
+    assert (receipt.encode().hex(), receipt.verify(genesis, transfer)) == (vector["receipt_hex"], 1)
+    for offset, byte in enumerate(encoding):
+        with suppress(VerificationError):
+            changed = decode_answers(encoding[:offset] + bytes([byte ^ 1]) + encoding[offset + 1 :], 2)[0].receipt
+            assert changed is None or (changed.verify(genesis, transfer) == 1 and changed == receipt)
 
 
 def test_a_body_that_a_block_skipped_is_not_finalized(devnet):

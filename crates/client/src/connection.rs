@@ -5,7 +5,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use delmora_types::api::{BINARY_CONTENT_TYPE, Problem, Status, ValidatorState};
+use delmora_types::api::{
+    BINARY_CONTENT_TYPE, Problem, RESULTS_CONTENT_TYPE, SLOT_PROOFS_ONCE_HEADER, Status,
+    ValidatorState,
+};
 use delmora_types::{Slot, ValidatorIndex};
 use http::header::{ACCEPT, CONTENT_TYPE};
 use http::{Method, Request, Response, Uri};
@@ -60,6 +63,8 @@ pub(crate) struct Connection {
     sender: parking_lot::Mutex<Option<Sender>>,
     /// Held while connecting, so that concurrent requests share one connection.
     connect_lock: tokio::sync::Mutex<()>,
+    /// By slot modulo the length.
+    proof_request_locks: [tokio::sync::Mutex<()>; 8],
 }
 
 impl Connection {
@@ -99,12 +104,19 @@ impl Connection {
             tls,
             sender: parking_lot::Mutex::default(),
             connect_lock: tokio::sync::Mutex::default(),
+            proof_request_locks: Default::default(),
         })
     }
 
     /// Makes the next request reconnect. The socket closes when its open requests end.
     pub fn close(&self) {
         *self.sender.lock() = None;
+    }
+
+    /// Lets one of the callers that lack the proof of `slot` request it at a time.
+    pub async fn lock_proof_request(&self, slot: Slot) -> tokio::sync::MutexGuard<'_, ()> {
+        let locks = &self.proof_request_locks;
+        locks[slot.0 as usize % locks.len()].lock().await
     }
 
     pub async fn get_status(&self) -> Result<Status, RequestError> {
@@ -176,6 +188,14 @@ impl Connection {
             .header(ACCEPT, content_type);
         if method == Method::POST {
             request = request.header(CONTENT_TYPE, content_type);
+        }
+        if method == Method::POST && content_type == BINARY_CONTENT_TYPE {
+            // A validator of release 0.2.0 reads only the first `Accept`, and answers with results
+            // that refer to no table.
+            let (name, once) = SLOT_PROOFS_ONCE_HEADER;
+            request = request
+                .header(ACCEPT, RESULTS_CONTENT_TYPE)
+                .header(name, once);
         }
         let request = request
             .method(method)

@@ -49,6 +49,7 @@ mod pool;
 mod proof_store;
 mod proof_verifier;
 mod resolution;
+mod results;
 mod signing;
 mod slots;
 mod statement;

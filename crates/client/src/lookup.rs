@@ -10,8 +10,8 @@ use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::failover::timing::get_lookup_timeout;
 use crate::pool::Pool;
+use crate::results::decode_results;
 use crate::signing::get_key;
-use crate::submit_request::decode_results;
 use crate::{Error, Finality};
 
 /// What to look up. It converts from a [`TransferKey`], a [`&TransferBody`](TransferBody) or a [`&Transfer`](Transfer).
@@ -197,7 +197,7 @@ pub(crate) async fn request_results(
     let response = pool.connections[endpoint]
         .post_binary(&path, body.into())
         .await?;
-    decode_results(response.body(), keys.len())
+    decode_results(pool, endpoint, response.body(), keys.len()).await
 }
 
 async fn request_lookups(
@@ -225,7 +225,7 @@ fn convert_result(
     verdict: Option<Verdict>,
 ) -> Result<Lookup, RequestError> {
     if let (Some(transfer), Some(receipt)) = (result.transfer, result.receipt) {
-        if transfer.as_ref().get_signature() != receipt.proof.signature {
+        if transfer.as_ref().get_signature() != receipt.get_signature() {
             return Err(RequestError::from_invalid(
                 "the transfer's signature is not the receipt's",
             ));

@@ -10,6 +10,7 @@ use delmora_types::{
     Receipt, Result, Slot, SlotCommitment, SlotProof, Transfer, Verifier,
 };
 use parking_lot::{Mutex, MutexGuard, RwLock};
+use tokio::sync::Notify;
 
 use crate::proof_store::ProofStore;
 
@@ -28,6 +29,8 @@ pub struct ProofVerifier {
     /// Verified proofs by slot modulo the length. An entry stays locked during its verification,
     /// so concurrent responses for one slot wait for one check.
     slot_proofs: Vec<Mutex<Option<Arc<SlotProof>>>>,
+    /// Signals that an entry of `slot_proofs` is about to change.
+    slot_proof_verified: Notify,
     /// The last verified digest of absence claims. The transfers of one response share it.
     absence_digest: Mutex<Option<Hash>>,
 }
@@ -42,6 +45,7 @@ impl ProofVerifier {
             outdated_slots: Mutex::default(),
             genesis,
             slot_proofs: (0..CACHED_SLOT_COUNT).map(|_| Mutex::default()).collect(),
+            slot_proof_verified: Notify::new(),
             absence_digest: Mutex::default(),
         }
     }
@@ -133,6 +137,7 @@ impl ProofVerifier {
     fn verify_signatures(&self, proof: &SlotProof) -> Result<()> {
         self.get_history().verify_slot_proof(proof)?;
         self.record_commitment(proof.header.slot, proof.get_commitment());
+        self.slot_proof_verified.notify_waiters();
         Ok(())
     }
 
@@ -150,7 +155,7 @@ impl ProofVerifier {
     /// Leaves `proof` verified. If one of the same results is cached, it replaces `proof`, whose
     /// signatures are then neither checked nor kept. Each validator sends other signatures.
     pub(crate) fn accept_slot_proof(&self, proof: &mut Arc<SlotProof>) -> Result<()> {
-        let mut cached = self.lock_cache_entry(proof);
+        let mut cached = self.lock_cache_entry(proof.header.slot);
         match &*cached {
             Some(cached)
                 if cached.header == proof.header
@@ -179,8 +184,20 @@ impl ProofVerifier {
         result.verify_claim(claim, submitted.map(Transfer::as_ref), self)
     }
 
-    fn lock_cache_entry(&self, proof: &SlotProof) -> MutexGuard<'_, Option<Arc<SlotProof>>> {
-        self.slot_proofs[(proof.header.slot.0 % CACHED_SLOT_COUNT) as usize].lock()
+    /// Returns a verified proof of `slot`, once the cache has one.
+    pub(crate) async fn wait_for_slot_proof(&self, slot: Slot) -> Arc<SlotProof> {
+        loop {
+            let verified = self.slot_proof_verified.notified();
+            let cached = self.lock_cache_entry(slot).clone();
+            match cached.filter(|proof| proof.header.slot == slot) {
+                Some(proof) => return proof,
+                None => verified.await,
+            }
+        }
+    }
+
+    fn lock_cache_entry(&self, slot: Slot) -> MutexGuard<'_, Option<Arc<SlotProof>>> {
+        self.slot_proofs[(slot.0 % CACHED_SLOT_COUNT) as usize].lock()
     }
 
     /// Returns why the latest proved configuration does not admit `transfer` (S2), or `None` if it does.
@@ -213,7 +230,7 @@ impl EvidenceVerifier for ProofVerifier {
     }
 
     fn verify_slot_proof(&self, proof: &SlotProof) -> Result<()> {
-        let mut cached = self.lock_cache_entry(proof);
+        let mut cached = self.lock_cache_entry(proof.header.slot);
         if !cached
             .as_deref()
             .is_some_and(|cached| std::ptr::eq(cached, proof) || cached == proof)

@@ -31,10 +31,6 @@ impl Finality {
 
 /// The permanent outcome of a submission. Up to f lying validators cannot falsify it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "the large variant is the common one"
-)]
 pub enum Resolution {
     /// The transfer, or one that differs only in its expiry, took effect. These bytes never do so again.
     Finalized(Finality),

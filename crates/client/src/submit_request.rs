@@ -1,23 +1,18 @@
 //! One submit request and the verification of its results.
 
 use delmora_types::Transfer;
-use delmora_types::api::{
-    SealSchedule, SubmitRequest, SubmitResponse, TransferResult, TransferStatus, Verdict,
-};
+use delmora_types::api::{SealSchedule, SubmitRequest, TransferResult, TransferStatus, Verdict};
 use http::StatusCode;
 
 use crate::error::RequestError;
 use crate::failover::timing::POLL_TIMEOUT;
 use crate::failover::{Answer, EndpointIndex, Response};
 use crate::pool::Pool;
+use crate::results::decode_results;
 use crate::{Finality, Resolution};
 
 /// What one validator's result shows about one transfer.
 #[derive(Clone)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "the large variant is the common one"
-)]
 pub(crate) enum VerifiedResult {
     Resolved(Resolution),
     Declined { reason: String },
@@ -56,7 +51,8 @@ pub(crate) async fn send_transfers(
             // The schedule is only a hint, so an unreadable one counts as absent.
             let header = response.headers().get(SealSchedule::HEADER_NAME);
             seal_schedule = header.and_then(|value| value.to_str().ok()?.parse().ok());
-            let mut results = decode_results(response.body(), transfer_count)?;
+            let mut results =
+                decode_results(pool, endpoint, response.body(), transfer_count).await?;
             let verdicts = verify_results(pool, endpoint, &request.transfers, &mut results).await?;
             (request.transfers.iter().zip(results).zip(verdicts))
                 .map(|((transfer, result), verdict)| {
@@ -96,22 +92,6 @@ pub(crate) async fn send_transfers(
         },
         results,
     ))
-}
-
-pub(crate) fn decode_results(
-    response: &[u8],
-    expected_count: usize,
-) -> Result<Vec<TransferResult>, RequestError> {
-    let results = SubmitResponse::decode(response)
-        .map_err(RequestError::from_invalid)?
-        .results;
-    if results.len() != expected_count {
-        return Err(RequestError::Invalid(format!(
-            "expected {expected_count} results, found {}",
-            results.len()
-        )));
-    }
-    Ok(results)
 }
 
 /// Returns what each of `results` proves.

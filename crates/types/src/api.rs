@@ -15,6 +15,7 @@ mod verdict;
 pub use governance::{ChangeStatus, ConfigurationProofPage, KeyGeneration, RecordRequest};
 pub use request::{LookupRequest, MalformedTransfer, SubmitRequest};
 pub use result::{SubmitResponse, TransferResult, TransferStatus};
+pub use result_encoding::PartialResponse;
 pub use seal_schedule::SealSchedule;
 pub use statement::{
     HeadProof, StatementFrame, StatementPage, StatementRange, StatementSlot, StatementStart,
@@ -24,8 +25,15 @@ pub use status::{BlockSummary, Health, PeerStatus, Problem, SlotAtTime, Status, 
 pub use stream::{BlockStreamItem, decode_frame, encode_frame};
 pub use verdict::{EvidenceVerifier, Verdict};
 
-/// The `Content-Type` of binary bodies. In `Accept`, it selects a binary response.
+/// The `Content-Type` of binary bodies. In `Accept`, it selects a binary response other than results.
 pub const BINARY_CONTENT_TYPE: &str = "application/vnd.delmora.v1";
+/// The media type of a binary [`SubmitResponse`].
+pub const RESULTS_CONTENT_TYPE: &str = "application/vnd.delmora.results.v2";
+/// The request header, with its value, that lets a response omit the slot proofs that its connection
+/// has carried before.
+pub const SLOT_PROOFS_ONCE_HEADER: (&str, &str) = ("delmora-slot-proofs", "once");
+/// The limit on the slot proofs that one response omits.
+pub const MAX_OMITTED_SLOT_PROOFS: usize = 64;
 /// The `Content-Type` of a [`Problem`].
 pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
 /// The default limit on transfers in one submission.

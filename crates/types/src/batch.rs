@@ -8,9 +8,10 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::bundle::{self, BundleTree, Membership, Run, RunHead};
+use crate::bundle::{self, Membership, Run, RunHead};
 use crate::error::ensure;
 use crate::merkle::{TreeKind, hash_transfer_leaves};
+use crate::multiproof::PartialTree;
 use crate::{Hash, Result, Transfer, TransferRef, codec};
 
 /// Precedes a record. No transfer starts with it, because it covers the currency.
@@ -47,7 +48,7 @@ struct TransferLocation {
 struct RunLocation {
     range: Range<usize>,
     /// Hashed again when a path is first needed, which for most runs is never.
-    tree: OnceLock<BundleTree>,
+    tree: OnceLock<PartialTree>,
 }
 
 impl Layout {

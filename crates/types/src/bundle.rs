@@ -4,16 +4,16 @@
 //! bundled [`Transfer`] is a run of one body, so it is stored and retried like any other.
 
 mod run;
-mod tree;
 
 use std::sync::OnceLock;
 
 pub(crate) use self::run::{Run, RunHead, encode_transfers, is_run};
-pub(crate) use self::tree::BundleTree;
-use self::tree::iter_sibling_heights;
 use crate::error::ensure;
+use crate::merkle::TreeKind;
+use crate::multiproof::{PartialTree, iter_sibling_heights};
 use crate::{
-    Hash, Result, SecretKey, Signature, Transfer, TransferBody, TransferRef, build_signed_message,
+    Error, Hash, Result, SecretKey, Signature, Transfer, TransferBody, TransferRef,
+    build_signed_message,
 };
 
 const BUNDLE_DOMAIN: &str = "delmora/v2/bundle";
@@ -50,6 +50,18 @@ fn check_transfer_count(transfer_count: usize) -> Result<()> {
     Ok(())
 }
 
+/// See [`PartialTree::from_multiproof`]. A leaf is the untagged hash of a body. It cannot pass for
+/// an inner node, because the signed `transfer_count` fixes the depth of every leaf.
+fn build_tree(
+    transfer_count: u8,
+    leaves: impl IntoIterator<Item = (u8, Hash)>,
+    hashes: &[[u8; 32]],
+) -> Result<PartialTree> {
+    let leaves = leaves.into_iter().map(|(index, hash)| (index.into(), hash));
+    PartialTree::from_multiproof(TreeKind::Bundle, transfer_count.into(), leaves, hashes)
+        .map_err(|reason| Error::reject_field("bundle", reason))
+}
+
 fn build_bundle_message(network_id: &Hash, root: &Hash, transfer_count: u8) -> Vec<u8> {
     build_signed_message(BUNDLE_DOMAIN, &[&network_id.0, &root.0, &[transfer_count]])
 }
@@ -83,16 +95,22 @@ pub(crate) struct Membership<'a> {
     pub(crate) head: RunHead<'a>,
     pub(crate) index: u8,
     /// Caches the run's tree. Without it, the run has one body and its hashes are that body's path.
-    pub(crate) tree: Option<&'a OnceLock<BundleTree>>,
+    pub(crate) tree: Option<&'a OnceLock<PartialTree>>,
 }
 
 impl Membership<'_> {
     /// Returns the siblings from the transfer's body to the root.
     pub(crate) fn build_path(self) -> Vec<Hash> {
         match self.tree {
-            Some(tree) => (tree.get_or_init(|| self.head.rebuild_tree())).build_path(self.index),
+            Some(tree) => {
+                (tree.get_or_init(|| self.head.rebuild_tree())).list_siblings(self.index.into())
+            }
             None => self.head.get_hashes().iter().copied().map(Hash).collect(),
         }
+    }
+
+    fn iter_sibling_heights(self) -> impl Iterator<Item = u32> {
+        iter_sibling_heights(self.head.get_transfer_count().into(), self.index.into())
     }
 
     fn is_continuation_of(self, previous: Membership<'_>) -> bool {
@@ -103,7 +121,7 @@ impl Membership<'_> {
 /// Bodies of one debtor that await their signature, for instance from a hardware security module.
 pub struct UnsignedBundle {
     bodies: Vec<Vec<u8>>,
-    tree: BundleTree,
+    tree: PartialTree,
 }
 
 impl UnsignedBundle {
@@ -124,7 +142,7 @@ impl UnsignedBundle {
         };
         let bodies: Vec<_> = bodies.iter().map(encode_body).collect::<Result<_>>()?;
         let leaves = (0..).zip(Hash::compute_many(&bodies));
-        let tree = BundleTree::from_multiproof(bodies.len() as u8, leaves, &[])?;
+        let tree = build_tree(bodies.len() as u8, leaves, &[])?;
         Ok(Self { bodies, tree })
     }
 
@@ -142,7 +160,9 @@ impl UnsignedBundle {
         };
         let bodies = self.bodies.iter().zip(0..);
         bodies
-            .map(|(body, index)| header.encode_transfer(index, &self.tree.build_path(index), body))
+            .map(|(body, index)| {
+                header.encode_transfer(index, &self.tree.list_siblings(index.into()), body)
+            })
             .collect()
     }
 }
@@ -192,10 +212,10 @@ impl Transfer {
             Some((current, previous)) if current.is_continuation_of(previous) => {
                 // Its path below the common ancestor replaces one hash of the multiproof.
                 let common_height = (current.index ^ previous.index).ilog2();
-                let hash_count =
-                    iter_sibling_heights(current.head.get_transfer_count(), current.index)
-                        .filter(|height| *height < common_height)
-                        .count();
+                let hash_count = current
+                    .iter_sibling_heights()
+                    .filter(|height| *height < common_height)
+                    .count();
                 transfer.get_body().len() + hash_count * size_of::<Hash>() - size_of::<Hash>()
             }
             _ => self.as_bytes().len(),
@@ -214,7 +234,7 @@ impl Transfer {
         let hashes: Vec<_> = path.iter().map(|hash| hash.0).collect();
         let leaves = [(index, Hash::compute(&[body]))];
         let header = BundleHeader {
-            root: BundleTree::from_multiproof(transfer_count, leaves, &hashes)?.root,
+            root: build_tree(transfer_count, leaves, &hashes)?.root,
             transfer_count,
             signature,
         };

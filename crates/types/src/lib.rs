@@ -30,6 +30,7 @@ mod keys;
 mod leaders;
 mod memory_ledger;
 mod merkle;
+mod multiproof;
 pub mod mutation;
 mod outcomes;
 mod parameters;
@@ -76,7 +77,10 @@ pub use parameters::Parameters;
 pub use primitives::{
     Hash, MemberId, PublicKey, Signature, Slot, ValidatorIndex, View, build_signed_message,
 };
-pub use receipt::{InclusionProof, Receipt, ReceiptBuilder, ReceiptPaths};
+pub use receipt::{
+    ExpandedReceipt, InclusionProof, Receipt, ReceiptBuilder, ReceiptPaths, decode_receipts,
+    encode_receipts,
+};
 pub use signature_set::SignatureSet;
 pub use slot_proof::{ExecutionProof, SlotProof};
 pub use slot_summary::SlotSummary;

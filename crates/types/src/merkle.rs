@@ -175,6 +175,11 @@ impl MerkleTree {
         Self { kind, levels }
     }
 
+    /// Returns the nodes of each height, from the leaves up.
+    pub(crate) fn get_levels(&self) -> &[Vec<Hash>] {
+        &self.levels
+    }
+
     pub(crate) fn compute_root(&self) -> Hash {
         let top_nodes = self.levels.last().expect("a tree has a level of leaves");
         self.kind.compute_root(top_nodes.clone())

@@ -107,6 +107,26 @@ impl OutcomeProof {
         TreeKind::Outcomes.hash_leaf(&content)
     }
 
+    /// Returns the root that `path` leads to from the outcomes of the batch `digest`.
+    pub(crate) fn compute_root(&self, digest: &Hash) -> Hash {
+        TreeKind::Outcomes.fold_path(self.hash_leaf(digest), &self.path)
+    }
+
+    pub(crate) fn check_root(root: &Hash, outcomes_root: &Hash) -> Result<()> {
+        ensure!(
+            root == outcomes_root,
+            "outcome",
+            "the Merkle path leads to {root}, not to outcomes_root {outcomes_root}"
+        );
+        Ok(())
+    }
+
+    /// Returns the outcome at `index`. Only a checked root shows that `skipped` is sorted.
+    pub(crate) fn get_outcome(&self, index: u32) -> Outcome {
+        let position = (self.skipped).binary_search_by_key(&index, |skipped| skipped.index);
+        position.map_or(Outcome::Applied, |position| self.skipped[position].reason)
+    }
+
     /// Returns the outcome of the transfer that `transfer_path` links to the batch `digest`.
     pub(crate) fn verify_outcome(
         &self,
@@ -114,18 +134,12 @@ impl OutcomeProof {
         transfer_path: &[Sibling],
         outcomes_root: &Hash,
     ) -> Result<Outcome> {
-        let root = TreeKind::Outcomes.fold_path(self.hash_leaf(digest), &self.path);
-        ensure!(
-            root == *outcomes_root,
-            "outcome",
-            "the Merkle path leads to {root}, not to outcomes_root {outcomes_root}"
-        );
+        Self::check_root(&self.compute_root(digest), outcomes_root)?;
         let index =
             merkle::find_leaf_index(self.transfer_count, transfer_path).ok_or_else(|| {
                 Error::reject_field("transfer_path", "it does not fit transfer_count")
             })?;
-        let skipped = self.skipped.iter().find(|skipped| skipped.index == index);
-        Ok(skipped.map_or(Outcome::Applied, |skipped| skipped.reason))
+        Ok(self.get_outcome(index))
     }
 }
 

@@ -1,106 +1,117 @@
 //! Receipts: proofs of a transfer's outcome in a certified block (R7).
 
+mod batch_proof;
+mod builder;
+mod expanded;
+mod list;
+mod table;
+
+use std::borrow::Cow;
+use std::collections::HashSet;
+use std::io;
 use std::ops::Deref;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use utoipa::openapi::{RefOr, Schema};
 
+use self::batch_proof::Leaf;
+pub use self::builder::ReceiptBuilder;
+pub use self::expanded::{ExpandedReceipt, InclusionProof};
+pub use self::list::{decode_receipts, encode_receipts};
+pub(crate) use self::table::{RowReference, TableRow, read_table, write_table};
 use crate::error::ensure;
-use crate::merkle::{self, MerkleTree, TreeKind, hash_batch_leaf, hash_transfer_leaf};
-use crate::outcomes::OutcomeTree;
 use crate::{
-    Block, Configuration, FinalizedBlock, Hash, Header, Outcome, OutcomeProof, Result, Sibling,
-    Signature, SlotProof, TransferRef, Verifier,
+    Configuration, Outcome, OutcomeProof, Result, Signature, SlotProof, TransferRef, Verifier,
 };
 
-/// The link from a transfer to a header. Alone, it does not show that the transfer took effect.
-#[derive(
-    Clone,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    utoipa::ToSchema,
-)]
-pub struct InclusionProof {
-    /// The included signature. It differs from the submitted one if the debtor signed the same
-    /// body twice with a randomized signer.
-    pub signature: Signature,
-    /// The path from the transfer to its batch's digest.
-    #[borsh(
-        serialize_with = "merkle::write_path",
-        deserialize_with = "merkle::read_path"
-    )]
-    pub transfer_path: Vec<Sibling>,
-    /// The path from that batch to the header's `batches_root`.
-    #[borsh(
-        serialize_with = "merkle::write_path",
-        deserialize_with = "merkle::read_path"
-    )]
-    pub batch_path: Vec<Sibling>,
-}
-
-impl InclusionProof {
-    /// Requires that the block of `header` includes the body of `transfer`, and returns the digest
-    /// of its batch.
-    pub fn verify(&self, transfer: TransferRef<'_>, header: &Header) -> Result<Hash> {
-        let leaf = hash_transfer_leaf(&transfer.compute_body_hash(), &self.signature);
-        let digest = TreeKind::Transfers.fold_path(leaf, &self.transfer_path);
-        let root = TreeKind::Batches.fold_path(hash_batch_leaf(&digest), &self.batch_path);
-        ensure!(
-            root == header.batches_root,
-            "receipt",
-            "the Merkle paths lead to {root}, not to batches_root {}",
-            header.batches_root
-        );
-        Ok(digest)
-    }
+#[derive(Clone, Debug)]
+enum Paths {
+    Own(Box<(InclusionProof, OutcomeProof)>),
+    Shared(Leaf),
 }
 
 /// The part of a receipt that differs between the transfers of one block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ReceiptPaths {
-    proof: InclusionProof,
-    outcome: OutcomeProof,
-}
+#[derive(Clone, Debug)]
+pub struct ReceiptPaths(Paths);
 
 impl ReceiptPaths {
     /// Completes the receipt with the proof of its slot.
     pub fn into_receipt(self, slot_proof: Arc<SlotProof>) -> Receipt {
         Receipt {
-            proof: self.proof,
-            outcome: self.outcome,
+            paths: self,
             slot_proof,
+        }
+    }
+
+    fn expand_paths(&self) -> (InclusionProof, OutcomeProof) {
+        match &self.0 {
+            Paths::Own(paths) => (**paths).clone(),
+            Paths::Shared(leaf) => leaf.build_paths(),
         }
     }
 }
 
+impl PartialEq for ReceiptPaths {
+    fn eq(&self, other: &Self) -> bool {
+        self.expand_paths() == other.expand_paths()
+    }
+}
+
+impl Eq for ReceiptPaths {}
+
+impl BorshSerialize for ReceiptPaths {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&self.expand_paths(), writer)
+    }
+}
+
+impl BorshDeserialize for ReceiptPaths {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(Self(Paths::Own(Box::deserialize_reader(reader)?)))
+    }
+}
+
 /// A proof that a transfer took effect in `header.slot`. It dereferences to its [`SlotProof`].
-#[derive(
-    Clone,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    utoipa::ToSchema,
-)]
+///
+/// Receipts from one response share the hashes of their batch, and the work of verifying them. One
+/// receipt is encoded as an [`ExpandedReceipt`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(from = "ExpandedReceipt", into = "ExpandedReceipt")]
 pub struct Receipt {
-    /// The link from the transfer to the header.
-    #[serde(flatten)]
-    pub proof: InclusionProof,
-    /// The outcomes of the transfer's batch.
-    pub outcome: OutcomeProof,
+    pub(crate) paths: ReceiptPaths,
     /// The proof of the block and its results.
-    #[serde(flatten)]
-    #[schema(value_type = SlotProof)]
     pub slot_proof: Arc<SlotProof>,
+}
+
+impl From<ExpandedReceipt> for Receipt {
+    fn from(receipt: ExpandedReceipt) -> Self {
+        let paths = Paths::Own(Box::new((receipt.proof, receipt.outcome)));
+        ReceiptPaths(paths).into_receipt(receipt.slot_proof)
+    }
+}
+
+impl From<Receipt> for ExpandedReceipt {
+    fn from(receipt: Receipt) -> Self {
+        receipt.expand()
+    }
+}
+
+impl utoipa::PartialSchema for Receipt {
+    fn schema() -> RefOr<Schema> {
+        ExpandedReceipt::schema()
+    }
+}
+
+impl utoipa::ToSchema for Receipt {
+    fn name() -> Cow<'static, str> {
+        ExpandedReceipt::name()
+    }
+
+    fn schemas(schemas: &mut Vec<(String, RefOr<Schema>)>) {
+        ExpandedReceipt::schemas(schemas);
+    }
 }
 
 impl Deref for Receipt {
@@ -138,65 +149,48 @@ impl Receipt {
 
     /// Verifies the Merkle paths, and returns the outcome of `transfer` according to `slot_proof`.
     pub fn find_outcome(&self, transfer: TransferRef<'_>) -> Result<Outcome> {
-        let digest = self.proof.verify(transfer, &self.header)?;
-        (self.outcome).verify_outcome(&digest, &self.proof.transfer_path, self.get_outcomes_root())
-    }
-}
-
-/// Builds receipts for one block. The tree of a batch is hashed once, on first use.
-pub struct ReceiptBuilder<'a> {
-    block: &'a Block,
-    outcome_tree: OutcomeTree,
-    /// The block index that follows each batch's last transfer.
-    batch_ends: Vec<usize>,
-    batch_tree: MerkleTree,
-    transfer_trees: Vec<OnceLock<MerkleTree>>,
-}
-
-impl<'a> ReceiptBuilder<'a> {
-    /// Hashes the trees of batches and outcomes.
-    pub fn new(finalized: &'a FinalizedBlock) -> Self {
-        let block = &finalized.block;
-        let batch_ends = block.get_batches().iter().scan(0, |end, batch| {
-            *end += batch.get_transfer_count();
-            Some(*end)
-        });
-        let leaves = block
-            .get_manifest()
-            .get_digests()
-            .iter()
-            .map(hash_batch_leaf)
-            .collect();
-        Self {
-            block,
-            outcome_tree: OutcomeTree::new(block, &finalized.outcomes),
-            batch_ends: batch_ends.collect(),
-            batch_tree: MerkleTree::new(TreeKind::Batches, leaves),
-            transfer_trees: block
-                .get_batches()
-                .iter()
-                .map(|_| OnceLock::new())
-                .collect(),
+        match &self.paths.0 {
+            Paths::Own(paths) => {
+                let (proof, outcome) = &**paths;
+                let digest = proof.verify(transfer, &self.header)?;
+                outcome.verify_outcome(&digest, &proof.transfer_path, self.get_outcomes_root())
+            }
+            Paths::Shared(leaf) => leaf.find_outcome(transfer, self),
         }
     }
 
-    /// Returns the paths of the transfer at `index` of [`Block::iter_transfers`], if any.
-    pub fn build_paths(&self, index: usize) -> Option<ReceiptPaths> {
-        let batch_index = self.batch_ends.partition_point(|end| *end <= index);
-        let batch = self.block.get_batches().get(batch_index)?;
-        let leaf_index = index + batch.get_transfer_count() - self.batch_ends[batch_index];
-        let transfer_tree = self.transfer_trees[batch_index].get_or_init(|| {
-            MerkleTree::new(
-                TreeKind::Transfers,
-                merkle::hash_transfer_leaves(batch.iter(), batch.get_body_hashes()),
-            )
-        });
-        let proof = InclusionProof {
-            signature: batch.get_transfer(leaf_index)?.get_signature(),
-            transfer_path: transfer_tree.build_path(leaf_index),
-            batch_path: self.batch_tree.build_path(batch_index),
+    /// Returns the debtor's signature as the block holds it. See [`InclusionProof::signature`].
+    pub fn get_signature(&self) -> Signature {
+        match &self.paths.0 {
+            Paths::Own(paths) => paths.0.signature,
+            Paths::Shared(leaf) => leaf.signature,
+        }
+    }
+
+    /// Returns this receipt with its own Merkle paths.
+    pub fn expand(&self) -> ExpandedReceipt {
+        let (proof, outcome) = self.paths.expand_paths();
+        ExpandedReceipt {
+            proof,
+            outcome,
+            slot_proof: self.slot_proof.clone(),
+        }
+    }
+
+    /// Returns whether it refers to a proof of its batch, unlike one that was decoded by itself.
+    pub fn is_shared(&self) -> bool {
+        matches!(self.paths.0, Paths::Shared(_))
+    }
+
+    /// Returns the memory of the distinct proofs of batches that `receipts` keep alive.
+    pub fn sum_shared_bytes<'a>(receipts: impl Iterator<Item = &'a Self>) -> usize {
+        let mut addresses = HashSet::new();
+        let get_new_bytes = |receipt: &Self| match &receipt.paths.0 {
+            Paths::Shared(Leaf { batch, .. }) if addresses.insert(Arc::as_ptr(batch)) => {
+                batch.get_memory_bytes()
+            }
+            _ => 0,
         };
-        let outcome = self.outcome_tree.build_proof(batch_index);
-        Some(ReceiptPaths { proof, outcome })
+        receipts.map(get_new_bytes).sum()
     }
 }

@@ -24,7 +24,7 @@ fn slot_clock_moves_forward_only_after_a_long_delay() {
 fn only_an_applied_transfer_has_a_valid_receipt() {
     let finalized = build_example_block();
     for (index, (transfer, outcome)) in finalized.iter_outcomes().enumerate() {
-        let mut receipt = build_receipt(&finalized, index);
+        let receipt = build_receipt(&finalized, index);
         assert_eq!(receipt.find_outcome(transfer), Ok(outcome));
         let result = receipt.verify(transfer, &NETWORK.genesis, &*VERIFIER);
         if outcome == Outcome::Applied {
@@ -32,7 +32,9 @@ fn only_an_applied_transfer_has_a_valid_receipt() {
             continue;
         }
         assert_error_contains(result, "did not apply this transfer");
-        receipt.outcome.skipped.clear();
+        let mut expanded = receipt.expand();
+        expanded.outcome.skipped.clear();
+        let receipt = delmora_types::Receipt::from(expanded);
         assert_error_contains(receipt.verify_inclusion(transfer), "outcomes_root");
     }
 }

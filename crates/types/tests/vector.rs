@@ -35,7 +35,11 @@ fn encodings_match_the_published_vector() {
             ..TransferResult::new(expired.get_key(), TransferStatus::Expired)
         },
     ];
+    // Without a shared receipt, the encoding is that of release 0.2.0.
+    let mut unshared_results = results.clone();
+    unshared_results[0].receipt = Some(receipt.expand().into());
     let actual = json!({
+        "results_v1_hex": hex::encode(SubmitResponse { results: unshared_results }.encode()),
         "absence": absence,
         "results_hex": hex::encode(SubmitResponse { results }.encode()),
         "genesis": NETWORK.genesis,

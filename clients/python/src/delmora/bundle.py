@@ -1,12 +1,12 @@
 """Bundles: one signature on the Merkle root of several bodies."""
 
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import pairwise
 from typing import Self
 
 from .codec import Reader, compute_domain_hash, compute_hash, encode_text, require
+from .merkle import build_levels, iterate_proof_positions
 
 MAX_BUNDLE_TRANSFERS = 128
 BUNDLE_DOMAIN = encode_text("delmora/v2/bundle")
@@ -15,14 +15,6 @@ NODE_TAG, RUN_MARKER, TAG_SUFFIX = b"\x0d", b"\x01", b"\xff" * 31
 
 def is_run(reader: Reader) -> bool:
     return reader.data.startswith(RUN_MARKER, reader.offset + 32)
-
-
-def iterate_proof_positions(transfer_count: int, indexes: Collection[int]) -> Iterator[tuple[int, int]]:
-    """Yield the height and index of each sibling that the leaves at `indexes` do not yield."""
-    for height in range((transfer_count - 1).bit_length()):
-        missing = sorted({index ^ 1 for index in indexes}.difference(indexes))
-        yield from ((height, index) for index in missing if index <= transfer_count - 1 >> height)
-        indexes = {index // 2 for index in indexes}
 
 
 @dataclass(frozen=True, eq=False)
@@ -35,19 +27,9 @@ class Bundle:
 
     @classmethod
     def from_proof(cls, transfer_count: int, bodies: dict[int, bytes], hashes: list[bytes], signature: bytes) -> Self:
-        is_in_range = min(bodies, default=-1) >= 0 and max(bodies) < transfer_count <= MAX_BUNDLE_TRANSFERS
-        require(is_in_range, f"a bundle's transfer_count {transfer_count} or one of its indexes is out of range")
-        positions = list(iterate_proof_positions(transfer_count, bodies))
-        require(len(hashes) == len(positions), f"a bundle's proof has {len(hashes)} hashes, expected {len(positions)}")
-        levels = [{index: compute_hash(body) for index, body in bodies.items()}]
-        levels += [{} for _ in range((transfer_count - 1).bit_length())]
-        for (height, index), node in zip(positions, hashes, strict=True):
-            levels[height][index] = node
-        for nodes, parents in pairwise(levels):
-            for index, left in nodes.items():
-                if index % 2 == 0:
-                    right = nodes.get(index + 1)
-                    parents[index // 2] = compute_hash(NODE_TAG + left + right) if right else left
+        require(transfer_count <= MAX_BUNDLE_TRANSFERS, f"a bundle's transfer_count {transfer_count} is out of range")
+        leaves = {index: compute_hash(body) for index, body in bodies.items()}
+        levels = build_levels(transfer_count, leaves, hashes, NODE_TAG)
         return cls(transfer_count, levels, signature)
 
     @classmethod

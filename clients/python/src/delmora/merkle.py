@@ -1,6 +1,8 @@
 """The Merkle trees of docs/encodings.md."""
 
+from collections.abc import Collection, Iterator
 from hashlib import sha256
+from itertools import pairwise
 
 from .codec import require
 
@@ -54,3 +56,28 @@ def find_leaf_index(leaf_count: int, path: bytes) -> int:
         index, leaf_count = (index, left_count) if is_left_child else (index + left_count, leaf_count - left_count)
     require(leaf_count == 1, "a Merkle path is too short for its tree")
     return index
+
+
+def iterate_proof_positions(leaf_count: int, indexes: Collection[int]) -> Iterator[tuple[int, int]]:
+    """Yield the height and index of each sibling that the leaves at `indexes` do not yield."""
+    for height in range((leaf_count - 1).bit_length()):
+        missing = sorted({index ^ 1 for index in indexes}.difference(indexes))
+        yield from ((height, index) for index in missing if index <= leaf_count - 1 >> height)
+        indexes = {index // 2 for index in indexes}
+
+
+def build_levels(leaf_count: int, leaves: dict[int, bytes], hashes: list[bytes], tag: bytes) -> list[dict[int, bytes]]:
+    """Return the nodes that a multiproof yields, by height and index. `hashes` are the siblings that `leaves` lack."""
+    is_in_range = min(leaves, default=-1) >= 0 and max(leaves) < leaf_count
+    require(is_in_range, f"a multiproof's transfer_count {leaf_count} or one of its indexes is out of range")
+    positions = list(iterate_proof_positions(leaf_count, leaves))
+    require(len(hashes) == len(positions), f"a multiproof has {len(hashes)} hashes, expected {len(positions)}")
+    levels = [leaves] + [{} for _ in range((leaf_count - 1).bit_length())]
+    for (height, index), node in zip(positions, hashes, strict=True):
+        levels[height][index] = node
+    for nodes, parents in pairwise(levels):
+        for index, left in nodes.items():
+            if index % 2 == 0:
+                right = nodes.get(index + 1)
+                parents[index // 2] = sha256(tag + left + right).digest() if right else left
+    return levels

@@ -17,6 +17,7 @@ from .response import decode_reason
 from .transfer import SignedTransfer
 
 BINARY_TYPE = "application/vnd.delmora.v1"
+RESULTS_TYPE = "application/vnd.delmora.results.v2"
 SILENCE_TIMEOUT_S = 2.5
 RESPONSE_TIMEOUT_S = 20
 MAX_RESPONSE_BYTES = 64 << 20
@@ -68,7 +69,7 @@ class Pool:
         # An empty context trusts nobody, and spares plain HTTP the loading of a CA bundle.
         self._http = httpx.Client(
             verify=tls or ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
-            headers={"Accept": BINARY_TYPE, "Content-Type": BINARY_TYPE},
+            headers={"Accept": f"{RESULTS_TYPE}, {BINARY_TYPE}", "Content-Type": BINARY_TYPE},
             timeout=SILENCE_TIMEOUT_S,
             trust_env=False,
         )

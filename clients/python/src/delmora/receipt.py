@@ -23,8 +23,6 @@ from .merkle import (
 )
 from .transfer import SignedTransfer
 
-# Eight adjacent transfers of a batch share their proof above this many steps.
-UNSHARED_STEP_COUNT = 3
 SKIPPED_TRANSFER_SIZE = 5
 
 
@@ -34,7 +32,11 @@ def read_path(reader: Reader) -> bytes:
 
 def find_paths_end(data: bytes, offset: int) -> int:
     """Return the end of the signature, paths and outcome proof at `offset`, or raise IndexError."""
-    offset += 65 + STEP_SIZE * data[offset + 64]
+    return find_batch_paths_end(data, offset + 65 + STEP_SIZE * data[offset + 64])
+
+
+def find_batch_paths_end(data: bytes, offset: int) -> int:
+    """Return the end of the batch path and outcome proof at `offset`, or raise IndexError."""
     offset += 9 + STEP_SIZE * data[offset]
     offset += SKIPPED_TRANSFER_SIZE * int.from_bytes(data[offset - 4 : offset])
     return offset + 1 + STEP_SIZE * data[offset]
@@ -60,14 +62,51 @@ def verify_batch(
     return transfer_count, {index: Outcome(outcome) for index, outcome in skipped}
 
 
-apply_shared_path = lru_cache(maxsize=4096)(apply_path)
+@dataclass(frozen=True, slots=True, eq=False)
+class BatchProof:
+    """What the receipts of one batch share. Every node in `levels`, by height and index, leads to the digest."""
+
+    # The batch path and the outcome proof.
+    paths: bytes
+    levels: list[dict[int, bytes]] = field(repr=False)
+
+    @staticmethod
+    def read_transfer_count(paths: bytes) -> int:
+        offset = 1 + STEP_SIZE * paths[0]
+        return int.from_bytes(paths[offset : offset + 4])
+
+    def get_digest(self) -> bytes:
+        return self.levels[-1][0]
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Leaf:
+    """One transfer of a `BatchProof`. It equals the encoding of its own paths, which `bytes` returns."""
+
+    batch: BatchProof
+    index: int
+    signature: bytes
+
+    def __bytes__(self) -> bytes:
+        steps = [
+            (index % 2).to_bytes() + nodes[index]
+            for height, nodes in enumerate(self.batch.levels)
+            if (index := self.index >> height ^ 1) in nodes
+        ]
+        return b"".join([self.signature, len(steps).to_bytes(), *steps, self.batch.paths])
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Leaf | bytes) and bytes(self) == bytes(other)
+
+    def __hash__(self) -> int:
+        return hash(bytes(self))
 
 
 @dataclass(frozen=True, slots=True)
 class Receipt:
     """Proves that a transfer took effect in `header.slot`. `paths` holds all that is particular to the transfer."""
 
-    paths: bytes
+    paths: bytes | Leaf
     header: Header
     certificate: bytes
     execution_proof: bytes
@@ -86,11 +125,11 @@ class Receipt:
         return receipt
 
     def encode(self) -> bytes:
-        return self.paths + self.header.encoding + self.certificate + self.execution_proof
+        return bytes(self.paths) + self.header.encoding + self.certificate + self.execution_proof
 
     def get_signature(self) -> bytes:
         """Return the debtor's signature as the block holds it."""
-        return self.paths[:64]
+        return self.paths.signature if isinstance(self.paths, Leaf) else self.paths[:64]
 
     def verify(self, genesis: Genesis, transfer: SignedTransfer) -> int:
         """Return the slot that applied `transfer`, or raise VerificationError."""
@@ -102,10 +141,13 @@ class Receipt:
 
     def verify_outcome(self, genesis: Genesis, transfer: SignedTransfer) -> Outcome:
         """Return the proved outcome of `transfer` in `header.slot`, or raise VerificationError."""
-        paths, split = self.paths, UNSHARED_STEP_COUNT * STEP_SIZE
+        paths, node = self.paths, hash_transfer_leaf(transfer.body, self.get_signature())
+        slot_proof = self.header, self.certificate, self.execution_proof
+        if isinstance(paths, Leaf):
+            require(node == paths.batch.levels[0][paths.index], "the receipt is not for this transfer")
+            _, skipped = verify_batch(genesis, paths.batch.get_digest(), paths.batch.paths, *slot_proof)
+            return skipped.get(paths.index, Outcome.APPLIED)
         end = 65 + STEP_SIZE * paths[64]
         path = paths[65:end]
-        node = apply_path(hash_transfer_leaf(transfer.body, paths[:64]), path[:split], TRANSFER_TAG)
-        digest = apply_shared_path(node, path[split:], TRANSFER_TAG)
-        count, skipped = verify_batch(genesis, digest, paths[end:], self.header, self.certificate, self.execution_proof)
+        count, skipped = verify_batch(genesis, apply_path(node, path, TRANSFER_TAG), paths[end:], *slot_proof)
         return skipped.get(find_leaf_index(count, path), Outcome.APPLIED) if skipped else Outcome.APPLIED

@@ -1,25 +1,31 @@
 """The receipt files of `delmora transfer submit --receipts` and `delmora verify --receipts`."""
 
 import json
-from collections.abc import Iterable, Iterator
+from base64 import b64decode, b64encode
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import asdict, replace
+from itertools import groupby, islice
 from os import PathLike
 from typing import TextIO
 from uuid import UUID
 
 from .bundle import Bundle
-from .codec import Reader, VerificationError, decode_hex, require
+from .codec import JSON_ERRORS, Reader, VerificationError, decode_hex, require
 from .genesis import Genesis
 from .history import add_proofs
 from .json_form import RECEIPT, Json
-from .receipt import Receipt
-from .transfer import SignedTransfer, Transfer
+from .receipt import Leaf, Receipt, read_slot_proof
+from .receipt_table import encode_table, read_table
+from .transfer import EXPIRY, SignedTransfer, Transfer
 
-VERSION = 2
+INCLUSION_VERSION, SINGLE_VERSION, SHARED_VERSION = 1, 2, 3
+# The receipts that are collected for one line, and the size of their encoding beyond which they are divided.
+MAX_COLLECTED_COUNT, MAX_SHARED_BYTES = 8192, 16 << 20
 INCLUSION_ONLY = (
     "a version 1 receipt proves only that a block includes the transfer; "
-    "`delmora transfer status FILE --receipts NEW_FILE` fetches receipts that prove its effect"
+    "`delmora transfer status FILE --receipts FILE` fetches receipts that prove its effect"
 )
+Proof = tuple[SignedTransfer, Receipt]
 
 
 def format_transfer(transfer: SignedTransfer) -> Json:
@@ -48,34 +54,91 @@ def parse_transfer(document: Json) -> SignedTransfer:
     return SignedTransfer.from_bundle(bundle, index, body)
 
 
-def write_receipts(file: TextIO, proofs: Iterable[tuple[SignedTransfer, Receipt]]) -> None:
-    """Write one line per transfer, with the configuration proofs that no earlier line of this call has."""
-    proof_count = 0
-    for transfer, receipt in proofs:
-        line: Json = {
-            "version": VERSION,
-            "transfer": format_transfer(transfer),
-            "receipt": RECEIPT.read_json(Reader(receipt.encode())),
-        }
-        if new_proofs := receipt.configuration_proofs[proof_count:]:
-            line["configuration_proofs"], proof_count = new_proofs, proof_count + len(new_proofs)
-        file.write(json.dumps(line, separators=(",", ":")) + "\n")
+def encode_receipts(proofs: Sequence[Proof]) -> bytes:
+    """Return the slot proofs, a table and the row of each of `proofs`, whose paths must be leaves."""
+    receipts = {receipt.header.slot: receipt for _, receipt in proofs}
+    parts = [len(receipts).to_bytes(4)]
+    parts += [item.header.encoding + item.certificate + item.execution_proof for item in receipts.values()]
+    table, indexes = encode_table(
+        [(item.header.encoding[:8], transfer, item.paths) for transfer, item in proofs if isinstance(item.paths, Leaf)]
+    )
+    return b"".join([*parts, table, len(indexes).to_bytes(4), *(index.to_bytes(4) for index in indexes)])
 
 
-def read_receipts(genesis: Genesis, path: str | PathLike[str]) -> Iterator[tuple[SignedTransfer, Receipt]]:
-    """Yield each line's transfer and receipt after verifying them offline, or raise VerificationError."""
+def decode_receipts(data: bytes) -> list[Proof]:
+    reader, proofs = Reader(data), []
+    slot_proofs = {proof[0].encoding[:8]: proof for proof in reader.read_list(read_slot_proof)}
+    rows = read_table(reader)
+    for encoded_slot, leaf, transfer in reader.read_list(lambda reader: rows[reader.read_integer(4)]):
+        if transfer is None:
+            raise VerificationError("a receipt lacks its transfer")
+        proofs.append((transfer, Receipt(leaf, *slot_proofs[encoded_slot])))
+    reader.require_end()
+    return proofs
+
+
+def format_lines(proofs: Sequence[Proof]) -> Iterator[Json]:
+    """Yield the lines that hold `proofs` in order. A lone receipt gets a line that people can read."""
+    for is_shared, group in groupby(proofs, lambda proof: isinstance(proof[1].paths, Leaf)):
+        run = list(group)
+        if not is_shared or len(run) == 1:
+            for transfer, receipt in run:
+                document = RECEIPT.read_json(Reader(receipt.encode()))
+                yield {"version": SINGLE_VERSION, "transfer": format_transfer(transfer), "receipt": document}
+        elif len(data := encode_receipts(run)) > MAX_SHARED_BYTES:
+            yield from format_lines(run[: len(run) // 2])
+            yield from format_lines(run[len(run) // 2 :])
+        else:
+            yield {"version": SHARED_VERSION, "transfer_count": len(run), "receipts": b64encode(data).decode()}
+
+
+def write_receipts(file: TextIO, proofs: Iterable[Proof]) -> None:
+    """Write the transfers with their receipts, and the configuration proofs that verify them."""
+    proof_count, remaining = 0, iter(proofs)
+    while collected := list(islice(remaining, MAX_COLLECTED_COUNT)):
+        configuration_proofs = max((receipt.configuration_proofs for _, receipt in collected), key=len)
+        for line in format_lines(collected):
+            if new_proofs := configuration_proofs[proof_count:]:
+                line["configuration_proofs"], proof_count = new_proofs, proof_count + len(new_proofs)
+            file.write(json.dumps(line, separators=(",", ":")) + "\n")
+
+
+def parse_line(document: Json) -> list[Proof]:
+    if document["version"] == SINGLE_VERSION:
+        return [(parse_transfer(document["transfer"]), Receipt.decode(RECEIPT.encode_json(document["receipt"])))]
+    require(document["version"] == SHARED_VERSION, f"version {document['version']!r} is not supported")
+    proofs = decode_receipts(b64decode(document["receipts"], validate=True))
+    require(document["transfer_count"] == len(proofs), f"transfer_count is not {len(proofs)}, the number of receipts")
+    return proofs
+
+
+def get_undated_body(transfer: SignedTransfer) -> bytes:
+    return transfer.body[: EXPIRY.start] + transfer.body[EXPIRY.stop :]
+
+
+def read_receipts(genesis: Genesis, path: str | PathLike[str]) -> Iterator[Proof]:
+    """Yield each transfer and its receipt after verifying them offline, or raise VerificationError.
+
+    A line of version 1 is skipped. The error for one that no later line replaces follows the last receipt.
+    """
+    unreplaced_lines: dict[bytes, int] = {}
     with open(path, "rb") as file:
         for line_number, line in enumerate(file, 1):
             if not line.strip():
                 continue
             try:
                 document = json.loads(line)
-                require(document["version"] != 1, INCLUSION_ONLY)
-                require(document["version"] == VERSION, f"version {document['version']!r} is not supported")
-                transfer = parse_transfer(document["transfer"])
-                receipt = Receipt.decode(RECEIPT.encode_json(document["receipt"]))
                 add_proofs(genesis, document.get("configuration_proofs", ()))
-                receipt.verify(genesis, transfer)
-            except (ValueError, KeyError, TypeError, AttributeError, OverflowError) as error:
+                if document["version"] == INCLUSION_VERSION:
+                    unreplaced_lines.setdefault(get_undated_body(parse_transfer(document["transfer"])), line_number)
+                    continue
+                proofs = parse_line(document)
+                for transfer, receipt in proofs:
+                    receipt.verify(genesis, transfer)
+            except JSON_ERRORS as error:
                 raise VerificationError(f"{path}: line {line_number}: {error!r}") from error
-            yield transfer, replace(receipt, configuration_proofs=genesis.configuration_proofs)
+            for transfer, receipt in proofs:
+                unreplaced_lines.pop(get_undated_body(transfer), None)
+                yield transfer, replace(receipt, configuration_proofs=genesis.configuration_proofs)
+    if unreplaced_lines:
+        raise VerificationError(f"{path}: line {min(unreplaced_lines.values())}: {INCLUSION_ONLY}")

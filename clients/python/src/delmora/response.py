@@ -8,6 +8,7 @@ from .certificate import read_signed_statement
 from .codec import Reader, VerificationError, require
 from .json_form import Json
 from .receipt import Receipt, find_paths_end, read_path, read_slot_proof
+from .receipt_table import Row, read_table
 from .transfer import SignedTransfer
 
 
@@ -24,8 +25,10 @@ class Status(Enum):
 
 STATUSES = tuple(Status)
 MAX_REASON_BYTES = 500
-# The slot and the paths of a receipt.
-ReceiptPaths = tuple[bytes, bytes]
+# The tag of a receipt or transfer that is in a row of the table. Validators of release 0.2.0 use only 0 and 1.
+ROW_TAG = 2
+# The encoded slot and the paths of a receipt, or the index of its row.
+ReceiptReference = tuple[bytes, bytes] | int
 
 
 class Answer(NamedTuple):
@@ -44,8 +47,10 @@ def decode_reason(data: bytes) -> str:
     return "".join(filter(str.isprintable, data[:MAX_REASON_BYTES].decode(errors="replace")))
 
 
-def read_receipt_paths(data: bytes, offset: int) -> tuple[ReceiptPaths, int]:
-    """Return the value of the present option at `offset`, and its end."""
+def read_receipt_reference(data: bytes, offset: int) -> tuple[ReceiptReference, int]:
+    """Return the present receipt at `offset`, and its end."""
+    if data[offset] == ROW_TAG:
+        return int.from_bytes(data[offset + 1 : offset + 5]), offset + 5
     end = find_paths_end(data, offset + 9)
     return (data[offset + 1 : offset + 9], data[offset + 9 : end]), end
 
@@ -64,10 +69,15 @@ def decode_answers(data: bytes, expected_count: int, configuration_proofs: Seque
             offset += 17 if data[offset] else 1
             start, offset = offset + 1, offset + (9 if data[offset] else 1)
             slot = int.from_bytes(data[start:offset])
-            paths, offset = read_receipt_paths(data, offset) if data[offset] else (None, offset + 1)
-            reader.offset = offset + 5
-            transfer, offset = (SignedTransfer.read(reader), reader.offset) if data[offset] else (None, offset + 1)
-            repeat_paths, offset = read_receipt_paths(data, offset) if data[offset] else (None, offset + 1)
+            paths, offset = read_receipt_reference(data, offset) if data[offset] else (None, offset + 1)
+            transfer: SignedTransfer | int | None = None
+            if data[offset] == ROW_TAG and isinstance(paths, int):
+                transfer = paths
+            elif data[offset]:
+                reader.offset = offset + 5
+                transfer, offset = SignedTransfer.read(reader), reader.offset - 1
+            offset += 1
+            repeat_paths, offset = read_receipt_reference(data, offset) if data[offset] else (None, offset + 1)
             reader.offset = offset + 1
             absence = (reader.read_integer(4), read_path(reader)) if data[offset] else None
             start = reader.offset + 4
@@ -78,13 +88,19 @@ def decode_answers(data: bytes, expected_count: int, configuration_proofs: Seque
             proof[0].encoding[:8]: (*proof, configuration_proofs) for proof in reader.read_list(read_slot_proof)
         }
         attestations = reader.read_list(lambda reader: read_signed_statement(reader, 0))
+        rows: list[Row] = [] if reader.is_finished() else read_table(reader)
+
+        def build_receipt(reference: ReceiptReference) -> Receipt:
+            encoded_slot, paths = rows[reference][:2] if isinstance(reference, int) else reference
+            return Receipt(paths, *slot_proofs[encoded_slot])
+
         return [
             Answer(
                 status,
                 slot,
-                Receipt(paths[1], *slot_proofs[paths[0]]) if paths else None,
-                transfer,
-                Receipt(repeat_paths[1], *slot_proofs[repeat_paths[0]]) if repeat_paths else None,
+                None if paths is None else build_receipt(paths),
+                rows[transfer].transfer if isinstance(transfer, int) else transfer,
+                None if repeat_paths is None else build_receipt(repeat_paths),
                 (absence[1], attestations[absence[0]]) if absence else None,
                 decode_reason(reason) if reason else "",
             )

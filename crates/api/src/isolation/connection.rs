@@ -1,7 +1,9 @@
 //! One authenticated connection, and one request's view of it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use delmora_types::Slot;
 use parking_lot::Mutex;
 
 use super::client::{Client, ClientRegistry};
@@ -25,6 +27,8 @@ pub(crate) struct Connection {
     pub spawner: Spawner,
     /// Responses without a body that wait in the HTTP library for the socket to become writable.
     pub blocked_responses: Mutex<Vec<Arc<Reservation>>>,
+    /// The slots of the last proofs in responses to requests that want each proof once.
+    pub proved_slots: Mutex<VecDeque<Slot>>,
 }
 
 impl Connection {
@@ -43,6 +47,7 @@ impl Connection {
             jobs: registry.create_job_queue(&client),
             spawner,
             blocked_responses: Mutex::default(),
+            proved_slots: Mutex::default(),
             client,
         })
     }

@@ -1,22 +1,23 @@
-//! Lookups of transfers by key.
+//! Lookups of transfers by key, and of the slot proofs that complete their receipts.
 
 use axum::Json;
 use axum::body::Body;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use delmora_types::api::{LookupRequest, MAX_KEYS_PER_LOOKUP, SubmitResponse, TransferResult};
-use delmora_types::{AbsenceClaim, MemberId, TransferKey};
+use delmora_types::{AbsenceClaim, MemberId, SlotProof, TransferKey};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use uuid::Uuid;
 
-use super::extract::{Context, Path, Query, parse_field};
+use super::extract::{Context, Path, Query, parse_field, parse_slot};
 use super::openapi::BinaryBody;
 use super::request_body::read_body;
-use super::response_body::encode_results;
+use super::response_body::{build_response, encode_results};
 use crate::error::ApiError;
-use crate::format::Format;
+use crate::format::{Format, ResultFormat};
 use crate::isolation::scheduler::WorkClass;
+use crate::slot_proofs::load_slot_proof;
 use crate::transfers::lookup::look_up_claims;
 
 #[derive(Deserialize, IntoParams)]
@@ -43,13 +44,15 @@ pub(super) struct ExpiryParameters {
     get,
     path = "/v1/transfers/{member}/{id}",
     params(("member" = u32, Path), ("id" = Uuid, Path), ExpiryParameters),
-    responses((status = OK, description = "The result", content((TransferResult = "application/json"), (BinaryBody = "application/vnd.delmora.v1")))),
+    responses((status = OK, description = "The result", content((TransferResult = "application/json"), (BinaryBody = "application/vnd.delmora.results.v2")))),
 )]
 pub(super) async fn get_transfer(
     context: Context,
     Path((member, id)): Path<(String, String)>,
     Query(parameters): Query<ExpiryParameters>,
+    headers: HeaderMap,
 ) -> Result<Response, ApiError> {
+    let format = ResultFormat::from_headers(&headers)?;
     let key = TransferKey {
         debtor_member: MemberId(parse_field("member", &member)?),
         id: parse_field::<Uuid>("id", &id)?.into_bytes(),
@@ -59,10 +62,10 @@ pub(super) async fn get_transfer(
         .unwrap_or(AbsenceClaim::UNKNOWN_EXPIRY);
     let claims = [AbsenceClaim { key, expires_at_ms }];
     let results = look_up_claims(&context.state, &context.caller, &claims, true).await?;
-    if context.response_format == Format::Json {
+    if format == ResultFormat::Json {
         return Ok(Json(&results[0]).into_response());
     }
-    encode_results(&context, WorkClass::Query, results).await
+    encode_results(&context, format, WorkClass::Query, results).await
 }
 
 /// Look up many transfers
@@ -73,16 +76,18 @@ pub(super) async fn get_transfer(
     path = "/v1/lookups",
     params(LookupParameters),
     request_body(content((BinaryBody = "application/vnd.delmora.v1"))),
-    responses((status = OK, description = "One result per key", content((SubmitResponse = "application/json"), (BinaryBody = "application/vnd.delmora.v1")))),
+    responses((status = OK, description = "One result per key", content((SubmitResponse = "application/json"), (BinaryBody = "application/vnd.delmora.results.v2")))),
 )]
 pub(super) async fn look_up_transfers(
     context: Context,
     Query(parameters): Query<LookupParameters>,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
     let has_deadlines = parameters.deadlines.unwrap_or(false);
     let max_bytes = MAX_KEYS_PER_LOOKUP * LookupRequest::get_element_bytes(has_deadlines);
     let body = read_body(&context, body, max_bytes).await?;
+    let format = ResultFormat::from_headers(&headers)?;
     let claims = LookupRequest::decode_claims(&body, has_deadlines).map_err(|error| {
         ApiError::new(StatusCode::BAD_REQUEST, error.to_string()).with_field("keys")
     })?;
@@ -93,5 +98,35 @@ pub(super) async fn look_up_transfers(
         parameters.receipts.unwrap_or(true),
     )
     .await?;
-    encode_results(&context, WorkClass::Query, results).await
+    encode_results(&context, format, WorkClass::Query, results).await
+}
+
+/// Get a slot proof
+///
+/// It is the part that all receipts of the slot share.
+#[utoipa::path(
+    get,
+    path = "/v1/slots/{slot}/proof",
+    params(("slot" = u64, Path)),
+    responses((status = OK, description = "The proof", content((SlotProof = "application/json"), (BinaryBody = "application/vnd.delmora.v1")))),
+)]
+pub(super) async fn get_slot_proof(
+    context: Context,
+    Path(slot): Path<String>,
+) -> Result<Response, ApiError> {
+    let (slot, state) = (parse_slot(&slot)?, &context.state);
+    if !(1..=state.chain.get_finalized_slot().0).contains(&slot.0) {
+        return Err(ApiError::not_found(
+            "slot",
+            format!("slot {slot} is not finalized here"),
+        ));
+    }
+    let proof = load_slot_proof(state, &context.caller, slot).await?.value;
+    Ok(match context.response_format {
+        Format::Json => Json(proof).into_response(),
+        Format::Binary => {
+            let bytes = borsh::to_vec(&proof).expect("sequence lengths fit their prefixes");
+            build_response(Format::Binary.get_content_type(), bytes)
+        }
+    })
 }

@@ -13,7 +13,7 @@ use super::openapi::BinaryBody;
 use super::request_body::{decode_submission, read_body};
 use super::response_body::encode_results;
 use crate::error::ApiError;
-use crate::format::Format;
+use crate::format::{Format, ResultFormat};
 use crate::isolation::scheduler::WorkClass;
 use crate::transfers::submission::Submission;
 
@@ -38,7 +38,7 @@ pub(super) struct SubmitParameters {
     path = "/v1/transfers",
     params(SubmitParameters),
     request_body(content((SubmitRequest = "application/json"), (BinaryBody = "application/vnd.delmora.v1"))),
-    responses((status = OK, description = "One result per transfer", headers(("delmora-seal-schedule" = String, description = "The Unix time of admission in ms, then the expected batch seals relative to it, separated by commas")), content((SubmitResponse = "application/json"), (BinaryBody = "application/vnd.delmora.v1")))),
+    responses((status = OK, description = "One result per transfer", headers(("delmora-seal-schedule" = String, description = "The Unix time of admission in ms, then the expected batch seals relative to it, separated by commas")), content((SubmitResponse = "application/json"), (BinaryBody = "application/vnd.delmora.results.v2")))),
 )]
 pub(super) async fn submit_transfers(
     context: Context,
@@ -49,8 +49,11 @@ pub(super) async fn submit_transfers(
     let arrival = Instant::now();
     let wait_timeout = context.parse_timeout(parameters.timeout_ms, DEFAULT_TIMEOUT_MS)?;
     let format = Format::from_header(request.headers(), header::CONTENT_TYPE);
+    let result_format = ResultFormat::from_headers(request.headers());
     let max_bytes = state.limits.max_request_bytes;
     let body = read_body(&context, request.into_body(), max_bytes).await?;
+    // An HTTP/1.1 client that is still sending would not see the refusal.
+    let result_format = result_format?;
 
     let is_small = body.len() <= MAX_INLINE_BODY_BYTES;
     let max_transfers = state.limits.max_transfers_per_request;
@@ -72,7 +75,7 @@ pub(super) async fn submit_transfers(
     };
     let (admitted_at_ms, results) = submission.submit_transfers(&candidates).await?;
     state.metrics.count_results(&results);
-    let mut response = encode_results(&context, WorkClass::Submit, results).await?;
+    let mut response = encode_results(&context, result_format, WorkClass::Submit, results).await?;
     let schedule = SealSchedule {
         admitted_at_ms,
         seal_times_ms: state.backend.get_seal_times_ms(),

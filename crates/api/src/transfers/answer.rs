@@ -3,7 +3,7 @@
 use delmora_types::api::{TransferResult, TransferStatus};
 use delmora_types::{Fingerprints, IndexEntry, Outcome, ReceiptPaths, Slot, TransferKey};
 
-/// The memory of one answer with its Merkle paths, and of its binary encoding.
+/// The memory of one answer with its Merkle paths and its binary encoding, if it shares neither.
 pub(super) const ANSWER_BYTES: usize = size_of::<Answer>() + 2048;
 
 #[derive(Clone)]

@@ -53,16 +53,16 @@ impl PathSearch {
         let Some(keys) = self.keys.lock().take() else {
             return;
         };
-        let builder = ReceiptBuilder::new(finalized);
-        let found = (finalized.iter_outcomes().enumerate())
+        let (indexes, transfers): (Vec<_>, Vec<_>) = (finalized.iter_outcomes().enumerate())
             .filter(|(_, (transfer, outcome))| {
                 *outcome == Outcome::Applied && keys.contains(&transfer.get_key())
             })
             .take(keys.len())
-            .filter_map(|(index, (transfer, _))| {
-                let paths = builder.build_paths(index)?;
-                Some((transfer.get_key(), (paths, transfer.to_transfer())))
-            });
+            .map(|(index, (transfer, _))| (index, transfer))
+            .unzip();
+        let all_paths = ReceiptBuilder::new(finalized).build_all_paths(&indexes);
+        let found = (transfers.into_iter().zip(all_paths))
+            .map(|(transfer, paths)| (transfer.get_key(), (paths, transfer.to_transfer())));
         // Only the request that took the keys sets it.
         let _ = self.found.set(found.collect());
     }

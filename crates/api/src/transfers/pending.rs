@@ -11,7 +11,7 @@ use ahash::AHashMap;
 use delmora_types::api::TransferStatus::{Expired, Overloaded};
 use delmora_types::{
     AbsenceClaim, ChainState, Configuration, FinalizedBlock, Fingerprints, IndexEntry, Outcome,
-    Parameters, ReceiptBuilder, Signature, Slot, Transfer, TransferKey, TransferRef,
+    Parameters, ReceiptBuilder, ReceiptPaths, Signature, Slot, Transfer, TransferKey, TransferRef,
 };
 use futures_util::future::Shared;
 use parking_lot::Mutex;
@@ -255,11 +255,10 @@ impl PendingTable {
         });
         if !matches.is_empty() {
             // Paths are built here, outside the lock, so that waiting requests pin no block.
-            let builder = ReceiptBuilder::new(finalized);
-            for found in matches {
-                found
-                    .entry
-                    .set_answer(found.build_answer(finalized.link.slot, &builder));
+            let indexes = Vec::from_iter(matches.iter().map(|found| found.index));
+            let all_paths = ReceiptBuilder::new(finalized).build_all_paths(&indexes);
+            for (found, paths) in matches.iter().zip(all_paths) {
+                (found.entry).set_answer(found.build_answer(finalized.link.slot, paths));
             }
         }
         early_transfers
@@ -274,15 +273,14 @@ impl PendingTable {
 }
 
 impl Match<'_> {
-    fn build_answer(&self, slot: Slot, builder: &ReceiptBuilder<'_>) -> Answer {
+    fn build_answer(&self, slot: Slot, paths: ReceiptPaths) -> Answer {
         let TransferIdentity {
             key, fingerprints, ..
         } = self.entry.identity;
-        let paths = builder.build_paths(self.index);
         let Some(applied) = self.applied else {
             let reason = "the transfer that it repeats was not found";
             return Answer {
-                repeat: paths.map(|paths| Box::new((slot, paths))),
+                repeat: Some(Box::new((slot, paths))),
                 ..Answer::new(key, Overloaded)
                     .with_reason(reason)
                     .into_provisional()
@@ -290,7 +288,10 @@ impl Match<'_> {
         };
         let mut answer = Answer::from_entry(key, &fingerprints, applied);
         answer.result.transfer = (!self.is_same_body).then(|| self.transfer.to_transfer());
-        Answer { paths, ..answer }
+        Answer {
+            paths: Some(paths),
+            ..answer
+        }
     }
 }
 

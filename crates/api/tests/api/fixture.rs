@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use delmora_api::{Api, Backend, Config, Limits, Server, TlsConfig};
 use delmora_types::api::{
-    BINARY_CONTENT_TYPE, PROBLEM_CONTENT_TYPE, Problem, SubmitRequest, SubmitResponse,
-    TransferResult, TransferStatus,
+    BINARY_CONTENT_TYPE, PROBLEM_CONTENT_TYPE, Problem, RESULTS_CONTENT_TYPE, SubmitRequest,
+    SubmitResponse, TransferResult, TransferStatus,
 };
 use delmora_types::dealer::DealtNetwork;
 use delmora_types::{
@@ -332,7 +332,7 @@ pub fn build_http2_client() -> Client {
 
 pub fn use_binary(request: RequestBuilder) -> RequestBuilder {
     let request = request.header(CONTENT_TYPE, BINARY_CONTENT_TYPE);
-    request.header(ACCEPT, BINARY_CONTENT_TYPE)
+    request.header(ACCEPT, RESULTS_CONTENT_TYPE)
 }
 
 pub fn encode_submission(transfers: &[Transfer]) -> Vec<u8> {

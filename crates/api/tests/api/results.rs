@@ -1,14 +1,16 @@
 //! The result of each kind of submission and lookup (R7).
 
+use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use delmora_types::api::TransferStatus::{
     Conflict, Expired, Finalized, Overloaded, Pending, Unknown,
 };
 use delmora_types::api::{
-    LookupRequest, PeerStatus, SealSchedule, Status, SubmitRequest, SubmitResponse,
+    BINARY_CONTENT_TYPE, LookupRequest, PartialResponse, PeerStatus, RESULTS_CONTENT_TYPE,
+    SLOT_PROOFS_ONCE_HEADER, SealSchedule, Status, SubmitRequest, SubmitResponse,
 };
-use delmora_types::{Outcome, Slot, Transfer, TransferBody, ValidatorIndex};
+use delmora_types::{Outcome, Slot, SlotProof, Transfer, TransferBody, ValidatorIndex};
 
 use crate::fixture::*;
 
@@ -157,7 +159,8 @@ async fn lookups_follow_a_transfer_from_unknown_to_finalized() {
     fixture.assert_finalized(&result, &transfers[0], 1);
     assert_eq!(result.transfer.as_ref(), Some(&transfers[0]));
 
-    let binary = fixture.get_binary(&build_lookup_path(&transfers[0])).await;
+    let url = format!("{}{}", fixture.url, build_lookup_path(&transfers[0]));
+    let binary = use_binary(fixture.client.get(url)).send().await.unwrap();
     assert_eq!(decode_results(binary).await[0], result);
     let keys = transfers.iter().map(|transfer| transfer.as_ref().get_key());
     let request = LookupRequest {
@@ -237,4 +240,63 @@ async fn the_finality_histogram_counts_requests_that_time_out_or_are_cancelled()
     fixture.submit_now(&transfers).await;
     waiting.abort();
     fixture.wait_for_metric("finality_seconds_count", 2).await;
+}
+
+#[tokio::test]
+async fn a_request_for_the_results_of_release_0_2_0_is_refused_before_admission() {
+    let fixture = Fixture::start().await;
+    let transfers = fixture.sign_transfers(0, 0..3);
+    let keys = vec![transfers[0].as_ref().get_key()];
+    for (path, body) in [
+        ("/v1/transfers?timeout_ms=0", encode_submission(&transfers)),
+        ("/v1/lookups", LookupRequest { keys }.encode()),
+    ] {
+        let request = (fixture.build_post(path).body(body))
+            .header("content-type", BINARY_CONTENT_TYPE)
+            .header("accept", BINARY_CONTENT_TYPE);
+        let problem = expect_problem(request.send().await.unwrap(), 406, Some("Accept")).await;
+        assert!(problem.detail.contains(RESULTS_CONTENT_TYPE));
+    }
+    let response = fixture.get_binary(&build_lookup_path(&transfers[0])).await;
+    expect_problem(response, 406, Some("Accept")).await;
+    assert_eq!(
+        (fixture.get_verified_count(), fixture.get_submitted()),
+        (0, vec![])
+    );
+}
+
+#[tokio::test]
+async fn a_connection_carries_each_slot_proof_once_if_it_asks_for_that() {
+    let fixture = Fixture::start().await;
+    let transfers = fixture.sign_transfers(0, 0..100);
+    fixture.finalize_block(&transfers);
+    let resend = async |client: &reqwest::Client| {
+        let request = use_binary(client.post(format!("{}/v1/transfers", fixture.url)));
+        let (name, once) = SLOT_PROOFS_ONCE_HEADER;
+        let request = request
+            .header(name, once)
+            .body(encode_submission(&transfers));
+        let response = request.send().await.unwrap();
+        assert_eq!(response.headers()["content-type"], RESULTS_CONTENT_TYPE);
+        PartialResponse::decode(&response.bytes().await.unwrap()).unwrap()
+    };
+    let client = build_http2_client();
+    let first = resend(&client).await.into_response([]).unwrap();
+    let second = resend(&client).await;
+    assert_eq!(second.list_missing_slots(), [Slot(1)].into());
+    let bytes = fixture.get_binary("/v1/slots/1/proof").await.bytes().await;
+    let proof: Arc<SlotProof> = borsh::from_slice(&bytes.unwrap()).unwrap();
+    let json_proof = fixture.get_path("/v1/slots/1/proof").await.json().await;
+    assert_eq!(proof, json_proof.unwrap());
+    assert_eq!(second.into_response([proof]).as_ref(), Ok(&first));
+    fixture.assert_finalized(&first.results[99], &transfers[99], 1);
+    assert!(
+        resend(&build_http2_client())
+            .await
+            .list_missing_slots()
+            .is_empty()
+    );
+    for path in ["/v1/slots/0/proof", "/v1/slots/2/proof"] {
+        expect_problem(fixture.get_path(path).await, 404, Some("slot")).await;
+    }
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use delmora_client::ProofVerifier;
-use delmora_types::Fingerprints;
+use delmora_types::{Fingerprints, Transfer};
 
 use crate::amount::Totals;
 use crate::carried_proofs::add_carried_proofs;
@@ -20,7 +20,7 @@ use crate::results::{MAX_LISTED_ROW_COUNT, describe_content, describe_key};
 pub struct ReceiptReport {
     /// The number of distinct payments that are proved to have taken effect.
     pub transfer_count: u64,
-    /// The number of lines that repeat one of them.
+    /// The number of receipts that repeat one of them.
     pub repeat_count: u64,
     /// The number of other transfers, whose version 1 receipts prove only their inclusion.
     pub inclusion_only_count: usize,
@@ -42,9 +42,7 @@ pub fn verify_receipts(
         .transpose()?;
     let (mut report, mut parser) = (ReceiptReport::default(), ReceiptParser::default());
     let (mut applied, mut included) = (HashSet::new(), HashSet::new());
-    let mut verify_line = |line: &[u8]| {
-        let (transfer, receipt) = parser.parse_line(line)?;
-        add_carried_proofs(line, verifier)?;
+    let mut verify_receipt = |(transfer, receipt): (Transfer, StoredReceipt)| {
         let Fingerprints { exact, undated } = Fingerprints::compute(transfer.as_ref());
         let receipt = match receipt {
             StoredReceipt::Effect(receipt) => receipt,
@@ -87,6 +85,11 @@ pub fn verify_receipts(
             listing.write_all(&row)?;
         }
         anyhow::Ok(())
+    };
+    let mut verify_line = |line: &[u8]| {
+        let receipts = parser.parse_line(line)?;
+        add_carried_proofs(line, verifier)?;
+        receipts.into_iter().try_for_each(&mut verify_receipt)
     };
     for item in iter_receipt_lines(&File::open(path)?) {
         let (number, line) = item?;

@@ -2,6 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use delmora_banking::receipt_file::read_receipt_rows;
 use delmora_banking::verify::{AuditOptions, audit_chains, verify_receipts, verify_statement};
 use uuid::Uuid;
 
@@ -125,4 +127,30 @@ fn a_receipt_without_its_configuration_proofs_needs_the_stored_ones() {
             .transfer_count,
         1
     );
+}
+
+#[test]
+fn a_version_3_receipts_file_verifies_and_no_amount_can_change() {
+    let (directory, genesis) = load_sample("receipts-v3");
+    let path = directory.join("receipts.jsonl");
+    let report = verify_receipts(&create_verifier(&genesis), &path, None).unwrap();
+    assert_eq!(report.transfer_count, 5);
+    assert_eq!(report.totals.to_string(), "EUR 15.00");
+    assert_eq!(read_receipt_rows(&path).unwrap().unwrap().len(), 5);
+
+    let line: serde_json::Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    let bytes = BASE64_STANDARD
+        .decode(line["receipts"].as_str().unwrap())
+        .unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let offsets =
+        Vec::from_iter((0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(b"EUR")));
+    assert_eq!(offsets.len(), 5);
+    for offset in offsets {
+        let (mut line, mut bytes) = (line.clone(), bytes.clone());
+        bytes[offset - 1] ^= 1;
+        line["receipts"] = BASE64_STANDARD.encode(bytes).into();
+        std::fs::write(&file, line.to_string()).unwrap();
+        assert!(verify_receipts(&create_verifier(&genesis), file.path(), None).is_err());
+    }
 }

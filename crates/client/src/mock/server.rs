@@ -38,6 +38,8 @@ pub enum Behavior {
     Honest,
     /// Follows the API as it is for a member's certificate, which cannot read blocks.
     ForbiddenBlocks,
+    /// Follows the API as if earlier responses had carried every slot proof.
+    OmittedSlotProofs,
     /// Keeps its sockets open and answers nothing.
     Silent,
     /// Answers every request with 503.
@@ -131,6 +133,11 @@ impl Validator {
                 .split('&')
                 .find_map(|pair| pair.strip_prefix(name)?.strip_prefix('=')?.parse().ok())
         };
+        let encode_results = |results| {
+            SubmitResponse { results }.encode_partially(|proofs| {
+                proofs.retain(|_| behavior != Behavior::OmittedSlotProofs);
+            })
+        };
         let response = match parts.uri.path() {
             _ if behavior == Behavior::Unavailable => Err(StatusCode::SERVICE_UNAVAILABLE),
             path if behavior == Behavior::ForbiddenBlocks && path.starts_with("/v1/blocks") => {
@@ -142,15 +149,17 @@ impl Validator {
                 .into()),
             "/v1/transfers" => {
                 let timeout = Duration::from_millis(get_parameter("timeout_ms").unwrap_or(0));
-                Ok(SubmitResponse {
-                    results: self.submit_transfers(body, timeout, behavior).await,
-                }
-                .encode())
+                Ok(encode_results(
+                    self.submit_transfers(body, timeout, behavior).await,
+                ))
             }
-            "/v1/lookups" => Ok(SubmitResponse {
-                results: self.look_up_keys(&body, behavior),
+            "/v1/lookups" => Ok(encode_results(self.look_up_keys(&body, behavior))),
+            path if let Some(slot) = path.strip_prefix("/v1/slots/") => {
+                let slot = slot.trim_end_matches("/proof").parse().map(Slot);
+                self.get_block(slot.expect("the client sends a slot"), behavior)
+                    .and_then(|block| borsh::to_vec(&self.chain.keys.prove_slot(&block)).ok())
+                    .ok_or(StatusCode::NOT_FOUND)
             }
-            .encode()),
             "/v1/blocks" => {
                 return Ok(Response::new(
                     self.stream_blocks(Slot(get_parameter("from").unwrap_or(1))),

@@ -345,3 +345,20 @@ async fn invalid_settings_are_named() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slot_proof_that_no_response_delivers_is_requested() {
+    let network = MockNetwork::start(4).await;
+    (0..4).for_each(|index| network.set_behavior(index, Behavior::OmittedSlotProofs));
+    let transfer = create_transfer(&network);
+    let submission = start_client(&network)
+        .submit_transfer(transfer.clone())
+        .await;
+    let finality = expect_finality(submission);
+    assert_eq!(network.count_submissions(0), (1, 1));
+    let lookup = start_client(&network).look_up_transfer(&transfer).await;
+    assert!(matches!(
+        lookup,
+        Ok(delmora_client::Lookup::Finalized { finality: found, .. }) if found.receipt == finality.receipt
+    ));
+}

@@ -1,8 +1,8 @@
 //! The wire encoding of a run: the transfers of one bundle with ascending indexes.
 
-use super::tree::{BundleTree, get_tree_height, iter_sibling_heights};
-use super::{BundleHeader, Membership, check_transfer_count};
+use super::{BundleHeader, Membership, build_tree, check_transfer_count};
 use crate::error::ensure;
+use crate::multiproof::{PartialTree, build_multiproof};
 use crate::transfer::{CURRENCY_OFFSET, split_body, split_prefix};
 use crate::{Hash, Result, Signature, Transfer, TransferRef};
 
@@ -87,7 +87,7 @@ impl<'a> RunHead<'a> {
         }
     }
 
-    pub(super) fn rebuild_tree(self) -> BundleTree {
+    pub(super) fn rebuild_tree(self) -> PartialTree {
         let run = Run::decode_prefix(&mut { self.0 });
         run.expect("the run is well formed").tree
     }
@@ -98,7 +98,7 @@ pub(crate) struct Run<'a> {
     pub(crate) head: RunHead<'a>,
     pub(crate) bodies: Vec<&'a [u8]>,
     pub(crate) body_hashes: Vec<Hash>,
-    tree: BundleTree,
+    tree: PartialTree,
 }
 
 impl<'a> Run<'a> {
@@ -121,7 +121,7 @@ impl<'a> Run<'a> {
         }
         let body_hashes = Hash::compute_many(&bodies);
         let leaves = head.iter_indexes().zip(body_hashes.iter().copied());
-        let tree = BundleTree::from_multiproof(transfer_count, leaves, head.get_hashes())?;
+        let tree = build_tree(transfer_count, leaves, head.get_hashes())?;
         ensure!(
             tree.root == root,
             "bundle",
@@ -140,7 +140,7 @@ impl<'a> Run<'a> {
     pub(crate) fn iter_transfers(&self) -> impl Iterator<Item = Transfer> {
         let header = self.head.get_header();
         (self.head.iter_indexes().zip(&self.bodies)).map(move |(index, body)| {
-            header.encode_transfer(index, &self.tree.build_path(index), body)
+            header.encode_transfer(index, &self.tree.list_siblings(index.into()), body)
         })
     }
 }
@@ -166,20 +166,18 @@ impl BundleHeader {
 
 /// Returns the multiproof of `members`, each of which is a run of one body.
 fn merge_paths(transfer_count: u8, members: &[Membership<'_>]) -> Vec<Hash> {
-    let (mut hashes, mut nodes) = (Vec::new(), Vec::from_iter(members));
-    // `nodes` has one member for each known node at `height`.
-    for height in 0..get_tree_height(transfer_count) {
-        let get_parent_index = |member: &Membership<'_>| member.index >> (height + 1);
-        for children in nodes.chunk_by(|a, b| get_parent_index(a) == get_parent_index(b)) {
-            if let [member] = children {
-                let mut heights = iter_sibling_heights(transfer_count, member.index);
-                let position = heights.position(|sibling_height| sibling_height == height);
-                hashes.extend(position.map(|position| Hash(member.head.get_hashes()[position])));
-            }
-        }
-        nodes.dedup_by_key(|member| get_parent_index(member));
-    }
-    hashes
+    let get_sibling = |member: &Membership<'_>, height| {
+        let lower_heights = member
+            .iter_sibling_heights()
+            .take_while(|lower| *lower < height);
+        Hash(member.head.get_hashes()[lower_heights.count()])
+    };
+    build_multiproof(
+        transfer_count.into(),
+        members,
+        |member| member.index.into(),
+        get_sibling,
+    )
 }
 
 /// Concatenates `transfers` in order, with each run as long as possible.

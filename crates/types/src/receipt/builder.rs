@@ -1,0 +1,97 @@
+//! Builds the receipts of a block's transfers.
+
+use std::sync::OnceLock;
+
+use super::batch_proof::{BatchProof, Leaf};
+use super::{Paths, ReceiptPaths};
+use crate::merkle::{self, MerkleTree, TreeKind, hash_batch_leaf};
+use crate::multiproof::PartialTree;
+use crate::outcomes::OutcomeTree;
+use crate::{Block, FinalizedBlock};
+
+/// Builds receipts for one block. The tree of a batch is hashed once, on first use.
+pub struct ReceiptBuilder<'a> {
+    block: &'a Block,
+    outcome_tree: OutcomeTree,
+    /// The block index that follows each batch's last transfer.
+    batch_ends: Vec<usize>,
+    batch_tree: MerkleTree,
+    transfer_trees: Vec<OnceLock<MerkleTree>>,
+}
+
+impl<'a> ReceiptBuilder<'a> {
+    /// Hashes the trees of batches and outcomes.
+    pub fn new(finalized: &'a FinalizedBlock) -> Self {
+        let block = &finalized.block;
+        let batch_ends = block.get_batches().iter().scan(0, |end, batch| {
+            *end += batch.get_transfer_count();
+            Some(*end)
+        });
+        let leaves = block
+            .get_manifest()
+            .get_digests()
+            .iter()
+            .map(hash_batch_leaf)
+            .collect();
+        Self {
+            block,
+            outcome_tree: OutcomeTree::new(block, &finalized.outcomes),
+            batch_ends: batch_ends.collect(),
+            batch_tree: MerkleTree::new(TreeKind::Batches, leaves),
+            transfer_trees: block
+                .get_batches()
+                .iter()
+                .map(|_| OnceLock::new())
+                .collect(),
+        }
+    }
+
+    /// Returns the paths of the transfer at `index` of [`Block::iter_transfers`], if any.
+    pub fn build_paths(&self, index: usize) -> Option<ReceiptPaths> {
+        (index < *self.batch_ends.last()?).then(|| self.build_all_paths(&[index]).remove(0))
+    }
+
+    /// Returns the paths of the transfers at `indexes` of [`Block::iter_transfers`]. Those of one
+    /// batch share their memory.
+    ///
+    /// # Panics
+    /// If `indexes` descend or exceed the block.
+    pub fn build_all_paths(&self, indexes: &[usize]) -> Vec<ReceiptPaths> {
+        assert!(indexes.is_sorted(), "indexes must not descend");
+        let (mut paths, mut remaining) = (Vec::with_capacity(indexes.len()), indexes);
+        while let Some(first) = remaining.first() {
+            let batch_index = self.batch_ends.partition_point(|end| end <= first);
+            let (batch, end) = (
+                &self.block.get_batches()[batch_index],
+                self.batch_ends[batch_index],
+            );
+            let (selected, rest) =
+                remaining.split_at(remaining.partition_point(|index| *index < end));
+            remaining = rest;
+            let leaf_indexes =
+                (selected.iter()).map(|index| (index + batch.get_transfer_count() - end) as u32);
+            let tree = self.transfer_trees[batch_index].get_or_init(|| {
+                MerkleTree::new(
+                    TreeKind::Transfers,
+                    merkle::hash_transfer_leaves(batch.iter(), batch.get_body_hashes()),
+                )
+            });
+            let proof = BatchProof::new(
+                PartialTree::from_tree(tree, leaf_indexes.clone().collect()),
+                self.batch_tree.build_path(batch_index),
+                self.outcome_tree.build_proof(batch_index),
+            );
+            paths.extend(leaf_indexes.map(|index| {
+                let transfer = batch
+                    .get_transfer(index as usize)
+                    .expect("the batch has the index");
+                ReceiptPaths(Paths::Shared(Leaf {
+                    batch: proof.clone(),
+                    index,
+                    signature: transfer.get_signature(),
+                }))
+            }));
+        }
+        paths
+    }
+}
