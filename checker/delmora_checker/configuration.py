@@ -2,7 +2,6 @@
 
 import json
 import struct
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
@@ -171,8 +170,6 @@ class ConfigurationHistory:
     def __init__(self, genesis: Configuration) -> None:
         self.genesis = genesis
         self.configurations = [genesis]
-        # The `commitment.window_start_ms` of the proof that ended each configuration but the latest.
-        self.end_times_ms: list[int] = []
 
     def get_configuration(self, slot: int) -> Configuration:
         return next((c for c in reversed(self.configurations) if c.first_slot <= slot), self.genesis)
@@ -180,10 +177,6 @@ class ConfigurationHistory:
     def get_latest_configuration(self, slot: int) -> Configuration:
         """Returns the configuration that the execution of `slot` commits to, which may not be in force."""
         return self.get_configuration(slot + self.genesis.window + 1)
-
-    def list_absence_signers(self, deadline_ms: int) -> Sequence[Configuration]:
-        ended = zip(self.configurations, self.end_times_ms, strict=False)
-        return [self.configurations[-1], *(earlier for earlier, end_ms in ended if end_ms > deadline_ms)]
 
     def append_proof(self, proof: Json) -> None:
         """Raises ValueError unless `proof` leads from the latest configuration to the next."""
@@ -202,4 +195,3 @@ class ConfigurationHistory:
         if configuration.first_slot != header.slot + 1:
             raise ValueError(f"first_slot is {configuration.first_slot}, expected {header.slot + 1}")
         self.configurations.append(configuration)
-        self.end_times_ms.append(commitment["window_start_ms"])

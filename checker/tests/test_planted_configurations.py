@@ -84,11 +84,20 @@ def test_altered_proof(network: FakeNetwork, proof: Json, part: str, name: str, 
 
 
 @pytest.mark.parametrize(
-    ("deadline_ms", "signers_slot", "labels"), [(5999, 1, []), (6000, 1, ["P6"]), (6000, FIRST_SLOT, [])]
+    ("finalized_slot", "signers_slot", "labels"),
+    [(FIRST_SLOT - 2, 1, []), (FIRST_SLOT - 1, 1, ["P6"]), (FIRST_SLOT - 1, FIRST_SLOT, [])],
 )
 def test_absence_certificate_of_retired_validators(
-    network: FakeNetwork, deadline_ms: int, signers_slot: int, labels: list[str]
+    network: FakeNetwork, finalized_slot: int, signers_slot: int, labels: list[str]
 ) -> None:
-    transfer = network.create_transfer(9, expires_at_ms=deadline_ms)
+    transfer = network.create_transfer(9, expires_at_ms=3000)
+    network.add_status(8500, finalized_slot)
     network.add_result(9000, transfer, "expired", absence=network.create_absence(transfer, slot=signers_slot))
     assert list(network.find_violations()) == labels
+
+
+def test_execution_votes_of_retired_validators(network: FakeNetwork) -> None:
+    network.add_status(8500, FIRST_SLOT)
+    network.add_result(9000, network.create_transfer(10**6 + 2, expires_at_ms=2000), "finalized", slot=2)
+    network.events[-1]["results"][0]["receipt"] = network.create_receipt(2)
+    assert_only_violation(network.find_violations(), "P6", "a set that has ended")

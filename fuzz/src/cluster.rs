@@ -157,6 +157,7 @@ impl Cluster {
                         .clone(),
                 ),
                 bootstrap_peers: Vec::new(),
+                trusted_configuration: None,
                 genesis: Arc::new(NETWORK.genesis.clone()),
                 index: ValidatorIndex(index),
                 signer: Arc::new(HashSigner(ValidatorIndex(index))),

@@ -41,6 +41,8 @@ class ProofChecker:
         self.report = report
         # Each distinct set with its first source, for check_signatures.
         self.signature_sets: dict[SignatureSet, str] = {}
+        # The latest configuration that the validator had proved before the request of the current event.
+        self.known_configuration = chain.genesis
 
     def check_signatures(self, pool: Pool) -> None:
         find_error = partial(find_signature_set_error, self.chain.history)
@@ -58,6 +60,17 @@ class ProofChecker:
         numbers = tuple(configuration.number for configuration in signers)
         signature_set = (domain, payload, parse_signatures(signatures), numbers)
         self.signature_sets.setdefault(signature_set, self.report.source)
+        if domain != Domain.COMMIT:
+            self._check_attesters(domain, {signer for signer, _ in signature_set[2]})
+
+    def _check_attesters(self, domain: Domain, signers: set[int]) -> None:
+        """A client that knows `known_configuration` accepts f + 1 signatures only from it or a later one."""
+        current = self.chain.history.configurations[self.known_configuration.number :]
+        is_current = any(len(signers & c.validator_keys.keys()) > c.max_faulty for c in current)
+        message = f"the {domain.name.lower()} signature set has only f + 1 signers of a set that has ended"
+        # check_signatures reports a set that is too small.
+        if len(signers) > min(c.max_faulty for c in self.chain.history.configurations):
+            self.report.check_condition(is_current, "P6", message)
 
     def _add_slot_signatures(self, domain: Domain, payload: bytes, signatures: list[Json]) -> None:
         """`payload` starts with the slot whose validators must have signed."""
@@ -131,8 +144,8 @@ class ProofChecker:
         index = find_leaf_index(receipt["transfer_path"], outcome["transfer_count"])
         return block.slot, Outcome(dict(skipped).get(index, Outcome.APPLIED))
 
-    def check_absence(self, body: bytes, deadline_ms: int, absence: Json) -> None:
+    def check_absence(self, body: bytes, absence: Json) -> None:
         claim = compute_hash(b"\x09" + body[:KEY_BYTES] + body[EXPIRY_OFFSET : TRANSFER_PREFIX.size])
         digest = compute_hash(Domain.ABSENCES.tag + apply_merkle_path(claim, absence["path"], b"\x0a"))
-        signers = self.chain.history.list_absence_signers(deadline_ms)
+        signers = self.chain.history.configurations[::-1]
         self._add_signatures(Domain.ATTESTATION, digest, absence["signatures"], signers)

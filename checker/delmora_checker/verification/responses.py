@@ -28,6 +28,9 @@ class ResponseChecker:
             # check_audit reports a chain that ends too early; the audit's last statuses always lie beyond it.
             self.report.counts["responses beyond the recorded chain"] += 1
             return
+        if "sent_ms" in event and "validator" in event:
+            next_slot = self.timeline.get_guaranteed_slot(event) + 1
+            self.proofs.known_configuration = self.chain.history.get_configuration(next_slot)
         try:
             match kind:
                 case "status":

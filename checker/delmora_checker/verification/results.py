@@ -144,7 +144,7 @@ class ResultChecker:
     def _check_absence(self, history: BodyHistory, absence: Json | None) -> None:
         if absence is None:
             return self.report.check_condition(False, "P6", "it has no absence certificate")
-        self.proofs.check_absence(history.body, history.deadline_ms, absence)
+        self.proofs.check_absence(history.body, absence)
         slots = [application.slot for application in history.list_deciding_applications()]
         self.report.check_condition(
             not slots, "P6", f"despite its absence certificate, its id took effect in {slots}"

@@ -17,6 +17,7 @@ from delmora import (
     VerificationError,
     load_configurations,
     read_receipts,
+    trust_configuration,
     write_receipts,
 )
 from delmora.history import add_proofs
@@ -31,8 +32,37 @@ def test_saved_receipts_verify_with_carried_or_stored_proofs():
     with pytest.raises(VerificationError, match="not in the known configuration"):
         receipt.verify(genesis, transfer)
     load_configurations(genesis, SAMPLE / "state")
-    first_slot, last_slot = (receipt.verify(genesis, transfer) for transfer, receipt in proofs)
-    assert first_slot < genesis.configuration.first_slot <= last_slot
+    assert proofs[0][1].header.slot < genesis.configuration.first_slot <= receipt.verify(genesis, transfer)
+
+
+def test_votes_of_an_ended_set_verify_only_until_a_later_set_is_stored():
+    genesis = Genesis.load(SAMPLE / "genesis.json")
+    transfer, receipt = list(read_receipts(genesis, SAMPLE / "receipts.jsonl"))[0]
+    assert receipt.verify(genesis, transfer) < genesis.configuration.first_slot
+    load_configurations(genesis, SAMPLE / "state")
+    with pytest.raises(VerificationError, match="set that has ended"):
+        receipt.verify(genesis, transfer)
+    with pytest.raises(VerificationError, match="set that has ended"):
+        list(read_receipts(genesis, SAMPLE / "receipts.jsonl"))
+
+
+def test_nothing_verifies_until_proofs_lead_to_the_trusted_configuration():
+    stored = load_configurations(Genesis.load(SAMPLE / "genesis.json"), SAMPLE / "state")
+    proofs, latest = stored.configuration_proofs, stored.configuration
+    genesis = trust_configuration(Genesis.load(SAMPLE / "genesis.json"), latest.number, latest.hash.hex())
+    with pytest.raises(VerificationError, match="no proof leads to trusted_configuration"):
+        add_proofs(genesis, proofs[:-1])
+    assert (genesis.configuration.number, genesis.configuration_proofs) == (0, [])
+    transfer, receipt = next(read_receipts(Genesis.load(SAMPLE / "genesis.json"), SAMPLE / "receipts.jsonl"))
+    with pytest.raises(VerificationError, match="no proof leads to trusted_configuration"):
+        receipt.verify(genesis, transfer)
+    add_proofs(genesis, proofs)
+    assert genesis.configuration == latest
+
+    with pytest.raises(VerificationError, match="not that of trusted_configuration"):
+        add_proofs(trust_configuration(Genesis.load(SAMPLE / "genesis.json"), 1, latest.hash.hex()), proofs)
+    with pytest.raises(VerificationError, match="does not have the hash"):
+        trust_configuration(stored, 1, latest.hash.hex())
 
 
 def test_an_altered_or_skipped_configuration_is_refused():

@@ -35,6 +35,12 @@ impl ProofCache {
         entry
     }
 
+    /// Replaces the entry of `slot`, whose signers have left the validator set, with an empty one.
+    pub fn reset_entry(&self, slot: Slot) -> Arc<ProofEntry> {
+        self.0.lock().remove(&slot);
+        self.get_entry(slot)
+    }
+
     pub fn insert_certificate(&self, certificate: ExecutionCertificate) {
         let entry = self.get_entry(certificate.slot);
         // An error means that the slot already has one.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use delmora_types::{ChainProof, Checkpoint, Slot};
+use delmora_types::{ChainProof, Checkpoint, SignatureSet, Slot};
 
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
@@ -38,12 +38,19 @@ fn find_anchoring_slot(state: &State, slot: Slot) -> Option<Slot> {
     (anchoring_slot <= state.chain.get_finalized_slot()).then_some(anchoring_slot)
 }
 
+/// G7: returns whether a client that knows the set in force accepts `f + 1` such `signatures`.
+pub(crate) fn is_signed_by_current_set(state: &State, signatures: &SignatureSet) -> bool {
+    let chain_state = state.backend.get_chain_state();
+    chain_state
+        .get_configuration()
+        .has_honest_signer(signatures)
+}
+
 /// Returns the latest checkpoint if it covers `slot` and its own block is readable.
 fn find_checkpoint(state: &State, slot: Slot) -> Option<Checkpoint> {
     let checkpoint = state.backend.get_latest_checkpoint()?;
-    (slot..=state.chain.get_finalized_slot())
-        .contains(&checkpoint.slot)
-        .then_some(checkpoint)
+    let is_in_range = (slot..=state.chain.get_finalized_slot()).contains(&checkpoint.slot);
+    (is_in_range && is_signed_by_current_set(state, &checkpoint.signatures)).then_some(checkpoint)
 }
 
 /// Returns a proof for `slot` or a later slot, if one exists yet.
@@ -95,6 +102,8 @@ impl StreamProver {
             *self = Self::new(sent_slot);
             return load_anchor_proof(state, caller, sent_slot).await;
         }
+        (self.next_checkpoint)
+            .take_if(|checkpoint| !is_signed_by_current_set(state, &checkpoint.signatures));
         if self.next_checkpoint.is_none() {
             self.next_checkpoint = find_checkpoint(state, self.proved_slot.next());
         }

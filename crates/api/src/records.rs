@@ -4,12 +4,15 @@ use std::collections::HashSet;
 
 use axum::http::StatusCode;
 use delmora_types::api::RecordRequest;
-use delmora_types::governance::{Change, GovernanceRecord, Operation};
+use delmora_types::governance::{Change, Governance, GovernanceRecord, Operation};
 use delmora_types::{ChainState, Configuration, Error, MemberId, Signature, Slot, ValidatorIndex};
 use parking_lot::Mutex;
 
 use crate::Backend;
 use crate::error::ApiError;
+
+/// Every release that can connect to this one implements it.
+const OLDEST_PEER_VERSION: u32 = 2;
 
 #[derive(PartialEq, Eq, Hash)]
 enum Author {
@@ -32,7 +35,7 @@ impl RecordAdmitter {
         record: GovernanceRecord,
     ) -> Result<(), ApiError> {
         let slot = tip.get_link().slot.next();
-        check_limits(tip, &record)?;
+        check_limits(backend, tip, &record)?;
         tip.check_record(&record).map_err(convert_error)?;
         let author = match record {
             GovernanceRecord::Change { .. } => Author::Quorum,
@@ -51,13 +54,18 @@ impl RecordAdmitter {
 }
 
 /// Checks `change` as if a quorum had approved it.
-pub(crate) fn check_change(tip: &ChainState, change: Change) -> Result<(), ApiError> {
+pub(crate) fn check_change(
+    backend: &dyn Backend,
+    tip: &ChainState,
+    change: Change,
+) -> Result<(), ApiError> {
     let latest = tip.get_governance().get_latest();
     let signers = latest.get_validators()[latest.get_max_faults()..].iter();
     let approvals = signers
         .map(|signer| (signer.index, Signature([0; 64])))
         .collect();
     check_limits(
+        backend,
         tip,
         &GovernanceRecord::Change {
             change: change.clone(),
@@ -67,22 +75,76 @@ pub(crate) fn check_change(tip: &ChainState, change: Change) -> Result<(), ApiEr
     tip.check_change(&change).map_err(convert_error)
 }
 
+/// G8: requires that a quorum of the validators that will run `version` implements it.
+fn check_version_support(
+    backend: &dyn Backend,
+    governance: &Governance,
+    change: &Change,
+    version: u32,
+) -> Result<(), String> {
+    if version > Configuration::MAX_PROTOCOL_VERSION {
+        return Err(format!(
+            "this release does not implement version {version}; upgrade the validators first"
+        ));
+    }
+    if version <= OLDEST_PEER_VERSION {
+        return Ok(());
+    }
+    let latest = governance.get_latest();
+    if change
+        .operations
+        .iter()
+        .any(Operation::changes_validator_set)
+        || governance.get_validator_change().is_some()
+        || governance.get_configurations()[0].get_coin_public_key() != latest.get_coin_public_key()
+    {
+        return Err(
+            "the validator set is changing; switch the version after the new set is in force"
+                .into(),
+        );
+    }
+    let status = backend.get_status();
+    let is_supporting = |index: ValidatorIndex| {
+        let mut peers = status.peers.iter();
+        index == status.validator
+            || peers.any(|peer| {
+                peer.validator == index && peer.supported_protocol_version >= Some(version)
+            })
+    };
+    let indexes = latest
+        .get_validators()
+        .iter()
+        .map(|validator| validator.index);
+    let missing = Vec::from_iter(
+        indexes
+            .filter(|index| !is_supporting(*index))
+            .map(|index| index.0),
+    );
+    if missing.len() > latest.get_max_faults() {
+        return Err(format!(
+            "{} validators must report that they implement version {version}, but {missing:?} do not; upgrade them first",
+            latest.get_quorum()
+        ));
+    }
+    Ok(())
+}
+
 /// Checks what execution does not, because it depends on the release.
-fn check_limits(tip: &ChainState, record: &GovernanceRecord) -> Result<(), ApiError> {
+fn check_limits(
+    backend: &dyn Backend,
+    tip: &ChainState,
+    record: &GovernanceRecord,
+) -> Result<(), ApiError> {
     if let GovernanceRecord::Change { change, .. } = record {
         for operation in &change.operations {
             if let Operation::SetProtocolVersion {
                 protocol_version, ..
-            } = operation
-                && *protocol_version > Configuration::MAX_PROTOCOL_VERSION
+            } = *operation
             {
-                let reason = format!(
-                    "this release does not implement version {protocol_version}; upgrade the validators first"
-                );
-                return Err(convert_error(Error::reject_field(
-                    "protocol_version",
-                    reason,
-                )));
+                check_version_support(backend, tip.get_governance(), change, protocol_version)
+                    .map_err(|reason| {
+                        convert_error(Error::reject_field("protocol_version", reason))
+                    })?;
             }
         }
     }

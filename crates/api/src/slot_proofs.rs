@@ -6,13 +6,13 @@ use std::time::Duration;
 use delmora_types::{
     Assertion, ChainProof, ExecutionProof, FinalizedBlock, Slot, SlotCommitment, SlotProof,
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::WorkClass;
 use crate::proof_cache::{ProofEntry, SharedProof};
-use crate::proofs::{CHECKPOINT_POLL_INTERVAL, load_proof};
+use crate::proofs::{CHECKPOINT_POLL_INTERVAL, is_signed_by_current_set, load_proof};
 use crate::state::State;
 
 /// How long a request waits for execution votes or a checkpoint, which follow a block within a
@@ -28,9 +28,14 @@ pub(crate) async fn load_slot_proof(
     caller: &Caller,
     slot: Slot,
 ) -> Result<SharedProof, ApiError> {
-    let entry = state.proof_cache.get_entry(slot);
+    let mut entry = state.proof_cache.get_entry(slot);
     if let Some(proof) = entry.proof.get() {
-        return Ok(proof.clone());
+        if (proof.value.get_minority_signatures())
+            .is_none_or(|signatures| is_signed_by_current_set(state, signatures))
+        {
+            return Ok(proof.clone());
+        }
+        entry = state.proof_cache.reset_entry(slot);
     }
     let build_proof = async {
         let summary = state.chain.load_slot_summary(caller, slot).await?;
@@ -66,7 +71,10 @@ async fn wait_for_execution_proof(
 ) -> Result<ExecutionProof, ApiError> {
     let deadline = Instant::now() + PROOF_TIMEOUT;
     let proof = loop {
-        if let Some(certificate) = entry.certificate.get() {
+        let certificate = entry.certificate.get();
+        if let Some(certificate) = certificate
+            && is_signed_by_current_set(state, &certificate.signatures)
+        {
             let signatures = certificate.signatures.clone();
             return Ok(ExecutionProof::Votes {
                 commitment,
@@ -80,7 +88,10 @@ async fn wait_for_execution_proof(
             let detail = format!("the execution of slot {slot} has no proof yet");
             return Err(ApiError::service_unavailable(detail));
         }
-        let _ = timeout(CHECKPOINT_POLL_INTERVAL, entry.certificate.wait()).await;
+        tokio::select! {
+            _ = entry.certificate.wait(), if certificate.is_none() => {}
+            () = sleep(CHECKPOINT_POLL_INTERVAL) => {}
+        }
     };
     let mut steps = Vec::new();
     if let ChainProof::Checkpoint(checkpoint) = &*proof {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use delmora_client::{Client, ClientConfig, Devnet, Endpoint, ProofVerifier, TlsConfig};
+use delmora_types::governance::TrustedConfiguration;
 use delmora_types::{Configuration, Genesis, MemberId, MemberKey};
 use serde::Deserialize;
 
@@ -39,6 +40,7 @@ struct ConfigFile {
     endpoints: Vec<Endpoint>,
     tls: Option<TlsConfig>,
     state_directory: Option<PathBuf>,
+    trusted_configuration: Option<TrustedConfiguration>,
 }
 
 impl Network {
@@ -92,8 +94,13 @@ impl Network {
             file.state_directory
                 .unwrap_or_else(get_default_state_directory),
         )?;
+        let mut verifier = ProofVerifier::open(genesis, &state_directory)?;
+        if let Some(trusted) = file.trusted_configuration {
+            verifier = (verifier.with_trusted_configuration(trusted))
+                .with_context(|| format!("state_directory {}", state_directory.display()))?;
+        }
         Ok(Self {
-            verifier: ProofVerifier::open(genesis, &state_directory)?.into(),
+            verifier: verifier.into(),
             client_config: ClientConfig {
                 tls,
                 ..ClientConfig::new(file.endpoints)

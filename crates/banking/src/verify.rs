@@ -17,7 +17,7 @@ use delmora_types::{
 };
 use url::Url;
 
-pub use self::live::{ValidatorCheck, compare_validators};
+pub use self::live::{ValidatorCheck, compare_validators, confirm_chain_hashes};
 pub use self::receipts::{ReceiptReport, verify_receipts};
 use self::source::{Item, Source};
 pub use self::statement::{PaymentStatus, StatementReport, is_statement_file, verify_statement};

@@ -99,7 +99,7 @@ impl ChainVerifier {
 
     /// Accepts a proof of an accepted slot. A proof of an already proved slot changes nothing.
     pub fn accept_proof(&mut self, proof: &ChainProof) -> Result<()> {
-        let (slot, chain_hash) = self.verifier.get_history().verify_chain_proof(proof)?;
+        let (slot, chain_hash) = self.verifier.verify_chain_proof(proof)?;
         self.prove_slot(slot, chain_hash, || proof.clone())
     }
 
@@ -113,10 +113,7 @@ impl ChainVerifier {
             .steps
             .iter()
             .fold(last_hash, |parent, step| step.compute_chain_hash(&parent));
-        let (proved_slot, proved_hash) = self
-            .verifier
-            .get_history()
-            .verify_chain_proof(&evidence.proof)?;
+        let (proved_slot, proved_hash) = self.verifier.verify_chain_proof(&evidence.proof)?;
         if (slot, chain_hash) != (proved_slot, proved_hash) {
             let reason = format!(
                 "it proves chain hash {proved_hash} at slot {proved_slot}, but the blocks yield {chain_hash} at slot {slot}"

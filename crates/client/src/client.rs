@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use delmora_types::api::{StatementRange, Status};
 use delmora_types::{
-    CertifiedBlock, Configuration, Genesis, Header, MemberId, SecretKey, Slot, Transfer,
+    CertifiedBlock, Configuration, Genesis, Hash, Header, MemberId, SecretKey, Slot, Transfer,
     TransferBody, ValidatorIndex,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -256,6 +256,16 @@ impl Client {
                 .await?
                 .1,
         ))
+    }
+
+    /// Returns the chain hash of `slot` from the certified header one window later, with any role.
+    pub async fn fetch_chain_hash(&self, slot: Slot) -> Result<Hash, Error> {
+        let request_header = |endpoint| slots::request_anchor_header(&self.pool, endpoint, slot);
+        let (_, header) = (self
+            .pool
+            .read_with_failover(REQUEST_TIMEOUT, request_header))
+        .await?;
+        Ok(header.anchor)
     }
 
     /// Follows the blocks from `first_slot` through `last_slot`, or without end.

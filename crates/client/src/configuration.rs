@@ -11,12 +11,33 @@ use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::pool::Pool;
 
 impl Pool {
+    /// Returns one page, or all pages through the trusted configuration.
+    async fn fetch_proofs(
+        &self,
+        endpoint: EndpointIndex,
+        after: u64,
+    ) -> Result<ConfigurationProofPage, RequestError> {
+        let trusted_number = self.verifier.get_history().get_trusted().number;
+        let mut proofs = Vec::new();
+        loop {
+            let path = format!(
+                "/v1/configuration/proofs?after={}",
+                after + proofs.len() as u64
+            );
+            let page: ConfigurationProofPage = self.connections[endpoint].get_json(&path).await?;
+            let has_more = page.has_more && !page.proofs.is_empty();
+            proofs.extend(page.proofs);
+            if !has_more || after + proofs.len() as u64 >= trusted_number {
+                return Ok(ConfigurationProofPage { proofs, has_more });
+            }
+        }
+    }
+
     /// Verifies and stores the proofs that `endpoint` has beyond the latest known configuration.
     pub async fn update_configuration(&self, endpoint: EndpointIndex) -> Result<(), RequestError> {
         loop {
             let known_number = self.verifier.get_configuration().get_number();
-            let path = format!("/v1/configuration/proofs?after={known_number}");
-            let page: ConfigurationProofPage = self.connections[endpoint].get_json(&path).await?;
+            let page = self.fetch_proofs(endpoint, known_number).await?;
             self.verifier
                 .add_proofs(&page.proofs)
                 .map_err(RequestError::from_invalid)?;

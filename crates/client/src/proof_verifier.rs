@@ -1,13 +1,14 @@
 //! Offline verification against the genesis and the configurations that follow from it (G6).
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
 use delmora_types::api::{EvidenceVerifier, TransferResult, Verdict};
-use delmora_types::governance::{ConfigurationHistory, ConfigurationProof};
+use delmora_types::governance::{ConfigurationHistory, ConfigurationProof, TrustedConfiguration};
 use delmora_types::{
-    AbsenceCertificate, AbsenceClaim, Configuration, FinalizedBlock, Genesis, Hash, Parameters,
-    Receipt, Result, Slot, SlotCommitment, SlotProof, Transfer, Verifier,
+    AbsenceCertificate, AbsenceClaim, ChainProof, Configuration, Error, FinalizedBlock, Genesis,
+    Hash, Parameters, Receipt, Result, Slot, SlotCommitment, SlotProof, Transfer, Verifier,
 };
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Notify;
@@ -33,6 +34,8 @@ pub struct ProofVerifier {
     slot_proof_verified: Notify,
     /// The last verified digest of absence claims. The transfers of one response share it.
     absence_digest: Mutex<Option<Hash>>,
+    /// See [`Self::take_unconfirmed_hashes`]. `None` unless this verifies saved files.
+    unconfirmed_hashes: Option<Mutex<BTreeSet<(Slot, Hash)>>>,
 }
 
 impl ProofVerifier {
@@ -47,6 +50,7 @@ impl ProofVerifier {
             slot_proofs: (0..CACHED_SLOT_COUNT).map(|_| Mutex::default()).collect(),
             slot_proof_verified: Notify::new(),
             absence_digest: Mutex::default(),
+            unconfirmed_hashes: None,
         }
     }
 
@@ -64,20 +68,82 @@ impl ProofVerifier {
         })
     }
 
-    /// Verifies and adds consecutive `proofs`. Those that are not later than the known ones are skipped.
+    /// Makes nothing verify until proofs lead to `trusted`, which clients fetch by themselves. A
+    /// quorum of an earlier set then cannot pose as the current validators to a client without state.
+    pub fn with_trusted_configuration(self, trusted: TrustedConfiguration) -> Result<Self> {
+        let mut history = ConfigurationHistory::with_trusted(&self.genesis, trusted)?;
+        for proof in self.proofs.lock().iter() {
+            history.append_proof(proof)?;
+        }
+        self.set_history(history.into());
+        Ok(self)
+    }
+
+    /// Returns a verifier of saved files that knows what this one does. It also accepts the `f + 1`
+    /// signatures of a set that has ended, so nothing is proved until the caller has confirmed
+    /// [`Self::take_unconfirmed_hashes`].
+    pub fn create_file_verifier(&self) -> Self {
+        let proofs = self.proofs.lock();
+        Self {
+            history: RwLock::new(self.history.read().pin_validator_set().into()),
+            proofs: Mutex::new(proofs.clone()),
+            unconfirmed_hashes: Some(Mutex::default()),
+            ..Self::new(self.genesis.clone())
+        }
+    }
+
+    /// Returns the chain hashes that only `f + 1` signatures of an ended set have stated since the
+    /// last call. See [`crate::Client::fetch_chain_hash`].
+    pub fn take_unconfirmed_hashes(&self) -> BTreeSet<(Slot, Hash)> {
+        let hashes = self.unconfirmed_hashes.as_ref();
+        hashes.map_or_else(BTreeSet::new, |hashes| std::mem::take(&mut hashes.lock()))
+    }
+
+    /// Replaces [`Error::EndedSet`] by the record of the stated chain hash, in a verifier of files.
+    fn defer_confirmation(
+        &self,
+        error: Error,
+        stated: Option<(Slot, Hash)>,
+    ) -> Result<(Slot, Hash)> {
+        match (&error, &self.unconfirmed_hashes, stated) {
+            (Error::EndedSet { .. }, Some(hashes), Some(stated)) => {
+                hashes.lock().insert(stated);
+                Ok(stated)
+            }
+            _ => Err(error),
+        }
+    }
+
+    /// Verifies and adds all consecutive `proofs` or none. Those that are not later than the known
+    /// ones are skipped.
     pub fn add_proofs(&self, proofs: &[ConfigurationProof]) -> Result<()> {
         let mut known = self.proofs.lock();
-        for proof in proofs {
-            if known
-                .last()
-                .is_none_or(|last| last.header.slot < proof.header.slot)
-            {
-                Arc::make_mut(&mut self.history.write()).append_proof(proof)?;
-                known.push(proof.clone());
-                *self.outdated_slots.lock() = None;
-            }
+        let last_slot = known.last().map(|last| last.header.slot);
+        let new_proofs = (proofs.iter()).skip_while(|proof| Some(proof.header.slot) <= last_slot);
+        let mut history = self.get_history();
+        for proof in new_proofs.clone() {
+            Arc::make_mut(&mut history).append_proof(proof)?;
+        }
+        history.check_trusted_number()?;
+        if new_proofs.clone().next().is_some() {
+            known.extend(new_proofs.cloned());
+            self.set_history(history);
         }
         Ok(())
+    }
+
+    fn set_history(&self, history: Arc<ConfigurationHistory>) {
+        *self.history.write() = history.clone();
+        *self.outdated_slots.lock() = None;
+        // The signers of a cached proof may belong to a set that has ended.
+        for entry in &self.slot_proofs {
+            (entry.lock()).take_if(|proof| {
+                history
+                    .check_signers(proof.get_minority_signatures())
+                    .is_err()
+            });
+        }
+        *self.absence_digest.lock() = None;
     }
 
     /// Returns the proofs of the configurations after number `after`. Keep them with saved receipts.
@@ -134,8 +200,22 @@ impl ProofVerifier {
         Ok(())
     }
 
+    /// See [`ChainProof::verify`].
+    pub fn verify_chain_proof(&self, proof: &ChainProof) -> Result<(Slot, Hash)> {
+        let stated = match proof {
+            ChainProof::Checkpoint(checkpoint) => Some((checkpoint.slot, checkpoint.chain_hash)),
+            ChainProof::Anchor { .. } => None,
+        };
+        (self.get_history().verify_chain_proof(proof))
+            .or_else(|error| self.defer_confirmation(error, stated))
+    }
+
     fn verify_signatures(&self, proof: &SlotProof) -> Result<()> {
-        self.get_history().verify_slot_proof(proof)?;
+        if let Err(error) = self.get_history().verify_slot_proof(proof) {
+            let chain_hash = (proof.get_commitment())
+                .map(|commitment| commitment.compute_chain_hash(proof.certificate.block_hash));
+            self.defer_confirmation(error, Some(proof.header.slot).zip(chain_hash))?;
+        }
         self.record_commitment(proof.header.slot, proof.get_commitment());
         self.slot_proof_verified.notify_waiters();
         Ok(())

@@ -78,9 +78,7 @@ async fn request_chain_proof(
         result => result?,
     };
     let (proved_slot, _) = pool
-        .verify_response(endpoint, || {
-            pool.verifier.get_history().verify_chain_proof(&proof)
-        })
+        .verify_response(endpoint, || pool.verifier.verify_chain_proof(&proof))
         .await?;
     if proved_slot < slot {
         return Err(RequestError::Invalid(format!(

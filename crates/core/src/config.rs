@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use delmora_types::governance::Participant;
+use delmora_types::governance::{Participant, TrustedConfiguration};
 use delmora_types::{Genesis, SecretKey, Signer, ValidatorIndex, Verifier};
 use serde::{Deserialize, Serialize};
 
@@ -153,6 +153,8 @@ pub struct Setup {
     pub secret_key: Arc<SecretKey>,
     /// Untrusted sources of configuration proofs (G6).
     pub bootstrap_peers: Vec<Participant>,
+    /// Until it is proved, the validator exchanges only statuses and proofs (G7).
+    pub trusted_configuration: Option<TrustedConfiguration>,
     pub config: Config,
     /// Random and different at every start: the rejoin nonce (R6.1) and the seed of peer selection.
     pub nonce: [u8; 32],

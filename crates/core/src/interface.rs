@@ -1,5 +1,6 @@
 //! What a driver gives to the core and what it gets back.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -157,6 +158,10 @@ pub enum StopReason {
     WrongIndex(ValidatorIndex),
     #[error("bootstrap_peers: validator {0} has another public_key on the chain")]
     FalseBootstrapPeer(ValidatorIndex),
+    #[error(
+        "trusted_configuration: the proofs give configuration {0} another hash; correct the setting, or start with an empty data_dir and current bootstrap_peers"
+    )]
+    UntrustedConfiguration(u64),
 }
 
 /// The progress of a validator that has left the validator set (G5).
@@ -202,6 +207,12 @@ pub struct Report {
     pub clock_offset_ms: i64,
     pub is_quorum_reachable: bool,
     pub retirement: Option<Retirement>,
+    /// The number of `trusted_configuration` while no proof leads to it (G7).
+    pub awaited_configuration: Option<u64>,
+    /// The configurations in force so far whose proofs cannot be served (G6).
+    pub missing_proof_count: u64,
+    /// The highest protocol version of each connected peer that has reported one (G8).
+    pub supported_versions: BTreeMap<ValidatorIndex, u32>,
     /// One entry per validator of the current configuration.
     pub peers: Vec<PeerReport>,
 }

@@ -41,6 +41,7 @@ impl Backend for RuntimeBackend {
                 validator: peer.validator,
                 finalized_slot: peer.status_age_ms.map(|_| peer.finalized),
                 connected: connections.contains(&peer.validator),
+                supported_protocol_version: report.supported_versions.get(&peer.validator).copied(),
             });
         Status {
             health: None,

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use delmora_storage::{ColdStoreConfig, IndexConfig};
 use delmora_types::ValidatorIndex;
-use delmora_types::governance::Participant;
+use delmora_types::governance::{Participant, TrustedConfiguration};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -25,6 +25,9 @@ pub struct Config {
     /// Current validators, for when none that this validator knows still runs. They are not trusted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bootstrap_peers: Vec<Participant>,
+    /// A recent configuration. The validator follows no chain whose proofs do not lead to it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trusted_configuration: Option<TrustedConfiguration>,
     /// The directory of the WAL, the archive and the transfer index. Created if it is missing.
     pub data_dir: PathBuf,
     /// How fast the scrub reads archived blocks, locally and again in the cold store. Default: 2 MiB.

@@ -124,6 +124,7 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
         (report.retirement.is_none() && !state.get_committee().has_validator(state.own_index))
             .then(|| "joining: this validator is not in the configuration yet".to_owned()),
         describe_progress(&state.get_committee(), report, stall),
+        describe_unknown_set(&state.get_committee(), report, stall),
     ];
     let reasons: Vec<_> = reasons.into_iter().flatten().collect();
     (!reasons.is_empty()).then(|| reasons.join("; "))
@@ -193,6 +194,32 @@ fn describe_signing_floor(report: &Report) -> Option<String> {
 }
 
 /// `stall` is the time since the last block.
+/// Returns why the validator may not know the current validator set.
+fn describe_unknown_set(
+    configuration: &Configuration,
+    report: &Report,
+    stall: Duration,
+) -> Option<String> {
+    let responsive_count =
+        configuration.get_validator_count() - list_unresponsive(configuration, report).len();
+    let cause = match report.awaited_configuration {
+        Some(number) => format!("no peer has proved trusted_configuration {number}"),
+        None if stall > HALT_THRESHOLD
+            && responsive_count <= 1
+            && configuration.get_validator_count() > 1 =>
+        {
+            format!(
+                "the other validators of configuration {} are unreachable",
+                configuration.get_number()
+            )
+        }
+        None => return None,
+    };
+    Some(format!(
+        "{cause}; if the validator set has changed, list current validators in bootstrap_peers"
+    ))
+}
+
 fn describe_progress(
     configuration: &Configuration,
     report: &Report,

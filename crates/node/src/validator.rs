@@ -207,6 +207,7 @@ fn load_setup(config: &Config) -> Result<(Setup, Arc<ValidatorKeys>), Error> {
         verifier: Arc::new(GenesisVerifier::new(&genesis)),
         secret_key: Arc::new(keys.get_secret_key().clone()),
         bootstrap_peers: config.bootstrap_peers.clone(),
+        trusted_configuration: config.trusted_configuration,
         genesis: Arc::new(genesis),
         index,
         signer: keys.clone(),

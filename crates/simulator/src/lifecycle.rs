@@ -128,6 +128,7 @@ impl Simulation {
         let setup = Setup {
             verifier: self.keyring.verifier.clone(),
             secret_key: self.keyring.validator_keys[validator.to_usize()].clone(),
+            trusted_configuration: self.operators.trusted_configuration,
             bootstrap_peers: joining
                 .iter()
                 .filter(|_| self.scenario.retired_behavior != RetiredBehavior::KeepRunning)

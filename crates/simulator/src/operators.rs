@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use delmora_core::{Input, Message, Retirement};
 use delmora_types::governance::{
-    Change, Governance, GovernanceRecord, Operation, Participant, ValidatorAction,
+    Change, Governance, GovernanceRecord, Operation, Participant, TrustedConfiguration,
+    ValidatorAction,
 };
 use delmora_types::{MemberId, SecretKey, ValidatorIndex};
 use rand::Rng;
@@ -73,6 +74,7 @@ pub(crate) struct Operators {
     added_count: usize,
     /// The validators that have reported that they may be stopped.
     pub retired: ValidatorSet,
+    pub trusted_configuration: Option<TrustedConfiguration>,
 }
 
 impl Simulation {
@@ -81,6 +83,11 @@ impl Simulation {
         self.operators
             .plan
             .push_back((self.queue.now_ms + delay_ms, change));
+    }
+
+    /// Sets `trusted_configuration` for the validators that start from now on.
+    pub fn set_trusted_configuration(&mut self, trusted: TrustedConfiguration) {
+        self.operators.trusted_configuration = Some(trusted);
     }
 
     /// Plans changes within `duration_ms` that add every joining validator. No set is smaller than the first.

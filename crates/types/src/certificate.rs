@@ -193,6 +193,14 @@ impl ChainProof {
         }
     }
 
+    /// Returns the signatures of a proof that has `f + 1` instead of a quorum.
+    pub fn get_minority_signatures(&self) -> Option<&SignatureSet> {
+        match self {
+            Self::Checkpoint(checkpoint) => Some(&checkpoint.signatures),
+            Self::Anchor { .. } => None,
+        }
+    }
+
     /// Verifies the proof and returns the proved slot and chain hash.
     pub fn verify(
         &self,

@@ -10,7 +10,7 @@ use crate::coin::CoinKeys;
 use crate::error::ensure;
 use crate::parameters::check_range;
 use crate::{
-    CoinPublicKey, Hash, MemberId, Parameters, PublicKey, Result, Slot, TransferRef,
+    CoinPublicKey, Hash, MemberId, Parameters, PublicKey, Result, SignatureSet, Slot, TransferRef,
     ValidatorIndex, codec,
 };
 
@@ -301,6 +301,13 @@ impl Configuration {
     /// Returns whether `index` is one of the validators.
     pub fn has_validator(&self, index: ValidatorIndex) -> bool {
         self.find_validator(index).is_some()
+    }
+
+    /// Returns whether `f + 1` of these validators are among `signatures`, so that one signer is honest
+    /// (G7). The signatures are not verified; an index has one key in all configurations.
+    pub fn has_honest_signer(&self, signatures: &SignatureSet) -> bool {
+        let own = (signatures.iter()).filter(|(signer, _)| self.has_validator(*signer));
+        own.count() > self.get_max_faults()
     }
 
     /// The number of changes before this configuration.

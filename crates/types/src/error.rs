@@ -16,6 +16,14 @@ pub enum Error {
         /// The violated constraint, with the offending value.
         reason: String,
     },
+    /// A proof has valid signatures, but only `f + 1` of a validator set that has ended (G7).
+    #[error(
+        "the proof has only f + 1 signatures of a validator set that ended before configuration {number}"
+    )]
+    EndedSet {
+        /// The latest known configuration.
+        number: u64,
+    },
     /// A file cannot be read, parsed or created.
     #[error("{}: {reason}", path.display())]
     File {

@@ -11,7 +11,7 @@ mod validator_change;
 pub use amendment::{Amendment, ConfigurationProof, ValidatorSet};
 pub use change::{Change, Operation};
 pub use dealing::{Dealing, EncryptedShares};
-pub use history::ConfigurationHistory;
+pub use history::{ConfigurationHistory, TrustedConfiguration};
 pub use record::{GovernanceRecord, ValidatorAction};
 pub use state::Governance;
 pub(crate) use state::GovernanceSnapshot;

@@ -104,6 +104,15 @@ impl SlotProof {
         }
     }
 
+    /// Returns the signatures on the results, if they are `f + 1` instead of a quorum.
+    pub fn get_minority_signatures(&self) -> Option<&SignatureSet> {
+        match &self.execution {
+            ExecutionProof::Votes { signatures, .. }
+            | ExecutionProof::Attestation { signatures, .. } => Some(signatures),
+            ExecutionProof::Chain { proof, .. } => proof.get_minority_signatures(),
+        }
+    }
+
     /// Requires that the block is decided and has the stated results.
     pub fn verify(&self, configuration: &Configuration, verifier: &dyn Verifier) -> Result<()> {
         self.verify_with_signers(|_| (configuration, verifier))

@@ -7,7 +7,7 @@ from .configuration import Configuration
 from .deadline import compute_expiry_ms
 from .execution import Outcome
 from .genesis import Genesis
-from .history import load_configurations
+from .history import load_configurations, trust_configuration
 from .network import Network
 from .pool import AccessError, UnavailableError
 from .receipt import Receipt
@@ -41,5 +41,6 @@ __all__ = [
     "load_configurations",
     "read_receipts",
     "sign_transfers",
+    "trust_configuration",
     "write_receipts",
 ]

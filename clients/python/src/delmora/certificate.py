@@ -1,12 +1,13 @@
 """Headers, commit certificates and chain proofs."""
 
+from collections.abc import Set
 from dataclasses import dataclass
-from functools import lru_cache
 from typing import Self
 
 from .codec import Reader, SignerError, compute_domain_hash, encode_text, is_signature_valid, require
 from .configuration import ValidatorSet
 from .genesis import Genesis
+from .verification_cache import cache_verification
 
 
 @dataclass(frozen=True)
@@ -52,8 +53,8 @@ def read_chain_proof(reader: Reader) -> bytes:
 
 def verify_signed_statement(
     signers: ValidatorSet, domain: str, data: bytes, statement_size: int, *, needs_quorum: bool = False
-) -> None:
-    """Require the signatures of f + 1 validators, or of a quorum."""
+) -> Set[int]:
+    """Require the signatures of f + 1 validators, or of a quorum, and return the signers."""
     reader, threshold = Reader(data), signers.quorum if needs_quorum else signers.max_faults + 1
     message = encode_text(domain) + signers.network_id + reader.read_bytes(statement_size)
     bitmap = int.from_bytes(reader.read_prefixed(), "little")
@@ -64,14 +65,28 @@ def verify_signed_statement(
         require(
             is_signature_valid(key, message, reader.read_bytes(64)), f"signature of {index} is invalid", SignerError
         )
+    return keys.keys()
 
 
-@lru_cache(maxsize=1024)
-def verify_certificate(genesis: Genesis, header: Header, certificate: bytes) -> None:
-    """Raise unless `certificate` commits `header`. Only successes are cached."""
+def verify_attested_statement(
+    genesis: Genesis, signers: ValidatorSet, domain: str, data: bytes, statement_size: int
+) -> None:
+    """Require f + 1 signatures of `signers` that also count in the latest known set."""
+    genesis.require_trusted_configuration()
+    genesis.require_attesters(verify_signed_statement(signers, domain, data, statement_size))
+
+
+def verify_commit(signers: ValidatorSet, header: Header, certificate: bytes) -> None:
     is_match = certificate[:8] == header.encoding[:8] and certificate[12:44] == header.compute_block_hash()
     require(is_match, f"the certificate is not for the header of slot {header.slot}")
-    verify_signed_statement(genesis.get_signers(header.slot), "delmora/v1/commit", certificate, 44, needs_quorum=True)
+    verify_signed_statement(signers, "delmora/v1/commit", certificate, 44, needs_quorum=True)
+
+
+@cache_verification
+def verify_certificate(genesis: Genesis, header: Header, certificate: bytes) -> None:
+    """Raise unless `certificate` commits `header`. Only successes are cached."""
+    genesis.require_trusted_configuration()
+    verify_commit(genesis.get_signers(header.slot), header, certificate)
 
 
 def verify_chain_proof(genesis: Genesis, reader: Reader) -> tuple[int, bytes]:
@@ -82,5 +97,5 @@ def verify_chain_proof(genesis: Genesis, reader: Reader) -> tuple[int, bytes]:
         return max(header.slot - genesis.window, 0), header.anchor
     checkpoint = read_signed_statement(reader, 40)
     slot = int.from_bytes(checkpoint[:8])
-    verify_signed_statement(genesis.get_signers(slot), "delmora/v1/checkpoint", checkpoint, 40)
+    verify_attested_statement(genesis, genesis.get_signers(slot), "delmora/v1/checkpoint", checkpoint, 40)
     return slot, checkpoint[8:40]

@@ -16,8 +16,6 @@ class ValidatorSet:
     network_id: bytes
     keys: dict[int, bytes]
     first_slot: int
-    # The start of the last slot of the set before this one.
-    previous_start_ms: int
 
     @property
     def max_faults(self) -> int:

@@ -1,19 +1,18 @@
 """What a slot's execution commits to, and the proofs of it."""
 
-from contextlib import suppress
 from enum import IntEnum
-from functools import lru_cache
 
 from .certificate import (
     Header,
     read_chain_proof,
     read_signed_statement,
+    verify_attested_statement,
     verify_certificate,
     verify_chain_proof,
-    verify_signed_statement,
 )
 from .codec import Reader, VerificationError, compute_domain_hash, require
 from .genesis import Genesis
+from .verification_cache import cache_verification
 
 SUMMARY_FIELDS = {
     "outcomes_root": 32,
@@ -80,19 +79,16 @@ def read_execution_proof(reader: Reader) -> bytes:
     return reader.data[start : reader.offset]
 
 
-@lru_cache(maxsize=1024)
-def verify_attestations(genesis: Genesis, domain: str, assertion: bytes, signatures: bytes, time_ms: int) -> None:
-    """An attestation does not name its set, which may be any that had a slot after `time_ms`."""
+@cache_verification
+def verify_attestations(genesis: Genesis, domain: str, assertion: bytes, signatures: bytes) -> None:
+    """An attestation does not name its set, so this takes the latest that has all its signers."""
+    bitmap = int.from_bytes(Reader(signatures).read_prefixed(), "little")
+    sets = (signers for signers in reversed(genesis.validator_sets) if not bitmap & ~sum(1 << i for i in signers.keys))
     data = compute_domain_hash(domain, assertion) + signatures
-    *earlier_sets, latest_set = genesis.list_attesters(time_ms)
-    for signers in earlier_sets:
-        with suppress(VerificationError):
-            verify_signed_statement(signers, "delmora/v2/attestation", data, 32)
-            return
-    verify_signed_statement(latest_set, "delmora/v2/attestation", data, 32)
+    verify_attested_statement(genesis, next(sets, genesis.validator_sets[-1]), "delmora/v2/attestation", data, 32)
 
 
-@lru_cache(maxsize=1024)
+@cache_verification
 def verify_slot_proof(genesis: Genesis, header: Header, certificate: bytes, execution_proof: bytes) -> bytes:
     """Return the proved summary of the block of `header`: in a version 1 slot, only its outcomes root."""
     verify_certificate(genesis, header, certificate)
@@ -101,12 +97,12 @@ def verify_slot_proof(genesis: Genesis, header: Header, certificate: bytes, exec
     if proof_type == ProofType.ATTESTATION:
         require(genesis.configuration.is_version_1_slot(header.slot), "the slot did not run protocol version 1")
         outcomes_root = reader.read_bytes(32)
-        verify_attestations(genesis, "delmora/v2/outcomes", slot + outcomes_root, read_signed_statement(reader, 0), 0)
+        verify_attestations(genesis, "delmora/v2/outcomes", slot + outcomes_root, read_signed_statement(reader, 0))
         return outcomes_root
     chain_hash, summary = compute_committed_hash(reader.read_bytes(COMMITMENT_SIZE), block_hash)
     if proof_type == ProofType.VOTES:
         votes = slot + block_hash + chain_hash + read_signed_statement(reader, 0)
-        verify_signed_statement(genesis.get_signers(header.slot), "delmora/v2/execution", votes, 72)
+        verify_attested_statement(genesis, genesis.get_signers(header.slot), "delmora/v2/execution", votes, 72)
     else:
         step_count = reader.read_integer(4)
         for _ in range(step_count):

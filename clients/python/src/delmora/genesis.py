@@ -2,12 +2,18 @@
 
 import json
 from bisect import bisect_right
+from collections.abc import Set
 from os import PathLike
 from pathlib import Path
 from typing import Any, Self
 
-from .codec import VerificationError, require
+from .codec import SignerError, VerificationError, require
 from .configuration import Configuration, ValidatorSet
+
+ENDED_SET = (
+    "the proof has only f + 1 signatures of a validator set that has ended; look the transfer up again, "
+    "or refresh a file with `delmora transfer status FILE --receipts FILE`"
+)
 
 
 class Genesis:
@@ -18,7 +24,12 @@ class Genesis:
         self.window: int = configuration.document["parameters"]["window"]
         self.genesis_time_ms: int = configuration.document["parameters"]["genesis_time_ms"]
         self.slot_interval_ms: int = configuration.document["parameters"]["slot_interval_ms"]
-        self.validator_sets = [ValidatorSet(self.network_id, configuration.validator_keys, 0, 0)]
+        self.validator_sets = [ValidatorSet(self.network_id, configuration.validator_keys, 0)]
+        # f + 1 signers must belong to one of the sets from this index on. Only a saved file's proofs leave it behind.
+        self.attester_index = 0
+        self.has_client = False
+        # The number and hash of a configuration without whose proof nothing verifies.
+        self.trusted_configuration: tuple[int, bytes] = (0, self.network_id)
         self.configuration_proofs: list[dict[str, Any]] = []
         self.proof_directory: Path | None = None
         # The lowest and highest verified slot that commit to a later configuration.
@@ -54,10 +65,19 @@ class Genesis:
     def get_signers(self, slot: int) -> ValidatorSet:
         return self.validator_sets[bisect_right(self.validator_sets, slot, key=lambda signers: signers.first_slot) - 1]
 
-    def list_attesters(self, time_ms: int) -> list[ValidatorSet]:
-        """Return the sets that had a slot which started after `time_ms`, oldest first."""
-        count = bisect_right(self.validator_sets, time_ms, key=lambda signers: signers.previous_start_ms)
-        return self.validator_sets[count - 1 :]
+    def has_trusted_configuration(self) -> bool:
+        return self.configuration.number >= self.trusted_configuration[0]
+
+    def require_trusted_configuration(self) -> None:
+        message = f"no proof leads to trusted_configuration {self.trusted_configuration[0]} yet"
+        require(self.has_trusted_configuration(), message, SignerError)
+
+    def require_attesters(self, indexes: Set[int]) -> None:
+        """Require f + 1 of the latest known set, since that many keys of an ended set may be compromised."""
+        sets = self.validator_sets[self.attester_index :]
+        require(
+            any(len(indexes & signers.keys.keys()) > signers.max_faults for signers in sets), ENDED_SET, SignerError
+        )
 
     def record_commitment(self, slot: int, configuration_hash: bytes) -> None:
         if slot >= self.configuration.first_slot and configuration_hash != self.configuration.hash:

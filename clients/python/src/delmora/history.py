@@ -8,12 +8,13 @@ from itertools import count, takewhile
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 
-from .certificate import Header, verify_certificate
+from .certificate import Header, verify_commit
 from .codec import JSON_ERRORS, Reader, VerificationError, decode_hex, require
-from .configuration import ValidatorSet
+from .configuration import Configuration, ValidatorSet
 from .execution import CONFIGURATION_HASH, compute_committed_hash
 from .genesis import Genesis
 from .json_form import CERTIFICATE, COMMITMENT, HEADER, Json
+from .verification_cache import clear_verification_caches
 
 FILE_VERSION = 1
 lock = threading.Lock()
@@ -21,29 +22,72 @@ lock = threading.Lock()
 
 def append_proof(genesis: Genesis, proof: Json) -> None:
     header = Header.read(Reader(HEADER.encode_json(proof["header"])))
-    verify_certificate(genesis, header, CERTIFICATE.encode_json(proof["certificate"]))
+    verify_commit(genesis.validator_sets[-1], header, CERTIFICATE.encode_json(proof["certificate"]))
     commitment = COMMITMENT.encode_json(proof["commitment"])
     chain_hash, summary = compute_committed_hash(commitment, decode_hex(proof["block_hash"], 32))
     require(chain_hash == header.anchor, "the commitment does not yield the anchor")
     configuration = genesis.configuration.apply_amendment(proof["amendment"])
     require(configuration.hash == summary[CONFIGURATION_HASH], "the amendment does not yield the committed hash")
+    check_trusted_hash(genesis, configuration)
     if (keys := configuration.validator_keys) != genesis.configuration.validator_keys:
-        start_ms = proof["commitment"]["window_start_ms"]
-        genesis.validator_sets.append(ValidatorSet(genesis.network_id, keys, configuration.first_slot, start_ms))
+        genesis.validator_sets.append(ValidatorSet(genesis.network_id, keys, configuration.first_slot))
     genesis.configuration, genesis.outdated_slots = configuration, None
     genesis.configuration_proofs.append(proof)
 
 
-def add_proofs(genesis: Genesis, proofs: Iterable[Json]) -> None:
-    """Verify and add consecutive `proofs`. Those that are not later than the known ones are skipped."""
+def check_trusted_hash(genesis: Genesis, configuration: Configuration) -> None:
+    number, expected = genesis.trusted_configuration
+    message = f"configuration {number} has the hash {configuration.hash.hex()}, not that of trusted_configuration"
+    require(configuration.number != number or configuration.hash == expected, message)
+
+
+def append_new_proofs(genesis: Genesis, proofs: Iterable[Json]) -> None:
     known = genesis.configuration_proofs
     try:
         for proof in proofs:
-            with lock:
-                if not known or known[-1]["header"]["slot"] < proof["header"]["slot"]:
-                    append_proof(genesis, proof)
+            if not known or known[-1]["header"]["slot"] < proof["header"]["slot"]:
+                append_proof(genesis, proof)
     except JSON_ERRORS as error:
         raise VerificationError(f"the proof of configuration {len(known) + 1} is invalid: {error!r}") from error
+
+
+def add_proofs(genesis: Genesis, proofs: Iterable[Json], *, is_carried: bool = False) -> None:
+    """Verify and add consecutive `proofs`. Those that are not later than the known ones are skipped.
+
+    A file's author could omit the proofs that it carries, so offline they do not void its earlier lines.
+    """
+    with lock:
+        configuration, set_count = genesis.configuration, len(genesis.validator_sets)
+        had_trusted_configuration = genesis.has_trusted_configuration()
+        try:
+            append_new_proofs(genesis, proofs)
+            genesis.require_trusted_configuration()
+        except VerificationError:
+            if not genesis.has_trusted_configuration():
+                genesis.configuration = configuration
+                del genesis.validator_sets[set_count:], genesis.configuration_proofs[configuration.number :]
+            raise
+        finally:
+            if genesis.has_client or not (is_carried and had_trusted_configuration):
+                void_ended_sets(genesis)
+
+
+def void_ended_sets(genesis: Genesis) -> None:
+    """Accept f + 1 signatures only from the latest set, also in proofs that were verified before."""
+    if genesis.attester_index != (index := len(genesis.validator_sets) - 1):
+        genesis.attester_index = index
+        clear_verification_caches()
+
+
+def trust_configuration(genesis: Genesis, number: int, configuration_hash: str) -> Genesis:
+    """Have `genesis` verify nothing until proofs lead to this configuration, and return it."""
+    genesis.trusted_configuration = number, decode_hex(configuration_hash, 32)
+    hashes = [genesis.network_id.hex()]
+    hashes += (proof["commitment"]["summary"]["configuration_hash"] for proof in genesis.configuration_proofs)
+    is_contradicted = number < len(hashes) and bytes.fromhex(hashes[number]) != genesis.trusted_configuration[1]
+    require(not is_contradicted, f"the known configuration {number} does not have the hash of trusted_configuration")
+    clear_verification_caches()
+    return genesis
 
 
 def load_configurations(genesis: Genesis, state_directory: str | os.PathLike[str]) -> Genesis:
@@ -54,9 +98,11 @@ def load_configurations(genesis: Genesis, state_directory: str | os.PathLike[str
         try:
             document = json.loads(path.read_bytes())
             require(document["version"] == FILE_VERSION, f"version {document['version']!r} is not supported")
-            add_proofs(genesis, [document["proof"]])
+            with lock:
+                append_new_proofs(genesis, [document["proof"]])
         except JSON_ERRORS as error:
             raise VerificationError(f"{path}: {error!r}") from error
+    void_ended_sets(genesis)
     return genesis
 
 

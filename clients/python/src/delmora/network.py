@@ -13,11 +13,12 @@ from typing import Self
 
 from .client import Client
 from .genesis import Genesis
-from .history import load_configurations
+from .history import load_configurations, trust_configuration
 from .pool import UnavailableError
 from .transfer import MembershipError, SignedTransfer, Transfer, sign_transfers
 
 CONFIGURATION_TIMEOUT_S = 5
+CONFIG_FIELDS = {"genesis_file", "key_file", "endpoints", "tls", "state_directory", "trusted_configuration"}
 
 
 def get_default_state_directory() -> Path:
@@ -47,7 +48,7 @@ class Network:
     def load_config_file(cls, path: str | PathLike[str]) -> Self:
         """Read the TOML file that the `delmora` commands take as --config."""
         config, directory = tomllib.loads(Path(path).read_text("utf-8-sig")), Path(path).parent
-        if unknown_names := config.keys() - {"genesis_file", "key_file", "endpoints", "tls", "state_directory"}:
+        if unknown_names := config.keys() - CONFIG_FIELDS:
             raise ValueError(f"{path}: unknown fields {sorted(unknown_names)}")
         try:
             endpoints, tls, secret_keys = config["endpoints"], None, {}
@@ -62,6 +63,8 @@ class Network:
                 secret_keys[key["id"]] = bytes.fromhex(key["secret_key"])
             genesis = Genesis.load(directory / config["genesis_file"])
             load_configurations(genesis, directory / (config.get("state_directory") or get_default_state_directory()))
+            if trusted := config.get("trusted_configuration"):
+                trust_configuration(genesis, trusted["number"], trusted["hash"])
             return cls(genesis, [endpoint["url"] for endpoint in endpoints], tls, secret_keys)
         except KeyError as error:
             raise ValueError(f"{path} or its key_file lacks the field {error}") from error

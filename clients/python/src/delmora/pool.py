@@ -12,7 +12,8 @@ import httpx
 
 from .codec import JSON_ERRORS, SignerError, VerificationError, require
 from .genesis import Genesis
-from .history import add_proofs, store_proofs
+from .history import add_proofs, store_proofs, void_ended_sets
+from .json_form import Json
 from .response import decode_reason
 from .transfer import SignedTransfer
 
@@ -64,6 +65,8 @@ class Pool:
             if not url.startswith(scheme):
                 raise ValueError(f"url {url!r} must start with {scheme} because tls is {'set' if tls else 'None'}")
         self.genesis, self.timeout_s, self.preferred_endpoint = genesis, timeout_s, 0
+        genesis.has_client = True
+        void_ended_sets(genesis)
         # The highest slot in which each endpoint proved a submitted transfer.
         self.receipt_slots = [0] * len(urls)
         # An empty context trusts nobody, and spares plain HTTP the loading of a CA bundle.
@@ -106,16 +109,25 @@ class Pool:
                 require(time.monotonic() < deadline, f"the response takes over {RESPONSE_TIMEOUT_S} s")
         return bytes(data)
 
+    def _fetch_proofs(self, endpoint: int, after: int) -> tuple[list[Json], bool]:
+        """Return one page, or all pages through the trusted configuration, and whether more follow."""
+        proofs: list[Json] = []
+        while True:
+            body = self.fetch_body(endpoint, f"/v1/configuration/proofs?after={after + len(proofs)}")
+            try:
+                page = json.loads(body)
+                proofs += page["proofs"]
+                has_more = bool(page["has_more"] and page["proofs"])
+            except JSON_ERRORS as error:
+                raise VerificationError(f"the configuration proofs are malformed: {error!r}") from error
+            if not has_more or after + len(proofs) >= self.genesis.trusted_configuration[0]:
+                return proofs, has_more
+
     def update_configuration(self, endpoint: int) -> int:
         """Verify and store the proofs that `endpoint` has beyond the known ones, and return the latest number."""
         while True:
             known_number = self.genesis.configuration.number
-            body = self.fetch_body(endpoint, f"/v1/configuration/proofs?after={known_number}")
-            try:
-                page = json.loads(body)
-                proofs, has_more = page["proofs"], page["has_more"]
-            except JSON_ERRORS as error:
-                raise VerificationError(f"the configuration proofs are malformed: {error!r}") from error
+            proofs, has_more = self._fetch_proofs(endpoint, known_number)
             add_proofs(self.genesis, proofs)
             try:
                 store_proofs(self.genesis)

@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from functools import lru_cache
 from typing import Self
 
 from .certificate import Header, read_certificate
@@ -22,6 +21,7 @@ from .merkle import (
     hash_transfer_leaf,
 )
 from .transfer import SignedTransfer
+from .verification_cache import cache_verification
 
 SKIPPED_TRANSFER_SIZE = 5
 
@@ -46,7 +46,7 @@ def read_slot_proof(reader: Reader) -> tuple[Header, bytes, bytes]:
     return Header.read(reader), read_certificate(reader), read_execution_proof(reader)
 
 
-@lru_cache(maxsize=256)
+@cache_verification
 def verify_batch(
     genesis: Genesis, digest: bytes, proof: bytes, *slot_proof: *tuple[Header, bytes, bytes]
 ) -> tuple[int, dict[int, Outcome]]:

@@ -128,7 +128,7 @@ def read_receipts(genesis: Genesis, path: str | PathLike[str]) -> Iterator[Proof
                 continue
             try:
                 document = json.loads(line)
-                add_proofs(genesis, document.get("configuration_proofs", ()))
+                add_proofs(genesis, document.get("configuration_proofs", ()), is_carried=True)
                 if document["version"] == INCLUSION_VERSION:
                     unreplaced_lines.setdefault(get_undated_body(parse_transfer(document["transfer"])), line_number)
                     continue

@@ -41,10 +41,7 @@ def verify_absence(genesis: Genesis, answer: Answer, claim: bytes) -> bool:
         return False
     path, signatures = answer.absence
     root = apply_path(hash_absence_leaf(claim), path, ABSENCE_TAG)
-    deadline_ms = compute_deadline_ms(genesis, claim[4:20], int.from_bytes(claim[20:]))
-    # The earliest time with the same attesters, so that the claims of one response share a cached verification.
-    time_ms = genesis.list_attesters(deadline_ms or 2**64)[0].previous_start_ms
-    verify_attestations(genesis, "delmora/v2/absences", root, signatures, time_ms)
+    verify_attestations(genesis, "delmora/v2/absences", root, signatures)
     return True
 
 

@@ -106,7 +106,7 @@ pub(super) async fn check_change(context: Context, body: Body) -> Result<Respons
     let body = read_body(&context, body, MAX_BODY_BYTES).await?;
     let job = move |state: &State| {
         let tip = state.backend.get_chain_state();
-        records::check_change(&tip, decode_json(&body)?)?;
+        records::check_change(&*state.backend, &tip, decode_json(&body)?)?;
         Ok(ChangeStatus::from(&*tip))
     };
     respond_with_job(&context, job).await

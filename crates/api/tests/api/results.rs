@@ -217,6 +217,7 @@ async fn a_response_has_its_admission_time_and_the_current_seal_times() {
 async fn the_status_omits_peers_on_request() {
     let fixture = Fixture::start().await;
     fixture.backend.ledger.lock().peers = vec![PeerStatus {
+        supported_protocol_version: None,
         validator: ValidatorIndex(1),
         finalized_slot: None,
         connected: true,

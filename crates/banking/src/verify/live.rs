@@ -1,14 +1,17 @@
-//! Compares what running validators state with the proved chain.
+//! Compares what running validators or saved files state with the proved chain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use delmora_client::Error;
 use delmora_types::api::Status;
-use delmora_types::{Slot, ValidatorIndex};
+use delmora_types::{Hash, Slot, ValidatorIndex};
 use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::network::Network;
+
+const CONCURRENT_REQUEST_COUNT: usize = 16;
 
 /// How one validator's stated chain hash relates to the proved chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,4 +80,24 @@ pub async fn compare_validators(
         checks.insert(validator, check);
     }
     Ok(checks)
+}
+
+/// Requires that a certified header anchors each of `chain_hashes` (G7).
+pub async fn confirm_chain_hashes(
+    network: &Network,
+    chain_hashes: BTreeSet<(Slot, Hash)>,
+) -> Result<()> {
+    let client = &network.start_client()?;
+    let confirm_hash = |(slot, stated): (Slot, Hash)| async move {
+        let proved = client.fetch_chain_hash(slot).await?;
+        ensure!(
+            proved == stated,
+            "the proof of slot {slot} is FALSE: it states the chain hash {stated}, but a quorum certified {proved}"
+        );
+        Ok(())
+    };
+    (stream::iter(chain_hashes).map(confirm_hash))
+        .buffer_unordered(CONCURRENT_REQUEST_COUNT)
+        .try_collect()
+        .await
 }

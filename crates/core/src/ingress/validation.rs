@@ -123,6 +123,7 @@ impl<'a, 'b> Validator<'a, 'b> {
             Message::Unverifiable(slot) => {
                 require_condition(*slot <= MAX_SLOT, "slot is out of range")
             }
+            Message::SupportedVersion(_) => Ok(()),
             Message::Records(records) => require_condition(
                 records.len() <= 2,
                 "a participant has at most two due actions",

@@ -112,6 +112,8 @@ pub enum Message {
     Records(Vec<GovernanceRecord>),
     /// The ingress substitutes it for an agreement message of a slot whose validators it does not know yet.
     Unverifiable(Slot),
+    /// The highest protocol version of the sender's release, while a lower one is in force (G8).
+    SupportedVersion(u32),
 }
 
 impl Message {

@@ -1,6 +1,6 @@
 //! What a change of the configuration does to the components (G3, G5, G6).
 
-use delmora_types::governance::GovernanceRecord;
+use delmora_types::governance::{GovernanceRecord, TrustedConfiguration};
 use delmora_types::{Slot, ValidatorIndex};
 
 use super::Replica;
@@ -67,10 +67,12 @@ impl Replica {
         }
         let has_set_changed = previous.get_current().get_coin_public_key()
             != self.context.committee.get_coin_public_key();
+        let was_awaiting_trust = (self.trusted_configuration)
+            .is_some_and(|trusted| previous.get_current().get_number() < trusted.number);
         // The peers know of no loss. Their state above the window is dropped again, and then recorded.
         let last = Slot(u64::MAX);
         for peer in self.context.get_all_peers() {
-            if previous.get_role(peer) != Some(Role::Active) {
+            if previous.get_role(peer) != Some(Role::Active) || was_awaiting_trust {
                 self.reset_peer(peer, last);
             } else if has_set_changed {
                 (self.state_exchange).exchange_state(&self.context, &mut self.outbox, peer, last);
@@ -85,6 +87,8 @@ impl Replica {
         let mut peers = context.membership.iter_peers().map(|(peer, _)| peer);
         if let Some(index) = context.membership.find_false_bootstrap_peer() {
             Some(StopReason::FalseBootstrapPeer(index))
+        } else if let Some(number) = self.find_contradicted_trust() {
+            Some(StopReason::UntrustedConfiguration(number))
         } else if peers.any(|peer| {
             peer.index >= own_index && (peer.index == own_index) != (peer.public_key == own_key)
         }) {
@@ -97,17 +101,29 @@ impl Replica {
         }
     }
 
-    /// G5: returns whether the role of `sender` permits `message`.
+    /// Returns the number of `trusted_configuration` if the genesis or its proof has another hash.
+    fn find_contradicted_trust(&self) -> Option<u64> {
+        let TrustedConfiguration { number, hash } = self.trusted_configuration?;
+        let proved = (self.proof_chain.proofs.iter())
+            .map(|proof| proof.commitment.summary.configuration_hash);
+        let mut hashes = std::iter::once(self.context.network_id).chain(proved);
+        (hashes.nth(number as usize)? != hash).then_some(number)
+    }
+
+    /// See [`crate::Report::awaited_configuration`].
+    pub(super) fn get_awaited_configuration(&self) -> Option<u64> {
+        let number = self.trusted_configuration?.number;
+        (self.context.committee.get_number() < number).then_some(number)
+    }
+
+    /// G5, G7: returns whether the role of `sender` permits `message`.
     pub(super) fn is_permitted(&self, sender: ValidatorIndex, message: &Message) -> bool {
         match (self.context.membership.get_role(sender), message) {
-            (Some(Role::Active), _)
-            | (
-                Some(_),
-                Message::Status(_)
-                | Message::ProofRequest { .. }
-                | Message::Proofs(_)
-                | Message::SyncReply(_),
-            ) => true,
+            (Some(_), Message::Status(_) | Message::ProofRequest { .. } | Message::Proofs(_)) => {
+                true
+            }
+            _ if self.get_awaited_configuration().is_some() => false,
+            (Some(Role::Active), _) | (Some(_), Message::SyncReply(_)) => true,
             (Some(Role::Retired { last_readable }), Message::SyncRequest(request)) => {
                 request.last <= last_readable && request.content != SyncContent::State
             }

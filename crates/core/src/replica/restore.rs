@@ -37,11 +37,13 @@ impl Restorer {
             .for_each(|certificate| rejoin.record_certificate(certificate));
         let chain = Chain::new(Arc::new(state.clone()));
         let (store, outbox) = (DataStore::new(&setup), Outbox::new(setup.index));
-        let nonce = setup.nonce;
+        let (nonce, trusted_configuration) = (setup.nonce, setup.trusted_configuration);
         let context = Context::new(setup, chain, now);
         let mut replica = Replica {
             proof_chain: Default::default(),
             key_generation: Default::default(),
+            trusted_configuration,
+            supported_versions: BTreeMap::new(),
             applied_membership: None,
             is_stopped: false,
             instances: BTreeMap::new(),

@@ -42,6 +42,7 @@ impl Harness {
             verifier: Arc::new(create_verifier()),
             secret_key: Arc::new(get_keys(index).get_secret_key().clone()),
             bootstrap_peers: Vec::new(),
+            trusted_configuration: None,
             genesis: NETWORK.genesis.clone().into(),
             index,
             signer: Arc::new(get_keys(index).clone()),

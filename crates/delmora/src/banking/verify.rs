@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -10,7 +11,7 @@ use delmora_banking::input::TransferFile;
 use delmora_banking::output::OutputFile;
 use delmora_banking::verify::{
     AuditOptions, PaymentStatus, ValidatorCheck, audit_chains, compare_validators,
-    is_statement_file, verify_receipts, verify_statement,
+    confirm_chain_hashes, is_statement_file, verify_receipts, verify_statement,
 };
 use delmora_client::ProofVerifier;
 
@@ -47,13 +48,46 @@ pub struct Arguments {
     offline: OfflineArguments,
 }
 
+/// Verifies saved files offline, and asks validators only about the slots of a set that has ended.
+struct FileVerifier {
+    verifier: Arc<ProofVerifier>,
+    offline: OfflineArguments,
+}
+
+impl FileVerifier {
+    fn new(offline: OfflineArguments) -> Result<Self> {
+        let verifier = offline.load_verifier()?.create_file_verifier().into();
+        Ok(Self { verifier, offline })
+    }
+
+    /// Call it before a result is reported.
+    fn confirm_ended_sets(&self) -> Result<()> {
+        let hashes = self.verifier.take_unconfirmed_hashes();
+        let Some((slot, _)) = hashes.first() else {
+            return Ok(());
+        };
+        let cause = format!(
+            "the proof of slot {slot} has only f + 1 signatures of a validator set that has ended"
+        );
+        ensure!(
+            self.offline.genesis.is_none(),
+            "{cause}; pass --config instead of --genesis, so that validators confirm it. `delmora transfer status FILE --receipts FILE` replaces such receipts with ones that verify offline"
+        );
+        let confirm_hashes = || {
+            let network = self.offline.network.load_network()?;
+            run_until_interrupt(confirm_chain_hashes(&network, hashes), "interrupted")
+        };
+        confirm_hashes().with_context(|| format!("{cause}, and validators did not confirm it"))
+    }
+}
+
 pub fn run_command(arguments: Arguments) -> Result<()> {
     if arguments.paths.is_empty() && arguments.receipts.is_none() {
         return print_validator_checks(&arguments.offline.network);
     }
-    let verifier = arguments.offline.load_verifier()?;
+    let files = &FileVerifier::new(arguments.offline)?;
     if let Some(path) = arguments.receipts {
-        return print_receipt_report(&verifier, &path, arguments.output.as_deref());
+        return print_receipt_report(files, &path, arguments.output.as_deref());
     }
     let (statements, paths): (Vec<_>, Vec<_>) = arguments
         .paths
@@ -63,16 +97,18 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         let ([statement], []) = (&statements[..], &paths[..]) else {
             bail!("--unpaid needs exactly one path, a JSON Lines file from `delmora statement`");
         };
-        return print_statement_report(&verifier, statement, Some((unpaid, arguments.input)));
+        return print_statement_report(files, statement, Some((unpaid, arguments.input)));
     }
     for path in &statements {
-        print_statement_report(&verifier, path, None)?;
+        print_statement_report(files, path, None)?;
     }
     let options = AuditOptions {
         replay: arguments.replay,
         cold_store_urls: arguments.cold_store,
     };
-    for (path, report) in paths.iter().zip(audit_chains(&verifier, &paths, &options)?) {
+    let reports = audit_chains(&files.verifier, &paths, &options)?;
+    files.confirm_ended_sets()?;
+    for (path, report) in paths.iter().zip(reports) {
         println!("{}: verified {}", path.display(), report.coverage);
         if let Some(((_, last_slot), chain_hash)) = report.coverage.slots.zip(report.chain_hash) {
             println!("  chain hash of slot {last_slot}: {chain_hash}");
@@ -91,11 +127,11 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
 }
 
 fn print_statement_report(
-    verifier: &ProofVerifier,
+    files: &FileVerifier,
     path: &Path,
     unpaid: Option<(PathBuf, InputArguments)>,
 ) -> Result<()> {
-    let has_rows = unpaid.is_some();
+    let (verifier, has_rows) = (&*files.verifier, unpaid.is_some());
     let load_rows = |member| match unpaid {
         Some((path, input)) => Ok(TransferFile::read(
             &path,
@@ -107,6 +143,9 @@ fn print_statement_report(
     };
     let name = path.display();
     let report = verify_statement(verifier, path, load_rows).with_context(|| name.to_string())?;
+    files
+        .confirm_ended_sets()
+        .with_context(|| name.to_string())?;
     let (start, end) = (report.times.start, report.times.end);
     let times = match start.0 {
         _ if start >= end => String::new(),
@@ -133,16 +172,13 @@ fn print_statement_report(
     Ok(())
 }
 
-fn print_receipt_report(
-    verifier: &ProofVerifier,
-    path: &Path,
-    output: Option<&Path>,
-) -> Result<()> {
+fn print_receipt_report(files: &FileVerifier, path: &Path, output: Option<&Path>) -> Result<()> {
     let create_file = |path| OutputFile::create(path, ExportFormat::Csv.get_output_kind());
     let mut output = output.map(create_file).transpose()?;
     let listing = output.as_mut().map(|file| file as &mut dyn Write);
-    let report =
-        verify_receipts(verifier, path, listing).with_context(|| path.display().to_string())?;
+    let report = verify_receipts(&files.verifier, path, listing)
+        .and_then(|report| files.confirm_ended_sets().map(|()| report))
+        .with_context(|| path.display().to_string())?;
     output.map(OutputFile::commit).transpose()?;
     report.details.iter().for_each(|line| println!("{line}"));
     let unlisted_count = report.transfer_count - report.details.len() as u64;

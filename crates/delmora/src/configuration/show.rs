@@ -73,6 +73,11 @@ fn describe_configuration(configuration: &Configuration) -> Vec<String> {
             configuration.get_number(),
             configuration.get_first_slot()
         ),
+        format!(
+            "trusted_configuration = {{ number = {}, hash = \"{}\" }}",
+            configuration.get_number(),
+            configuration.get_hash()
+        ),
         format!("protocol_version {}", configuration.get_protocol_version()),
         format!("max_block_bytes {}", parameters.max_block_bytes),
     ];

@@ -29,26 +29,9 @@ fn start_network() -> (LocalNetwork, Vec<BackgroundProcess>, TempDir) {
         window: 8,
         ..Parameters::new(get_unix_time_ms())
     };
-    let (network, directory) = (
-        LocalNetwork::create(4, parameters, false),
-        create_test_directory(),
-    );
-    let (path, validators) = (
-        directory.path(),
-        network.hosts.iter().map(Host::spawn_validator).collect(),
-    );
-    network
-        .keys
-        .genesis
-        .save(path.join("genesis.json"))
-        .unwrap();
-    network.keys.member_keys[0]
-        .save(path.join("member-key.json"))
-        .unwrap();
-    for (index, keys) in network.keys.validator_keys.iter().enumerate() {
-        keys.save(path.join(format!("key-{index}.json"))).unwrap();
-    }
-    write_client_config(path, "member", &[(0, &network.hosts[0].api_address)]);
+    let network = LocalNetwork::create(4, parameters, false);
+    let directory = network.create_operator_directory();
+    let validators = network.hosts.iter().map(Host::spawn_validator).collect();
     network.hosts.iter().for_each(Host::wait_until_ready);
     (network, validators, directory)
 }
@@ -395,6 +378,8 @@ fn clients_and_saved_files_follow_a_set_that_shares_no_validator_with_the_genesi
         "verify --receipts receipts.jsonl --genesis genesis.json",
         "valid receipts: 2",
     );
+    assert_ended_set_is_confirmed(path);
+    assert_trusted_configuration_is_required(path);
     assert_prints(
         path,
         "transfer status receipts.jsonl --config member.toml",
@@ -422,4 +407,59 @@ fn clients_and_saved_files_follow_a_set_that_shares_no_validator_with_the_genesi
     assert!(!is_accepted(
         ProofVerifier::open(genesis.clone(), &path.join("member-state")).unwrap()
     ));
+}
+
+/// The first line of `receipts.jsonl` has the execution votes of the genesis, and `member-state` a later set.
+fn assert_ended_set_is_confirmed(path: &Path) {
+    let verify = "verify --receipts receipts.jsonl --config member.toml";
+    assert_prints(path, verify, "valid receipts: 2");
+    let verify_offline = |file: &str| {
+        let arguments = format!("verify --receipts {file} --genesis genesis.json");
+        let mut command = build_command(path, &arguments);
+        command
+            .env("XDG_STATE_HOME", path.join("home"))
+            .output()
+            .unwrap()
+    };
+    fs::create_dir(path.join("home")).unwrap();
+    std::os::unix::fs::symlink(path.join("member-state"), path.join("home/delmora")).unwrap();
+    let output = verify_offline("receipts.jsonl");
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        !output.status.success() && stderr.contains("set that has ended"),
+        "{stderr}"
+    );
+    run_successfully(
+        path,
+        "transfer status receipts.jsonl --receipts refreshed.jsonl --config member.toml",
+    );
+    assert!(verify_offline("refreshed.jsonl").status.success());
+}
+
+fn assert_trusted_configuration_is_required(path: &Path) {
+    let shown = run_successfully(path, "configuration show --config member.toml");
+    let mut lines = shown.lines();
+    let setting = lines
+        .find(|line| line.starts_with("trusted_configuration"))
+        .unwrap();
+    let config = fs::read_to_string(path.join("member.toml")).unwrap();
+    let write_config = |setting: &str| {
+        let config = config.replace("member-state", "trusting-state");
+        fs::write(path.join("trusting.toml"), format!("{setting}\n{config}")).unwrap();
+    };
+    let show = "configuration show --timeout 1 --config trusting.toml";
+    for (number, expected) in [
+        ("1", "give configuration 1 the hash"),
+        ("3", "end at configuration 2"),
+    ] {
+        write_config(&setting.replace("number = 2", &format!("number = {number}")));
+        assert_fails_with(path, show, expected);
+        assert!(!path.join("trusting-state/configurations").exists());
+    }
+    write_config(setting);
+    assert_prints(
+        path,
+        "transfer status receipts.jsonl --config trusting.toml",
+        "finalized: 2",
+    );
 }

@@ -5,10 +5,11 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::process::Command;
 
-use delmora_types::Parameters;
 use delmora_types::dealer::{DealtNetwork, deal_network};
+use delmora_types::{Configuration, Parameters};
 use tempfile::TempDir;
 
+use crate::operators::write_client_config;
 use crate::support::*;
 
 pub struct LocalNetwork {
@@ -26,6 +27,17 @@ pub struct Host {
 impl LocalNetwork {
     /// `validator_count` is at most 4.
     pub fn create(validator_count: u16, parameters: Parameters, has_cold_store: bool) -> Self {
+        let version = Configuration::MAX_PROTOCOL_VERSION;
+        Self::with_version(version, validator_count, parameters, has_cold_store)
+    }
+
+    /// Like [`Self::create`], with the protocol version of the genesis.
+    pub fn with_version(
+        version: u32,
+        validator_count: u16,
+        parameters: Parameters,
+        has_cold_store: bool,
+    ) -> Self {
         let (root, first_port) = (create_test_directory(), find_free_ports());
         // Its own address keeps a concurrent test that drew the same ports from taking them.
         let ip = Ipv4Addr::new(127, rand::random_range(64..128), rand::random(), 1);
@@ -34,6 +46,7 @@ impl LocalNetwork {
             .map(|index| ("region", get_address(index)))
             .collect();
         let keys = deal_network(rand::random(), parameters, &locations, 2).unwrap();
+        let keys = keys.with_protocol_version(version).unwrap();
         let create_host = |index: u16| {
             let (directory, api_address) = (
                 root.path().join(index.to_string()),
@@ -65,6 +78,20 @@ impl LocalNetwork {
             keys,
             _root: root,
         }
+    }
+
+    /// Returns a directory with the genesis, each `key-INDEX.json`, and `member.toml` of member 0,
+    /// whose endpoint is validator 0.
+    pub fn create_operator_directory(&self) -> TempDir {
+        let directory = create_test_directory();
+        let path = directory.path();
+        self.keys.genesis.save(path.join("genesis.json")).unwrap();
+        (self.keys.member_keys[0].save(path.join("member-key.json"))).unwrap();
+        for (index, keys) in self.keys.validator_keys.iter().enumerate() {
+            keys.save(path.join(format!("key-{index}.json"))).unwrap();
+        }
+        write_client_config(path, "member", &[(0, &self.hosts[0].api_address)]);
+        directory
     }
 }
 

@@ -43,3 +43,11 @@ pub fn assert_prints(directory: &Path, arguments: &str, expected: &str) {
     let stdout = run_successfully(directory, arguments);
     assert!(stdout.contains(expected), "delmora {arguments}\n{stdout}");
 }
+
+/// Waits until `count` peers of the validator at `address` report that they implement version 3.
+pub fn wait_for_version_reports(address: &str, count: usize) {
+    wait_until("the peers report their protocol version", || {
+        let status = fetch_response(address, "/v1/status")?;
+        (status.matches("\"supported_protocol_version\":3").count() == count).then_some(())
+    });
+}

@@ -1,4 +1,4 @@
-//! Networks that release 0.1.0 wrote, with pending transfers and open slots, go through the upgrade
+//! Networks that earlier releases wrote, with pending transfers and open slots, go through the upgrade
 //! steps of `docs/configuration.md`.
 
 use std::fs;
@@ -88,6 +88,18 @@ impl SampleNetwork {
         );
         for address in &self.api_addresses {
             wait_for_response_text(address, "/v1/configuration", "\"protocol_version\":2");
+        }
+    }
+
+    fn switch_to_version_3(&self) {
+        for address in &self.api_addresses {
+            wait_for_version_reports(address, 3);
+        }
+        let path = self.directory.path();
+        let submit = approve_change(path, "version-3", "--protocol-version 3", 0..3);
+        assert_prints(path, &submit, "in force from slot");
+        for address in &self.api_addresses {
+            wait_for_response_text(address, "/v1/configuration", "\"protocol_version\":3");
         }
     }
 
@@ -225,6 +237,7 @@ fn signed_transfers_of_version_1_take_effect_once() {
     )
     .unwrap();
     network.switch_to_version_2();
+    network.switch_to_version_3();
 
     let body = format!(
         "{{\"transfers\":{}}}",
@@ -242,4 +255,41 @@ fn signed_transfers_of_version_1_take_effect_once() {
     }
     // The sample has one finalized and 100 pending transfers.
     network.assert_applied_count(101);
+}
+
+/// Release 0.2.0 wrote the sample: two payments around a change of `max_block_bytes`, whose proof file
+/// every validator has.
+#[test]
+fn files_of_version_2_stay_valid_across_the_switch_to_version_3() {
+    let network = SampleNetwork::start("tests/samples/payments-v2.tar.gz");
+    let path = network.directory.path();
+    for address in &network.api_addresses {
+        wait_for_response_text(
+            address,
+            "/v1/configuration/proofs",
+            "\"max_block_bytes\":3000000",
+        );
+    }
+    network.switch_to_version_3();
+    run_successfully(
+        path,
+        "transfer submit --to 1 --amount 5 --currency EUR --receipts receipts.jsonl --config member.toml",
+    );
+    let verify = "verify --receipts receipts.jsonl --genesis genesis.json";
+    assert_prints(path, verify, "valid receipts: 3");
+    assert_prints(
+        path,
+        "transfer status receipts.jsonl --config member.toml",
+        "finalized: 3",
+    );
+    run_successfully(
+        path,
+        "statement --from 1 --output statement.jsonl --config member.toml",
+    );
+    assert_prints(
+        path,
+        "verify statement.jsonl --genesis genesis.json",
+        ": 3 transfers",
+    );
+    network.assert_applied_count(3);
 }

@@ -12,7 +12,7 @@ use delmora_types::api::Health;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Configuration, ValidatorIndex};
 
-use super::{get_network_slot, get_stall};
+use super::{describe_unknown_set, get_network_slot, get_stall};
 use crate::state::SharedState;
 
 /// The cold store counts as hung when a request takes this long.
@@ -113,6 +113,13 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
             .cold_store
             .as_ref()
             .and_then(describe_cold_store_failure),
+        (report.missing_proof_count > 0).then(|| {
+            format!(
+                "{} configuration proofs cannot be served, so new clients and validators fail; unless a peer supplies them, restore data_dir/configurations from a backup",
+                report.missing_proof_count
+            )
+        }),
+        describe_unknown_set(configuration, &report, get_stall(state)),
         describe_gap("the archive", storage.missing_slot_count),
         describe_gap("the id history", index.missing_history_slot_count),
     ];

@@ -5,7 +5,8 @@ use delmora_simulator::{
     Crash, DiskLoss, Fault, LinkEffect, MessageClass, Misbehavior, PlannedChange, RetiredBehavior,
     Scenario, SeedOptions, Selector, Simulation, Verdict, run_campaign,
 };
-use delmora_types::{MemberId, ValidatorIndex};
+use delmora_types::governance::TrustedConfiguration;
+use delmora_types::{Hash, MemberId, Slot, ValidatorIndex};
 
 use crate::support::{SLOT_MS, Steps, configure_validators, drop_selected, start_network};
 
@@ -206,4 +207,37 @@ fn random_changes_complete_under_random_faults() {
     };
     let failures = run_campaign(0..40, 2, options).failures;
     assert!(failures.is_empty(), "{failures:?}");
+}
+
+/// Wipes validator 7 of a replaced set, and starts it with the result of `select_trusted`.
+fn restart_with_trust(
+    select_trusted: impl Fn(TrustedConfiguration) -> TrustedConfiguration,
+) -> Verdict<Simulation> {
+    let mut simulation = start_with_changes(Scenario::new(1, 4), 4, &[REPLACE_ALL])?;
+    simulation.require_reconfiguration()?;
+    let latest = TrustedConfiguration::from(simulation.get_governance().get_latest());
+    simulation.set_trusted_configuration(select_trusted(latest));
+    simulation.lose_disk(ValidatorIndex(7), DiskLoss::Wipe)?;
+    simulation.run_for(10_000)?;
+    Ok(simulation)
+}
+
+#[test]
+fn a_validator_executes_nothing_until_proofs_lead_to_its_trusted_configuration() -> Verdict {
+    restart_with_trust(|latest| latest)?.require_full_recovery()?;
+
+    let simulation = restart_with_trust(|latest| TrustedConfiguration {
+        number: 2,
+        ..latest
+    })?;
+    let report = simulation.get_report(ValidatorIndex(7)).unwrap();
+    assert_eq!(
+        (report.awaited_configuration, report.finalized),
+        (Some(2), Slot(0))
+    );
+
+    let hash = Hash([1; 32]);
+    let violation = restart_with_trust(|latest| TrustedConfiguration { hash, ..latest }).err();
+    assert!(format!("{violation:?}").contains("give configuration 1 another hash"));
+    Ok(())
 }

@@ -63,6 +63,10 @@ pub struct PeerStatus {
     pub finalized_slot: Option<Slot>,
     /// Whether the link to the peer is up.
     pub connected: bool,
+    /// The highest protocol version of the peer's release. A peer reports it only while a lower version
+    /// is in force, and release 0.2.0 never does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub supported_protocol_version: Option<u32>,
 }
 
 /// One line of `GET /v1/block-summaries`.

@@ -1,34 +1,76 @@
 //! The configurations that follow from a genesis and a chain of proofs (G6).
 
+use serde::{Deserialize, Serialize};
+
 use super::ConfigurationProof;
 use crate::api::EvidenceVerifier;
 use crate::error::ensure;
 use crate::{
-    AbsenceCertificate, AbsenceClaim, ChainProof, Configuration, FinalizedBlock, Genesis,
-    GenesisVerifier, Hash, Parameters, Result, Slot, SlotProof, Verifier,
+    AbsenceCertificate, AbsenceClaim, ChainProof, Configuration, Error, ExecutionProof,
+    FinalizedBlock, Genesis, GenesisVerifier, Hash, Parameters, Result, SignatureSet, Slot,
+    SlotProof, Verifier,
 };
 
-#[derive(Clone, Debug)]
-struct Entry {
-    verifier: GenesisVerifier,
-    /// The start of the last slot before this configuration.
-    previous_start_ms: u64,
+/// A configuration whose hash is known from another source than the chain (G7).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TrustedConfiguration {
+    /// See [`Configuration::get_number`].
+    pub number: u64,
+    /// See [`Configuration::get_hash`].
+    pub hash: Hash,
+}
+
+impl TrustedConfiguration {
+    /// Returns whether `configuration` has this number and another hash.
+    pub fn is_contradicted_by(&self, configuration: &Configuration) -> bool {
+        configuration.get_number() == self.number && configuration.get_hash() != self.hash
+    }
+}
+
+impl From<&Configuration> for TrustedConfiguration {
+    fn from(configuration: &Configuration) -> Self {
+        Self {
+            number: configuration.get_number(),
+            hash: configuration.get_hash(),
+        }
+    }
 }
 
 /// Every validator set since the genesis, and the latest configuration.
 #[derive(Clone, Debug)]
 pub struct ConfigurationHistory {
-    entries: Vec<Entry>,
+    verifiers: Vec<GenesisVerifier>,
+    trusted: TrustedConfiguration,
+    /// `f + 1` signatures count in the sets from that of this configuration on. `None` is the latest.
+    pinned_number: Option<u64>,
 }
 
 impl ConfigurationHistory {
     /// Returns the history that trusts `genesis` and nothing else.
     pub fn new(genesis: &Genesis) -> Self {
         Self {
-            entries: vec![Entry {
-                verifier: GenesisVerifier::new(genesis),
-                previous_start_ms: 0,
-            }],
+            verifiers: vec![GenesisVerifier::new(genesis)],
+            trusted: TrustedConfiguration::from(&**genesis),
+            pinned_number: None,
+        }
+    }
+
+    /// Like [`Self::new`], but nothing verifies until proofs lead to `trusted`.
+    pub fn with_trusted(genesis: &Genesis, trusted: TrustedConfiguration) -> Result<Self> {
+        let history = Self {
+            trusted,
+            ..Self::new(genesis)
+        };
+        history.check_trusted_hash(genesis).map(|()| history)
+    }
+
+    /// Returns the history with which a saved file is verified. The proofs that the file adds do not
+    /// void the `f + 1` signatures in it, since its author could as well omit those proofs.
+    pub fn pin_validator_set(&self) -> Self {
+        Self {
+            pinned_number: Some(self.get_latest().get_number().max(self.trusted.number)),
+            ..self.clone()
         }
     }
 
@@ -37,26 +79,50 @@ impl ConfigurationHistory {
         self.get_verifier(Slot(u64::MAX)).get_configuration()
     }
 
+    /// The genesis, unless [`Self::with_trusted`] named a later configuration.
+    pub fn get_trusted(&self) -> TrustedConfiguration {
+        self.trusted
+    }
+
+    /// Requires that the proofs so far lead to [`Self::get_trusted`].
+    pub fn check_trusted_number(&self) -> Result<()> {
+        let (expected, found) = (self.trusted.number, self.get_latest().get_number());
+        ensure!(
+            found >= expected,
+            "trusted_configuration",
+            "its number is {expected}, but the proofs end at configuration {found}"
+        );
+        Ok(())
+    }
+
+    fn check_trusted_hash(&self, configuration: &Configuration) -> Result<()> {
+        let TrustedConfiguration { number, hash } = self.trusted;
+        ensure!(
+            !self.trusted.is_contradicted_by(configuration),
+            "trusted_configuration",
+            "its hash is {hash}, but the proofs give configuration {number} the hash {}",
+            configuration.get_hash()
+        );
+        Ok(())
+    }
+
     /// Verifies and adds the proof of the configuration after [`Self::get_latest`].
     pub fn append_proof(&mut self, proof: &ConfigurationProof) -> Result<()> {
         let latest = self.get_verifier(Slot(u64::MAX));
         let configuration = proof.verify(latest.get_configuration(), latest)?;
-        (self.entries)
-            .dedup_by_key(|entry| entry.verifier.get_configuration().get_coin_public_key());
-        self.entries.push(Entry {
-            verifier: GenesisVerifier::new(&configuration),
-            previous_start_ms: proof.commitment.window_start_ms,
-        });
+        self.check_trusted_hash(&configuration)?;
+        (self.verifiers)
+            .dedup_by_key(|verifier| verifier.get_configuration().get_coin_public_key());
+        self.verifiers.push(GenesisVerifier::new(&configuration));
         Ok(())
     }
 
     /// Returns a verifier with the validators of `slot`, as far as the proofs so far show. Its
     /// members and parameters are those of `slot` only from the latest configuration on.
     pub fn get_verifier(&self, slot: Slot) -> &GenesisVerifier {
-        let count = self
-            .entries
-            .partition_point(|entry| entry.verifier.get_configuration().get_first_slot() <= slot);
-        &self.entries[count.saturating_sub(1)].verifier
+        let count = (self.verifiers)
+            .partition_point(|verifier| verifier.get_configuration().get_first_slot() <= slot);
+        &self.verifiers[count.saturating_sub(1)]
     }
 
     /// Like [`Self::get_verifier`], in the form that the `verify` functions take.
@@ -68,7 +134,24 @@ impl ConfigurationHistory {
     /// See [`ChainProof::verify`].
     pub fn verify_chain_proof(&self, proof: &ChainProof) -> Result<(Slot, Hash)> {
         let (configuration, verifier) = self.get_signers(proof.get_signed_slot());
-        proof.verify(configuration, verifier)
+        let link = proof.verify(configuration, verifier)?;
+        self.check_signers(proof.get_minority_signatures())?;
+        Ok(link)
+    }
+
+    /// G7, for a proof whose signatures are valid. `minority_signatures` is `None` if it has a quorum.
+    pub fn check_signers(&self, minority_signatures: Option<&SignatureSet>) -> Result<()> {
+        self.check_trusted_number()?;
+        let number = (self.pinned_number).unwrap_or(self.get_latest().get_number());
+        let count = (self.verifiers)
+            .partition_point(|verifier| verifier.get_configuration().get_number() <= number);
+        let mut sets = self.verifiers[count - 1..].iter();
+        minority_signatures
+            .is_none_or(|signatures| {
+                sets.any(|verifier| verifier.get_configuration().has_honest_signer(signatures))
+            })
+            .then_some(())
+            .ok_or(Error::EndedSet { number })
     }
 
     /// See [`FinalizedBlock::verify`].
@@ -80,24 +163,19 @@ impl ConfigurationHistory {
             block.check_index_updates(parameters)?;
         }
         let (configuration, verifier) = self.get_signers(block.link.slot);
-        block.certificate.verify(configuration, verifier)
+        block.certificate.verify(configuration, verifier)?;
+        self.check_signers(None)
     }
 
-    /// An attestation does not name its signers' set. This tries, newest first, each set that had a
-    /// slot which started after `time_ms`.
-    fn verify_attestation(
-        &self,
-        time_ms: u64,
-        verify: impl Fn(&Configuration, &dyn Verifier) -> Result<()>,
-    ) -> Result<()> {
-        let first = self
-            .entries
-            .partition_point(|entry| entry.previous_start_ms <= time_ms)
-            - 1;
-        let mut results = (self.entries[first..].iter().rev())
-            .map(|entry| verify(entry.verifier.get_configuration(), &entry.verifier));
-        let newest = results.next().expect("the latest set is always tried");
-        newest.or_else(|error| results.find(Result::is_ok).unwrap_or(Err(error)))
+    /// An attestation does not name its set, so this returns the latest that has all its signers.
+    fn find_attesters(&self, signatures: &SignatureSet) -> (&Configuration, &dyn Verifier) {
+        let has_signers = |verifier: &&GenesisVerifier| {
+            (signatures.iter())
+                .all(|(signer, _)| verifier.get_configuration().has_validator(signer))
+        };
+        let found = self.verifiers.iter().rfind(has_signers);
+        let verifier = found.unwrap_or(self.get_verifier(Slot(u64::MAX)));
+        (verifier.get_configuration(), verifier)
     }
 }
 
@@ -107,31 +185,25 @@ impl EvidenceVerifier for ConfigurationHistory {
     }
 
     fn verify_slot_proof(&self, proof: &SlotProof) -> Result<()> {
-        match proof.get_commitment() {
-            Some(_) => proof.verify_with_signers(|slot| self.get_signers(slot)),
-            None => {
-                // Otherwise a retired set could attest the outcomes of a later slot.
-                ensure!(
-                    proof.header.slot <= self.get_latest().get_last_version_1_slot(),
-                    "execution",
-                    "slot {} did not run protocol version 1",
-                    proof.header.slot
-                );
-                let (configuration, verifier) = self.get_signers(proof.header.slot);
-                proof.verify_certificate(configuration, verifier)?;
-                self.verify_attestation(0, |configuration, verifier| {
-                    proof.verify_execution(|_| (configuration, verifier))
-                })
-            }
+        if let ExecutionProof::Attestation { signatures, .. } = &proof.execution {
+            ensure!(
+                proof.header.slot <= self.get_latest().get_last_version_1_slot(),
+                "execution",
+                "slot {} did not run protocol version 1",
+                proof.header.slot
+            );
+            let (configuration, verifier) = self.get_signers(proof.header.slot);
+            proof.verify_certificate(configuration, verifier)?;
+            proof.verify_execution(|_| self.find_attesters(signatures))?;
+        } else {
+            proof.verify_with_signers(|slot| self.get_signers(slot))?;
         }
+        self.check_signers(proof.get_minority_signatures())
     }
 
     fn verify_absence(&self, claim: &AbsenceClaim, certificate: &AbsenceCertificate) -> Result<()> {
-        let window_ms = self.get_parameters().get_deduplication_window_ms();
-        let deadline_ms = claim.key.get_deadline_ms(claim.expires_at_ms, window_ms);
-        self.verify_attestation(
-            deadline_ms.unwrap_or(u64::MAX),
-            |configuration, verifier| certificate.verify(claim, configuration, verifier),
-        )
+        let (configuration, verifier) = self.find_attesters(&certificate.signatures);
+        certificate.verify(claim, configuration, verifier)?;
+        self.check_signers(Some(&certificate.signatures))
     }
 }

@@ -15,6 +15,8 @@ pub struct Chain {
     pub keys: Vec<SecretKey>,
     pub ledger: MemoryLedger,
     pub history: ConfigurationHistory,
+    /// Those of `history`.
+    pub proofs: Vec<ConfigurationProof>,
 }
 
 impl Chain {
@@ -52,6 +54,7 @@ impl Chain {
             network_id: network.genesis.get_network_id(),
             ledger: MemoryLedger::new(&network.genesis),
             history: ConfigurationHistory::new(&network.genesis),
+            proofs: Vec::new(),
             network,
         }
     }
@@ -116,6 +119,7 @@ impl Chain {
             assert_error_contains(self.history.append_proof(&proof), "amendment");
             self.history.append_proof(&valid).unwrap();
             assert!(self.history.append_proof(&valid).is_err());
+            self.proofs.push(valid);
         }
         let finalized = self
             .ledger
@@ -168,10 +172,18 @@ impl Chain {
 
     /// Approves a set of `count` validators that shares none with the genesis.
     pub fn replace_validators(&mut self, count: usize) {
+        self.change_validators(self.network.genesis.get_validator_count(), count);
+    }
+
+    /// Approves the removal of the first validators of the genesis, and the addition of unused keys.
+    pub fn change_validators(&mut self, removed_count: usize, count: usize) {
         let retiring = self.network.genesis.get_validators();
-        let removals = retiring.iter().map(|validator| Operation::RemoveValidator {
-            index: validator.index,
-        });
+        let removals =
+            retiring[..removed_count]
+                .iter()
+                .map(|validator| Operation::RemoveValidator {
+                    index: validator.index,
+                });
         let additions =
             self.keys[retiring.len()..][..count]
                 .iter()

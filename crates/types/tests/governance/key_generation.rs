@@ -3,13 +3,11 @@
 use std::sync::Arc;
 
 use blstrs::{G2Projective, Scalar};
-use delmora_types::api::EvidenceVerifier;
 use delmora_types::governance::*;
 use delmora_types::*;
 use group::Group;
 
 use crate::chain::Chain;
-use crate::common::*;
 
 #[test]
 fn a_disjoint_set_gets_its_coin_while_f_participants_are_silent_or_lie() {
@@ -85,42 +83,7 @@ fn the_old_set_continues_until_a_quorum_of_the_new_one_has_reviewed() {
     (0..3).for_each(|_| chain.append_actions(|index, _| index < 6));
     assert_eq!(chain.get_governance().get_latest().get_number(), 0);
     chain.append_actions(|index, _| index < 7);
-    let old_block = chain.append_block(Vec::new());
-    chain.append_window();
-
-    // The retired keys prove what happened in their time, and nothing after it.
-    let (new_block, history) = (chain.append_block(Vec::new()), &chain.history);
-    assert_eq!(
-        history.verify_slot_proof(&chain.network.prove_slot(&old_block)),
-        Ok(())
-    );
-    assert!(
-        history
-            .verify_slot_proof(&chain.network.prove_slot(&new_block))
-            .is_err()
-    );
-    let attested = chain.network.prove_slot(&FinalizedBlock {
-        execution: None,
-        ..new_block.clone()
-    });
-    assert_error_contains(history.verify_slot_proof(&attested), "version 1");
-    for (block, expected) in [(old_block, true), (new_block, false)] {
-        let claim = AbsenceClaim {
-            expires_at_ms: block.block.get_header().timestamp_ms,
-            ..sign_transfer(1).as_ref().into()
-        };
-        let signatures = chain
-            .network
-            .attest_assertion(&Assertion::Absences(vec![claim]));
-        let certificate = AbsenceCertificate {
-            path: Vec::new(),
-            signatures,
-        };
-        assert_eq!(
-            history.verify_absence(&claim, &certificate).is_ok(),
-            expected
-        );
-    }
+    assert_eq!(chain.get_governance().get_latest().get_number(), 1);
 }
 
 /// Returns a chain in which validator 4 and then validator 5 have dealt, and every share is valid.

@@ -6,3 +6,4 @@ mod changes;
 mod common;
 mod key_generation;
 mod privacy;
+mod trust;

@@ -41,26 +41,35 @@ impl ChainHashQuery {
         id: u64,
         chain_hash: Hash,
     ) {
-        if id != self.request.id || self.chain_hash.is_some() {
+        if id != self.request.id {
             return;
         }
         self.replies.insert(peer, chain_hash);
-        let equal_count = (context.committee.iter_validators())
-            .filter(|peer| self.replies.get(peer) == Some(&chain_hash))
-            .count();
-        if equal_count > context.committee.get_max_faults()
+        if self.count_replies(context, chain_hash) > context.committee.get_max_faults()
             || context.config.is_mutated(Mutation::TrustOneChainHash)
         {
-            self.chain_hash = Some(chain_hash);
+            self.chain_hash.get_or_insert(chain_hash);
         }
+    }
+
+    /// Returns how many validators of the latest known set replied with `chain_hash`.
+    pub fn count_replies(&self, context: &Context, chain_hash: Hash) -> usize {
+        (context.committee.iter_validators())
+            .filter(|peer| self.replies.get(peer) == Some(&chain_hash))
+            .count()
     }
 
     /// Asks the peers that have not replied, until the result is known.
     pub fn send_requests(&mut self, context: &Context, outbox: &mut Outbox) {
-        if self.chain_hash.is_some() {
-            return;
+        if self.chain_hash.is_none() {
+            self.send_due_requests(context, outbox);
         }
-        if self.due_ms <= context.now.monotonic_ms {
+    }
+
+    /// Asks the peers that have not replied if the backoff has passed, and returns whether it has.
+    pub fn send_due_requests(&mut self, context: &Context, outbox: &mut Outbox) -> bool {
+        let is_due = self.due_ms <= context.now.monotonic_ms;
+        if is_due {
             let mut peers = context.get_all_peers();
             peers.retain(|peer| !self.replies.contains_key(peer));
             outbox.send_message(peers, Message::SyncRequest(self.request));
@@ -70,5 +79,6 @@ impl ChainHashQuery {
             self.attempt += 1;
         }
         outbox.timers.advance_timer(Timer::Download, self.due_ms);
+        is_due
     }
 }

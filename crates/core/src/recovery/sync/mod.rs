@@ -8,6 +8,7 @@ mod gaps;
 mod range_sync;
 mod reply;
 mod sources;
+mod state_confirmation;
 mod state_sync;
 
 use delmora_types::{CertifiedBlock, Hash, ValidatorIndex};
@@ -60,10 +61,15 @@ impl Synchronizer {
         peer: ValidatorIndex,
         reply: SyncReply,
     ) -> Vec<CertifiedBlock> {
-        let fills = self.gaps.iter_fills();
+        let (fills, confirmation) = (self.gaps.iter_fills(), &mut self.state_sync.confirmation);
+        if let (Some(confirmation), SyncPayload::CertifiedBlocks(blocks)) =
+            (confirmation.as_mut(), &reply.payload)
+        {
+            confirmation.handle_blocks(blocks);
+        }
         if let SyncPayload::ChainHash(chain_hash) = reply.payload {
             let queries = fills.filter_map(|fill| Some(&mut fill.remainder.as_mut()?.1));
-            for query in queries.chain(&mut self.state_sync.query) {
+            for query in queries.chain(confirmation.as_mut().map(|state| &mut state.query)) {
                 query.handle_reply(context, peer, reply.id, chain_hash);
             }
             return Vec::new();

@@ -4,15 +4,12 @@ use std::sync::Arc;
 
 use delmora_types::{ChainSnapshot, ChainState, FinalizedBlock};
 
-use super::chain_hash_query::ChainHashQuery;
 use super::download::Download;
+use super::state_confirmation::StateConfirmation;
 use crate::context::Context;
 use crate::message::{SyncContent, SyncPayload};
 use crate::outbox::Outbox;
 use crate::{Mutation, VerifiedState};
-
-/// A state whose slot `f + 1` peers have not finalized after this many queries is replaced.
-const MAX_QUERY_ATTEMPTS: u32 = 10;
 
 /// Returns whether a state and its key lists are cheaper than executing the missing blocks.
 fn is_far_behind(context: &Context) -> bool {
@@ -42,15 +39,15 @@ fn restore_state(
 
 pub(super) struct StateSync {
     pub download: Download,
-    /// Confirms the chain hash of the received state.
-    pub query: Option<ChainHashQuery>,
+    /// That of the received state.
+    pub confirmation: Option<StateConfirmation>,
 }
 
 impl StateSync {
     pub fn new(seed: u64) -> Self {
         Self {
             download: Download::new(seed, 1),
-            query: None,
+            confirmation: None,
         }
     }
 
@@ -69,7 +66,7 @@ impl StateSync {
         self.download
             .retain_pieces(|slot| is_needed && slot > context.chain.delivered);
         if self.download.get_piece_count() == 0 {
-            self.query = None;
+            self.confirmation = None;
             if is_needed {
                 let slot = context
                     .peers
@@ -89,16 +86,13 @@ impl StateSync {
         let SyncPayload::State(snapshot, tip) = self.download.get_first_payload()? else {
             unreachable!("a payload matches its request");
         };
-        let query = (self.query).get_or_insert_with(|| ChainHashQuery::new(id, tip.link.slot));
-        query.send_requests(context, outbox);
-        let verified = match query.chain_hash {
-            None if query.attempt <= MAX_QUERY_ATTEMPTS => return None,
-            Some(chain_hash) if chain_hash == tip.link.chain_hash => {
-                restore_state(context, snapshot, tip)
-            }
-            _ => None,
-        };
-        self.query = None;
+        let confirmation = (self.confirmation)
+            .get_or_insert_with(|| StateConfirmation::new(context, id, tip.link));
+        let is_confirmed = confirmation.poll_result(context, outbox)?;
+        let verified = is_confirmed
+            .then(|| restore_state(context, snapshot, tip))
+            .flatten();
+        self.confirmation = None;
         match verified {
             Some(_) => self.download.accept_first_payload(),
             None => self.download.reject_first_payload(context, outbox),
