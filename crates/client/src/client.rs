@@ -11,7 +11,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::connection::apply_timeout;
-use crate::failover::timing::{REQUEST_TIMEOUT, get_retry_delay};
+use crate::failover::timing::{REQUEST_TIMEOUT, RETRY_BACKOFF};
 use crate::pool::Pool;
 use crate::signing::{check_transfer, encode_unsigned};
 use crate::submitter::{Callback, Entry, SharedState, Submitter};
@@ -87,7 +87,7 @@ impl Client {
 
     /// Waits, for at most `read_timeout`, until the active validator is ready, and returns it.
     pub async fn wait_until_connected(&self) -> Result<ValidatorIndex, Error> {
-        let started_at = Instant::now();
+        let (started_at, mut failure_count) = (Instant::now(), 0);
         loop {
             let active = self.shared.statistics.lock().0;
             let connection = &self.pool.connections[active];
@@ -96,7 +96,8 @@ impl Client {
                 Err(error) => self.pool.record_failure(active, &error),
             }
             self.pool.check_retry(started_at)?;
-            tokio::time::sleep(get_retry_delay(started_at.elapsed())).await;
+            tokio::time::sleep(RETRY_BACKOFF.get_delay(failure_count)).await;
+            failure_count += 1;
         }
     }
 

@@ -46,7 +46,7 @@ pub struct ClientConfig {
     pub read_timeout: Duration,
     /// The bound on unresolved transfers, past which submissions end with [`Error::QueueFull`]. Default: 64 MB.
     pub max_pending_bytes: usize,
-    /// How the onset of a validator's failure is handled.
+    /// Has no effect.
     pub failover_strategy: FailoverStrategy,
 }
 

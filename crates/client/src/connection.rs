@@ -10,8 +10,8 @@ use delmora_types::api::{
     ValidatorState,
 };
 use delmora_types::{Slot, ValidatorIndex};
-use http::header::{ACCEPT, CONTENT_TYPE};
-use http::{Method, Request, Response, Uri};
+use http::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
+use http::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::client::conn::http2::{Builder, SendRequest};
@@ -213,6 +213,11 @@ impl Connection {
         if status.is_success() {
             return Ok(response);
         }
+        if status == StatusCode::TOO_MANY_REQUESTS {
+            return Err(RequestError::Overloaded(parse_retry_after(
+                response.headers(),
+            )));
+        }
         let problem = serde_json::from_slice::<Problem>(&read_body(response.into_body()).await?);
         Err(RequestError::Http {
             status,
@@ -288,6 +293,12 @@ async fn start_http2(
         .map_err(|error| find_cause(&failure, error))?;
     tokio::spawn(connection);
     Ok(Sender { requests, failure })
+}
+
+/// Returns the delay of a `Retry-After` header that is in seconds.
+pub(crate) fn parse_retry_after(headers: &HeaderMap) -> Option<Duration> {
+    let seconds = headers.get(RETRY_AFTER)?.to_str().ok()?.parse().ok()?;
+    Some(Duration::from_secs(seconds))
 }
 
 fn find_cause(failure: &OnceLock<RequestError>, error: hyper::Error) -> RequestError {

@@ -82,6 +82,9 @@ pub(crate) enum RequestError {
     Timeout(Duration),
     #[error("HTTP {status}: {detail:?}")]
     Http { status: StatusCode, detail: String },
+    /// Status 429, with its `Retry-After`.
+    #[error("HTTP 429 Too Many Requests")]
+    Overloaded(Option<Duration>),
     /// The response is malformed or fails verification, which no correct validator causes.
     #[error("invalid response: {0}")]
     Invalid(String),

@@ -7,12 +7,12 @@ use std::time::Duration;
 use delmora_types::api::BlockStreamItem;
 use delmora_types::size_limits::MAX_FRAME_BYTES;
 use delmora_types::{ChainStep, FinalizedBlock, Slot};
-use tokio::time::Instant;
 
+use crate::attempts::Attempts;
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
-use crate::failover::timing::{REDUNDANT_PROOF_COST, REQUEST_TIMEOUT};
+use crate::failover::timing::{REDUNDANT_PROOF_COST, REQUEST_TIMEOUT, get_read_timeout};
 use crate::frame_stream::FrameStream;
 use crate::pool::Pool;
 use crate::{ChainEvidence, ChainVerifier, Error};
@@ -56,8 +56,7 @@ impl BlockFollower {
         {
             return Ok(None);
         }
-        let started_at = Instant::now();
-        let mut failure_count = 0;
+        let mut attempts = Attempts::start();
         while self.chain.get_proved_slot() < self.next_slot {
             let endpoint = self.get_endpoint();
             let known_number = self.pool.verifier.get_configuration().get_number();
@@ -76,11 +75,9 @@ impl BlockFollower {
             {
                 continue;
             }
-            self.pool
-                .fail_over_reads(endpoint, &error, failure_count)
-                .await;
-            failure_count += 1;
-            self.pool.check_retry(started_at)?;
+            attempts
+                .handle_failure(&self.pool, endpoint, &error)
+                .await?;
         }
         self.next_slot = self.next_slot.next();
         Ok(self.blocks.pop_front())
@@ -106,7 +103,7 @@ impl BlockFollower {
 
     async fn receive_item(&mut self, endpoint: EndpointIndex) -> Result<(), RequestError> {
         self.pool.update_if_outdated(endpoint).await?;
-        let max_credit = REQUEST_TIMEOUT * (1 << self.slow_stream_count.min(5));
+        let max_credit = get_read_timeout(REQUEST_TIMEOUT, self.slow_stream_count);
         let stream = match &mut self.stream {
             Some((_, stream)) => stream,
             None => {

@@ -29,6 +29,7 @@
 //! # }
 //! ```
 
+mod attempts;
 mod bulk_lookup;
 mod chain;
 mod client;

@@ -130,7 +130,7 @@ impl From<MergedLookup> for Lookup {
     }
 }
 
-/// Asks one validator, then up to f more about the keys that it did not prove, so that no liar can hide a transfer.
+/// Asks one validator, then up to f more about the keys that it did not prove, so that no faulty one can hide a transfer.
 pub(crate) async fn look_up_keys(
     pool: &Pool,
     keys: &[LookupKey],

@@ -1,6 +1,6 @@
 //! The validators of one client: connections, selection and failover of reads.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -8,14 +8,13 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
+use crate::attempts::Attempts;
 use crate::connection::{Connection, apply_timeout};
 use crate::error::RequestError;
-use crate::failover::timing::{
-    REQUEST_TIMEOUT, get_read_avoidance_period, get_read_retry_delay, get_read_timeout,
-};
+use crate::failover::ranking::Ranking;
+use crate::failover::timing::{REQUEST_TIMEOUT, get_read_timeout};
 use crate::failover::{EndpointIndex, Failure, HOME};
 use crate::tls::TlsClient;
 use crate::{ClientConfig, Error, ProofVerifier};
@@ -28,10 +27,12 @@ pub(crate) struct Pool {
     pub connections: Vec<Connection>,
     pub verifier: Arc<ProofVerifier>,
     pub read_timeout: Duration,
-    regions: Vec<String>,
-    /// Per endpoint, the end of the period in which other endpoints are preferred.
-    avoided_until: Mutex<Vec<Instant>>,
-    read_endpoint: AtomicUsize,
+    /// The endpoint that receives submissions.
+    pub active_endpoint: AtomicUsize,
+    /// The failures of reads. They move no submission, since a validator may refuse only reads.
+    ranking: Mutex<Ranking>,
+    /// The origin of the times in `ranking`.
+    created_at: Instant,
     /// The last failure of each endpoint, and its time.
     failures: Mutex<Vec<Option<(Instant, RequestError)>>>,
 }
@@ -65,52 +66,25 @@ impl Pool {
                 |info| info.region.clone(),
             )
         };
+        let regions = (config.endpoints.iter()).map(|endpoint| find_region(endpoint.validator));
         Ok(Self {
-            regions: config
-                .endpoints
-                .iter()
-                .map(|endpoint| find_region(endpoint.validator))
-                .collect(),
+            ranking: Mutex::new(Ranking::new(regions.collect())),
+            created_at: Instant::now(),
             connections: connections.collect::<Result<_, _>>()?,
             verifier,
             read_timeout: config.read_timeout,
-            avoided_until: Mutex::new(vec![Instant::now(); config.endpoints.len()]),
-            read_endpoint: AtomicUsize::new(HOME),
+            active_endpoint: AtomicUsize::new(HOME),
             failures: Mutex::new(vec![None; config.endpoints.len()]),
         })
     }
 
-    pub fn get_region(&self, endpoint: EndpointIndex) -> &str {
-        &self.regions[endpoint]
+    pub fn list_regions(&self) -> Vec<String> {
+        self.ranking.lock().regions.clone()
     }
 
-    /// Returns every endpoint but `excluded`, in random order with the regions interleaved and avoided endpoints last.
+    /// Returns every endpoint but `excluded`, in the order in which to try them.
     pub fn list_alternatives(&self, excluded: EndpointIndex) -> Vec<EndpointIndex> {
-        let mut endpoints: Vec<_> = (0..self.connections.len())
-            .filter(|&endpoint| endpoint != excluded)
-            .collect();
-        endpoints.shuffle(&mut rand::rng());
-        let mut counts = BTreeMap::new();
-        endpoints.sort_by_cached_key(|&endpoint| {
-            let (is_avoided, region) = (self.is_avoided(endpoint), self.get_region(endpoint));
-            let rank_in_region = counts.entry((is_avoided, region)).or_insert(0);
-            *rank_in_region += 1;
-            (
-                is_avoided,
-                *rank_in_region,
-                region == self.get_region(excluded),
-            )
-        });
-        endpoints
-    }
-
-    fn is_avoided(&self, endpoint: EndpointIndex) -> bool {
-        self.avoided_until.lock()[endpoint] > Instant::now()
-    }
-
-    fn avoid_endpoint(&self, endpoint: EndpointIndex, duration: Duration) {
-        let avoided_until = &mut self.avoided_until.lock()[endpoint];
-        *avoided_until = (*avoided_until).max(Instant::now() + duration);
+        self.ranking.lock().list_alternatives(excluded)
     }
 
     pub fn record_failure(&self, endpoint: EndpointIndex, error: &RequestError) {
@@ -171,38 +145,32 @@ impl Pool {
         }
     }
 
+    /// Returns the endpoint that receives submissions, unless reads avoid it for another that
+    /// failed less recently.
     pub fn get_read_endpoint(&self) -> EndpointIndex {
-        self.read_endpoint.load(Ordering::Relaxed)
+        let (active, ranking) = (
+            self.active_endpoint.load(Ordering::Relaxed),
+            self.ranking.lock(),
+        );
+        if !ranking.is_avoided(self.created_at.elapsed(), active) {
+            return active;
+        }
+        let alternative = ranking.list_alternatives(active).first().copied();
+        alternative
+            .filter(|&other| ranking.failure_times[other] < ranking.failure_times[active])
+            .unwrap_or(active)
     }
 
-    /// Moves reads away from `endpoint`, then waits longer the more consecutive attempts have failed.
-    pub async fn fail_over_reads(
-        &self,
-        endpoint: EndpointIndex,
-        error: &RequestError,
-        failure_count: u32,
-    ) {
+    /// Records a failed read, and moves reads away from `endpoint`.
+    pub fn avoid_endpoint(&self, endpoint: EndpointIndex, error: &RequestError) {
         self.record_failure(endpoint, error);
-        if !matches!(error, RequestError::Http { .. }) {
+        if !matches!(
+            error,
+            RequestError::Http { .. } | RequestError::Overloaded(_)
+        ) {
             self.connections[endpoint].close();
         }
-        self.avoid_endpoint(
-            endpoint,
-            get_read_avoidance_period(error.classify_failure()),
-        );
-        if let Some(&next) = self.list_alternatives(endpoint).first() {
-            // A failed exchange means that a concurrent read has already moved.
-            let _ = self.read_endpoint.compare_exchange(
-                endpoint,
-                next,
-                Ordering::Relaxed,
-                Ordering::Relaxed,
-            );
-        }
-        // Refusals end the read once every endpoint has given one, so they need no delay.
-        if error.classify_failure() != Failure::Unauthorized {
-            sleep(get_read_retry_delay(failure_count)).await;
-        }
+        (self.ranking.lock()).avoid_endpoint(self.created_at.elapsed(), endpoint);
     }
 
     /// Runs `read` on several validators at once, and returns the first answers: at least one.
@@ -259,21 +227,18 @@ impl Pool {
     where
         F: Future<Output = Result<T, RequestError>>,
     {
-        let started_at = Instant::now();
-        let mut failure_count = 0;
+        let (mut attempts, mut timeout_count) = (Attempts::start(), 0);
         loop {
             let endpoint = self.get_read_endpoint();
-            match apply_timeout(
-                get_read_timeout(attempt_timeout, failure_count),
-                read(endpoint),
-            )
-            .await
-            {
+            let timeout = get_read_timeout(attempt_timeout, timeout_count)
+                .min(attempts.get_remaining_time(self).max(attempt_timeout));
+            match apply_timeout(timeout, read(endpoint)).await {
                 Ok(value) => return Ok((endpoint, value)),
-                Err(error) => self.fail_over_reads(endpoint, &error, failure_count).await,
+                Err(error) => {
+                    timeout_count += u32::from(matches!(error, RequestError::Timeout(_)));
+                    attempts.handle_failure(self, endpoint, &error).await?;
+                }
             }
-            failure_count += 1;
-            self.check_retry(started_at)?;
         }
     }
 }

@@ -10,13 +10,13 @@ use delmora_types::api::{
 };
 use delmora_types::size_limits::MAX_FRAME_BYTES;
 use http::StatusCode;
-use tokio::time::Instant;
 
 use crate::Error;
+use crate::attempts::Attempts;
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
-use crate::failover::timing::get_statement_timeout;
+use crate::failover::timing::{STATEMENT_TIMEOUT, get_read_timeout};
 use crate::frame_stream::FrameStream;
 use crate::pool::Pool;
 
@@ -49,7 +49,7 @@ impl StatementFollower {
         if to.is_some_and(|to| to < from) {
             return Ok(None);
         }
-        let (started_at, mut failure_count) = (Instant::now(), 0);
+        let mut attempts = Attempts::start();
         let mut refusing_endpoints = HashSet::new();
         loop {
             let endpoint = (self.stream.as_ref())
@@ -82,11 +82,9 @@ impl StatementFollower {
                     });
                 }
             }
-            self.pool
-                .fail_over_reads(endpoint, &error, failure_count)
-                .await;
-            failure_count += 1;
-            self.pool.check_retry(started_at)?;
+            attempts
+                .handle_failure(&self.pool, endpoint, &error)
+                .await?;
         }
     }
 
@@ -96,7 +94,7 @@ impl StatementFollower {
     ) -> Result<StatementPart, RequestError> {
         let StatementRange { member, from, to } = self.verifier.get_remaining_range();
         self.pool.update_if_outdated(endpoint).await?;
-        let timeout = get_statement_timeout(self.timeout_count);
+        let timeout = get_read_timeout(STATEMENT_TIMEOUT, self.timeout_count);
         let (_, stream) = match &mut self.stream {
             Some(stream) => stream,
             None => {

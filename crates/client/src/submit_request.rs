@@ -4,6 +4,7 @@ use delmora_types::Transfer;
 use delmora_types::api::{SealSchedule, SubmitRequest, TransferResult, TransferStatus, Verdict};
 use http::StatusCode;
 
+use crate::connection::parse_retry_after;
 use crate::error::RequestError;
 use crate::failover::timing::POLL_TIMEOUT;
 use crate::failover::{Answer, EndpointIndex, Response};
@@ -42,7 +43,7 @@ pub(crate) async fn send_transfers(
 ) -> Result<(Response, Vec<VerifiedResult>), RequestError> {
     let (transfer_count, request) = (transfers.len(), SubmitRequest { transfers });
     let path = format!("/v1/transfers?timeout_ms={}", POLL_TIMEOUT.as_millis());
-    let mut seal_schedule = None;
+    let (mut seal_schedule, mut retry_after) = (None, None);
     let results = match pool.connections[endpoint]
         .post_binary(&path, request.encode().into())
         .await
@@ -51,6 +52,7 @@ pub(crate) async fn send_transfers(
             // The schedule is only a hint, so an unreadable one counts as absent.
             let header = response.headers().get(SealSchedule::HEADER_NAME);
             seal_schedule = header.and_then(|value| value.to_str().ok()?.parse().ok());
+            retry_after = parse_retry_after(response.headers());
             let mut results =
                 decode_results(pool, endpoint, response.body(), transfer_count).await?;
             let verdicts = verify_results(pool, endpoint, &request.transfers, &mut results).await?;
@@ -60,10 +62,8 @@ pub(crate) async fn send_transfers(
                 })
                 .collect()
         }
-        Err(RequestError::Http {
-            status: StatusCode::TOO_MANY_REQUESTS,
-            ..
-        }) => {
+        Err(RequestError::Overloaded(delay)) => {
+            retry_after = delay;
             vec![VerifiedResult::Overloaded; transfer_count]
         }
         Err(
@@ -89,6 +89,7 @@ pub(crate) async fn send_transfers(
         Response::Submit {
             answers,
             seal_schedule,
+            retry_after,
         },
         results,
     ))

@@ -75,10 +75,8 @@ pub(crate) struct Submitter {
 
 impl Submitter {
     pub fn new(pool: Arc<Pool>, shared: Arc<SharedState>, config: &ClientConfig) -> Self {
-        let regions =
-            (0..pool.connections.len()).map(|endpoint| pool.get_region(endpoint).to_owned());
         let failover = Failover::new(FailoverConfig {
-            regions: regions.collect(),
+            regions: pool.list_regions(),
             max_block_bytes: pool.verifier.get_genesis().get_parameters().max_block_bytes,
             slot_interval: Duration::from_millis(
                 pool.verifier
@@ -87,7 +85,6 @@ impl Submitter {
                     .slot_interval_ms,
             ),
             submit_timeout: config.submit_timeout,
-            strategy: config.failover_strategy,
         });
         Self {
             pool,
@@ -139,10 +136,9 @@ impl Submitter {
                     .store(Failover::FULL_REQUEST_BYTES, Relaxed),
                 byte_count => self.shared.add_unsent_bytes(byte_count),
             }
-            *self.shared.statistics.lock() = (
-                self.failover.get_active_endpoint(),
-                self.failover.get_counters(),
-            );
+            let active = self.failover.get_active_endpoint();
+            self.pool.active_endpoint.store(active, Relaxed);
+            *self.shared.statistics.lock() = (active, self.failover.get_counters());
         }
     }
 

@@ -179,6 +179,7 @@ impl Api {
                     admitted_at_ms,
                     seal_times_ms: list_seal_times_ms(),
                 }),
+                retry_after: None,
             },
             Condition::Proof(slot) => Response::Proof((slot <= published).then_some(published)),
         };

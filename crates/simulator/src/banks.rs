@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use delmora_client::failover::{
-    Failover, FailoverConfig, FailoverStrategy, Failure, Response, TransferId,
-};
+use delmora_client::failover::{Failover, FailoverConfig, Failure, Response, TransferId};
 use delmora_types::{MemberId, Slot, Transfer, TransferBody, UnsignedBundle, ValidatorIndex};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -119,9 +117,6 @@ impl Banks {
                 slot_interval: Duration::from_millis(scenario.parameters.slot_interval_ms),
                 max_block_bytes: scenario.parameters.max_block_bytes,
                 submit_timeout: SUBMIT_TIMEOUT,
-                strategy: scenario
-                    .bank_load
-                    .map_or_else(FailoverStrategy::default, |load| load.strategy),
             });
             Bank {
                 endpoints,

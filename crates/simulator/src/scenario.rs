@@ -1,6 +1,5 @@
 //! The fixed properties of one simulated network.
 
-use delmora_client::failover::FailoverStrategy;
 use delmora_core::{BatchRouting, Config, VoteRouting};
 use delmora_storage::IndexOptions;
 use delmora_types::{Parameters, ValidatorIndex};
@@ -85,7 +84,6 @@ pub struct BankLoad {
     /// A bank also sends an unresolved transfer to its second validator after this time, and to
     /// its third after twice this time.
     pub resend_after_ms: Option<u64>,
-    pub strategy: FailoverStrategy,
     /// Banks sign the transfers of a request together.
     pub has_bundles: bool,
     /// Validators that will fail, and so are no bank's validator in another region.
@@ -103,7 +101,6 @@ impl Default for BankLoad {
             bulk_transfers_per_second: 0,
             resend_after_ms: None,
             has_bundles: false,
-            strategy: FailoverStrategy::default(),
             failing_validators: ValidatorSet::default(),
         }
     }

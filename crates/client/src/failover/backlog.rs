@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use delmora_types::Slot;
 
+use super::backoff::Backoff;
 use super::message::{AbandonReason, Action, EndpointIndex, Request, RequestId, Time, TransferId};
 use super::outbox::Outbox;
-use super::timing::{MAX_STALL_TIMEOUT, POLL_TIMEOUT, REQUEST_TIMEOUT, RETRY_DELAY};
+use super::retry_budget::RetryBudget;
+use super::timing::{MAX_STALL_TIMEOUT, POLL_TIMEOUT, REPOLL_DELAY, REQUEST_TIMEOUT, Timing};
 
 const MAX_OPEN_REQUEST_COUNT: usize = 960;
 pub(super) const MAX_REQUEST_TRANSFER_COUNT: usize = 1000;
@@ -24,17 +26,21 @@ struct Entry {
     /// Whether it was the last of a request that is being resubmitted. A response waits for its
     /// slowest transfer, so those that are already finalized must not share one with newer ones.
     ends_request: bool,
+    /// How often it was sent to a further validator.
+    resubmission_count: u32,
 }
 
 /// What becomes of the transfers that a request does not resolve.
 #[derive(Clone, PartialEq, Eq)]
 pub(super) enum Role {
     /// They are retried at the active validator, which has this request.
-    Active { is_hedged: bool },
+    Active { is_copied: bool },
     /// They go to the active validator at `resend_at`, because this request is on an earlier route.
     Draining { resend_at: Time },
-    /// Like `Draining`, for one transfer that tests the home validator.
-    Trial { resend_at: Time, known_slot: Slot },
+    /// Like `Draining`, for one new transfer that measures the latency of another validator.
+    Trial { resend_at: Time, queued_at: Time },
+    /// Nothing: the active validator has held them since `original_since`, and still does.
+    Copy { original_since: Time },
     /// They go to the first of `remaining`.
     Referred {
         declined_by: EndpointIndex,
@@ -53,10 +59,18 @@ pub(super) struct Submission {
     pub due_at: Time,
     /// The earliest of its transfers.
     pub waiting_since: Time,
+    /// The highest proved slot when it was sent. A receipt up to that is of a repeat.
+    pub known_slot: Slot,
     byte_count: usize,
 }
 
 pub(super) struct Backlog {
+    timing: Timing,
+    /// The highest proved slot.
+    pub proved_slot: Slot,
+    /// The latest `waiting_since` of a request that the active validator has finalized.
+    pub finalized_since: Time,
+    budget: RetryBudget,
     /// Every unresolved transfer, except those of referred requests.
     entries: BTreeMap<TransferId, Entry>,
     transfer_count: u64,
@@ -72,8 +86,12 @@ pub(super) struct Backlog {
 }
 
 impl Backlog {
-    pub fn new() -> Self {
+    pub fn new(timing: Timing) -> Self {
         Self {
+            timing,
+            proved_slot: Slot(0),
+            finalized_since: Time::ZERO,
+            budget: RetryBudget::default(),
             entries: BTreeMap::new(),
             transfer_count: 0,
             queue: BTreeSet::new(),
@@ -89,6 +107,7 @@ impl Backlog {
     pub fn add_transfer(&mut self, submitted_at: Time, byte_size: usize) -> TransferId {
         let id = TransferId(self.transfer_count);
         self.transfer_count += 1;
+        self.budget.record_submission(submitted_at, byte_size);
         self.entries.insert(
             id,
             Entry {
@@ -96,6 +115,7 @@ impl Backlog {
                 submitted_at,
                 waiting_since: None,
                 ends_request: false,
+                resubmission_count: 0,
             },
         );
         self.queue_transfers(&[id]);
@@ -111,7 +131,17 @@ impl Backlog {
         Some(byte_size)
     }
 
-    pub fn resolve_transfer(&mut self, id: TransferId) {
+    /// `longest_wait` is that of the active validator's oldest transfer.
+    pub fn resolve_transfer(&mut self, now: Time, id: TransferId, longest_wait: Duration) {
+        if let Some(entry) = self.entries.get(&id)
+            && entry.resubmission_count > 0
+            && let Some(wait) = entry.waiting_since.map(|since| now.saturating_sub(since))
+            // An earlier receipt is the result of the previous attempt.
+            && wait >= self.timing.slot_interval / 2
+            && wait.max(longest_wait) < 2 * self.timing.get_late_threshold()
+        {
+            self.budget.refund_bytes(entry.byte_size);
+        }
         let increase = self.remove_transfer(id).unwrap_or(0) / 4;
         self.window_bytes = MAX_WINDOW_BYTES.min(self.window_bytes + increase);
     }
@@ -138,24 +168,19 @@ impl Backlog {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Returns since when the active validator's oldest transfer waits.
     pub fn get_waiting_since(&self) -> Option<Time> {
-        self.entries.first_key_value()?.1.waiting_since
-    }
-
-    pub fn get_first_submitted_at(&self) -> Option<Time> {
-        Some(self.entries.first_key_value()?.1.submitted_at)
-    }
-
-    /// Returns since when the active validator's second oldest request waits.
-    pub fn get_second_waiting_since(&self) -> Option<Time> {
-        let is_active = |submission: &&Submission| matches!(submission.role, Role::Active { .. });
-        Some(
-            self.submissions
-                .values()
-                .filter(is_active)
-                .nth(1)?
-                .waiting_since,
-        )
+        let open = (self.submissions.values())
+            .filter(|submission| matches!(submission.role, Role::Active { .. }))
+            .map(|submission| submission.waiting_since);
+        let retried = self.retries.iter().filter_map(|(_, ids)| ids.first());
+        let unsent = retried.chain(self.queue.first());
+        open.chain(unsent.filter_map(|&id| self.get_transfer_waiting_since(id)))
+            .min()
     }
 
     /// Returns when the first queued transfer was submitted, if flow control permits a request.
@@ -163,6 +188,11 @@ impl Backlog {
         let has_capacity =
             self.open_bytes < self.window_bytes && self.open_count < MAX_OPEN_REQUEST_COUNT;
         Some(self.entries[self.queue.first().filter(|_| has_capacity)?].submitted_at)
+    }
+
+    /// Returns whether the first queued transfer was never sent.
+    pub fn is_next_transfer_new(&self) -> bool {
+        (self.queue.first()).is_some_and(|id| self.entries[id].waiting_since.is_none())
     }
 
     /// Queues those of `transfers` that are unresolved, ahead of newer ones.
@@ -179,19 +209,26 @@ impl Backlog {
     /// Queues `transfers` after a delay that no other transfer shares.
     pub fn schedule_retry(&mut self, now: Time, transfers: Vec<TransferId>) {
         if !transfers.is_empty() {
-            self.retries.push_back((now + RETRY_DELAY, transfers));
+            self.retries.push_back((now + REPOLL_DELAY, transfers));
+        }
+    }
+
+    /// Restarts the wait of `transfers` at a further validator, and charges them to the budget.
+    fn record_resubmission(&mut self, transfers: &[TransferId], outbox: &mut Outbox) {
+        for id in transfers {
+            if let Some(entry) = self.entries.get_mut(id) {
+                entry.waiting_since = Some(outbox.now);
+                entry.ends_request = Some(id) == transfers.last();
+                entry.resubmission_count += 1;
+                self.budget.spend_bytes(outbox.now, entry.byte_size);
+                outbox.counters.resubmitted_transfer_count += 1;
+            }
         }
     }
 
     /// Queues `transfers` for another validator or connection than the one that had them.
     pub fn resubmit_transfers(&mut self, transfers: &[TransferId], outbox: &mut Outbox) {
-        for id in transfers {
-            if let Some(entry) = self.entries.get_mut(id) {
-                entry.waiting_since = Some(outbox.now);
-                entry.ends_request = Some(id) == transfers.last();
-                outbox.counters.resubmitted_transfer_count += 1;
-            }
-        }
+        self.record_resubmission(transfers, outbox);
         self.queue_transfers(transfers);
     }
 
@@ -253,6 +290,7 @@ impl Backlog {
                 role,
                 due_at,
                 waiting_since,
+                known_slot: self.proved_slot,
                 byte_count,
             },
         );
@@ -307,44 +345,49 @@ impl Backlog {
         Some(submission)
     }
 
-    pub fn has_trial(&self) -> bool {
-        self.submissions
-            .values()
-            .any(|submission| matches!(submission.role, Role::Trial { .. }))
-    }
-
-    /// Ends the current route. Its requests stay open, and their transfers are resubmitted at `resend_at`.
-    pub fn drain_route(&mut self, resend_at: Time) {
+    /// Ends the current route. Its requests stay open. `get_resend_time` maps the `waiting_since` of
+    /// each to the time from which its transfers are resubmitted.
+    pub fn drain_route(&mut self, get_resend_time: impl Fn(Time) -> Time) {
         for submission in self.submissions.values_mut() {
-            if matches!(submission.role, Role::Active { .. }) {
-                submission.role = Role::Draining { resend_at };
+            match submission.role {
+                Role::Active { .. } => {
+                    let resend_at = get_resend_time(submission.waiting_since);
+                    submission.role = Role::Draining { resend_at };
+                }
+                Role::Copy { .. } => submission.role = Role::Redundant,
+                _ => {}
             }
         }
-        (self.open_count, self.open_bytes, self.window_bytes) = (0, 0, MAX_WINDOW_BYTES);
+        (self.open_count, self.open_bytes, self.finalized_since) = (0, 0, Time::ZERO);
+        // The window stays small, so that an overload does not move to the next validator.
+        let min_window_bytes = MAX_WINDOW_BYTES.min(self.timing.max_block_bytes);
+        self.window_bytes = self.window_bytes.max(min_window_bytes);
     }
 
-    /// Queues the transfers whose retry or resubmission is due. Returns whether a trial timed out.
-    pub fn requeue_due_transfers(&mut self, outbox: &mut Outbox) -> bool {
+    /// Queues the transfers whose retry is due, and those whose resubmission is, as far as the budget
+    /// permits. Returns the endpoints whose trial timed out.
+    pub fn requeue_due_transfers(&mut self, outbox: &mut Outbox) -> Vec<EndpointIndex> {
         while let Some((_, transfers)) = self
             .retries
             .pop_front_if(|(due_at, _)| outbox.poll_timer(*due_at))
         {
             self.queue_transfers(&transfers);
         }
-        let (mut requests, mut is_trial_failed) = (Vec::new(), false);
-        for submission in self.submissions.values_mut() {
-            if let Role::Draining { resend_at } | Role::Trial { resend_at, .. } = submission.role
-                && outbox.poll_timer(resend_at)
-            {
-                is_trial_failed |= matches!(submission.role, Role::Trial { .. });
-                submission.role = Role::Redundant;
-                requests.push(submission.transfers.clone());
+        let (mut submissions, mut endpoints) = (std::mem::take(&mut self.submissions), Vec::new());
+        for submission in submissions.values_mut() {
+            let due_at = match submission.role {
+                Role::Draining { resend_at } => resend_at.max(self.budget.get_available_time()),
+                Role::Trial { resend_at, .. } => resend_at,
+                _ => continue,
+            };
+            if outbox.poll_timer(due_at) {
+                let role = std::mem::replace(&mut submission.role, Role::Redundant);
+                endpoints.extend(matches!(role, Role::Trial { .. }).then_some(submission.endpoint));
+                self.resubmit_transfers(&submission.transfers, outbox);
             }
         }
-        for transfers in requests {
-            self.resubmit_transfers(&transfers, outbox);
-        }
-        is_trial_failed
+        self.submissions = submissions;
+        endpoints
     }
 
     /// Returns the submissions that have timed out.
@@ -359,28 +402,47 @@ impl Backlog {
         expired.map(|(&id, _)| id).collect()
     }
 
-    /// Copies each request whose transfers have waited for `delay` to `endpoint`, once.
-    pub fn hedge_submissions(
+    /// Copies the oldest request that the active validator has skipped to one of `standbys`, if the
+    /// budget permits. It counts as skipped once a request that is `margin` newer is finalized.
+    /// Each further copy goes to the next standby, after twice the margin. Returns whether to call it again.
+    pub fn copy_skipped_request(
         &mut self,
-        endpoint: EndpointIndex,
-        delay: Duration,
+        margin: Duration,
+        list_standbys: impl FnOnce() -> Vec<EndpointIndex>,
         outbox: &mut Outbox,
-    ) {
-        let mut copies = Vec::new();
-        for submission in self.submissions.values_mut() {
-            if submission.role == (Role::Active { is_hedged: false })
-                && outbox.poll_timer(submission.waiting_since + delay)
-            {
-                submission.role = Role::Active { is_hedged: true };
-                copies.push(submission.transfers.clone());
-            }
+    ) -> bool {
+        let (now, backoff) = (outbox.now, Backoff::new(margin, margin.max(POLL_TIMEOUT)));
+        let skipped = self.submissions.values_mut().find_map(|submission| {
+            let age = self.finalized_since.checked_sub(submission.waiting_since)?;
+            let is_late = matches!(submission.role, Role::Active { .. }) && age > margin;
+            let mut entries = submission.transfers.iter().filter(|_| is_late);
+            let copy_count = entries
+                .find_map(|id| self.entries.get(id))?
+                .resubmission_count;
+            (age > backoff.get_delay(copy_count)).then_some((submission, copy_count as usize))
+        });
+        let Some((submission, copy_count)) = skipped else {
+            return false;
+        };
+        let standbys = list_standbys();
+        if standbys.is_empty() || !outbox.poll_timer(self.budget.get_available_time()) {
+            return false;
         }
-        for mut transfers in copies {
-            transfers.retain(|id| self.entries.contains_key(id));
-            outbox.counters.resubmitted_transfer_count += transfers.len() as u64;
-            if !transfers.is_empty() {
-                self.send_submission(endpoint, transfers, Role::Redundant, outbox.now, outbox);
-            }
+        submission.role = Role::Active { is_copied: true };
+        let original_since = std::mem::replace(&mut submission.waiting_since, now);
+        let mut transfers = submission.transfers.clone();
+        // A repoll shares its request with newer transfers.
+        let is_skipped = |since: Time| since + margin < self.finalized_since;
+        transfers.retain(|&id| self.get_transfer_waiting_since(id).is_some_and(is_skipped));
+        if transfers.is_empty() {
+            return true;
         }
+        self.record_resubmission(&transfers, outbox);
+        let (endpoint, role) = (
+            standbys[copy_count % standbys.len()],
+            Role::Copy { original_since },
+        );
+        self.send_submission(endpoint, transfers, role, now, outbox);
+        true
     }
 }

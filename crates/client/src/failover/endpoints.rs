@@ -5,19 +5,20 @@ use std::time::Duration;
 
 use delmora_types::Slot;
 
+use super::backoff::Backoff;
 use super::message::{Action, EndpointIndex, Failure, Request, RequestId, Response, Time};
 use super::outbox::Outbox;
+use super::ranking::Ranking;
 use super::timing::{
-    COLD_RESPONSE_TIME, COMPARISON_INTERVAL, FAILURE_PENALTY, FLAP_PERIOD, PROOF_POLL_TIMEOUT,
-    REGION_PENALTY, REQUEST_TIMEOUT, SLOT_TOLERANCE, estimate_response_time, get_avoidance_period,
+    COLD_RESPONSE_TIME, FAILURE_PENALTY, PROOF_POLL_TIMEOUT, REGION_PENALTY, REQUEST_TIMEOUT,
+    RETRY_BACKOFF, SLOT_TOLERANCE, TRIAL_BACKOFF, estimate_response_time,
 };
 
 /// The validators besides the active one to which a connection is kept open.
 const STANDBY_COUNT: usize = 3;
 
-#[derive(Default)]
+#[derive(Clone)]
 pub(super) struct EndpointState {
-    pub region: String,
     /// The finalized slot that it last claimed or showed in a receipt, and when.
     pub slot: Slot,
     pub slot_at: Time,
@@ -34,33 +35,15 @@ pub(super) struct EndpointState {
     pub response_time: Option<Duration>,
     /// It answered without resolving transfers, so only a receipt shows that it has recovered.
     pub needs_trial: bool,
-    pub avoided_until: Time,
-    failed_at: Option<Time>,
-    failure_count: u32,
+    pub trial_backoff: Backoff,
+    /// Delays the next probe after one that failed.
+    probe_backoff: Backoff,
     is_unauthorized: bool,
 }
 
 impl EndpointState {
     pub fn get_response_time(&self) -> Duration {
         self.response_time.unwrap_or(COLD_RESPONSE_TIME)
-    }
-
-    pub fn record_failure(&mut self, now: Time, failure: Failure) {
-        (self.failed_at, self.answered_at, self.is_current) = (Some(now), None, false);
-        self.is_unauthorized = failure == Failure::Unauthorized;
-        self.needs_trial |= failure == Failure::Invalid;
-    }
-
-    /// Prefers other validators, for twice as long as the last time if that was recent.
-    pub fn start_avoidance(&mut self, now: Time) {
-        let is_flapping = now < self.avoided_until + FLAP_PERIOD;
-        self.failure_count = if is_flapping {
-            self.failure_count + 1
-        } else {
-            1
-        };
-        self.avoided_until = now + get_avoidance_period(self.failure_count);
-        (self.failed_at, self.is_current) = (Some(now), false);
     }
 }
 
@@ -74,6 +57,7 @@ struct Probe {
 
 pub(super) struct Endpoints {
     pub states: Vec<EndpointState>,
+    pub ranking: Ranking,
     /// The highest slot of any receipt or chain proof.
     pub proved_slot: Slot,
     probes: BTreeMap<RequestId, Probe>,
@@ -81,12 +65,23 @@ pub(super) struct Endpoints {
 
 impl Endpoints {
     pub fn new(regions: Vec<String>) -> Self {
-        let states = regions.into_iter().map(|region| EndpointState {
-            region,
-            ..EndpointState::default()
-        });
+        let state = EndpointState {
+            slot: Slot(0),
+            slot_at: Time::ZERO,
+            proved_slot: Slot(0),
+            proof_failed_at: None,
+            probed_at: None,
+            answered_at: None,
+            is_current: false,
+            response_time: None,
+            needs_trial: false,
+            trial_backoff: TRIAL_BACKOFF,
+            probe_backoff: RETRY_BACKOFF,
+            is_unauthorized: false,
+        };
         Self {
-            states: states.collect(),
+            states: vec![state; regions.len()],
+            ranking: Ranking::new(regions),
             proved_slot: Slot(0),
             probes: BTreeMap::new(),
         }
@@ -96,24 +91,30 @@ impl Endpoints {
         self.states.iter().all(|state| state.is_unauthorized)
     }
 
-    /// Returns how many sets of standbys the endpoints form. Failed standbys rotate through them.
-    pub fn count_rotations(&self) -> u32 {
-        self.states.len().div_ceil(STANDBY_COUNT + 1) as u32
+    pub fn record_receipt(&mut self, now: Time, endpoint: EndpointIndex, slot: Slot) {
+        let state = &mut self.states[endpoint];
+        if slot >= state.slot {
+            (state.slot, state.slot_at) = (slot, now);
+        }
+        self.proved_slot = self.proved_slot.max(slot);
     }
 
-    /// Returns the standbys of `active`: from as many regions as possible, in the order of the
-    /// endpoints, with those that failed last at the end.
+    pub fn record_failure(&mut self, now: Time, endpoint: EndpointIndex, failure: Failure) {
+        let state = &mut self.states[endpoint];
+        (state.answered_at, state.is_current) = (None, false);
+        state.is_unauthorized = failure == Failure::Unauthorized;
+        state.needs_trial |= failure == Failure::Invalid;
+        self.ranking.failure_times[endpoint] = Some(now);
+    }
+
+    pub fn avoid_endpoint(&mut self, now: Time, endpoint: EndpointIndex) {
+        self.states[endpoint].is_current = false;
+        self.ranking.avoid_endpoint(now, endpoint);
+    }
+
+    /// Returns the standbys of `active`. Failed ones rotate through the other endpoints.
     pub fn select_standbys(&self, active: EndpointIndex) -> Vec<EndpointIndex> {
-        let mut standbys: Vec<_> = (0..self.states.len())
-            .filter(|&index| index != active)
-            .collect();
-        let mut region_counts = BTreeMap::new();
-        standbys.sort_by_cached_key(|&index| {
-            let state = &self.states[index];
-            let rank_in_region = region_counts.entry(&state.region).or_insert(0);
-            *rank_in_region += 1;
-            (state.failed_at, *rank_in_region)
-        });
+        let mut standbys = self.ranking.list_alternatives(active);
         standbys.truncate(STANDBY_COUNT);
         standbys
     }
@@ -126,12 +127,12 @@ impl Endpoints {
         candidate: EndpointIndex,
         stalled: Option<EndpointIndex>,
     ) -> Duration {
-        let state = &self.states[candidate];
+        let (state, regions) = (&self.states[candidate], &self.ranking.regions);
         let is_behind = stalled.is_none() && !state.is_current;
         let is_region_suspected = self.states.iter().enumerate().any(|(index, other)| {
-            (other.needs_trial || stalled == Some(index)) && other.region == state.region
+            (other.needs_trial || stalled == Some(index)) && regions[index] == regions[candidate]
         });
-        if state.needs_trial || state.avoided_until > now || is_behind {
+        if state.needs_trial || self.ranking.is_avoided(now, candidate) || is_behind {
             FAILURE_PENALTY
         } else if is_region_suspected {
             REGION_PENALTY
@@ -167,11 +168,7 @@ impl Endpoints {
 
     /// Keeps a request for a proof of `slot` open at `endpoint`.
     pub fn request_proof(&mut self, endpoint: EndpointIndex, slot: Slot, outbox: &mut Outbox) {
-        let failed_at = self.states[endpoint].proof_failed_at;
-        let due_at = failed_at.map_or(Time::ZERO, |time| {
-            time + COMPARISON_INTERVAL / 2 * self.count_rotations()
-        });
-        self.send_probe(endpoint, Request::Proof(slot), due_at, outbox);
+        self.send_probe(endpoint, Request::Proof(slot), Time::ZERO, outbox);
     }
 
     fn send_probe(
@@ -182,6 +179,7 @@ impl Endpoints {
         outbox: &mut Outbox,
     ) -> bool {
         let is_equal = |probe: &Probe| probe.endpoint == endpoint && probe.request == request;
+        let due_at = due_at.max(self.states[endpoint].probe_backoff.ends_at);
         if self.probes.values().any(is_equal) || !outbox.poll_timer(due_at) {
             return false;
         }
@@ -262,8 +260,9 @@ impl Endpoints {
                 (state.slot, state.slot_at, state.is_unauthorized) = (slot, now, false);
                 state.is_current = slot >= self.proved_slot.saturating_sub(SLOT_TOLERANCE);
                 // A current answer to the probe that caused a failover shows a lost packet, not a failure.
-                if state.is_current && !state.needs_trial && state.failed_at > Some(probe.sent_at) {
-                    (state.avoided_until, state.failure_count) = (now, 0);
+                let failed_at = self.ranking.failure_times[probe.endpoint];
+                if state.is_current && !state.needs_trial && failed_at > Some(probe.sent_at) {
+                    self.ranking.avoidances[probe.endpoint].reset_delay();
                 }
                 return;
             }
@@ -272,9 +271,11 @@ impl Endpoints {
                 self.proved_slot = self.proved_slot.max(slot);
                 return;
             }
-            Ok(_) => state.failed_at = Some(now),
-            Err(failure) => state.record_failure(now, failure),
+            Ok(_) => self.ranking.failure_times[probe.endpoint] = Some(now),
+            Err(failure) => self.record_failure(now, probe.endpoint, failure),
         }
+        let state = &mut self.states[probe.endpoint];
+        state.probe_backoff.start_delay(now);
         if probe.request != Request::Status {
             state.proof_failed_at = Some(now);
         }

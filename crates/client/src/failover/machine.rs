@@ -2,17 +2,16 @@
 
 use std::time::Duration;
 
-use delmora_types::api::SealSchedule;
-
 use super::backlog::{Backlog, MAX_REQUEST_TRANSFER_COUNT, Role, Submission};
+use super::backoff::Backoff;
 use super::message::{
-    AbandonReason, Action, Answer, Counters, EndpointIndex, FailoverStrategy, Failure, HOME,
-    RequestId, Response, Time, TransferId,
+    AbandonReason, Action, Answer, Counters, EndpointIndex, Failure, HOME, RequestId, Response,
+    Time, TransferId,
 };
 use super::outbox::Outbox;
-use super::selector::{Demand, Selector};
+use super::selector::Selector;
 use super::send_schedule::SendSchedule;
-use super::timing::{RETRY_DELAY, Timing};
+use super::timing::{MAX_RETRY_AFTER, POLL_TIMEOUT, RETRY_BACKOFF, Timing};
 
 /// Settings of a [`Failover`].
 #[derive(Clone, Debug)]
@@ -25,8 +24,6 @@ pub struct FailoverConfig {
     pub max_block_bytes: usize,
     /// How long a transfer is retried.
     pub submit_timeout: Duration,
-    /// How the onset of a failure is handled.
-    pub strategy: FailoverStrategy,
 }
 
 /// The state machine. Call [`Self::poll_actions`] after any input, and at [`Self::get_wake_time`].
@@ -34,14 +31,13 @@ pub struct FailoverConfig {
 pub struct Failover {
     timing: Timing,
     submit_timeout: Duration,
-    strategy: FailoverStrategy,
     backlog: Backlog,
     selector: Selector,
     schedule: SendSchedule,
     outbox: Outbox,
     linger_until: Time,
-    /// No request is sent before this time, because the validator is overloaded.
-    paused_until: Time,
+    /// No request is sent before its end, because the validator is overloaded.
+    overload_backoff: Backoff,
 }
 
 impl Failover {
@@ -55,13 +51,12 @@ impl Failover {
         Self {
             timing,
             submit_timeout: config.submit_timeout,
-            strategy: config.strategy,
-            backlog: Backlog::new(),
+            backlog: Backlog::new(timing),
             selector: Selector::new(config.regions, timing),
             schedule: SendSchedule::new(config.slot_interval),
             outbox: Outbox::default(),
             linger_until: Time::ZERO,
-            paused_until: Time::ZERO,
+            overload_backoff: RETRY_BACKOFF,
         }
     }
 
@@ -116,7 +111,8 @@ impl Failover {
             Err(failure) => self.selector.record_failure(now, endpoint, failure),
             Ok(_) => {
                 if self.selector.record_response(now, endpoint) {
-                    self.drain_route(now + self.selector.get_stall_timeout());
+                    let resend_at = now + self.selector.get_stall_timeout();
+                    self.drain_route(|_| resend_at);
                 }
             }
         }
@@ -126,11 +122,30 @@ impl Failover {
                 Ok(Response::Submit {
                     answers,
                     seal_schedule,
+                    retry_after,
                 }),
-            ) => self.handle_answers(submission, &answers, seal_schedule),
-            (Some(submission), _) => self.handle_answers(submission, &[], None),
+            ) => {
+                if matches!(submission.role, Role::Active { .. }) {
+                    if let Some(seal_schedule) = seal_schedule {
+                        self.schedule
+                            .update_times(submission.due_at, &seal_schedule);
+                    }
+                    if answers.contains(&Answer::Overloaded) {
+                        self.start_overload_delay(retry_after.unwrap_or_default());
+                    }
+                }
+                self.handle_answers(submission, &answers)
+            }
+            (Some(submission), _) => self.handle_answers(submission, &[]),
             (None, _) => Vec::new(),
         }
+    }
+
+    fn start_overload_delay(&mut self, retry_after: Duration) {
+        let (now, backoff) = (self.outbox.now, &mut self.overload_backoff);
+        backoff.start_delay(now);
+        backoff.ends_at = backoff.ends_at.max(now + retry_after.min(MAX_RETRY_AFTER));
+        self.backlog.shrink_window();
     }
 
     /// A transfer without an answer counts as pending.
@@ -138,12 +153,11 @@ impl Failover {
         &mut self,
         submission: Submission,
         answers: &[Answer],
-        seal_schedule: Option<SealSchedule>,
     ) -> Vec<(usize, TransferId)> {
         let (now, endpoint) = (self.outbox.now, submission.endpoint);
         let (mut resolved, mut unresolved, mut declined) = (Vec::new(), Vec::new(), Vec::new());
         let (mut receipt_slot, mut overloaded_count) = (None, 0);
-        let mut waiting_since = now;
+        let (mut waiting_since, longest_wait) = (now, self.get_longest_wait());
         for (index, &id) in submission.transfers.iter().enumerate() {
             let answer = answers.get(index).copied().unwrap_or(Answer::Pending);
             if let Answer::Finalized(slot) = answer {
@@ -155,7 +169,7 @@ impl Failover {
                 Answer::Finalized(_) | Answer::Refused => {
                     waiting_since = waiting_since
                         .min(self.backlog.get_transfer_waiting_since(id).unwrap_or(now));
-                    self.backlog.resolve_transfer(id);
+                    self.backlog.resolve_transfer(now, id, longest_wait);
                     resolved.push((index, id));
                 }
                 Answer::Declined if matches!(submission.role, Role::Active { .. }) => {
@@ -166,20 +180,19 @@ impl Failover {
         }
         self.outbox.counters.overloaded_transfer_count += overloaded_count;
         if let Some(slot) = receipt_slot {
-            self.selector.record_receipt(now, endpoint, slot);
+            self.selector.endpoints.record_receipt(now, endpoint, slot);
         }
+        // The receipt of a repeat shows nothing about the validator's links to its peers.
+        let has_new_receipt = receipt_slot > Some(submission.known_slot);
         match submission.role {
-            Role::Active { is_hedged } => {
-                if let Some(seal_schedule) = seal_schedule {
-                    self.schedule
-                        .update_times(submission.due_at, &seal_schedule);
-                }
-                if !resolved.is_empty() && !is_hedged {
-                    self.selector.record_resolution(now, waiting_since);
-                }
-                if overloaded_count > 0 {
-                    self.backlog.shrink_window();
-                    self.paused_until = now + RETRY_DELAY;
+            Role::Active { is_copied } => {
+                if !resolved.is_empty() && !is_copied {
+                    self.selector
+                        .record_resolution(now, now.saturating_sub(waiting_since));
+                    if has_new_receipt {
+                        self.backlog.finalized_since =
+                            waiting_since.max(self.backlog.finalized_since);
+                    }
                 }
                 self.backlog.schedule_retry(now, unresolved);
                 let declined = self.backlog.withdraw_transfers(declined);
@@ -190,12 +203,31 @@ impl Failover {
                     &mut self.outbox,
                 );
             }
-            // The receipt of a repeat shows nothing about the validator's links to its peers.
-            Role::Trial { known_slot, .. } if receipt_slot > Some(known_slot) => self.return_home(),
+            Role::Trial { queued_at, .. } if has_new_receipt => {
+                self.compare_latencies(endpoint, queued_at, self.selector.get_current_latency(now));
+            }
+            // The slot after `known_slot` was proposed before the copy arrived.
+            Role::Copy { original_since } if receipt_slot > Some(submission.known_slot.next()) => {
+                self.compare_latencies(endpoint, submission.due_at, now - original_since);
+            }
             Role::Trial { .. } if !unresolved.is_empty() => {
-                self.selector.record_failed_trial(now);
+                self.selector.endpoints.avoid_endpoint(now, endpoint);
                 self.backlog
                     .resubmit_transfers(&unresolved, &mut self.outbox);
+            }
+            // A poll that has expired is renewed, since the budget has not permitted a resubmission.
+            Role::Draining { .. }
+                if !unresolved.is_empty()
+                    && answers.contains(&Answer::Pending)
+                    && now >= submission.due_at + POLL_TIMEOUT =>
+            {
+                self.backlog.send_submission(
+                    endpoint,
+                    unresolved,
+                    submission.role,
+                    now,
+                    &mut self.outbox,
+                );
             }
             Role::Draining { .. } => self
                 .backlog
@@ -211,7 +243,7 @@ impl Failover {
                 self.backlog
                     .refer_transfers(unresolved, declined_by, &remaining, &mut self.outbox);
             }
-            Role::Trial { .. } | Role::Redundant => {}
+            Role::Trial { .. } | Role::Copy { .. } | Role::Redundant => {}
         }
         resolved
     }
@@ -236,39 +268,37 @@ impl Failover {
                 &mut self.outbox,
             );
         }
-        let is_idle = self.backlog.get_waiting_since().is_none();
-        if is_idle
+        if self.backlog.is_empty()
             && self.selector.is_home_recovered(now)
             && !self.selector.endpoints.states[HOME].needs_trial
         {
-            self.return_home();
+            self.selector.start_route(now, HOME);
+            self.drain_route(|_| now);
         }
+        self.backlog.proved_slot = self.selector.endpoints.proved_slot;
         loop {
-            if self.backlog.requeue_due_transfers(&mut self.outbox) {
-                self.selector.record_failed_trial(now);
+            for endpoint in self.backlog.requeue_due_transfers(&mut self.outbox) {
+                self.selector.endpoints.avoid_endpoint(now, endpoint);
             }
             self.send_queued(planned_wake_at);
-            let demand = Demand {
-                waiting_since: self.backlog.get_waiting_since(),
-                second_waiting_since: self.backlog.get_second_waiting_since(),
-                submitted_at: self.backlog.get_first_submitted_at(),
-                open_bytes: self.backlog.open_bytes,
-            };
-            if !self.selector.poll_route(demand, &mut self.outbox) {
+            let (waiting_since, open_bytes) =
+                (self.backlog.get_waiting_since(), self.backlog.open_bytes);
+            if !self
+                .selector
+                .poll_route(waiting_since, open_bytes, &mut self.outbox)
+            {
                 break;
             }
-            self.drain_route(now);
+            self.drain_route(|_| now);
         }
-        if self.strategy == FailoverStrategy::Hedge
-            && self.get_longest_wait() < self.timing.get_hedge_limit()
-            && let Some(endpoint) = self.selector.select_hedge_endpoint(now)
-        {
-            self.backlog.hedge_submissions(
-                endpoint,
-                self.timing.get_hedge_delay(),
-                &mut self.outbox,
-            );
-        }
+        let margin = self.selector.latency.max(2 * self.timing.slot_interval)
+            + self.timing.get_queueing_delay(self.backlog.open_bytes);
+        let list_standbys = || self.selector.rank_standbys(now);
+        while !self.selector.is_chain_backlogged(now)
+            && self
+                .backlog
+                .copy_skipped_request(margin, list_standbys, &mut self.outbox)
+        {}
         std::mem::take(&mut self.outbox.actions)
     }
 
@@ -277,17 +307,30 @@ impl Failover {
         now.saturating_sub(self.backlog.get_waiting_since().unwrap_or(now))
     }
 
-    fn return_home(&mut self) {
-        if self.selector.get_active_endpoint() != HOME {
-            self.selector.start_route(self.outbox.now, HOME);
-            self.drain_route(self.outbox.now + self.selector.get_stall_timeout());
+    /// Moves new transfers to `endpoint` if it was faster with a transfer of `queued_at`. The open
+    /// ones stay with the previous validator for as long as it usually needs.
+    fn compare_latencies(
+        &mut self,
+        endpoint: EndpointIndex,
+        queued_at: Time,
+        active_latency: Duration,
+    ) {
+        let latency = self.outbox.now.saturating_sub(queued_at);
+        let timeout = self.selector.get_stall_timeout()
+            + self.timing.get_queueing_delay(self.backlog.open_bytes);
+        if self
+            .selector
+            .compare_latencies(endpoint, latency, active_latency, &mut self.outbox)
+        {
+            self.drain_route(|waiting_since| waiting_since + timeout);
         }
     }
 
-    fn drain_route(&mut self, resend_at: Time) {
-        self.backlog.drain_route(resend_at);
+    fn drain_route(&mut self, get_resend_time: impl Fn(Time) -> Time) {
+        self.backlog.drain_route(get_resend_time);
         self.schedule.clear_samples();
-        (self.linger_until, self.paused_until) = (Time::ZERO, Time::ZERO);
+        self.overload_backoff.reset_delay();
+        self.linger_until = Time::ZERO;
     }
 
     /// Returns when the next request is due, or `None` if nothing can be sent.
@@ -303,7 +346,7 @@ impl Failover {
             Some(send_at) => send_at,
             None => self.linger_until,
         };
-        Some(send_at.max(self.paused_until))
+        Some(send_at.max(self.overload_backoff.ends_at))
     }
 
     fn send_queued(&mut self, planned_wake_at: Time) {
@@ -311,21 +354,20 @@ impl Failover {
         while let Some(send_at) = self.find_send_time()
             && self.outbox.poll_timer(send_at)
         {
-            let stall_timeout = self.selector.get_stall_timeout();
-            if self.selector.is_home_recovered(now)
-                && self.get_longest_wait() < stall_timeout
-                && !self.backlog.has_trial()
+            if self.backlog.is_next_transfer_new()
+                && let Some(endpoint) = self.selector.start_trial(now, self.backlog.open_bytes)
             {
                 // The active validator is not responsible for this transfer before `resend_at`.
                 let queued_at = self.backlog.find_sendable_time().unwrap_or(now);
-                let resend_at = queued_at.max(now.saturating_sub(slot_interval)) + stall_timeout;
+                let queued_at = queued_at.max(now.saturating_sub(slot_interval));
+                let resend_at = queued_at + self.selector.get_stall_timeout();
                 let transfers = self.backlog.take_queued(1, resend_at);
                 let role = Role::Trial {
                     resend_at,
-                    known_slot: self.selector.endpoints.proved_slot,
+                    queued_at,
                 };
                 self.backlog
-                    .send_submission(HOME, transfers, role, now, &mut self.outbox);
+                    .send_submission(endpoint, transfers, role, now, &mut self.outbox);
                 self.outbox.poll_timer(resend_at);
                 continue;
             }
@@ -341,17 +383,13 @@ impl Failover {
             );
             let (endpoint, role) = (
                 self.selector.get_active_endpoint(),
-                Role::Active { is_hedged: false },
+                Role::Active { is_copied: false },
             );
             self.backlog
                 .send_submission(endpoint, transfers, role, due_at, &mut self.outbox);
-            if self.strategy == FailoverStrategy::Probe {
-                self.selector.expect_seal(
-                    self.schedule
-                        .find_seal_time(due_at)
-                        .unwrap_or(now + slot_interval),
-                );
-            }
+            let seal_at = self.schedule.find_seal_time(due_at);
+            self.selector
+                .expect_seal(seal_at.unwrap_or(now + slot_interval));
             if self.backlog.queued_bytes == 0 {
                 self.linger_until = now + self.timing.get_linger(self.get_longest_wait());
             }

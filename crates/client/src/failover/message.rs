@@ -23,17 +23,14 @@ pub struct TransferId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
-/// How the client limits the delay at the onset of a validator's failure.
+/// A setting of release 0.2.0 that is accepted and has no effect: both values select the one policy.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum FailoverStrategy {
-    /// Probes the validator after each seal that holds a transfer, and resends only on evidence.
+    /// The default.
     #[default]
     Probe,
-    /// Copies every late transfer to another region instead. It saves about 70% of the probes, and
-    /// lowers the p99 by up to a quarter when a validator answers but is not heard by its peers. It is
-    /// off because its copies take up to 44% of the blocks when the network is slow. Use it for a
-    /// small bank whose validators often lose their outbound links (`journal/client-failover.md`).
+    /// The same as `Probe`.
     Hedge,
 }
 
@@ -73,6 +70,8 @@ pub enum Response {
         answers: Vec<Answer>,
         /// The validator's next seals.
         seal_schedule: Option<SealSchedule>,
+        /// How long the validator asks the client to wait after [`Answer::Overloaded`].
+        retry_after: Option<Duration>,
     },
     /// The slot that the validator claims.
     Status(Slot),

@@ -5,10 +5,13 @@
 //! HTTP; a simulator can do it on a virtual clock.
 
 mod backlog;
+mod backoff;
 mod endpoints;
 mod machine;
 mod message;
 mod outbox;
+pub(crate) mod ranking;
+mod retry_budget;
 mod selector;
 mod send_schedule;
 pub mod timing;

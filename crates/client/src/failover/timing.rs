@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::message::Failure;
+use super::backoff::Backoff;
 
 /// How long a validator waits for finality before it answers `pending`.
 pub const POLL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -10,14 +10,30 @@ pub const POLL_TIMEOUT: Duration = Duration::from_secs(20);
 pub const PROOF_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout of a request beyond the validator's own wait. It covers connecting.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// The delay before a refused or failed submission is sent again.
-pub(super) const RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The delay before a transfer that a response left unresolved is sent again.
+pub(super) const REPOLL_DELAY: Duration = Duration::from_millis(100);
+/// The longest `Retry-After` that is obeyed.
+pub(crate) const MAX_RETRY_AFTER: Duration = Duration::from_secs(5);
+
+/// The delay after a failed request or an `overloaded` answer.
+pub(crate) const RETRY_BACKOFF: Backoff =
+    Backoff::new(Duration::from_millis(25), Duration::from_millis(500));
+/// How long other endpoints are preferred after a failure.
+pub(super) const AVOIDANCE_BACKOFF: Backoff =
+    Backoff::new(Duration::from_secs(2), Duration::from_secs(16));
+/// The time between trials of one standby.
+pub(super) const TRIAL_BACKOFF: Backoff =
+    Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
+/// The time between moves once every endpoint has been tried without a timely result.
+pub(super) const MOVE_BACKOFF: Backoff =
+    Backoff::new(Duration::from_secs(4), Duration::from_secs(32));
+/// `MOVE_BACKOFF` is reset after this long without a late transfer or a move.
+pub(super) const RECOVERY_PERIOD: Duration = Duration::from_secs(3);
 
 /// The time between probes that only keep a connection open.
 pub(super) const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
-/// The time between probes while transfers are late, and of a home validator that is not in use.
-pub(super) const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between probes of a validator that has failed.
+pub(super) const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The time after an announced seal by which the batch has left the validator.
 pub(super) const SEAL_PROBE_DELAY: Duration = Duration::from_millis(15);
 /// The response time assumed of a validator that is still connecting, or receiving a backlog.
@@ -26,8 +42,6 @@ pub(super) const COLD_RESPONSE_TIME: Duration = Duration::from_millis(500);
 pub(super) const REGION_PENALTY: Duration = Duration::from_millis(250);
 /// How much later a standby that has failed, or is behind, is chosen.
 pub(super) const FAILURE_PENALTY: Duration = Duration::from_millis(750);
-/// A validator that has worked this long after its avoidance period starts a new failure count.
-pub(super) const FLAP_PERIOD: Duration = Duration::from_secs(30);
 /// The longest time for which a validator may resolve nothing while the chain advances.
 pub(super) const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
 
@@ -35,8 +49,6 @@ pub(super) const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
 pub(super) const SLOT_TOLERANCE: u64 = 2;
 /// The slots that the chain must gain without a result before the validator counts as stalled.
 pub(super) const STALL_SLOT_COUNT: u64 = 3;
-/// The distance from a standby at which a validator that still resolves transfers counts as lagging.
-pub(super) const LAG_SLOT_COUNT: u64 = 8;
 
 /// Round trips and scheduling do not shrink with the slot interval, so timeouts do not either.
 const MIN_SLOT_INTERVAL: Duration = Duration::from_millis(250);
@@ -45,16 +57,6 @@ const MIN_GRACE_PERIOD: Duration = Duration::from_millis(60);
 /// Returns the time that `byte_count` bytes take at 10 MB/s, the slowest rate expected of a validator.
 pub(crate) fn get_transmission_time(byte_count: usize) -> Duration {
     Duration::from_nanos(100 * byte_count as u64)
-}
-
-/// Returns the delay before the next attempt of an operation that has been failing for `elapsed`.
-pub(crate) fn get_retry_delay(elapsed: Duration) -> Duration {
-    (elapsed / 4).clamp(RETRY_DELAY / 4, MAX_RETRY_DELAY)
-}
-
-/// Returns how long other validators are preferred after `failure_count` failures in close succession.
-pub(super) fn get_avoidance_period(failure_count: u32) -> Duration {
-    Duration::from_secs(1 << failure_count.min(4))
 }
 
 /// Returns how long a probe may be unanswered before the standbys are probed too. Probes queue behind
@@ -75,56 +77,27 @@ pub(super) fn estimate_latency(previous: Duration, sample: Duration) -> Duration
     (7 * previous + sample.min(MAX_STALL_TIMEOUT)) / 8
 }
 
-/// What a block stream forfeits for a proof that proves nothing new: more than its bytes earn.
+/// Subtracted from a block stream's remaining timeout for each proof of no new slot. It exceeds the
+/// transmission time that the proof's bytes add.
 pub(crate) const REDUNDANT_PROOF_COST: Duration = Duration::from_millis(100);
-
-/// Returns how far a statement stream may lag after `timeout_count` streams have timed out. An idle
-/// stream has a proof about every second.
-pub(crate) fn get_statement_timeout(timeout_count: u32) -> Duration {
-    (REQUEST_TIMEOUT + Duration::from_secs(1)) * (1 << timeout_count.min(3))
-}
+/// The first timeout of a statement stream. An idle one has a proof about every second.
+pub(crate) const STATEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns the timeout of the first attempt of a lookup. Each key may cost the validator a block read.
 pub(crate) fn get_lookup_timeout(key_count: usize) -> Duration {
     REQUEST_TIMEOUT + Duration::from_millis(10) * key_count as u32
 }
 
-/// Returns the timeout of a read after `failure_count` attempts. It grows, which admits slow links.
-pub(crate) fn get_read_timeout(first_timeout: Duration, failure_count: u32) -> Duration {
-    first_timeout * (1 + failure_count / 2).min(4)
-}
-
-/// Returns the delay before the next attempt of a read.
-pub(crate) fn get_read_retry_delay(failure_count: u32) -> Duration {
-    (RETRY_DELAY / 5 * failure_count).min(MAX_RETRY_DELAY)
-}
-
-/// Returns how long reads prefer other validators over one that caused `failure`.
-pub(crate) fn get_read_avoidance_period(failure: Failure) -> Duration {
-    get_avoidance_period(if failure == Failure::Unavailable {
-        1
-    } else {
-        u32::MAX
-    })
-}
-
-/// The network counts as recovered after this long without a late transfer or a move.
-pub(super) const RECOVERY_PERIOD: Duration = Duration::from_secs(3);
-
-/// Returns the least time on a slow validator after `move_count` moves without a timely result. Once
-/// every validator has been tried, the network itself is slow, and each move only adds to its load.
-pub(super) fn get_move_backoff(move_count: usize, endpoint_count: usize) -> Duration {
-    match move_count.checked_sub(endpoint_count.max(3) - 1) {
-        Some(excess) => Duration::from_secs(4 << excess.min(3)),
-        None => Duration::ZERO,
-    }
+/// Returns the timeout of a read or stream after `timeout_count` timeouts. It grows, which admits slow links.
+pub(crate) fn get_read_timeout(first_timeout: Duration, timeout_count: u32) -> Duration {
+    Backoff::new(first_timeout, first_timeout.max(32 * REQUEST_TIMEOUT)).get_delay(timeout_count)
 }
 
 /// The timeouts that depend on the slot interval.
 #[derive(Clone, Copy)]
 pub(super) struct Timing {
     pub slot_interval: Duration,
-    max_block_bytes: usize,
+    pub max_block_bytes: usize,
 }
 
 impl Timing {
@@ -152,17 +125,18 @@ impl Timing {
             .max(self.get_late_threshold())
     }
 
-    /// Returns how long one transfer may wait while the validator resolves others. The backlog of a
-    /// halt takes about as long to clear as `halt_duration`, and the bank's own `open_bytes` get at
-    /// least 3/8 of each block.
-    pub fn get_overdue_timeout(self, halt_duration: Duration, open_bytes: usize) -> Duration {
-        let backlog_slots = open_bytes as f64 / (self.max_block_bytes * 3 / 8).max(1) as f64;
-        self.slot_interval.mul_f64(6.0 + backlog_slots) + 2 * halt_duration
+    /// Returns the delay that the bank's own `open_bytes` cause at any validator: those beyond one
+    /// block, at 3/8 of a block a slot.
+    pub fn get_queueing_delay(self, open_bytes: usize) -> Duration {
+        let queued_bytes = open_bytes.saturating_sub(self.max_block_bytes);
+        let slot_bytes = (self.max_block_bytes * 3 / 8).max(1);
+        (self.slot_interval).mul_f64(queued_bytes as f64 / slot_bytes as f64)
     }
 
-    /// Returns the least age at which the only late request causes a failover, which delays all others.
-    pub fn get_single_request_timeout(self) -> Duration {
-        22 * self.slot_interval
+    /// Returns the latency up to which a validator counts as equal to one that took `latency`. Two
+    /// transfers differ by up to a slot through their phase alone.
+    pub fn get_equivalent_latency(self, latency: Duration) -> Duration {
+        latency * 5 / 4 + self.slot_interval
     }
 
     /// Returns how long the active validator can still cancel a failover, after a standby took
@@ -181,20 +155,10 @@ impl Timing {
         excess.clamp(MIN_GRACE_PERIOD, MAX_STALL_TIMEOUT)
     }
 
-    /// Returns the wait after which a transfer is hedged: just above the healthy p99.
-    pub fn get_hedge_delay(self) -> Duration {
-        self.slot_interval * 12 / 5
-    }
-
-    /// Returns the wait of the oldest transfer past which nothing is hedged, because the chain has a backlog.
-    pub fn get_hedge_limit(self) -> Duration {
-        8 * self.slot_interval
-    }
-
     /// Returns the minimum gap between requests that no seal schedule times. It grows with
     /// `longest_wait`, so that a halt does not exhaust HTTP/2 streams.
     pub fn get_linger(self, longest_wait: Duration) -> Duration {
         let excess = longest_wait.saturating_sub(self.get_late_threshold());
-        (excess / 8).clamp(Duration::from_millis(4), RETRY_DELAY)
+        (excess / 8).clamp(Duration::from_millis(4), REPOLL_DELAY)
     }
 }

@@ -1,9 +1,10 @@
 //! The failover state machine on a virtual clock.
 
+mod comparison;
 mod network;
+mod overload;
 
-use delmora_client::failover::FailoverStrategy::{Hedge, Probe};
-use delmora_client::failover::{AbandonReason, Answer, FailoverStrategy, Failure, HOME};
+use delmora_client::failover::{AbandonReason, Answer, Failure, HOME};
 use network::{Behavior, HEALTHY_LATENCY_MS, Network};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -13,11 +14,11 @@ use rand::{Rng, SeedableRng};
 const INTERVALS_MS: [u64; 3] = [7, 190, 2300];
 
 /// Returns the longest latency, over bank sizes and onset times, when the bank's region fails.
-fn measure_onset_ms(strategy: FailoverStrategy, get_behavior: fn(u64) -> Behavior) -> u64 {
+fn measure_onset_ms(get_behavior: fn(u64) -> Behavior) -> u64 {
     let mut max_ms = 0;
     for interval_ms in INTERVALS_MS {
         for offset_ms in (1500..2000).step_by(23) {
-            let mut network = Network::start("aab", strategy, interval_ms);
+            let mut network = Network::start("aab", interval_ms);
             network.run_for(offset_ms);
             let behavior = get_behavior(network.get_finalized_slot());
             network.behaviors[..2].fill(behavior);
@@ -32,26 +33,20 @@ fn measure_onset_ms(strategy: FailoverStrategy, get_behavior: fn(u64) -> Behavio
 
 #[test]
 fn the_onset_of_a_regional_failure_is_short() {
-    for (get_behavior, limits_ms) in [
-        ((|_| Behavior::Frozen) as fn(u64) -> Behavior, [850, 1100]),
-        (|_| Behavior::Unheard, [1600, 1350]),
-        (Behavior::Isolated, [1600, 1350]),
+    for (get_behavior, limit_ms) in [
+        ((|_| Behavior::Frozen) as fn(u64) -> Behavior, 850),
+        (|_| Behavior::Unheard, 1600),
+        (Behavior::Isolated, 1600),
     ] {
-        let maxima_ms = [Probe, Hedge].map(|strategy| measure_onset_ms(strategy, get_behavior));
-        eprintln!("{:?}: {maxima_ms:?}", get_behavior(0));
-        assert!(maxima_ms[0] <= limits_ms[0] && maxima_ms[1] <= limits_ms[1]);
+        let max_ms = measure_onset_ms(get_behavior);
+        assert!(max_ms <= limit_ms, "{:?}: {max_ms}", get_behavior(0));
     }
 }
 
 #[test]
 fn a_healthy_network_costs_no_resubmission_and_about_one_probe_a_slot() {
-    for (strategy, interval_ms, max_probe_count) in [
-        (Probe, 7, 135),
-        (Probe, 2300, 30),
-        (Probe, 0, 9),
-        (Hedge, 7, 9),
-    ] {
-        let mut network = Network::start("aab", strategy, interval_ms);
+    for (interval_ms, max_probe_count) in [(7, 135), (2300, 30), (0, 9)] {
+        let mut network = Network::start("aab", interval_ms);
         let initial_count = network.failover.get_counters().probe_count;
         network.run_for(30_000);
         let probe_count = network.failover.get_counters().probe_count - initial_count;
@@ -73,7 +68,7 @@ fn a_healthy_network_costs_no_resubmission_and_about_one_probe_a_slot() {
 fn one_connected_validator_suffices_wherever_it_is_listed() {
     for (regions, limit_ms) in [("aba", 1900), ("aab", 1900), ("abcdabcdab", 10_000)] {
         for connected in 1..regions.len() {
-            let mut network = Network::start(regions, Probe, 0);
+            let mut network = Network::start(regions, 0);
             let slot = network.get_finalized_slot();
             network.behaviors.fill(Behavior::Isolated(slot));
             network.behaviors[connected] = Behavior::Honest;
@@ -92,7 +87,7 @@ fn one_connected_validator_suffices_wherever_it_is_listed() {
 #[test]
 fn a_halt_and_its_backlog_move_nothing_even_if_a_standby_claims_progress() {
     for (interval_ms, halt_ms) in [(20, 1500), (20, 15_000), (2300, 15_000), (0, 15_000)] {
-        let mut network = Network::start("aab", Probe, interval_ms);
+        let mut network = Network::start("aab", interval_ms);
         (network.behaviors[2], network.batch_capacity) = (Behavior::Inflating, 25);
         network.is_halted = true;
         network.submit_transfer();
@@ -109,17 +104,9 @@ fn a_halt_and_its_backlog_move_nothing_even_if_a_standby_claims_progress() {
 }
 
 #[test]
-fn hedging_resends_only_the_start_of_a_halt() {
-    let mut network = Network::start("aab", Hedge, 20);
-    network.is_halted = true;
-    network.run_for(15_000);
-    assert!((1..=100).contains(&network.count_moves().1));
-}
-
-#[test]
 fn an_outage_of_the_clients_own_link_moves_nothing() {
     for outage_ms in [500, 1500, 3000, 9000] {
-        let mut network = Network::start("aab", Probe, 20);
+        let mut network = Network::start("aab", 20);
         network.behaviors.fill(Behavior::Frozen);
         network.run_for(outage_ms);
         network.behaviors.fill(Behavior::Honest);
@@ -131,7 +118,7 @@ fn an_outage_of_the_clients_own_link_moves_nothing() {
 #[test]
 fn a_network_that_becomes_slow_causes_at_most_one_failover() {
     for interval_ms in INTERVALS_MS {
-        let mut network = Network::start("aab", Probe, interval_ms);
+        let mut network = Network::start("aab", interval_ms);
         network.agreement_ms = 1200;
         network.run_for(60_000);
         assert!(
@@ -146,7 +133,7 @@ fn a_network_that_becomes_slow_causes_at_most_one_failover() {
 #[test]
 fn a_validator_that_falls_behind_gradually_is_left() {
     for interval_ms in INTERVALS_MS {
-        let mut network = Network::start("aab", Probe, interval_ms);
+        let mut network = Network::start("aab", interval_ms);
         for lag_ms in (0..6000).step_by(10) {
             network.behaviors[0] = Behavior::Lagging(lag_ms);
             network.run_for(100);
@@ -161,9 +148,9 @@ fn a_validator_that_falls_behind_gradually_is_left() {
 }
 
 #[test]
-fn a_lying_validator_delays_a_transfer_by_a_bounded_time() {
+fn a_byzantine_validator_delays_a_transfer_by_a_bounded_time() {
     for index in 0..6 {
-        let mut network = Network::start("aab", Probe, 20);
+        let mut network = Network::start("aab", 20);
         let id = network.submit_transfer();
         let (behavior, limit_ms) = [
             (Behavior::Failing(Failure::Invalid), 900),
@@ -171,7 +158,7 @@ fn a_lying_validator_delays_a_transfer_by_a_bounded_time() {
             (Behavior::Answering(Answer::Pending, None), 1900),
             (Behavior::Answering(Answer::Overloaded, None), 1900),
             (Behavior::Inflating, 6000),
-            (Behavior::Censoring(id), 6500),
+            (Behavior::Censoring(id), 1900),
         ][index];
         network.behaviors[0] = behavior;
         network.run_for(9000);
@@ -187,7 +174,7 @@ fn a_lying_validator_delays_a_transfer_by_a_bounded_time() {
 
 #[test]
 fn an_unheard_home_gets_only_rare_trials_until_it_recovers() {
-    let mut network = Network::start("aab", Probe, 20);
+    let mut network = Network::start("aab", 20);
     network.behaviors[..2].fill(Behavior::Unheard);
     network.run_for(2500);
     let (_, onset_count) = network.count_moves();
@@ -206,7 +193,7 @@ fn an_unheard_home_gets_only_rare_trials_until_it_recovers() {
 fn the_client_returns_after_a_freeze_or_a_crash_with_or_without_traffic() {
     for behavior in [Behavior::Frozen, Behavior::Failing(Failure::Unavailable)] {
         for interval_ms in [0, 20] {
-            let mut network = Network::start("aab", Probe, interval_ms);
+            let mut network = Network::start("aab", interval_ms);
             network.behaviors[0] = behavior;
             network.run_for(12_000);
             assert_eq!(network.failover.get_active_endpoint(), 1);
@@ -226,7 +213,7 @@ fn the_client_returns_after_a_freeze_or_a_crash_with_or_without_traffic() {
 #[test]
 fn a_refused_or_unresolved_transfer_delays_no_other() {
     for answer in [Answer::Refused, Answer::Pending, Answer::Declined] {
-        let mut network = Network::start("aab", Probe, 7);
+        let mut network = Network::start("aab", 7);
         let id = network.submit_transfer();
         network
             .behaviors
@@ -236,7 +223,11 @@ fn a_refused_or_unresolved_transfer_delays_no_other() {
             network.get_max_latency_ms() <= HEALTHY_LATENCY_MS,
             "{answer:?}"
         );
-        assert_eq!(network.count_moves(), (0, 0));
+        // Only the unresolved transfer is offered to the standbys, once to each.
+        let copy_count = if answer == Answer::Pending { 2 } else { 0 };
+        assert_eq!(network.count_moves(), (0, copy_count));
+        let mut submissions = network.submissions.iter();
+        assert!(submissions.all(|(_, endpoint, ids)| *endpoint == HOME || *ids == [id]));
         assert_eq!(
             network.abandoned.get(&id),
             (answer == Answer::Declined).then_some(&AbandonReason::Declined)
@@ -250,7 +241,7 @@ fn a_transfer_ends_at_once_only_if_every_endpoint_refuses_the_certificate() {
         (Failure::Unauthorized, AbandonReason::Unauthorized, 3500),
         (Failure::Unavailable, AbandonReason::Timeout, 63_000),
     ] {
-        let mut network = Network::start("abcdabcdab", Probe, 0);
+        let mut network = Network::start("abcdabcdab", 0);
         network
             .behaviors
             .fill(Behavior::Failing(Failure::Unauthorized));
@@ -267,11 +258,7 @@ fn every_transfer_is_finalized_once_after_random_failures() {
     for seed in 0..60 {
         let mut rng = StdRng::seed_from_u64(seed);
         let regions = ["a", "aab", "abcdabc"][seed as usize % 3];
-        let mut network = Network::start(
-            regions,
-            [Probe, Hedge][seed as usize % 2],
-            *[30, 190, 2300].choose(&mut rng).unwrap(),
-        );
+        let mut network = Network::start(regions, *[30, 190, 2300].choose(&mut rng).unwrap());
         while network.now_ms < 25_000 {
             let behaviors = [
                 Behavior::Honest,
@@ -303,7 +290,7 @@ fn every_transfer_is_finalized_once_after_random_failures() {
 
 #[test]
 fn overload_is_retried_at_the_same_validator() {
-    let mut network = Network::start("aab", Probe, 0);
+    let mut network = Network::start("aab", 0);
     network.behaviors[0] = Behavior::Answering(Answer::Overloaded, None);
     network.submit_transfer();
     while network.failover.get_counters().overloaded_transfer_count < 3 {
@@ -320,7 +307,7 @@ fn overload_is_retried_at_the_same_validator() {
 
 #[test]
 fn a_lost_probe_moves_nothing() {
-    let mut network = Network::start("aab", FailoverStrategy::Probe, 1000);
+    let mut network = Network::start("aab", 1000);
     network.loses_next_probe = true;
     network.run_for(3000);
     assert!(!network.loses_next_probe);
@@ -329,7 +316,7 @@ fn a_lost_probe_moves_nothing() {
 
 #[test]
 fn moves_become_rare_while_every_validator_is_slow() {
-    let (mut network, mut random) = (Network::start("aab", Probe, 7), StdRng::seed_from_u64(1));
+    let (mut network, mut random) = (Network::start("aab", 7), StdRng::seed_from_u64(1));
     for _ in 0..100 {
         network.behaviors.fill(Behavior::Lagging(2000));
         network.behaviors[random.random_range(0..3)] = Behavior::Frozen;
@@ -345,7 +332,7 @@ fn moves_become_rare_while_every_validator_is_slow() {
 #[test]
 fn a_failed_home_costs_one_failover_and_one_copy() {
     for index in 0..6 {
-        let mut network = Network::start("abcd", Probe, 0);
+        let mut network = Network::start("abcd", 0);
         let id = network.submit_transfer();
         let behavior = [
             Behavior::Frozen,

@@ -52,9 +52,13 @@ pub struct Network {
     pub batch_capacity: usize,
     /// The time between the bank's transfers, or 0 for none.
     pub interval_ms: u64,
+    /// The `Retry-After` of every response to a submission.
+    pub retry_after: Option<Duration>,
     pub now_ms: u64,
     pub latencies_ms: BTreeMap<TransferId, u64>,
     pub abandoned: BTreeMap<TransferId, AbandonReason>,
+    /// The time, endpoint and transfers of every submit request.
+    pub submissions: Vec<(u64, EndpointIndex, Vec<TransferId>)>,
     one_way_ms: Vec<u64>,
     submission_times_ms: BTreeMap<TransferId, u64>,
     /// The finalization time of each sealed slot.
@@ -66,14 +70,13 @@ pub struct Network {
 
 impl Network {
     /// Returns a network that has run for 3 s. Each letter of `regions` is one endpoint, and the bank is in region `a`.
-    pub fn start(regions: &str, strategy: FailoverStrategy, interval_ms: u64) -> Self {
+    pub fn start(regions: &str, interval_ms: u64) -> Self {
         let mut network = Self {
             failover: Failover::new(FailoverConfig {
                 regions: regions.chars().map(String::from).collect(),
                 slot_interval: Duration::from_millis(SLOT_MS),
                 max_block_bytes: 2_000_000,
                 submit_timeout: Duration::from_secs(60),
-                strategy,
             }),
             behaviors: vec![Behavior::Honest; regions.len()],
             is_halted: false,
@@ -81,9 +84,11 @@ impl Network {
             agreement_ms: 270,
             batch_capacity: usize::MAX,
             interval_ms,
+            retry_after: None,
             now_ms: 0,
             latencies_ms: BTreeMap::new(),
             abandoned: BTreeMap::new(),
+            submissions: Vec::new(),
             one_way_ms: regions
                 .chars()
                 .map(|region| if region == 'a' { 1 } else { 35 })
@@ -237,6 +242,7 @@ impl Network {
                 Response::Submit {
                     answers,
                     seal_schedule,
+                    retry_after: self.retry_after,
                 }
             }
         };
@@ -252,6 +258,10 @@ impl Network {
                     endpoint,
                     request,
                 } => {
+                    if let Request::Submit(transfers) = &request {
+                        self.submissions
+                            .push((self.now_ms, endpoint, transfers.clone()));
+                    }
                     let mut arrival_ms = self.now_ms + self.one_way_ms[endpoint];
                     for open in
                         (self.requests.values_mut()).filter(|open| open.endpoint == endpoint)

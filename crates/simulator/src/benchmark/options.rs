@@ -1,7 +1,5 @@
 //! The command line of a measurement, and the network that it describes.
 
-use delmora_client::failover::FailoverStrategy;
-
 use super::Placement;
 use super::schedule::Schedule;
 use crate::scenario::TransferSizes;
@@ -127,9 +125,6 @@ pub struct BenchmarkOptions {
     /// Validators that would be cut off freeze instead, with their sockets open.
     #[arg(long, conflicts_with = "cut_direction")]
     pub freeze: bool,
-    /// Banks hedge late transfers instead of probing their validator after each seal.
-    #[arg(long)]
-    pub hedge: bool,
     /// Banks sign bundles instead of single transfers.
     #[arg(long)]
     pub bundles: bool,
@@ -205,11 +200,6 @@ impl BenchmarkOptions {
                 .then_some(SHORT_LIFETIME_MS),
             has_bundles: self.bundles,
             failing_validators: schedule.frozen | schedule.returning,
-            strategy: if self.hedge {
-                FailoverStrategy::Hedge
-            } else {
-                FailoverStrategy::Probe
-            },
             ..BankLoad::default()
         }
     }

@@ -1,0 +1,65 @@
+//! The load that the client adds when validators are saturated.
+
+use std::time::Duration;
+
+use delmora_client::failover::{Answer, HOME};
+
+use crate::network::{Behavior, Network};
+
+/// Returns the gaps between the requests of one transfer that its only validator refuses.
+fn list_retry_delays_ms(retry_after: Option<Duration>) -> Vec<u64> {
+    let mut network = Network::start("a", 0);
+    network.behaviors[HOME] = Behavior::Answering(Answer::Overloaded, None);
+    network.retry_after = retry_after;
+    network.submit_transfer();
+    network.run_for(11_000);
+    let pairs = network.submissions.windows(2);
+    // A round trip takes 2 ms.
+    pairs.map(|pair| pair[1].0 - pair[0].0 - 2).collect()
+}
+
+#[test]
+fn overloaded_answers_are_retried_with_backoff_or_after_retry_after() {
+    // The first retries also wait for a seal.
+    assert_eq!(list_retry_delays_ms(None)[3..7], [200, 400, 500, 500]);
+    assert_eq!(
+        list_retry_delays_ms(Some(Duration::from_secs(2))),
+        [2000; 5]
+    );
+    assert_eq!(list_retry_delays_ms(Some(Duration::MAX)), [5000; 2]);
+}
+
+/// The bank offers more than all of its validators finalize, and they freeze in turn.
+#[test]
+fn failovers_past_saturation_resubmit_a_bounded_share() {
+    let mut network = Network::start("aab", 10);
+    network.batch_capacity = 6;
+    for index in 0..12 {
+        network.run_for(3500);
+        network.behaviors[index % 3] = Behavior::Frozen;
+        network.run_for(1000);
+        network.behaviors.fill(Behavior::Honest);
+    }
+    let (failover_count, resubmitted_count) = network.count_moves();
+    assert!(failover_count > 0);
+    assert!(
+        resubmitted_count * 5 <= network.now_ms / 10,
+        "{resubmitted_count}"
+    );
+}
+
+#[test]
+fn a_backlog_beyond_the_budget_leaves_a_frozen_validator() {
+    let mut network = Network::start("aab", 10);
+    network.is_halted = true;
+    network.run_for(12_000);
+    (network.behaviors[HOME], network.is_halted) = (Behavior::Frozen, false);
+    let resumed_ms = network.now_ms;
+    network.drain_transfers();
+    assert!(network.abandoned.is_empty());
+    assert!(
+        network.now_ms <= resumed_ms + 2500,
+        "{}",
+        network.now_ms - resumed_ms
+    );
+}
