@@ -120,6 +120,8 @@ def start_proxy(devnet):
                     self.command, url, content=body, headers=headers, trust_env=False
                 )
                 self.send_response(response.status_code)
+                if "Retry-After" in response.headers:
+                    self.send_header("Retry-After", response.headers["Retry-After"])
                 self.end_headers()
                 rewritten = rewrite_body(response.content)
                 try:

@@ -13,7 +13,7 @@ from . import follower, id_check, statement
 from .block import Block
 from .configuration import Configuration
 from .deadline import check_deadline
-from .failover import MAX_POLL_COUNT, resolve_items
+from .failover import POLL_TIMEOUT_S, Submission, resolve_items
 from .genesis import Genesis
 from .history import store_proofs
 from .pool import Pool, UnavailableError
@@ -29,7 +29,6 @@ SUBMISSION_THREAD_COUNT = 16
 LOOKUP_THREAD_COUNT = 4
 # If most ids at this distance share a slot, a lookup needs no sorting.
 SAMPLE_INTERVAL = 100
-POLL_TIMEOUT_MS = 1000
 # Statuses without a proof. Of those that validators state for one transfer, the first listed is the result.
 UNPROVED_STATUSES = (Status.PENDING, Status.INDETERMINATE, Status.UNKNOWN)
 
@@ -168,7 +167,7 @@ class Client:
         claims: defaultdict[int, dict[int, Result]] = defaultdict(dict)
         pool = self._pool
 
-        def judge_answer(item: int, endpoint: int, answer: Answer) -> Result | None:
+        def evaluate_answer(item: int, endpoint: int, answer: Answer) -> Result | None:
             if result := verify_submission(self._genesis, answer, transfers[item]):
                 if result.receipt and result.receipt.header.slot > pool.receipt_slots[endpoint]:
                     pool.preferred_endpoint, pool.receipt_slots[endpoint] = endpoint, result.receipt.header.slot
@@ -179,8 +178,8 @@ class Client:
                 return self._tally_claims(claims[item])
             return None
 
-        path = f"/v1/transfers?timeout_ms={POLL_TIMEOUT_MS}"
-        return resolve_items(pool, path, transfers, encode_transfers, judge_answer, MAX_POLL_COUNT)
+        path = f"/v1/transfers?timeout_ms={1000 * POLL_TIMEOUT_S}"
+        return resolve_items(pool, path, transfers, encode_transfers, evaluate_answer, Submission(pool, len(transfers)))
 
     def _fetch_slot_hints(self, path: str, queries: list[bytes]) -> list[int]:
         """Return the slot that one validator states for each query, unverified, or 0."""
@@ -189,7 +188,7 @@ class Client:
     def _look_up_chunk(self, path: str, queries: list[bytes]) -> list[Result]:
         claims: defaultdict[int, dict[int, Result]] = defaultdict(dict)
 
-        def judge_answer(item: int, endpoint: int, answer: Answer) -> Result | None:
+        def evaluate_answer(item: int, endpoint: int, answer: Answer) -> Result | None:
             if result := verify_claim(self._genesis, answer, queries[item]):
                 self._pool.preferred_endpoint = endpoint
                 return result
@@ -199,4 +198,4 @@ class Client:
                 claims[item][endpoint] = Result(answer.status, reason=answer.reason)
             return self._tally_claims(claims[item])
 
-        return resolve_items(self._pool, path, queries, b"".join, judge_answer)
+        return resolve_items(self._pool, path, queries, b"".join, evaluate_answer)

@@ -1,21 +1,84 @@
 """Sends one request's items to validator after validator until each has a result."""
 
+import json
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import TypeVar
 
-from .pool import RETRY_DELAY_S, VALIDATOR_ERRORS, FailureLog, Pool
+from .backoff import MOVE_BACKOFF
+from .codec import JSON_ERRORS
+from .follower import fetch_proved_slot
+from .pool import VALIDATOR_ERRORS, FailureLog, OverloadedError, Pool
 from .response import Answer, Status, decode_answers
 
 T = TypeVar("T")
 R = TypeVar("R")
 # Given an item's index, the endpoint and its answer, returns the item's result or None to ask again.
-Judge = Callable[[int, int, Answer], R | None]
+AnswerEvaluator = Callable[[int, int, Answer], R | None]
 
-# A validator that finalizes other transfers may still withhold these, so it gets only this many polls in a row.
-MAX_POLL_COUNT = 4
-OVERLOAD_DELAY_S = 0.5
-MAX_RETRY_DELAY_S = 1.0
+STATUS_PATH = "/v1/status?peers=false"
+# How long a validator waits for finality before it answers PENDING.
+POLL_TIMEOUT_S = 1
+# A status request that takes longer shows that the first validator has not recovered.
+HOME_PROBE_TIMEOUT_S = 0.5
+
+
+def is_chain_advancing(pool: Pool, endpoint: int) -> bool:
+    """Return whether `endpoint` proves a slot beyond its present one within the checkpoint timeout."""
+    with suppress(*VALIDATOR_ERRORS, *JSON_ERRORS):
+        slot: int = json.loads(pool.fetch_body(endpoint, STATUS_PATH))["finalized_slot"]
+        return fetch_proved_slot(pool, pool.genesis, endpoint, slot + 1) > slot
+    return False
+
+
+def select_first_endpoint(pool: Pool) -> int:
+    """Return the preferred endpoint, or for one request in each avoidance period the recovered first validator."""
+    if pool.start_home_trial():
+        with suppress(*VALIDATOR_ERRORS, *JSON_ERRORS):
+            status = json.loads(pool.fetch_body(0, STATUS_PATH, timeout_s=HOME_PROBE_TIMEOUT_S))
+            if status["state"] == "ready" and status["finalized_slot"] >= max(pool.receipt_slots):
+                return 0
+    return pool.preferred_endpoint
+
+
+class Submission:
+    """Decides when the transfers of one request leave a validator that holds them, or has no capacity for them."""
+
+    def __init__(self, pool: Pool, transfer_count: int) -> None:
+        pool.retry_budget.record_submission(transfer_count)
+        self._pool, self._move_count, self._poll_count = pool, 0, 0
+        self._moved_at = time.monotonic()
+        # The consecutive standbys that proved no progress, and the time until which transfers are late for that reason.
+        self._unproved_count, self._backlog_until = 0, 0.0
+
+    def record_poll(self, resolved_count: int) -> None:
+        if self._move_count > 0 and self._poll_count == 0:
+            self._pool.retry_budget.refund_transfers(resolved_count)
+        self._poll_count += 1
+
+    def select_endpoint(self, endpoint: int, open_count: int, has_progress: bool) -> int:
+        """Return the endpoint of the next poll. `has_progress` means that `endpoint` finalized other transfers."""
+        pool, now = self._pool, time.monotonic()
+        if len(pool.urls) == 1:
+            return endpoint
+        # Each poll asks another standby, so that a faulty one cannot hide the chain's progress.
+        standby = (endpoint + 1 + (self._poll_count - 1) % (len(pool.urls) - 1)) % len(pool.urls)
+        is_overdue = now >= self._moved_at + MOVE_BACKOFF.get_delay_s(self._move_count)
+        is_stalled = not has_progress and self._move_count < len(pool.urls)
+        if not (is_overdue or is_stalled):
+            return endpoint
+        if not is_chain_advancing(pool, standby):
+            self._unproved_count += 1
+            if self._unproved_count >= len(pool.urls) - 1:
+                # The backlog of a halt clears in twice its length at up to 2/3 of the chain's capacity.
+                self._backlog_until = now + min(2 * (now - self._moved_at), MOVE_BACKOFF.max_delay_s)
+            return endpoint
+        self._unproved_count = 0
+        if now < self._backlog_until or not pool.retry_budget.try_spend(open_count):
+            return endpoint
+        self._moved_at, self._move_count, self._poll_count = now, self._move_count + 1, 0
+        return standby
 
 
 def resolve_items(
@@ -23,20 +86,15 @@ def resolve_items(
     path: str,
     items: list[T],
     encode_items: Callable[[list[T]], bytes],
-    judge_answer: Judge[R],
-    max_poll_count: int = 1,
+    evaluate_answer: AnswerEvaluator[R],
+    submission: Submission | None = None,
 ) -> list[R]:
-    """A validator is polled again only if it finalized transfers of this client during the last poll.
-
-    Moving on early loses nothing: the transfers stay pending on the previous validator, and any other proves them.
-    """
+    """A failure, or an answer that is no result, moves the items on at once, unless `submission` keeps them."""
     results: dict[int, R] = {}
-    failures, retry_delay_s = FailureLog(pool), RETRY_DELAY_S
-    endpoint = first_endpoint = pool.preferred_endpoint
-    poll_count = 0
+    failures, endpoint = FailureLog(pool), select_first_endpoint(pool)
     while unresolved := [item for item in range(len(items)) if item not in results]:
-        failures.check_timeout()
-        poll_count, previous_slot = poll_count + 1, pool.receipt_slots[endpoint]
+        failures.wait_for_retry(endpoint)
+        sent_at, previous_slot = time.monotonic(), pool.receipt_slots[endpoint]
         known_number = pool.genesis.configuration.number
         try:
             body = encode_items([items[item] for item in unresolved])
@@ -45,23 +103,31 @@ def resolve_items(
             if any(answer.status == Status.REJECTED for answer in answers):
                 pool.update_configuration(endpoint)
             for item, answer in zip(unresolved, answers, strict=True):
-                if (result := judge_answer(item, endpoint, answer)) is not None:
+                if (result := evaluate_answer(item, endpoint, answer)) is not None:
                     results[item] = result
             pool.update_if_outdated(endpoint)
             open_answers = [answer for item, answer in zip(unresolved, answers, strict=True) if item not in results]
+            if submission:
+                submission.record_poll(len(unresolved) - len(open_answers))
             if not open_answers:
                 break
-            failures.record_answer(endpoint, f"{open_answers[0].status.name} {open_answers[0].reason}".strip())
-            if any(answer.status == Status.OVERLOADED for answer in open_answers):
-                time.sleep(OVERLOAD_DELAY_S)
-            if poll_count < max_poll_count and pool.receipt_slots[endpoint] > previous_slot:
-                continue
+            statuses = {answer.status for answer in open_answers}
+            # No correct validator answers PENDING to a submission before its poll timeout.
+            is_held = Status.PENDING in statuses and time.monotonic() - sent_at > POLL_TIMEOUT_S / 2
+            description = f"{open_answers[0].status.name} {open_answers[0].reason}".strip()
+            failures.record_answer(endpoint, description, needs_backoff=not is_held)
+            is_busy = is_held or Status.OVERLOADED in statuses
         except VALIDATOR_ERRORS as error:
             if pool.explain_failure(endpoint, error, known_number):
                 continue
             failures.record_failure(endpoint, error)
-        endpoint, poll_count = pool.get_next_endpoint(endpoint), 0
-        if endpoint == first_endpoint:
-            time.sleep(retry_delay_s)
-            retry_delay_s = min(2 * retry_delay_s, MAX_RETRY_DELAY_S)
+            is_busy = isinstance(error, OverloadedError)
+            if submission and is_busy:
+                submission.record_poll(0)
+        failures.check_timeout()
+        if submission and is_busy:
+            has_progress = pool.receipt_slots[endpoint] > previous_slot
+            endpoint = submission.select_endpoint(endpoint, len(items) - len(results), has_progress)
+        else:
+            endpoint = pool.get_next_endpoint(endpoint)
     return [results[item] for item in range(len(items))]

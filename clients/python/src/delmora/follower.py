@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import TypeVar
 
+from .backoff import Backoff
 from .block import Block
 from .certificate import verify_chain_proof
 from .codec import JSON_ERRORS, Reader, VerificationError, require
@@ -14,7 +15,6 @@ from .genesis import Genesis
 from .json_form import CHAIN_PROOF
 from .pool import (
     MAX_RESPONSE_BYTES,
-    RETRY_DELAY_S,
     SILENCE_TIMEOUT_S,
     VALIDATOR_ERRORS,
     FailureLog,
@@ -32,7 +32,7 @@ CREDIT_PER_SLOT = 1.5
 CREDIT_PER_BYTE_S = 1e-7
 # Exceeds what the bytes of a proof earn, so that repeating one cannot hold the follower.
 REDUNDANT_PROOF_COST_S = 0.1
-MAX_CREDIT_DOUBLING_COUNT = 5
+MAX_CREDIT_S = 64
 TIP_PROBE_COUNT = 3
 CHECKPOINT_TIMEOUT_MS = 1000
 
@@ -103,11 +103,12 @@ def follow_stream(
     genesis = pool.genesis
     endpoint, failure_count = pool.preferred_endpoint, 0
     failures = FailureLog(pool)
+    first_credit_s = SILENCE_TIMEOUT_S + genesis.slot_interval_ms / 1000
+    credit_backoff = Backoff(first_credit_s, max(first_credit_s, MAX_CREDIT_S))
     while to_slot is None or from_slot <= to_slot:
         path = f"{path_prefix}from={from_slot}" + (f"&to={to_slot}" if to_slot else "")
         # Each round of failures doubles the credit, which admits a slow link.
-        doubling_count = min(failure_count // len(pool.urls), MAX_CREDIT_DOUBLING_COUNT)
-        max_credit_s = (SILENCE_TIMEOUT_S + genesis.slot_interval_ms / 1000) * 2**doubling_count
+        max_credit_s = credit_backoff.get_delay_s(failure_count // len(pool.urls))
         known_number = genesis.configuration.number
         try:
             with pool.open_stream(endpoint, path) as chunks:
@@ -131,7 +132,7 @@ def follow_stream(
             logger.warning("still waiting for slot %d: %s", from_slot, error)
             failures = FailureLog(pool)
         endpoint, failure_count = pool.get_next_endpoint(endpoint), failure_count + 1
-        time.sleep(RETRY_DELAY_S)
+        failures.wait_for_retry(endpoint)
 
 
 def fetch_proved_slot(pool: Pool, genesis: Genesis, endpoint: int, slot: int) -> int:
@@ -178,4 +179,4 @@ def find_highest(pool: Pool, fetch_number: Callable[[int], int]) -> int:
                     failures.check_timeout()
         if numbers:
             return max(numbers)
-        time.sleep(RETRY_DELAY_S)
+        failures.wait_for_retry(pool.preferred_endpoint)

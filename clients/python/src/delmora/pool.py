@@ -4,12 +4,15 @@ import json
 import logging
 import re
 import ssl
+import threading
 import time
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 
 import httpx
 
+from .backoff import AVOIDANCE_BACKOFF, MAX_RETRY_AFTER_S, RETRY_BACKOFF, RetryBudget
 from .codec import JSON_ERRORS, SignerError, VerificationError, require
 from .genesis import Genesis
 from .history import add_proofs, store_proofs, void_ended_sets
@@ -22,7 +25,6 @@ RESULTS_TYPE = "application/vnd.delmora.results.v2"
 SILENCE_TIMEOUT_S = 2.5
 RESPONSE_TIMEOUT_S = 20
 MAX_RESPONSE_BYTES = 64 << 20
-RETRY_DELAY_S = 0.05
 # OpenSSL's names of the errors that no retry cures, and whose certificate they concern.
 CERTIFICATE_ERRORS = {
     "CERTIFICATE_VERIFY_FAILED": "the validator's certificate is not valid",
@@ -53,6 +55,13 @@ class NotFoundError(VerificationError):
     """One validator's status 404."""
 
 
+class OverloadedError(VerificationError):
+    """One validator's status 429."""
+
+    # Its Retry-After header, or 0.
+    retry_after_s = 0
+
+
 class Pool:
     """An endpoint is an index into `urls`. `preferred_endpoint` is the last one that gave a verified answer."""
 
@@ -69,11 +78,12 @@ class Pool:
         void_ended_sets(genesis)
         # The highest slot in which each endpoint proved a submitted transfer.
         self.receipt_slots = [0] * len(urls)
+        self.retry_budget = RetryBudget()
+        self._trial_lock, self._trial_count, self._trial_at = threading.Lock(), 0, 0.0
         # An empty context trusts nobody, and spares plain HTTP the loading of a CA bundle.
         self._http = httpx.Client(
             verify=tls or ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
             headers={"Accept": f"{RESULTS_TYPE}, {BINARY_TYPE}", "Content-Type": BINARY_TYPE},
-            timeout=SILENCE_TIMEOUT_S,
             trust_env=False,
         )
 
@@ -83,12 +93,32 @@ class Pool:
     def get_next_endpoint(self, endpoint: int) -> int:
         return (endpoint + 1) % len(self.urls)
 
+    def start_home_trial(self) -> bool:
+        """Return whether the first endpoint is not preferred, and has been avoided for long enough."""
+        with self._trial_lock:
+            now = time.monotonic()
+            if now >= self._trial_at + 2 * AVOIDANCE_BACKOFF.max_delay_s:
+                self._trial_count = 0
+            if self.preferred_endpoint == 0 or now < self._trial_at:
+                return False
+            self._trial_at = now + AVOIDANCE_BACKOFF.get_delay_s(self._trial_count)
+            self._trial_count += 1
+            # The first call after a failure only starts the avoidance period.
+            return self._trial_count > 1
+
     @contextmanager
-    def open_stream(self, endpoint: int, path: str, body: bytes | None = None) -> Iterator[Iterator[bytes]]:
+    def open_stream(
+        self, endpoint: int, path: str, body: bytes | None = None, timeout_s: float = SILENCE_TIMEOUT_S
+    ) -> Iterator[Iterator[bytes]]:
         """Send a GET, or a POST of `body`, and yield the chunks of a successful response."""
         method, url = "GET" if body is None else "POST", self.urls[endpoint] + path
         try:
-            with self._http.stream(method, url, content=body) as response:
+            with self._http.stream(method, url, content=body, timeout=timeout_s) as response:
+                if response.status_code == httpx.codes.TOO_MANY_REQUESTS:
+                    overload = OverloadedError(f"HTTP status 429 for {path}")
+                    with suppress(ValueError):
+                        overload.retry_after_s = min(int(response.headers.get("Retry-After", "")), MAX_RETRY_AFTER_S)
+                    raise overload
                 if not response.is_success:
                     error_type = {403: DeniedError, 404: NotFoundError}.get(response.status_code, VerificationError)
                     detail = decode_reason(next(response.iter_raw(), b""))
@@ -100,9 +130,11 @@ class Pool:
                     raise DeniedError(f"{description}: {error}") from error
             raise
 
-    def fetch_body(self, endpoint: int, path: str, body: bytes | None = None) -> bytes:
+    def fetch_body(
+        self, endpoint: int, path: str, body: bytes | None = None, timeout_s: float = SILENCE_TIMEOUT_S
+    ) -> bytes:
         data, deadline = bytearray(), time.monotonic() + RESPONSE_TIMEOUT_S
-        with self.open_stream(endpoint, path, body) as chunks:
+        with self.open_stream(endpoint, path, body, timeout_s) as chunks:
             for chunk in chunks:
                 data += chunk
                 require(len(data) <= MAX_RESPONSE_BYTES, f"the response exceeds {MAX_RESPONSE_BYTES} bytes")
@@ -149,21 +181,35 @@ class Pool:
 
 
 class FailureLog:
-    """The failures of one operation, which decide when it gives up."""
+    """The failures of one operation, which decide when it retries and when it gives up."""
 
     def __init__(self, pool: Pool) -> None:
         self._pool, self._deadline = pool, time.monotonic() + pool.timeout_s
         self._failures: dict[int, Exception] = {}
         self._descriptions: dict[int, str] = {}
+        self._attempt_counts: Counter[int] = Counter()
+        self._retry_times: dict[int, float] = {}
 
-    def record_answer(self, endpoint: int, description: str) -> None:
+    def _start_backoff(self, endpoint: int, retry_after_s: float = 0) -> None:
+        delay_s = max(RETRY_BACKOFF.get_delay_s(self._attempt_counts[endpoint]), retry_after_s)
+        self._attempt_counts[endpoint] += 1
+        self._retry_times[endpoint] = time.monotonic() + delay_s
+
+    def wait_for_retry(self, endpoint: int) -> None:
+        """Sleep until the backoff of `endpoint` ends, or the operation's deadline."""
+        time.sleep(max(min(self._retry_times.get(endpoint, 0), self._deadline) - time.monotonic(), 0))
+
+    def record_answer(self, endpoint: int, description: str, *, needs_backoff: bool) -> None:
         """Record a valid answer that is not yet a result."""
+        if needs_backoff:
+            self._start_backoff(endpoint)
         self._failures.pop(endpoint, None)
         self._descriptions[endpoint] = description
 
     def record_failure(self, endpoint: int, failure: Exception) -> None:
         """Raise AccessError once every endpoint fails and most of them deny access."""
         self._failures[endpoint], self._descriptions[endpoint] = failure, str(failure)
+        self._start_backoff(endpoint, failure.retry_after_s if isinstance(failure, OverloadedError) else 0)
         logger.info("validator at %s: %s", self._pool.urls[endpoint], failure)
         denial_count = sum(isinstance(error, DeniedError) for error in self._failures.values())
         if len(self._failures) == len(self._pool.urls) < 2 * denial_count:
