@@ -1,10 +1,15 @@
 //! One configuration with its verifier, and the roles that follow from it: coin winners and regions.
 
-use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::{array, fmt};
 
-use delmora_types::{Batch, Coin, Configuration, Hash, ValidatorIndex, Verifier, View};
+use delmora_types::{Batch, Coin, Configuration, Hash, Slot, ValidatorIndex, Verifier, View};
+
+/// The proposers of a sampled view (C7). See `journal/coin-views.md`.
+const SAMPLE_SIZE: usize = 6;
+/// The first coin views of a slot that are sampled.
+const SAMPLED_VIEW_COUNT: u32 = 3;
 
 /// The validators of one configuration.
 #[derive(Clone)]
@@ -62,13 +67,54 @@ impl Committee {
         view.0 <= self.get_parameters().backup_views
     }
 
-    /// Returns the proposer that `coin` elects (C3). The modulo bias is below 2^-112.
-    pub fn elect_winner(&self, coin: &Coin) -> ValidatorIndex {
+    /// C7: returns the number of coin views, from the first, in which only a sample proposes.
+    pub fn get_sampled_view_count(&self) -> u32 {
+        // Version 3 starts a window after its change (G3), so all validators agree on this for a slot.
+        let is_sampled =
+            self.get_protocol_version() >= 3 && self.get_validator_count() > SAMPLE_SIZE;
+        if is_sampled { SAMPLED_VIEW_COUNT } else { 0 }
+    }
+
+    /// C7: returns the proposers of `view` if it is a sampled view. The validators, ordered by region,
+    /// are cut into equal ranges, and a hash draws one from each.
+    pub fn draw_sample(&self, slot: Slot, view: View) -> Option<[ValidatorIndex; SAMPLE_SIZE]> {
+        let coin_view_index = view.0.checked_sub(self.get_parameters().backup_views + 1)?;
+        if coin_view_index >= self.get_sampled_view_count() {
+            return None;
+        }
+        let Hash(digest) = Hash::compute(&[
+            b"delmora/v3/sample",
+            &self.get_network_id().0,
+            &slot.0.to_be_bytes(),
+            &view.0.to_be_bytes(),
+        ]);
+        let (words, _) = digest.as_chunks::<4>();
+        let get_range_start = |index| index * self.get_validator_count() / SAMPLE_SIZE;
+        Some(array::from_fn(|index| {
+            let (start, end) = (get_range_start(index), get_range_start(index + 1));
+            let offset = u32::from_be_bytes(words[index]) as usize % (end - start);
+            *(self.regions.iter().flatten().nth(start + offset))
+                .expect("regions list every validator")
+        }))
+    }
+
+    /// Returns whether `validator` proposes in the coin view `view` (C1, C7).
+    pub fn is_coin_view_proposer(&self, slot: Slot, view: View, validator: ValidatorIndex) -> bool {
+        self.draw_sample(slot, view)
+            .is_none_or(|sample| sample.contains(&validator))
+    }
+
+    /// Returns the proposer that `coin`, the coin of `view`, elects (C3). The modulo bias is below 2^-112.
+    pub fn elect_winner(&self, slot: Slot, view: View, coin: &Coin) -> ValidatorIndex {
         let Hash(digest) = Hash::compute(&[b"delmora/v1/winner", &coin.0]);
         let value = digest[..16]
             .iter()
             .fold(0, |value, byte| value << 8 | u128::from(*byte));
-        self.get_validators()[(value % self.get_validator_count() as u128) as usize].index
+        let draw_index = |count: usize| (value % count as u128) as usize;
+        match self.draw_sample(slot, view) {
+            Some(sample) => sample[draw_index(SAMPLE_SIZE)],
+            None => self.get_validators()[draw_index(self.get_validator_count())].index,
+        }
     }
 
     /// Returns the coin views from the first through `view`.

@@ -49,6 +49,10 @@ pub enum Mutation {
     LockNonWinner,
     /// V6: "no lock" ranks equal to a lock in view 0.
     RankNoLockAsViewZero,
+    /// C7: a sampled view has no deadline.
+    SkipSampleDeadline,
+    /// C4, C7: a timeout at a sampled view's deadline omits the winner's prepare certificate.
+    SkipLockAtSampleDeadline,
     /// L3: the entry certificate is not forwarded.
     SkipEntryForwarding,
     /// R5: state is not requested after a drop.

@@ -24,7 +24,8 @@ pub(crate) struct Adversary {
 impl Adversary {
     /// Returns the extra delay of `message`. Every leader's proposal misses its deadline. In a coin
     /// view, `f` proposers are delayed so that only `q` finish, and once the coin is revealed so is
-    /// every vote and certificate that would help its winner.
+    /// every vote and certificate that would help its winner. In even slots, every proposal of a
+    /// sampled view misses its deadline too.
     pub fn choose_delay_ms(
         &mut self,
         keyring: &Keyring,
@@ -41,8 +42,13 @@ impl Adversary {
             }
             VoteKind::Commit => false,
         };
+        let committee = chain.get_committee(slot);
         let is_delayed = match message {
-            Message::Proposal(_) if chain.get_committee(slot).is_leader_view(view) => {
+            Message::Proposal(_)
+                if committee.is_leader_view(view)
+                    || (slot.0.is_multiple_of(2)
+                        && committee.draw_sample(slot, view).is_some()) =>
+            {
                 return LEADER_DELAY_MS;
             }
             Message::Proposal(_) => {

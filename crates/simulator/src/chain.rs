@@ -72,7 +72,8 @@ impl Chain {
             self.get_state(self.get_tip().min(slot.saturating_sub(1))),
         );
         let message = build_coin_message(&committee.get_network_id(), slot, view);
-        committee.elect_winner(&keyring.compute_coin(committee, state.get_governance(), &message))
+        let coin = keyring.compute_coin(committee, state.get_governance(), &message);
+        committee.elect_winner(slot, view, &coin)
     }
 
     pub fn get_link(&self, slot: Slot) -> ChainLink {

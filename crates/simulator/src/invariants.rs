@@ -167,8 +167,10 @@ impl Simulation {
             );
         }
         if is_new {
-            self.summary
-                .count_coin_views(self.history.get_coin_view_count(slot));
+            self.summary.count_coin_views(
+                self.history.get_coin_view_count(slot),
+                self.chain.get_committee(slot).get_sampled_view_count(),
+            );
         }
         Ok(())
     }

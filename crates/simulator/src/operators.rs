@@ -124,6 +124,12 @@ impl Simulation {
         }
         if self.keyring.genesis.get_protocol_version() == 1 {
             changes.insert(0, PlannedChange::RaiseProtocolVersion);
+            if self.scenario.seed.is_multiple_of(2) {
+                changes.insert(
+                    changes.len().div_ceil(2),
+                    PlannedChange::RaiseProtocolVersion,
+                );
+            }
         }
         let mut delay_ms = 0;
         for change in changes {

@@ -299,6 +299,13 @@ impl Scenario {
                     .insert(0, (validator, Misbehavior::WindowReplayer));
             }
         }
+        if seed % 4 == 2 {
+            for validator in scenario.get_byzantine_validators().iter() {
+                scenario
+                    .misbehaviors
+                    .push((validator, Misbehavior::SampleAttacker));
+            }
+        }
         if seed % 3 == 1 {
             // Short outages then end in a state sync (R11).
             (scenario.configs.iter_mut()).for_each(|config| config.max_replayed_slots = 0);

@@ -389,7 +389,7 @@ impl SigningHistory {
         Ok(())
     }
 
-    /// C3: when the first honest share leaves, `q` proposers can have a lock certificate.
+    /// C3: when the first honest share of a full view leaves, `q` proposers can have a lock certificate.
     fn check_coin_share(
         &mut self,
         chain: &Chain,
@@ -398,7 +398,8 @@ impl SigningHistory {
         view: View,
     ) -> Verdict {
         let history = self.slots.entry(slot).or_default();
-        if history.revealed_views.insert(view) {
+        let is_full_view = chain.get_committee(slot).draw_sample(slot, view).is_none();
+        if is_full_view && history.revealed_views.insert(view) {
             let finished_count = (history.voters.iter())
                 .filter(|((vote_view, kind, _), _)| {
                     *vote_view == view && matches!(kind, VoteKind::Lock(_))

@@ -35,7 +35,9 @@ pub struct Summary {
     pub message_bytes: u64,
     pub slot_count: u64,
     pub applied_transfer_count: u64,
-    /// Slots by the number of coin views through their first decision. 0 is a leader view.
+    /// Slots whose first decision is from a sampled view, by the number of coin views through it.
+    pub slots_by_sampled_view_count: BTreeMap<u32, u64>,
+    /// The other slots, by the number of full coin views through their first decision. 0 is a leader view.
     pub slots_by_coin_view_count: BTreeMap<u32, u64>,
     /// Branches of the core, by [`Event`] name.
     pub events: BTreeMap<String, Frequency>,
@@ -70,8 +72,14 @@ impl Summary {
         add_occurrences(&mut self.injections, name, 1);
     }
 
-    pub(crate) fn count_coin_views(&mut self, view_count: u32) {
-        *self.slots_by_coin_view_count.entry(view_count).or_default() += 1;
+    /// Counts a slot that took `view_count` coin views, of which the first `sampled_view_count` are sampled.
+    pub(crate) fn count_coin_views(&mut self, view_count: u32, sampled_view_count: u32) {
+        let entry = if (1..=sampled_view_count).contains(&view_count) {
+            self.slots_by_sampled_view_count.entry(view_count)
+        } else {
+            (self.slots_by_coin_view_count).entry(view_count.saturating_sub(sampled_view_count))
+        };
+        *entry.or_default() += 1;
     }
 
     pub fn get_event_count(&self, event: Event) -> u64 {
@@ -84,7 +92,7 @@ impl Summary {
         self.seeds_by_validator_count.values().sum()
     }
 
-    /// Returns the share of coin views that yielded a decision, which the protocol bounds by 2/3.
+    /// Returns the share of full coin views that yielded a decision, which the protocol bounds by 2/3.
     pub fn get_coin_success_rate(&self) -> Option<f64> {
         let counts = self.slots_by_coin_view_count.range(1..);
         let slot_count: u64 = counts.clone().map(|(_, slot_count)| slot_count).sum();
@@ -106,6 +114,10 @@ impl Summary {
             &mut self.slots_by_coin_view_count,
             other.slots_by_coin_view_count,
         );
+        merge_counts(
+            &mut self.slots_by_sampled_view_count,
+            other.slots_by_sampled_view_count,
+        );
         self.simulated_ms += other.simulated_ms;
         self.step_count += other.step_count;
         self.fault_count += other.fault_count;
@@ -126,12 +138,19 @@ impl Summary {
     }
 
     fn format_coin_views(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.slots_by_sampled_view_count.is_empty() {
+            writeln!(
+                formatter,
+                "\nSlots by the sampled view that decided them: {:?}",
+                self.slots_by_sampled_view_count
+            )?;
+        }
         let Some(success_rate) = self.get_coin_success_rate() else {
             return Ok(());
         };
         writeln!(
             formatter,
-            "\n| Coin views | Slots | Share that needs more | Bound |\n|---|---|---|---|"
+            "\n| Full coin views | Slots | Share that needs more | Bound |\n|---|---|---|---|"
         )?;
         let counts = self.slots_by_coin_view_count.range(1..);
         let total_count: u64 = counts.clone().map(|(_, slot_count)| slot_count).sum();
@@ -149,7 +168,7 @@ impl Summary {
         }
         writeln!(
             formatter,
-            "\nShare of coin views with a decision: {success_rate:.4} (bound 0.6667)"
+            "\nShare of full coin views with a decision: {success_rate:.4} (bound 0.6667)"
         )
     }
 }

@@ -1,8 +1,9 @@
-//! Rules of the coin views (C2-C6). They use no timer.
+//! Rules of the coin views (C1-C6). Only a sampled view (C7) has a timer.
 
 use delmora_types::{Coin, ValidatorIndex, View};
 
 use super::{Emission, Instance};
+use crate::chain::Schedule;
 use crate::context::Context;
 use crate::data::DataStore;
 use crate::job::Task;
@@ -13,6 +14,50 @@ use crate::{Committee, Event, Message, Mutation, Record};
 const LAST_VALIDATOR: ValidatorIndex = ValidatorIndex(u16::MAX);
 
 impl Instance {
+    pub(super) fn apply_coin_view_rules(
+        &mut self,
+        context: &Context,
+        store: &mut DataStore,
+        outbox: &mut Outbox,
+        schedule: Schedule,
+    ) {
+        let committee = context.get_committee(self.slot);
+        let sample = committee.draw_sample(self.slot, self.view);
+        if sample.is_some() {
+            self.poll_sample_deadline(context, outbox, schedule);
+        }
+        let winner = self.get_winner(committee);
+        if let Some(winner) = winner
+            && !(sample.is_some() && self.is_awaiting_winner(context, winner))
+        {
+            self.time_out_by_coin(context, outbox, winner);
+        }
+        // C1.
+        if sample.is_none_or(|sample| sample.contains(&context.own_index))
+            && winner.is_none_or(|winner| winner == context.own_index)
+        {
+            self.propose_block(context, store, outbox, schedule);
+        }
+        self.prepare_candidates(context, store, outbox);
+        let has_new_certificate = self.current.handled_certificate_count < self.certificates.len();
+        if has_new_certificate {
+            self.current.handled_certificate_count = self.certificates.len();
+            self.vote_for_locks(context, outbox);
+        }
+        // C3.
+        let is_share_due = match sample {
+            Some(sample) => self.is_sample_share_due(context, &sample),
+            None => {
+                has_new_certificate
+                    && self.iter_certificates(VoteKind::Lock).count()
+                        >= context.get_quorum(self.slot)
+            }
+        };
+        if is_share_due {
+            self.release_coin_share(context, outbox);
+        }
+    }
+
     pub(super) fn get_coin(&self, committee: &Committee, view: View) -> Option<Coin> {
         let index = view
             .0
@@ -23,7 +68,7 @@ impl Instance {
     /// Returns the proposer that the current view's coin elects, if that coin is known.
     pub(super) fn get_winner(&self, committee: &Committee) -> Option<ValidatorIndex> {
         self.get_coin(committee, self.view)
-            .map(|coin| committee.elect_winner(&coin))
+            .map(|coin| committee.elect_winner(self.slot, self.view, &coin))
     }
 
     /// Records the coin of the current view, and returns whether it was unknown.
@@ -48,7 +93,7 @@ impl Instance {
     }
 
     /// C2.
-    pub(super) fn vote_for_locks(&mut self, context: &Context, outbox: &mut Outbox) {
+    fn vote_for_locks(&mut self, context: &Context, outbox: &mut Outbox) {
         if !self.is_open(context) {
             return;
         }
@@ -69,11 +114,8 @@ impl Instance {
     }
 
     /// C3. A share is the same however often it is signed, so it is not logged.
-    pub(super) fn release_coin_share(&mut self, context: &Context, outbox: &mut Outbox) {
-        if self.current.own_share.is_some()
-            || !self.is_open(context)
-            || self.iter_certificates(VoteKind::Lock).count() < context.get_quorum(self.slot)
-        {
+    fn release_coin_share(&mut self, context: &Context, outbox: &mut Outbox) {
+        if self.current.own_share.is_some() || !self.is_open(context) {
             return;
         }
         let (slot, view) = (self.slot, self.view);
@@ -141,24 +183,25 @@ impl Instance {
     }
 
     /// C4. A validator that has decided does not get here: it forwards its decision instead.
-    pub(super) fn time_out_by_coin(&mut self, context: &Context, outbox: &mut Outbox) {
-        let Some(coin) = self
-            .get_coin(context.get_committee(self.slot), self.view)
-            .filter(|_| self.own_timeouts.is_empty())
-        else {
+    fn time_out_by_coin(&mut self, context: &Context, outbox: &mut Outbox, winner: ValidatorIndex) {
+        if !self.own_timeouts.is_empty() {
             return;
-        };
-        let winner = context.get_committee(self.slot).elect_winner(&coin);
+        }
         let mut certificate = self
             .certificates
             .get(&(self.view, VoteKind::Prepare(winner)));
         if context.config.is_mutated(Mutation::LockNonWinner) {
             certificate = self.iter_certificates(VoteKind::Prepare).next();
         }
+        if self.current.has_deadline_passed
+            && (context.config).is_mutated(Mutation::SkipLockAtSampleDeadline)
+        {
+            certificate = None;
+        }
         if let Some(certificate) = certificate {
             self.lock = Some(Lock {
                 certificate: certificate.clone(),
-                coin: Some(coin),
+                coin: self.get_coin(context.get_committee(self.slot), self.view),
             });
         }
         self.time_out_through(context, outbox, self.view, Event::TimedOutByCoin);
@@ -170,12 +213,12 @@ impl Instance {
         committee: &Committee,
         certificate: &Certificate,
     ) -> Option<Decision> {
-        let coin = self.get_coin(committee, certificate.statement.view)?;
-        (certificate.statement.kind == VoteKind::Lock(committee.elect_winner(&coin))).then(|| {
-            Decision {
-                certificate: certificate.clone(),
-                coin,
-            }
+        let view = certificate.statement.view;
+        let coin = self.get_coin(committee, view)?;
+        let winner = committee.elect_winner(self.slot, view, &coin);
+        (certificate.statement.kind == VoteKind::Lock(winner)).then(|| Decision {
+            certificate: certificate.clone(),
+            coin,
         })
     }
 

@@ -133,7 +133,7 @@ impl<'a, 'b> Validator<'a, 'b> {
                 let Statement {
                     slot, view, kind, ..
                 } = decision.certificate.statement;
-                let winner = self.committee.elect_winner(&decision.coin);
+                let winner = self.committee.elect_winner(slot, view, &decision.coin);
                 require_condition(
                     kind == VoteKind::Lock(winner),
                     "decision is not the winner's lock certificate",
@@ -364,7 +364,7 @@ impl<'a, 'b> Validator<'a, 'b> {
             Some(coin) => self.check_coin(slot, view, coin)?,
             None => require_condition(self.committee.is_leader_view(view), "coin is missing")?,
         }
-        Ok(coin.map(|coin| self.committee.elect_winner(coin)))
+        Ok(coin.map(|coin| self.committee.elect_winner(slot, view, coin)))
     }
 
     fn check_statement(&self, statement: &Statement) -> Outcome {
@@ -466,6 +466,10 @@ impl<'a, 'b> Validator<'a, 'b> {
     fn check_proposal(&mut self, sender: ValidatorIndex, proposal: &Proposal) -> Outcome {
         let (slot, view, manifest) = (proposal.get_slot(), proposal.get_view(), &proposal.manifest);
         check_manifest(manifest)?;
+        require_condition(
+            self.committee.is_coin_view_proposer(slot, view, sender),
+            "proposer is not in the view's sample",
+        )?;
         if let Some(justification) = &proposal.justification {
             require_condition(
                 justification.slot == slot,

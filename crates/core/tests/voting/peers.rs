@@ -65,8 +65,11 @@ pub fn compute_coin(view: u32) -> Option<Coin> {
 
 /// Returns the winner of the first coin view.
 pub fn compute_winner() -> ValidatorIndex {
-    Committee::new(&NETWORK.genesis, &create_verifier())
-        .elect_winner(&compute_coin(COIN_VIEW).unwrap())
+    Committee::new(&NETWORK.genesis, &create_verifier()).elect_winner(
+        SLOT,
+        View(COIN_VIEW),
+        &compute_coin(COIN_VIEW).unwrap(),
+    )
 }
 
 pub fn build_empty_block(proposer: ValidatorIndex) -> Manifest {

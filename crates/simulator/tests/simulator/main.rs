@@ -7,5 +7,6 @@ mod leader_attacks;
 mod mutations;
 mod reconfiguration;
 mod regressions;
+mod sampled_views;
 mod seeds;
 mod support;

@@ -15,10 +15,10 @@ use strum::IntoEnumIterator;
 use crate::fault_cases::index_repair::lose_index_tables_in_turn;
 use crate::fault_cases::rejoin::restart_all_on_slow_disks;
 use crate::fault_cases::state_sync::restore_from_a_lying_neighbour;
-use crate::reconfiguration;
 use crate::support::{
     BOOT_MS, Steps, configure_validators, drop_selected, start_network, use_all_to_all_votes,
 };
+use crate::{reconfiguration, sampled_views};
 
 const MAX_SEED_COUNT: u64 = 500;
 
@@ -88,6 +88,14 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
         Mutation::SkipEntryForwarding => (
             Detector::Schedule(give_entry_certificate_to_one_validator),
             Invariant::Liveness,
+        ),
+        Mutation::SkipSampleDeadline => (
+            Detector::Schedule(sampled_views::drop_sampled_proposals),
+            Invariant::Liveness,
+        ),
+        Mutation::SkipLockAtSampleDeadline => (
+            Detector::Schedule(sampled_views::drop_first_lock_votes),
+            Invariant::Agreement,
         ),
         Mutation::SkipStateRequest => (
             Detector::Schedule(deliver_messages_above_the_window),
