@@ -25,7 +25,7 @@ pub struct Host {
 }
 
 impl LocalNetwork {
-    /// `validator_count` is at most 4.
+    /// `validator_count` is at most 8.
     pub fn create(validator_count: u16, parameters: Parameters, has_cold_store: bool) -> Self {
         let version = Configuration::MAX_PROTOCOL_VERSION;
         Self::with_version(version, validator_count, parameters, has_cold_store)

@@ -1,7 +1,7 @@
 //! A running network of release 0.2.0 is upgraded under load, one validator at a time, and then
 //! switched to protocol version 3.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{MemberId, Parameters, TransferBody};
+use delmora_types::{MemberId, Parameters, TransferBody, View};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
@@ -123,13 +123,38 @@ fn a_network_of_the_previous_release_is_upgraded_and_switched_under_load() {
         window: 16,
         ..Parameters::new(get_unix_time_ms())
     };
-    let network = LocalNetwork::with_version(2, 4, parameters, false);
+    upgrade_network(&LocalNetwork::with_version(2, 4, parameters, false));
+}
+
+/// Seven validators are the fewest whose coin views change with the version (C7).
+#[test]
+#[ignore = "needs the binary of release 0.2.0 in DELMORA_PREVIOUS_BINARY"]
+fn the_upgrade_and_the_switch_work_while_every_slot_falls_back() {
+    let parameters = Parameters {
+        backup_views: 0,
+        window: 16,
+        ..Parameters::new(get_unix_time_ms())
+    };
+    let network = LocalNetwork::with_version(2, 7, parameters, false);
+    for host in &network.hosts {
+        let path = host.directory.join("validator.toml");
+        let config = fs::read_to_string(&path).unwrap();
+        fs::write(path, config + "consensus.max_leader_timeout_ms = 0\n").unwrap();
+    }
+    let views = upgrade_network(&network);
+    assert_eq!(views, [u64::from(View::DECISION.0)].into());
+}
+
+/// Returns the views of all commit certificates.
+fn upgrade_network(network: &LocalNetwork) -> BTreeSet<u64> {
+    let validator_count = network.hosts.len();
+    let quorum = network.keys.genesis.get_quorum();
     let (directory, hosts) = (network.create_operator_directory(), &network.hosts);
     let path = directory.path();
     let mut validators: Vec<_> = hosts.iter().map(spawn_previous_release).collect();
     hosts.iter().for_each(Host::wait_until_ready);
     let load = Load {
-        network: &network,
+        network,
         is_stopped: AtomicBool::new(false),
         slots: Mutex::default(),
     };
@@ -147,32 +172,35 @@ fn a_network_of_the_previous_release_is_upgraded_and_switched_under_load() {
             if index == 1 {
                 wait_for_version_reports(&hosts[0].api_address, 1);
                 let propose = "configuration propose --protocol-version 3 --config member.toml";
-                assert_fails_with(path, propose, "but [2, 3] do not");
+                let old_indexes = Vec::from_iter(2..validator_count);
+                assert_fails_with(path, propose, &format!("but {old_indexes:?} do not"));
                 // Both releases execute a change of version 2 alike.
-                let submit = approve_change(path, "size", "--max-block-bytes 3000000", 0..3);
+                let submit = approve_change(path, "size", "--max-block-bytes 3000000", 0..quorum);
                 assert_prints(path, &submit, "(configuration 1)");
                 hosts[3].wait_for_text("/v1/configuration", "\"number\":1");
             }
         }
-        wait_for_version_reports(&hosts[0].api_address, 3);
-        let submit = approve_change(path, "switch", "--protocol-version 3", 1..4);
+        wait_for_version_reports(&hosts[0].api_address, validator_count - 1);
+        let submit = approve_change(path, "switch", "--protocol-version 3", 1..quorum + 1);
         assert_prints(path, &submit, "(configuration 2)");
         load.wait_for_progress();
         for host in hosts {
             host.wait_for_text("/v1/configuration", "\"protocol_version\":3");
             host.wait_for_text("/v1/status", "\"banned\":[]");
         }
+        load.wait_for_progress();
     });
 
     let slots = load.slots.into_inner().unwrap();
     hosts[0].wait_for_slot(*slots.values().max().unwrap());
     run_successfully(path, "blocks --output export.jsonl --config member.toml");
-    let mut exported = BTreeMap::new();
+    let (mut exported, mut views) = (BTreeMap::new(), BTreeSet::new());
     for line in fs::read_to_string(path.join("export.jsonl"))
         .unwrap()
         .lines()
     {
         let block: Value = serde_json::from_str(line).unwrap();
+        views.extend(block["certificate"]["view"].as_u64());
         for transfer in block["transfers"].as_array().into_iter().flatten() {
             let id = transfer["id"].as_str().unwrap().to_owned();
             assert_eq!(exported.insert(id, block["slot"].as_u64().unwrap()), None);
@@ -188,4 +216,5 @@ fn a_network_of_the_previous_release_is_upgraded_and_switched_under_load() {
     );
     let verify = "verify statement.jsonl --genesis genesis.json";
     assert_prints(path, verify, &format!(": {count} transfers"));
+    views
 }

@@ -96,12 +96,12 @@ pub fn wait_for_response_text(address: &str, path: &str, expected: &str) {
     });
 }
 
-/// Returns the first of 8 free ports, above those of devnets and below the ephemeral range.
+/// Returns the first of 16 free ports, above those of devnets and below the ephemeral range.
 pub fn find_free_ports() -> u16 {
     let are_free = |first_port: &u16| {
-        (0..8).all(|offset| TcpListener::bind(("127.0.0.1", first_port + offset)).is_ok())
+        (0..16).all(|offset| TcpListener::bind(("127.0.0.1", first_port + offset)).is_ok())
     };
-    wait_until("8 ports are free", || {
+    wait_until("16 ports are free", || {
         Some(rand::random_range(29_000..32_000)).filter(are_free)
     })
 }
