@@ -10,8 +10,9 @@ use std::time::Instant;
 use anyhow::Context;
 use clap::Parser;
 use delmora_simulator::{
-    BenchmarkOptions, Scenario, SeedOptions, Summary, SyncBenchmarkOptions, ValidatorSet,
-    run_adversary, run_benchmark, run_campaign, run_seed, run_soak, run_sync_benchmark,
+    BenchmarkOptions, Scenario, SeedOptions, Summary, SyncBenchmarkOptions, TargetCheckOptions,
+    ValidatorSet, check_targets, run_adversary, run_benchmark, run_campaign, run_seed, run_soak,
+    run_sync_benchmark,
 };
 
 /// Deterministic simulation of Delmora's protocol core.
@@ -57,6 +58,8 @@ enum Command {
     Bench(BenchmarkOptions),
     /// Measure how validators catch up after a long outage or a lost disk.
     BenchSync(SyncBenchmarkOptions),
+    /// Run every scenario at full scale, and compare it with its targets and the known misses.
+    CheckTargets(TargetCheckOptions),
     /// Add up the JSON summaries of several campaigns.
     Merge {
         #[arg(required = true)]
@@ -83,8 +86,8 @@ fn load_summary(path: &Path) -> anyhow::Result<Summary> {
     Ok(serde_json::from_slice(&fs::read(path)?)?)
 }
 
-fn run_command(command: Command) -> anyhow::Result<Summary> {
-    Ok(match command {
+fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    let summary = match command {
         Command::Campaign {
             first_seed,
             seed_count,
@@ -129,6 +132,9 @@ fn run_command(command: Command) -> anyhow::Result<Summary> {
             println!("{report}");
             report.summary
         }
+        Command::CheckTargets(options) => {
+            return check_targets(&options).map(|()| ExitCode::SUCCESS);
+        }
         Command::Merge { files } => {
             let mut total = Summary::default();
             for path in files {
@@ -139,15 +145,15 @@ fn run_command(command: Command) -> anyhow::Result<Summary> {
             }
             total
         }
-    })
-}
-
-fn main() -> anyhow::Result<ExitCode> {
-    let summary = run_command(Command::parse())?;
+    };
     println!("{summary}");
     Ok(if summary.failures.is_empty() {
         ExitCode::SUCCESS
     } else {
         ExitCode::FAILURE
     })
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    run_command(Command::parse())
 }

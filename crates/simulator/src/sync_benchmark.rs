@@ -6,8 +6,8 @@ use delmora_core::Event;
 use delmora_types::{Slot, ValidatorIndex};
 
 use crate::{
-    BankLoad, Crash, DiskLoss, Fault, Latency, Misbehavior, Scenario, Simulation, Summary,
-    ValidatorSet, Verdict,
+    BankLoad, Crash, DiskLoss, Fault, Figure, Latency, Limit, Measurement, Misbehavior, Scenario,
+    Simulation, Summary, ValidatorSet, Verdict,
 };
 
 const WARMUP_MS: u64 = 4_000;
@@ -25,6 +25,9 @@ pub struct SyncBenchmarkOptions {
     /// Transfers a second.
     #[arg(long, default_value_t = 15_000, value_parser = clap::value_parser!(u32).range(10..))]
     pub rate: u32,
+    /// Multiplies every CPU cost but admission. 3 matches real machines.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=1_000))]
+    pub cpu_cost_factor: u64,
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u64).range(15..))]
     pub outage_s: u64,
     /// An outage longer than this ends in a state sync.
@@ -47,6 +50,7 @@ pub struct SyncBenchmarkOptions {
 /// The result of [`run_sync_benchmark`].
 #[derive(Clone, Debug)]
 pub struct SyncBenchmarkReport {
+    pub outage_ms: u64,
     /// From the return until every laggard is within one slot of the tip.
     pub at_tip_ms: u64,
     /// The bytes of all sync replies until then, divided by those of the blocks that were missed.
@@ -64,6 +68,7 @@ impl SyncBenchmarkOptions {
     fn create_scenario(&self) -> (Scenario, ValidatorSet) {
         let mut scenario = Scenario::new_reference(self.seed, self.validators.into());
         scenario.parameters.deduplication_window_ms = Some(self.deduplication_window_s * 1_000);
+        scenario.cpu_cost_factor = self.cpu_cost_factor;
         let region = usize::from(self.region);
         let laggard_count = self.laggard_count.min(scenario.get_max_faults());
         let laggards: ValidatorSet = scenario
@@ -128,6 +133,7 @@ pub fn run_sync_benchmark(options: &SyncBenchmarkOptions) -> Verdict<SyncBenchma
     simulation.set_load_running(false);
     simulation.run_for(BASELINE_MS)?;
     Ok(SyncBenchmarkReport {
+        outage_ms: options.outage_s * 1_000,
         at_tip_ms,
         copy_count: (traffic.served_bytes - earlier_bytes) as f64
             / (missed_bytes * laggards.len()) as f64,
@@ -145,6 +151,22 @@ pub fn run_sync_benchmark(options: &SyncBenchmarkOptions) -> Verdict<SyncBenchma
         timeout_count,
         summary: simulation.get_summary(),
     })
+}
+
+impl SyncBenchmarkReport {
+    /// Compares the result with the targets of `region-return`.
+    pub fn list_measurements(&self) -> [Measurement; 3] {
+        let [before_ms, during_ms] = self.latencies.map(|latency| latency.p99_ms as f64);
+        [
+            (
+                Limit(Figure::AtTipMs, (self.outage_ms / 15) as f64),
+                self.at_tip_ms as f64,
+            ),
+            (Limit(Figure::CopyCount, 1.2), self.copy_count),
+            (Limit(Figure::P99Ratio, 1.1), during_ms / before_ms),
+        ]
+        .map(|(limit, value)| Measurement { limit, value })
+    }
 }
 
 impl fmt::Display for SyncBenchmarkReport {
@@ -168,6 +190,8 @@ impl fmt::Display for SyncBenchmarkReport {
                 "Index: {megabytes} MB in {duration_ms} ms, {rate} MB/s"
             )?;
         }
-        write!(formatter, "Before: {before}\nDuring: {during}")
+        write!(formatter, "Before: {before}\nDuring: {during}")?;
+        (self.list_measurements().iter())
+            .try_for_each(|measurement| write!(formatter, "\nTarget: {measurement}"))
     }
 }

@@ -7,7 +7,7 @@ use crate::{BankLoad, Misbehavior, Scenario, ValidatorSet};
 
 const RESEND_AFTER_MS: u64 = 2_000;
 /// The deadline of an instant payment.
-const SHORT_LIFETIME_MS: u64 = 10_000;
+pub(super) const SHORT_LIFETIME_MS: u64 = 10_000;
 
 /// The load and the faults of a measurement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -100,8 +100,8 @@ pub struct BenchmarkOptions {
     /// Every tenth validator is three times slower.
     #[arg(long)]
     pub uneven: bool,
-    /// Seconds of load from the onset of the faults. By default at least 20, and long enough for
-    /// the scenario's backlog.
+    /// Seconds of load from the onset of the faults. By default at least 20, and until 7 s after
+    /// the backlog has cleared or has taken twice as long as it should.
     #[arg(long, value_parser = clap::value_parser!(u64).range(10..))]
     pub duration_s: Option<u64>,
     /// Seconds of each outage or surge. 2 in `laggards`; 5 in `gray-failure`, `repeated-halts` and

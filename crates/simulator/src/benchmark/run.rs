@@ -1,11 +1,13 @@
 //! Drives a simulation through its schedule, and samples what the chain does not record.
 
-use super::schedule::Schedule;
+use super::schedule::{MIN_DEFAULT_DURATION_MS, SETTLING_MS, Schedule};
 use super::timeline::Timeline;
 use super::{BenchmarkOptions, BenchmarkReport};
 use crate::{Fault, Simulation, ValidatorSet, Verdict};
 
 const DRAIN_TIMEOUT_MS: u64 = 10_000;
+/// A backlog has cleared when no transfer has waited longer than this.
+const MAX_CLEARED_AGE_MS: u64 = 2_000;
 pub(super) const SAMPLE_INTERVAL_MS: u64 = 100;
 
 /// A running or finished measurement.
@@ -27,6 +29,11 @@ impl Run {
     pub fn get_live_validators(&self) -> ValidatorSet {
         let honest = self.simulation.scenario.get_honest_validators();
         honest - self.schedule.frozen - self.schedule.returning
+    }
+
+    pub fn find_backlog_end_ms(&self) -> Option<u64> {
+        let latencies = self.simulation.get_latencies();
+        latencies.find_backlog_end_ms(self.schedule.get_heal_ms()?, MAX_CLEARED_AGE_MS)
     }
 
     fn record_samples(&mut self) {
@@ -71,7 +78,27 @@ impl Run {
         self.advance_until(end_ms, |_| false).map(drop)
     }
 
-    fn follow_schedule(&mut self) -> Verdict {
+    /// Runs until the backlog has cleared, and moves the end of the load to shortly after that.
+    fn shorten_schedule(&mut self) -> Verdict {
+        let Schedule {
+            onset_ms, end_ms, ..
+        } = self.schedule;
+        self.advance_to(self.schedule.get_heal_ms().unwrap_or(end_ms))?;
+        while self.simulation.get_now_ms() < end_ms {
+            if let Some(cleared_ms) = self.find_backlog_end_ms() {
+                let min_end_ms = self
+                    .simulation
+                    .get_now_ms()
+                    .max(onset_ms + MIN_DEFAULT_DURATION_MS);
+                self.schedule.end_ms = (cleared_ms + SETTLING_MS).clamp(min_end_ms, end_ms);
+                break;
+            }
+            self.advance_to(end_ms.min(self.simulation.get_now_ms() + 1_000))?;
+        }
+        Ok(())
+    }
+
+    fn follow_schedule(&mut self, has_fixed_duration: bool) -> Verdict {
         let Schedule {
             onset_ms,
             end_ms,
@@ -98,6 +125,10 @@ impl Run {
                 simulation.get_lowest_finalized(returning).next() >= simulation.get_tip()
             })?;
         }
+        if !has_fixed_duration {
+            self.shorten_schedule()?;
+        }
+        let end_ms = self.schedule.end_ms;
         self.advance_to(end_ms + 1)?;
         self.simulation.set_load_running(false);
         self.advance_until(end_ms + DRAIN_TIMEOUT_MS, |simulation| {
@@ -119,6 +150,6 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Verdict<BenchmarkReport> {
         at_tip_ms: None,
         timeline: options.timeline.then(Timeline::default),
     };
-    run.follow_schedule()?;
+    run.follow_schedule(options.duration_s.is_some())?;
     Ok(run.create_report(options))
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::options::CutDirection;
+use super::options::{CutDirection, SHORT_LIFETIME_MS};
 use super::placement::select_by_region;
 use super::{Benchmark, BenchmarkOptions};
 use crate::{Crash, Fault, LinkEffect, Scenario, ValidatorSet};
@@ -11,9 +11,9 @@ use crate::{Crash, Fault, LinkEffect, Scenario, ValidatorSet};
 pub(super) const WARMUP_MS: u64 = 4_000;
 /// Faults start after this much of the measurement.
 const HEALTHY_MS: u64 = 2_000;
-const MIN_DEFAULT_DURATION_MS: u64 = 20_000;
+pub(super) const MIN_DEFAULT_DURATION_MS: u64 = 20_000;
 /// The default duration includes this much ordinary operation after a backlog.
-const SETTLING_MS: u64 = 10_000;
+pub(super) const SETTLING_MS: u64 = 7_000;
 /// Shorter than the backlog of a halt of 5 s at the reference load.
 const HALT_GAP_MS: u64 = 2_000;
 const SATURATION_FACTORS: [u64; 4] = [1, 2, 4, 10];
@@ -158,7 +158,7 @@ impl Schedule {
         let faulty_ms = self.get_heal_ms().unwrap_or(self.onset_ms) - self.onset_ms;
         let clearing_ms = match options.benchmark {
             Benchmark::Saturation => 3 * faulty_ms,
-            Benchmark::ExpiringBacklog => SETTLING_MS,
+            Benchmark::ExpiringBacklog => SHORT_LIFETIME_MS,
             _ => 2 * self.compute_min_clearing_ms().unwrap_or(0),
         };
         MIN_DEFAULT_DURATION_MS.max(faulty_ms + clearing_ms + SETTLING_MS)

@@ -10,8 +10,6 @@ use super::targets::list_limits;
 use super::{BenchmarkOptions, BenchmarkReport};
 use crate::{BankLoad, Simulation};
 
-/// A backlog has cleared when no transfer has waited longer than this.
-const MAX_CLEARED_AGE_MS: u64 = 2_000;
 /// The time from the onset of faults, and from the start of misbehaviors, to the settled latency.
 const FAULT_SETTLING_MS: u64 = 2_000;
 const ATTACK_SETTLING_MS: u64 = 10_000;
@@ -136,8 +134,7 @@ impl Run {
         } else {
             (0, ATTACK_SETTLING_MS)
         };
-        let cleared_ms =
-            heal_ms.and_then(|heal_ms| latencies.find_backlog_end_ms(heal_ms, MAX_CLEARED_AGE_MS));
+        let cleared_ms = self.find_backlog_end_ms();
         let [first_block_ms, backlog_cleared_ms, at_tip_ms] =
             [self.first_block_ms, cleared_ms, self.at_tip_ms]
                 .map(|time_ms| Some(time_ms? - heal_ms?));

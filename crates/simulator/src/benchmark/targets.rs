@@ -32,6 +32,10 @@ pub enum Figure {
     GoodputPercent,
     /// The lowest goodput of the surges after the first, as a percentage of the highest of all.
     SurgeGoodputPercent,
+    /// Of `bench-sync`: the copies that laggards receive of each block.
+    CopyCount,
+    /// Of `bench-sync`: the p99 while laggards catch up, divided by that before.
+    P99Ratio,
 }
 
 /// A bound on a figure: a minimum for goodput, and otherwise a maximum.
@@ -52,6 +56,11 @@ impl Figure {
 }
 
 impl Measurement {
+    /// Returns the value with two decimals.
+    pub fn get_rounded_value(&self) -> f64 {
+        (100.0 * self.value).round() / 100.0
+    }
+
     pub fn is_met(&self) -> bool {
         let Limit(figure, bound) = self.limit;
         if figure.is_higher_better() {
@@ -71,7 +80,7 @@ impl fmt::Display for Measurement {
             "<="
         };
         let verdict = if self.is_met() { "met" } else { "MISSED" };
-        let value = (100.0 * self.value).round() / 100.0;
+        let value = self.get_rounded_value();
         write!(formatter, "{figure} {relation} {bound}: {value}, {verdict}")
     }
 }
@@ -107,6 +116,7 @@ impl BenchmarkReport {
             Figure::RepeatedPercent => 100.0 * self.repeated_share,
             Figure::ExpiredPercent => 100.0 * self.expired_share,
             Figure::GoodputPercent => 100.0 * self.goodput_share,
+            Figure::CopyCount | Figure::P99Ratio => panic!("only bench-sync measures {figure}"),
             Figure::SurgeGoodputPercent => {
                 let goodputs = self.surge_goodputs.iter().map(|(_, goodput)| *goodput);
                 let lowest = goodputs.clone().skip(1).min().unwrap_or(0);

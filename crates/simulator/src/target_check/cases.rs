@@ -1,0 +1,155 @@
+//! The measurements of the slow tier.
+
+use clap::Parser;
+
+use crate::Figure::*;
+use crate::{
+    BenchmarkOptions, Limit, Measurement, SyncBenchmarkOptions, Verdict, run_benchmark,
+    run_sync_benchmark,
+};
+
+pub(super) struct Case {
+    /// The arguments of `simulate`.
+    pub command: &'static str,
+    /// Instead of the scenario's targets.
+    limits: Option<&'static [Limit]>,
+}
+
+const fn use_targets(command: &'static str) -> Case {
+    Case {
+        command,
+        limits: None,
+    }
+}
+
+const fn use_limits(command: &'static str, limits: &'static [Limit]) -> Case {
+    Case {
+        command,
+        limits: Some(limits),
+    }
+}
+
+const COMPLETION: Limit = Limit(UnfinishedCount, 0.0);
+
+/// The longest runs come first, so that they start first.
+pub(super) const CASES: &[Case] = &[
+    use_targets("bench repeated-halts --machine-costs"),
+    // Catching up at 15 times the reference load needs more than 300 Mbit/s.
+    use_targets("bench-sync --cpu-cost-factor 3 --outage-s 45"),
+    use_targets("bench retry-storm --machine-costs"),
+    // At 100 validators each of these three takes a quarter of an hour or more.
+    use_targets("bench saturation --machine-costs --validators 16"),
+    use_targets("bench expiring-backlog --machine-costs --validators 16"),
+    use_targets("bench retry-storm --machine-costs --outage-s 120 --validators 16"),
+    use_targets("bench asynchrony --machine-costs --duration-s 10"),
+    use_targets("bench overload --machine-costs --duration-s 10"),
+    use_targets("bench full-blocks --machine-costs --duration-s 10"),
+    use_targets("bench gray-failure --machine-costs --duration-s 28"),
+    use_targets("bench fallback-storm --machine-costs"),
+    use_targets("bench max-faults --machine-costs"),
+    use_targets("bench max-faults --machine-costs --uneven"),
+    use_targets("bench region-outage --machine-costs"),
+    use_targets("bench uneven --machine-costs"),
+    use_targets(
+        "bench healthy --misbehaviors leader-only-origin,silent-relay,abstainer,premature-timeouts --placement paired --seed 2",
+    ),
+    use_targets(
+        "bench healthy --misbehaviors unavailable-block,silent-relay,silent-collector,abstainer,premature-timeouts --placement paired --seed 3",
+    ),
+    use_targets(
+        "bench healthy --misbehaviors unavailable-block,abstainer,premature-timeouts --placement random --seed 2",
+    ),
+    use_targets(
+        "bench healthy --misbehaviors unavailable-block,abstainer,premature-timeouts --placement regional",
+    ),
+    use_targets(
+        "bench healthy --misbehaviors stalling-leader,commit-abstainer --placement paired --seed 2",
+    ),
+    use_targets("bench healthy --misbehaviors leader-only-origin --placement paired --seed 2"),
+    use_targets("bench healthy --misbehaviors silent-collector --placement paired --seed 2"),
+    use_targets("bench healthy --misbehaviors slow-origin --placement paired --seed 2"),
+    use_targets("bench healthy --machine-costs --duration-s 10"),
+    use_targets("bench healthy --duration-s 10"),
+    use_targets("bench large-transfers --machine-costs --duration-s 10"),
+    use_targets("bench laggards --machine-costs --duration-s 10"),
+    // Smaller networks, with limits that the quick tests cannot require yet.
+    use_targets("bench overload --duration-s 10 --validators 13"),
+    use_targets(
+        "bench overload --duration-s 10 --validators 13 --rate 1500 --max-block-bytes 200000",
+    ),
+    use_targets("bench region-outage --duration-s 10 --validators 22 --rate 3300"),
+    use_targets("bench fallback-storm --validators 22 --rate 3300"),
+    use_targets(
+        "bench healthy --duration-s 12 --misbehaviors replayer --validators 13 --rate 1500 --max-block-bytes 200000",
+    ),
+    use_limits(
+        "bench healthy --duration-s 14 --misbehaviors abstainer --validators 22 --rate 3300",
+        &[Limit(SettledP99Ms, 800.0), COMPLETION],
+    ),
+    use_limits(
+        "bench healthy --duration-s 14 --misbehaviors abstainer --placement regional --validators 22 --rate 3300",
+        &[Limit(SettledP99Ms, 800.0), COMPLETION],
+    ),
+    use_limits(
+        "bench healthy --duration-s 14 --misbehaviors echo-delayer --validators 22 --rate 3300",
+        &[Limit(SettledP99Ms, 600.0), COMPLETION],
+    ),
+    use_limits(
+        "bench healthy --duration-s 14 --misbehaviors echo-delayer --placement regional --validators 22 --rate 3300",
+        &[Limit(SettledP99Ms, 600.0), COMPLETION],
+    ),
+    use_limits(
+        "bench healthy --duration-s 14 --cpu-cost-factor 20 --validators 13",
+        &[
+            Limit(BackupSlotPercent, 5.0),
+            Limit(CoinSlotCount, 0.0),
+            COMPLETION,
+        ],
+    ),
+    use_limits(
+        "bench healthy --duration-s 14 --cpu-cost-factor 20 --validators 22",
+        &[
+            Limit(BackupSlotPercent, 5.0),
+            Limit(CoinSlotCount, 0.0),
+            COMPLETION,
+        ],
+    ),
+];
+
+#[derive(Parser)]
+#[command(no_binary_name = true)]
+enum Command {
+    Bench(BenchmarkOptions),
+    BenchSync(SyncBenchmarkOptions),
+}
+
+impl Case {
+    pub fn measure_limits(&self) -> Verdict<Vec<Measurement>> {
+        Ok(match Command::parse_from(self.command.split(' ')) {
+            Command::Bench(options) => {
+                let report = run_benchmark(&options)?;
+                let limits = self.limits.unwrap_or(&report.limits).iter();
+                limits.map(|limit| report.measure_limit(*limit)).collect()
+            }
+            Command::BenchSync(options) => run_sync_benchmark(&options)?.list_measurements().into(),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::target_check::known_misses::KnownMisses;
+
+    #[test]
+    fn every_command_parses_and_every_known_miss_has_a_case() {
+        for case in CASES {
+            let result = Command::try_parse_from(case.command.split(' ')).map(drop);
+            assert!(result.is_ok(), "{}: {result:?}", case.command);
+        }
+        let text = include_str!("../../known_misses.tsv");
+        let mut known_misses = KnownMisses::parse_table(text).unwrap();
+        known_misses.retain_commands(|command| CASES.iter().any(|case| case.command == command));
+        assert_eq!(known_misses.to_string(), text);
+    }
+}
