@@ -10,6 +10,7 @@ use crate::scenario::START_WALL_MS;
 use crate::{Simulation, Verdict};
 
 const RETAINED_TRANSFER_COUNT: usize = 48;
+const ASSERTIONS_PER_ATTACK: usize = 6;
 
 impl Simulation {
     pub(crate) fn attack_window(&mut self, origin: ValidatorIndex) {
@@ -45,12 +46,14 @@ impl Simulation {
             );
         }
         known.truncate(RETAINED_TRANSFER_COUNT);
-        let claims = known
-            .choose(random)
-            .map(|transfer| transfer.as_ref().into());
+        // One false claim spoils an assertion, so each has its own.
+        let assertions: Vec<_> = (known.choose_multiple(random, ASSERTIONS_PER_ATTACK))
+            .map(|transfer| Assertion::Absences(vec![transfer.as_ref().into()]))
+            .collect();
         if self.get_process(origin).is_some() {
-            let assertion = Assertion::Absences(claims.into_iter().collect());
-            self.push_input(origin.to_usize(), Input::RequestAttestations(assertion));
+            for assertion in assertions {
+                self.push_input(origin.to_usize(), Input::RequestAttestations(assertion));
+            }
         }
         // The others reach a block only through a Byzantine proposer.
         if (now_ms..now_ms + window_ms / 2).contains(&expires_at_ms) {

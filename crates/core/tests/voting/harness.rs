@@ -118,12 +118,22 @@ impl Harness {
         sender: ValidatorIndex,
         message: Message,
     ) -> Result<(), Rejection> {
+        let input = self.verify_message(sender, message)?;
+        self.run_replica(Some(input));
+        Ok(())
+    }
+
+    /// Passes `message` through the ingress only, so that it can reach the replica later.
+    pub fn verify_message(
+        &mut self,
+        sender: ValidatorIndex,
+        message: Message,
+    ) -> Result<Input, Rejection> {
         let (_, result) = self
             .ingress
             .verify(vec![(sender, message)], self.replica.get_membership())
             .remove(0);
-        self.run_replica(Some(Input::Message(sender, result?)));
-        Ok(())
+        Ok(Input::Message(sender, result?))
     }
 
     #[track_caller]
@@ -193,7 +203,7 @@ impl Harness {
     }
 
     /// Handles `input`, and performs all output until the replica is idle.
-    fn run_replica(&mut self, input: Option<Input>) {
+    pub fn run_replica(&mut self, input: Option<Input>) {
         let now = Now {
             monotonic_ms: self.now_ms,
             wall_ms: self.now_ms,

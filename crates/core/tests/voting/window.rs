@@ -20,9 +20,18 @@ fn s4_a_slot_is_signed_for_only_within_the_window() {
     let (mut voter, block) = (Harness::start_voter(), build_empty_block(get_leader(0)));
     assert_eq!(count_joined_timeouts(&mut voter, Slot(WINDOW)), 1);
     assert_eq!(count_joined_timeouts(&mut voter, SLOT + WINDOW), 0);
+    // These wait between the ingress and the replica while their slot is finalized.
+    let queued_timeouts = voter.quorum.0.map(|peer| {
+        let timeout = Message::Timeout(sign_timeout(peer, SLOT, 0, None));
+        voter.verify_message(peer, timeout).unwrap()
+    });
     voter.deliver_proposal(0, &block);
     voter.deliver_certificate(build_statement(0, VoteKind::Commit, &block));
     assert_eq!(count_joined_timeouts(&mut voter, SLOT + WINDOW), 1);
+    for input in queued_timeouts {
+        voter.run_replica(Some(input));
+    }
+    assert_eq!(voter.take_timeouts(), []);
     let peer = voter.quorum.0[0];
     let timeout = Message::Timeout(sign_timeout(peer, SLOT, 0, None));
     assert_eq!(

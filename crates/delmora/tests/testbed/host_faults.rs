@@ -87,6 +87,8 @@ fn hung_archive_fsync_is_named_until_it_returns() {
     let host = &network.hosts[0];
     let process = start_with_hung_store(host, "archive");
     host.wait_for_text("/readyz", "disk hung: data directory");
+    // The ledger thread blocks once it waits for the background fsync.
+    host.wait_for_text("/readyz", "disk hung: archive");
     fs::remove_file(host.directory.join("hang-archive")).unwrap();
     host.wait_for_text("/readyz", "200 OK");
     assert!(process.stop_with(Signal::SIGTERM));

@@ -110,6 +110,46 @@ pub fn suspend_a_member_with_sealed_transfers(scenario: Scenario) -> Verdict {
     simulation.require_full_recovery()
 }
 
+/// One new validator hears nobody from the first slot of its set, and then only the retired set, so
+/// that no later checkpoint hides the forged one. The `ExactlyOnce` invariant fails if it is served.
+#[test]
+fn a_checkpoint_that_the_retired_set_forges_is_not_served() -> Verdict {
+    let scenario = Scenario {
+        retired_behavior: RetiredBehavior::Misbehave(Misbehavior::CheckpointForger),
+        ..Scenario::new(1, 4)
+    };
+    let mut simulation = start_with_changes(scenario, 4, &[REPLACE_ALL])?;
+    simulation.run_until("the key is generated", 60_000, |simulation| {
+        simulation.get_governance().get_latest().get_number() == 1
+    })?;
+    let last_slot = simulation
+        .get_governance()
+        .get_latest()
+        .get_first_slot()
+        .saturating_sub(1);
+    let observer = ValidatorIndex(7).into();
+    let drop_messages = |from| Fault::Link {
+        from,
+        to: observer,
+        effect: LinkEffect::Drop,
+    };
+    simulation.start_fault(drop_messages((4..7).into()))?;
+    while simulation.get_lowest_finalized(observer) < last_slot {
+        simulation.run_for(1)?;
+    }
+    let cut = simulation.start_fault(drop_messages((0..4).into()))?;
+    simulation.run_until("the old set retires", 60_000, |simulation| {
+        let injections = simulation.get_summary().injections;
+        injections
+            .get("retirement")
+            .is_some_and(|frequency| frequency.count == 4)
+    })?;
+    simulation.run_for(1_000)?;
+    simulation.end_fault(cut)?;
+    simulation.run_for(3_000)?;
+    simulation.require_full_recovery()
+}
+
 #[test]
 fn a_disjoint_set_takes_over_without_a_pause() -> Verdict {
     let scenario = Scenario {

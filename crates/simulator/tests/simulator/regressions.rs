@@ -19,9 +19,17 @@ fn seals_a_batch_when_every_poll_misses_the_seal_margin() -> Verdict {
 /// are lost, so only sealing the same batch again completes the block.
 #[test]
 fn finalizes_a_block_whose_batch_it_sealed_again() -> Verdict {
-    let mut simulation = Simulation::start(Scenario::new(1, 4))?;
-    simulation.set_load_running(false);
-    simulation.run_for(BOOT_MS)?;
+    let mut empty_network = Simulation::start(Scenario::new(1, 4))?;
+    empty_network.set_load_running(false);
+    empty_network.run_for(BOOT_MS)?;
+    seal_a_missing_batch_again(empty_network)?;
+    let mut used_network = start_network(Scenario::new(1, 4), 3_000)?;
+    used_network.set_load_running(false);
+    used_network.require_full_recovery()?;
+    seal_a_missing_batch_again(used_network)
+}
+
+fn seal_a_missing_batch_again(mut simulation: Simulation) -> Verdict {
     let (all, origin) = (simulation.get_all(), ValidatorIndex(0));
     let transfer = simulation.create_transfer();
     let loss = simulation.start_fault(drop_selected(all, origin.into(), Selector::new(&[Data])))?;

@@ -148,14 +148,3 @@ fn coin_views_decide_at_the_expected_rate_against_the_adversary() -> Verdict {
 fn memory_and_wal_stay_flat_under_rolling_faults() -> Verdict {
     run_soak(Scenario::new(1, 4), 8_000)?.check_growth()
 }
-
-/// In the first, retired validators forge a checkpoint. In the second, `f` are faulty and one more syncs a state.
-#[test]
-fn seeds_that_once_failed_hold_every_invariant() {
-    for seed in [6_201_737, 6_110_623] {
-        assert_eq!(
-            run_campaign(seed..seed + 1, 1, SeedOptions::default()).failures,
-            []
-        );
-    }
-}

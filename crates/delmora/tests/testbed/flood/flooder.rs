@@ -89,6 +89,11 @@ impl Devnet {
         Config::load(Path::new(command.last().unwrap().as_str().unwrap())).unwrap()
     }
 
+    #[allow(dead_code, reason = "only the test reads the schedule")]
+    pub fn load_genesis(&self) -> Genesis {
+        Genesis::load(&self.load_config(0).genesis_file).unwrap()
+    }
+
     /// Connects with the key of a stopped validator. The last member colludes with it.
     pub fn start_flooder(&self, index: ValidatorIndex) -> Flooder {
         let member = self.description["members"]

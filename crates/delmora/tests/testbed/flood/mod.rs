@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use delmora_core::message::MessageKind;
 use delmora_types::ValidatorIndex;
+use delmora_types::clock::get_unix_time_ms;
 use strum::VariantArray;
 
 use self::flooder::{Devnet, Flooder};
@@ -15,12 +16,15 @@ use crate::support::wait_until;
 
 const HONEST: [ValidatorIndex; 3] = [ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(2)];
 const FLOODER: ValidatorIndex = ValidatorIndex(3);
-const FLOOD_SLOT_COUNT: u64 = 3;
+const FLOOD_SLOT_COUNT: u64 = 8;
+const MAX_LAG_SLOTS: u64 = 4;
 
 fn get_max_messages_per_second(kind: MessageKind) -> f64 {
     match kind {
         // Empty messages on the batch lane: 16 MiB a second at 4 KiB each.
         MessageKind::Proofs | MessageKind::Records => 4_096.0,
+        // At most 32 MB a second, in batches of over 50 kB.
+        MessageKind::BatchOffer | MessageKind::Batch => 640.0,
         // 1 MiB a second at 512 bytes each. The other messages of the other lanes are larger and fewer.
         _ => 2_048.0,
     }
@@ -45,18 +49,25 @@ fn fetch_peer_counter(
     )
 }
 
-/// Calls `flood` until every honest validator has finalized some more slots.
+/// Calls `flood` until every honest validator has finalized some more slots and is on schedule. A
+/// chain that is slower than its slots falls further behind, and so never is.
 fn require_progress(devnet: &Devnet, description: &str, mut flood: impl FnMut()) {
     let fetch_slots =
         || HONEST.map(|validator| devnet.fetch_metric(validator, "delmora_finalized_slot"));
     let end_slot = fetch_slots().into_iter().max().unwrap() + FLOOD_SLOT_COUNT;
-    wait_until(&format!("the chain advances under {description}"), || {
-        (0..10).for_each(|_| flood());
-        fetch_slots()
-            .iter()
-            .all(|slot| *slot >= end_slot)
-            .then_some(())
-    });
+    let parameters = devnet.load_genesis().get_parameters().clone();
+    wait_until(
+        &format!("the chain is on schedule under {description}"),
+        || {
+            (0..10).for_each(|_| flood());
+            let elapsed_ms = get_unix_time_ms().saturating_sub(parameters.genesis_time_ms);
+            let due_slot = (elapsed_ms / parameters.slot_interval_ms).saturating_sub(MAX_LAG_SLOTS);
+            fetch_slots()
+                .iter()
+                .all(|slot| *slot >= end_slot.max(due_slot))
+                .then_some(())
+        },
+    );
     for (validator, peer) in HONEST
         .into_iter()
         .flat_map(|validator| HONEST.map(|peer| (validator, peer)))

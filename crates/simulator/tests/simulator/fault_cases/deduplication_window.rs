@@ -9,8 +9,8 @@ use delmora_types::{Outcome, Slot, ValidatorIndex};
 use crate::support::{Steps, create_scenario, start_network};
 
 const WINDOW_MS: u64 = 4_000;
-/// The attack is random, so one run can miss the edge that a rule guards.
-const RUN_COUNT: u64 = 4;
+/// The attack is random. Every run must hold with all rules, and fail without any one of them.
+const RUN_COUNT: u64 = 2;
 
 fn run_attack(run_index: u64) -> Verdict<Simulation> {
     let mut scenario = create_scenario();
@@ -21,7 +21,7 @@ fn run_attack(run_index: u64) -> Verdict<Simulation> {
     scenario.attacks_window = true;
     scenario.misbehaviors = vec![(ValidatorIndex(2), Misbehavior::WindowReplayer)];
     let mut simulation = start_network(scenario, 10 * WINDOW_MS)?;
-    for loss in [DiskLoss::Wipe, DiskLoss::Rollback].repeat(4) {
+    for loss in [DiskLoss::Wipe, DiskLoss::Rollback].repeat(8) {
         simulation.create_backup(ValidatorIndex(0));
         simulation.run_for(5 * WINDOW_MS)?;
         simulation.run_with_fault(
@@ -79,9 +79,12 @@ fn removing_any_rule_of_the_window_contradicts_an_answer() {
     ];
     let is_undetected = |mutation: &WindowMutation| {
         ENABLED_MUTATION.set(Some(*mutation));
-        let violation = (0..RUN_COUNT).find_map(|run_index| run_attack(run_index).err());
+        let is_undetected = (0..RUN_COUNT).any(|run_index| {
+            let violation = run_attack(run_index).err();
+            violation.is_none_or(|violation| violation.invariant != Invariant::ExactlyOnce)
+        });
         ENABLED_MUTATION.set(None);
-        violation.is_none_or(|violation| violation.invariant != Invariant::ExactlyOnce)
+        is_undetected
     };
     assert_eq!(
         Vec::from_iter(mutations.into_iter().filter(is_undetected)),

@@ -6,12 +6,19 @@ use delmora_types::{Outcome, Slot, Transfer, ValidatorIndex};
 
 use crate::support::{SLOT_MS, Steps, start_default_network};
 
-/// Submits `transfer` to every validator, and returns all of its outcomes in the chain.
-fn submit_everywhere(simulation: &mut Simulation, transfer: &Transfer) -> Verdict<Vec<Outcome>> {
+/// Submits `transfer` to one validator every `interval_ms`, and returns all of its outcomes in the chain.
+fn submit_everywhere(
+    simulation: &mut Simulation,
+    transfer: &Transfer,
+    interval_ms: u64,
+) -> Verdict<Vec<Outcome>> {
     for validator in simulation.get_all().iter() {
         // Another transfer in each submission makes the batches differ.
         let transfers = vec![transfer.clone(), simulation.create_transfer()];
         simulation.submit_transfers(validator, transfers);
+        if interval_ms > 0 {
+            simulation.run_for(interval_ms)?;
+        }
     }
     simulation.run_for(1_000)?;
     simulation.require_full_recovery()?;
@@ -22,24 +29,37 @@ fn submit_everywhere(simulation: &mut Simulation, transfer: &Transfer) -> Verdic
     Ok(occurrences.map(|(_, outcome)| outcome).collect())
 }
 
-#[test]
-fn transfer_sent_to_all_validators_three_times_takes_effect_once() -> Verdict {
+/// Returns how many copies of a transfer the chain holds after each of three rounds of submissions.
+/// The last round starts while every validator rejoins after a power loss.
+fn count_copies_of_three_rounds(interval_ms: u64) -> Verdict<([usize; 3], usize)> {
     let mut simulation = start_default_network()?;
-    let transfer = simulation.create_transfer();
-    let first_count = submit_everywhere(&mut simulation, &transfer)?.len();
+    let (all, transfer) = (simulation.get_all(), simulation.create_transfer());
+    let first_count = submit_everywhere(&mut simulation, &transfer, interval_ms)?.len();
     simulation.run_for(200 * SLOT_MS)?;
-    let second_count = submit_everywhere(&mut simulation, &transfer)?.len();
-    simulation.run_with_fault(Fault::Crash(simulation.get_all(), Crash::PowerLoss), 100)?;
-    simulation.require_full_recovery()?;
-    let outcomes = submit_everywhere(&mut simulation, &transfer)?;
-    // Origins leave concurrent copies to each other, but every round reaches the ledger.
-    assert!(0 < first_count && first_count < second_count && second_count < outcomes.len());
+    let second_count = submit_everywhere(&mut simulation, &transfer, interval_ms)?.len();
+    simulation.run_with_fault(Fault::Crash(all, Crash::PowerLoss), 100)?;
+    assert!(
+        all.iter()
+            .all(|validator| !simulation.get_report(validator).unwrap().is_ready)
+    );
+    let outcomes = submit_everywhere(&mut simulation, &transfer, interval_ms)?;
     assert_eq!(outcomes[0], Outcome::Applied);
     assert!(
         outcomes[1..]
             .iter()
             .all(|outcome| *outcome == Outcome::Duplicate)
     );
+    Ok(([first_count, second_count, outcomes.len()], all.len()))
+}
+
+#[test]
+fn transfer_sent_to_all_validators_three_times_takes_effect_once() -> Verdict {
+    // Origins leave concurrent copies to each other, but every round reaches the ledger.
+    let ([first_count, second_count, third_count], _) = count_copies_of_three_rounds(0)?;
+    assert!(0 < first_count && first_count < second_count && second_count < third_count);
+    // A copy that meets no other reaches it every time.
+    let (counts, validator_count) = count_copies_of_three_rounds(40 * SLOT_MS)?;
+    assert_eq!(counts, [1, 2, 3].map(|round| round * validator_count));
     Ok(())
 }
 

@@ -34,49 +34,75 @@ pub fn restore_from_a_lying_neighbour(scenario: Scenario) -> Verdict {
     scenario.local_budget_bytes = None;
     scenario.misbehaviors = vec![(ValidatorIndex(2), Misbehavior::FalseHistory)];
     let mut simulation = start_network(scenario, 8 * WINDOW_MS)?;
-    let mut wipe_count = 0;
-    while simulation.get_event_count(Event::StateInstalled) < 8
-        || simulation.get_event_count(Event::SyncReplyRejected) < 3 * 8
-    {
-        wipe_count += 1;
-        assert!(
-            wipe_count <= 16,
-            "too few states were installed or lies rejected"
-        );
+    for wipe_count in 1..=12 {
+        let rejected_count = simulation.get_event_count(Event::SyncReplyRejected);
         simulation.lose_disk(LAGGARD, DiskLoss::Wipe)?;
+        // Range sync runs beside state sync. Over a link of 1 ms it can replay this short chain first.
+        simulation.start_fault(Fault::Link {
+            from: simulation.get_all(),
+            to: LAGGARD.into(),
+            effect: LinkEffect::Delay {
+                percent: 100,
+                delay_ms: 100..=100,
+            },
+        })?;
         simulation.wait_for_signing(LAGGARD.into(), 20_000)?;
         simulation.require_full_recovery()?;
+        assert_eq!(
+            simulation.get_event_count(Event::StateInstalled),
+            wipe_count
+        );
+        assert!(simulation.get_event_count(Event::SyncReplyRejected) >= rejected_count + 2);
     }
     Ok(())
+}
+
+fn start_aged_network(age_ms: u64) -> Verdict<Simulation> {
+    let mut simulation = start_network(shorten_windows(create_scenario()), 3_000)?;
+    simulation.create_backup(LAGGARD);
+    simulation.run_for(age_ms)?;
+    Ok(simulation)
+}
+
+/// Returns the time from `loss` until the laggard is ready.
+fn measure_recovery_ms(simulation: &mut Simulation, loss: DiskLoss) -> Verdict<u64> {
+    let highest_signed = simulation.get_highest_signed(LAGGARD);
+    let installed_count = simulation.get_event_count(Event::StateInstalled);
+    simulation.lose_disk(LAGGARD, loss)?;
+    let duration_ms = wait_until_ready(simulation)?;
+    simulation.wait_for_signing(LAGGARD.into(), 20_000)?;
+    assert!(simulation.get_report(LAGGARD).unwrap().signing_floor > highest_signed);
+    assert_eq!(
+        simulation.get_event_count(Event::StateInstalled),
+        installed_count + 1
+    );
+    simulation.require_full_recovery()?;
+    Ok(duration_ms)
 }
 
 #[test]
 fn time_to_recover_does_not_grow_with_the_age_of_the_chain() -> Verdict {
     for loss in [DiskLoss::Wipe, DiskLoss::Rollback] {
-        let mut durations_ms = Vec::new();
-        for window_count in [3, 24] {
-            let mut simulation = start_network(shorten_windows(create_scenario()), 3_000)?;
-            simulation.create_backup(LAGGARD);
-            simulation.run_for(window_count * WINDOW_MS)?;
-            // One duration depends on the phases of the slot and of the reconnections.
-            let mut total_ms = 0;
-            for loss_count in 1..=8 {
-                let highest_signed = simulation.get_highest_signed(LAGGARD);
-                simulation.lose_disk(LAGGARD, loss)?;
-                total_ms += wait_until_ready(&mut simulation)?;
-                simulation.wait_for_signing(LAGGARD.into(), 20_000)?;
-                assert!(simulation.get_report(LAGGARD).unwrap().signing_floor > highest_signed);
-                assert_eq!(
-                    simulation.get_event_count(Event::StateInstalled),
-                    loss_count
-                );
-                simulation.require_full_recovery()?;
-            }
-            durations_ms.push(total_ms);
-        }
+        let mut old_network = start_aged_network(24 * WINDOW_MS)?;
+        let old_ms = (0..8)
+            .map(|_| measure_recovery_ms(&mut old_network, loss))
+            .collect::<Verdict<Vec<_>>>()?;
+        // A duration depends on the phases of the slot and of the reconnections. Each young chain
+        // is a new one, so that none ages.
+        let young_ms = (0..16)
+            .map(|phase| {
+                let mut young_network = start_aged_network(3 * WINDOW_MS + 130 * phase)?;
+                measure_recovery_ms(&mut young_network, loss)
+            })
+            .collect::<Verdict<Vec<_>>>()?;
+        let [(young_mean_ms, young_max_ms), (old_mean_ms, old_max_ms)] =
+            [&young_ms, &old_ms].map(|durations_ms| {
+                let mean_ms = durations_ms.iter().sum::<u64>() / durations_ms.len() as u64;
+                (mean_ms, *durations_ms.iter().max().unwrap())
+            });
         assert!(
-            2 * durations_ms[1] <= 3 * durations_ms[0],
-            "{durations_ms:?}"
+            2 * old_mean_ms <= 3 * young_mean_ms && 2 * old_max_ms <= 3 * young_max_ms,
+            "{loss:?}: young_ms {young_ms:?}, old_ms {old_ms:?}"
         );
     }
     Ok(())
@@ -117,11 +143,15 @@ fn running_validator_skips_a_long_partition_and_keeps_its_pending_transfers() ->
     })?;
     assert_eq!(simulation.get_event_count(Event::StateInstalled), 1);
     assert_eq!(simulation.get_event_count(Event::StateLost), 0);
+    assert!(
+        simulation.get_faulty_validators().is_empty(),
+        "a state sync is none of the f faults"
+    );
     simulation.require_full_recovery()
 }
 
 #[test]
-fn neighbours_that_stall_or_lie_do_not_prevent_recovery() -> Verdict {
+fn f_peers_that_stall_or_lie_do_not_prevent_recovery() -> Verdict {
     for misbehavior in [
         Misbehavior::SilentHistory,
         Misbehavior::SlowHistory,
@@ -129,10 +159,13 @@ fn neighbours_that_stall_or_lie_do_not_prevent_recovery() -> Verdict {
     ] {
         let mut scenario = shorten_windows(Scenario::new(1, 13));
         let neighbours = scenario.get_region_validators(0) - LAGGARD.into();
-        scenario.misbehaviors = neighbours
+        // The laggard's region is asked first.
+        scenario.misbehaviors = (neighbours
             .iter()
-            .map(|validator| (validator, misbehavior))
-            .collect();
+            .chain(scenario.get_region_validators(1).iter()))
+        .take(scenario.get_max_faults())
+        .map(|validator| (validator, misbehavior))
+        .collect();
         let mut simulation = start_network(scenario, 3 * WINDOW_MS)?;
         simulation.lose_disk(LAGGARD, DiskLoss::Wipe)?;
         let elapsed_ms = wait_until_ready(&mut simulation)?;
