@@ -71,6 +71,9 @@ pub(super) struct Backlog {
     /// The latest `waiting_since` of a request that the active validator has finalized.
     pub finalized_since: Time,
     budget: RetryBudget,
+    /// Whether the last move left a validator that works. Only recent transfers are refunded then,
+    /// so that a long backlog does not follow.
+    pub is_previous_working: bool,
     /// Every unresolved transfer, except those of referred requests.
     entries: BTreeMap<TransferId, Entry>,
     transfer_count: u64,
@@ -92,6 +95,7 @@ impl Backlog {
             proved_slot: Slot(0),
             finalized_since: Time::ZERO,
             budget: RetryBudget::default(),
+            is_previous_working: false,
             entries: BTreeMap::new(),
             transfer_count: 0,
             queue: BTreeSet::new(),
@@ -134,7 +138,7 @@ impl Backlog {
     /// `longest_wait` is that of the active validator's oldest transfer.
     pub fn resolve_transfer(&mut self, now: Time, id: TransferId, longest_wait: Duration) {
         if let Some(entry) = self.entries.get(&id)
-            && entry.resubmission_count > 0
+            && entry.resubmission_count > 0 && (!self.is_previous_working || now < entry.submitted_at + MAX_STALL_TIMEOUT)
             && let Some(wait) = entry.waiting_since.map(|since| now.saturating_sub(since))
             // An earlier receipt is the result of the previous attempt.
             && wait >= self.timing.slot_interval / 2

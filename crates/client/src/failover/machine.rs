@@ -289,6 +289,7 @@ impl Failover {
             {
                 break;
             }
+            self.backlog.is_previous_working = false;
             self.drain_route(|_| now);
         }
         let margin = self.selector.latency.max(2 * self.timing.slot_interval)
@@ -322,6 +323,7 @@ impl Failover {
             .selector
             .compare_latencies(endpoint, latency, active_latency, &mut self.outbox)
         {
+            self.backlog.is_previous_working = true;
             self.drain_route(|waiting_since| waiting_since + timeout);
         }
     }

@@ -15,8 +15,8 @@ use super::message::{Action, EndpointIndex, Failure, HOME, Time};
 use super::outbox::Outbox;
 use super::timing::{
     COLD_RESPONSE_TIME, IDLE_PROBE_INTERVAL, MOVE_BACKOFF, RECOVERY_PERIOD,
-    RECOVERY_PROBE_INTERVAL, SEAL_PROBE_DELAY, STALL_SLOT_COUNT, Timing, estimate_latency,
-    get_silence_timeout, get_transmission_time,
+    RECOVERY_PROBE_INTERVAL, RETURN_BACKOFF, SEAL_PROBE_DELAY, STALL_SLOT_COUNT, Timing,
+    estimate_latency, get_silence_timeout, get_transmission_time,
 };
 
 /// Why a replacement for the active validator is searched.
@@ -70,6 +70,7 @@ pub(super) struct Selector {
     /// The moves after a timeout since transfers were last on time.
     move_count: usize,
     move_backoff: Backoff,
+    return_backoff: Backoff,
     /// When a transfer was last seen to be late.
     late_at: Time,
 }
@@ -85,6 +86,7 @@ impl Selector {
             backlog_until: Time::ZERO,
             move_count: 0,
             move_backoff: MOVE_BACKOFF,
+            return_backoff: RETURN_BACKOFF,
             late_at: Time::ZERO,
         }
     }
@@ -124,6 +126,7 @@ impl Selector {
     /// Returns whether the home validator is not in use, but appears to work.
     pub fn is_home_recovered(&self, now: Time) -> bool {
         self.route.endpoint != HOME
+            && self.return_backoff.ends_at <= now
             && self.endpoints.states[HOME].is_current
             && !self.endpoints.ranking.is_avoided(now, HOME)
     }
@@ -173,7 +176,13 @@ impl Selector {
             outbox.counters.failover_count += 1;
             self.endpoints.states[self.route.endpoint].needs_trial = true;
             self.endpoints.avoid_endpoint(now, self.route.endpoint);
-        } else if endpoint != HOME || latency > self.latency + self.timing.slot_interval {
+            if self.route.endpoint == HOME {
+                self.return_backoff.start_delay(now);
+            }
+        } else if endpoint != HOME
+            || now < self.return_backoff.ends_at
+            || latency > self.latency + self.timing.slot_interval
+        {
             return false;
         }
         self.start_route(now, endpoint);

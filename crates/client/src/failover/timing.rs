@@ -24,6 +24,10 @@ pub(super) const AVOIDANCE_BACKOFF: Backoff =
 /// The time between trials of one standby.
 pub(super) const TRIAL_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
+/// How long a home validator that lost a comparison is used again only if it wins one. One timely
+/// trial does not show that it loses no batch, and each return to one that does delays transfers.
+pub(super) const RETURN_BACKOFF: Backoff =
+    Backoff::new(Duration::from_secs(16), Duration::from_secs(256));
 /// The time between moves once every endpoint has been tried without a timely result.
 pub(super) const MOVE_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(4), Duration::from_secs(32));
