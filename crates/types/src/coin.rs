@@ -165,6 +165,22 @@ impl PublicPolynomial {
         Ok(Self { commitments })
     }
 
+    /// Adds polynomials of `threshold` commitments, each of which an honest validator has passed to
+    /// [`Self::from_commitments`]. Only the sums get the subgroup check, which is half of the work.
+    pub(crate) fn sum_reviewed_commitments<'a>(
+        polynomials: impl Iterator<Item = &'a [CoinPublicKey]>,
+        threshold: usize,
+    ) -> Option<Self> {
+        let mut commitments = vec![G2Projective::identity(); threshold];
+        for polynomial in polynomials {
+            for (sum, commitment) in commitments.iter_mut().zip(polynomial) {
+                *sum += G2Affine::from_compressed_unchecked(&commitment.0).into_option()?;
+            }
+        }
+        let is_in_subgroup = |sum: &G2Projective| bool::from(G2Affine::from(sum).is_torsion_free());
+        (commitments.iter().all(is_in_subgroup)).then_some(Self { commitments })
+    }
+
     /// Adds a polynomial of the same threshold.
     pub fn add_polynomial(mut self, other: &Self) -> Self {
         for (sum, commitment) in self.commitments.iter_mut().zip(&other.commitments) {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::dealing::{DealerSecrets, EncryptedShare, PadContext};
 use super::{Dealing, EncryptedShares, ValidatorAction, ValidatorSet};
+use crate::coin::PublicPolynomial;
 use crate::error::ensure;
 use crate::{
     CoinSecretShare, Configuration, Error, Hash, PublicKey, Result, SecretKey, ValidatorIndex,
@@ -117,7 +118,7 @@ impl ValidatorChange {
     }
 
     /// Returns what the owner of `secret_key` must still have executed. The result is deterministic,
-    /// and a review takes about 4 ms a dealing at 100 validators.
+    /// and a review takes about 6 ms a dealing at 100 validators.
     pub fn list_due_actions(
         &self,
         network_id: &Hash,
@@ -314,12 +315,8 @@ impl ValidatorChange {
         if reviewer_count + threshold <= self.participants.len() {
             return None;
         }
-        let polynomials = chosen
-            .iter()
-            .map(|posted| posted.dealing.decode_polynomial());
-        let polynomial = polynomials
-            .reduce(|sum, term| Ok(sum?.add_polynomial(&term?)))?
-            .ok()?;
+        let commitments = chosen.iter().map(|posted| &posted.dealing.commitments[..]);
+        let polynomial = PublicPolynomial::sum_reviewed_commitments(commitments, threshold)?;
         let build_validator = |(position, participant): (usize, &Participant)| {
             let staying = current
                 .iter()
