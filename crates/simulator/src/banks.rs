@@ -85,7 +85,7 @@ fn draw_endpoints(
     bank: usize,
     random: &mut SmallRng,
 ) -> Vec<ValidatorIndex> {
-    let home = ValidatorIndex((bank % scenario.validator_count) as u16);
+    let home = ValidatorIndex((bank % scenario.get_genesis_count()) as u16);
     let region = scenario.get_region(home);
     let failing = scenario.bank_load.unwrap_or_default().failing_validators;
     let get_correct = |region| {
@@ -98,9 +98,11 @@ fn draw_endpoints(
         scenario.get_region_validators(region) - home.into(),
         nearest.map(get_correct).unwrap_or_default(),
     ];
-    let standbys = candidates
-        .into_iter()
-        .filter_map(|set: ValidatorSet| set.iter().choose(random));
+    let standbys = candidates.into_iter().filter_map(|set: ValidatorSet| {
+        (set - scenario.get_joining_validators())
+            .iter()
+            .choose(random)
+    });
     [home].into_iter().chain(standbys).collect()
 }
 

@@ -12,7 +12,7 @@ use crate::node::{Files, PeerLimits, Process};
 use crate::queue::NodeIndex;
 use crate::random::draw_choice;
 use crate::violation::require;
-use crate::{Crash, RetiredBehavior, Simulation, ValidatorSet, Verdict};
+use crate::{Crash, RetiredBehavior, Simulation, Verdict};
 
 /// The largest number of file operations that a step or a recovery is allowed before an injected crash.
 const MAX_STEP_OPERATIONS: u64 = 12;
@@ -123,8 +123,7 @@ impl Simulation {
         let (validator, is_honest) = (self.nodes[node].validator, self.nodes[node].is_honest);
         let mut config = self.scenario.configs[validator.to_usize()].clone();
         config.override_signing_floor |= !is_honest;
-        let joining =
-            ValidatorSet::from(self.scenario.get_genesis_count()..self.scenario.validator_count);
+        let joining = self.scenario.get_joining_validators();
         let setup = Setup {
             verifier: self.keyring.verifier.clone(),
             secret_key: self.keyring.validator_keys[validator.to_usize()].clone(),

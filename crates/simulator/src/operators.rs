@@ -44,6 +44,10 @@ pub enum PlannedChange {
         added_count: usize,
         removed_count: usize,
     },
+    /// Removes random validators, until the set just tolerates the scenario's faults.
+    ShrinkValidators,
+    /// It is abandoned if the key generation ends first.
+    CancelValidatorChange,
 }
 
 /// What becomes of a validator once it reports that it may be stopped. Unless it keeps running,
@@ -90,7 +94,7 @@ impl Simulation {
         self.operators.trusted_configuration = Some(trusted);
     }
 
-    /// Plans changes within `duration_ms` that add every joining validator. No set is smaller than the first.
+    /// Plans changes within `duration_ms` that add every joining validator. Every set tolerates the faults of the first.
     pub(crate) fn plan_random_changes(&mut self, duration_ms: u64) {
         let mut changes = Vec::new();
         let mut joining_count = self.scenario.joining_count;
@@ -108,6 +112,12 @@ impl Simulation {
                 removed_count,
             });
             joining_count -= added_count;
+            if self.random.random_ratio(1, 4) {
+                changes.push(PlannedChange::CancelValidatorChange);
+            }
+        }
+        if self.random.random_ratio(1, 2) {
+            changes.push(PlannedChange::ShrinkValidators);
         }
         for _ in 0..self.random.random_range(1..=3) {
             let member = MemberId(self.random.random_range(0..2));
@@ -192,6 +202,14 @@ impl Simulation {
                 protocol_version: latest.get_protocol_version() + 1,
                 deduplication_window_ms: None,
             },
+            PlannedChange::CancelValidatorChange => Operation::CancelValidatorChange,
+            PlannedChange::ShrinkValidators => {
+                let spare_count = validators.len() - (3 * self.scenario.get_max_faults() + 1);
+                let removed = validators.draw_members(spare_count, &mut self.random);
+                return (removed.iter())
+                    .map(|index| Operation::RemoveValidator { index })
+                    .collect();
+            }
             PlannedChange::MoveValidator => Operation::MoveValidator {
                 index: validators
                     .iter()
@@ -252,7 +270,9 @@ impl Simulation {
                 && !(is_generating_key
                     && matches!(
                         change,
-                        PlannedChange::ReplaceValidators { .. } | PlannedChange::MoveValidator
+                        PlannedChange::ReplaceValidators { .. }
+                            | PlannedChange::ShrinkValidators
+                            | PlannedChange::MoveValidator
                     ))
         };
         if self.find_unexecuted_change().is_none()
@@ -267,9 +287,14 @@ impl Simulation {
             self.summary.count_injection(planned.into());
             self.operators.approved = Some(change);
         }
+        let in_force = self.chain.get_state(self.get_tip()).get_configuration();
+        self.operators.approved.take_if(|change| {
+            let is_late =
+                change.operations == [Operation::CancelValidatorChange] && !is_generating_key;
+            change.operations.is_empty() || (is_late && in_force.get_protocol_version() >= 3)
+        });
         if let Some(change) = self.find_unexecuted_change().cloned() {
             // A switch to protocol version 3 voids the earlier approvals.
-            let in_force = self.chain.get_state(self.get_tip()).get_configuration();
             let change = Change::new(in_force, change.number, change.operations, u64::MAX);
             let (validators, message) = (
                 self.get_latest_validators(),
@@ -415,7 +440,13 @@ impl Simulation {
         self.require_planned_changes()?;
         self.require_progress(self.get_latest_validators() - faulty - down)?;
         self.end_all_faults()?;
-        let removed = self.scenario.get_honest_validators() - self.get_latest_validators();
+        // A participant of a cancelled change was never a validator.
+        let committees = self.chain.committees.iter();
+        let former: ValidatorSet = committees
+            .flat_map(|committee| committee.iter_validators())
+            .collect();
+        let removed =
+            former - self.scenario.get_byzantine_validators() - self.get_latest_validators();
         self.run_until(
             "the removed validators may be stopped",
             PROGRESS_TIMEOUT_MS,

@@ -426,6 +426,10 @@ impl Scenario {
         self.get_validators() - self.get_byzantine_validators()
     }
 
+    pub fn get_joining_validators(&self) -> ValidatorSet {
+        (self.get_genesis_count()..self.validator_count).into()
+    }
+
     pub fn get_genesis_count(&self) -> usize {
         self.validator_count - self.joining_count
     }

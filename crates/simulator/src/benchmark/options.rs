@@ -48,6 +48,8 @@ pub enum Benchmark {
     RegionReturn,
     /// Coin views decide every slot.
     Asynchrony,
+    /// A tenth of the validators freeze, and another tenth are replaced.
+    Reconfiguration,
 }
 
 /// Which messages of the validators that are cut off are lost.
@@ -161,6 +163,11 @@ impl BenchmarkOptions {
     pub(super) fn create_scenario(&self) -> (Scenario, Schedule) {
         let mut scenario = Scenario::new_reference(self.seed, self.validators.into());
         scenario.parameters.max_block_bytes = self.max_block_bytes;
+        if self.benchmark == Benchmark::Reconfiguration {
+            let unused_count = ValidatorSet::CAPACITY - scenario.validator_count;
+            let joining_count = scenario.validator_count.div_ceil(10).min(unused_count);
+            scenario = scenario.with_changes(joining_count);
+        }
         scenario.cpu_cost_factor = self.cpu_cost_factor;
         scenario.link_mbit_s = self.link_mbit_s;
         scenario.is_traced = self.trace;

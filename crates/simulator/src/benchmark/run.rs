@@ -3,7 +3,7 @@
 use super::schedule::{MIN_DEFAULT_DURATION_MS, SETTLING_MS, Schedule};
 use super::timeline::Timeline;
 use super::{BenchmarkOptions, BenchmarkReport};
-use crate::{Fault, Simulation, ValidatorSet, Verdict};
+use crate::{Fault, PlannedChange, Simulation, ValidatorSet, Verdict};
 
 const DRAIN_TIMEOUT_MS: u64 = 10_000;
 /// A backlog has cleared when no transfer has waited longer than this.
@@ -25,9 +25,10 @@ pub(super) struct Run {
 }
 
 impl Run {
-    /// Returns the validators that are honest and never faulty.
+    /// Returns the validators that are honest, never faulty and in the genesis.
     pub fn get_live_validators(&self) -> ValidatorSet {
-        let honest = self.simulation.scenario.get_honest_validators();
+        let scenario = &self.simulation.scenario;
+        let honest = scenario.get_honest_validators() - scenario.get_joining_validators();
         honest - self.schedule.frozen - self.schedule.returning
     }
 
@@ -109,6 +110,13 @@ impl Run {
         self.advance_to(onset_ms)?;
         if !frozen.is_empty() {
             self.simulation.start_fault(Fault::Pause(frozen))?;
+        }
+        if let count @ 1.. = self.simulation.scenario.joining_count {
+            let change = PlannedChange::ReplaceValidators {
+                added_count: count,
+                removed_count: count,
+            };
+            self.simulation.plan_change(0, change);
         }
         for outage in self.schedule.outages.clone() {
             self.advance_to(outage.interval_ms.start)?;

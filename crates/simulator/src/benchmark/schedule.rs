@@ -14,6 +14,8 @@ const HEALTHY_MS: u64 = 2_000;
 pub(super) const MIN_DEFAULT_DURATION_MS: u64 = 20_000;
 /// The default duration includes this much ordinary operation after a backlog.
 pub(super) const SETTLING_MS: u64 = 7_000;
+/// A key generation and a window of slots end within this time.
+const ACTIVATION_MS: u64 = 20_000;
 /// Shorter than the backlog of a halt of 5 s at the reference load.
 const HALT_GAP_MS: u64 = 2_000;
 const SATURATION_FACTORS: [u64; 4] = [1, 2, 4, 10];
@@ -63,6 +65,7 @@ fn select_faulty(benchmark: Benchmark, scenario: &Scenario) -> (ValidatorSet, Va
         }
         Benchmark::Laggards => (none, (0..scenario.validator_count.div_ceil(10)).into()),
         Benchmark::RegionReturn | Benchmark::GrayFailure => (none, us_east),
+        Benchmark::Reconfiguration => ((0..scenario.joining_count).into(), none),
         _ => (none, none),
     }
 }
@@ -159,6 +162,7 @@ impl Schedule {
         let clearing_ms = match options.benchmark {
             Benchmark::Saturation => 3 * faulty_ms,
             Benchmark::ExpiringBacklog => SHORT_LIFETIME_MS,
+            Benchmark::Reconfiguration => ACTIVATION_MS,
             _ => 2 * self.compute_min_clearing_ms().unwrap_or(0),
         };
         MIN_DEFAULT_DURATION_MS.max(faulty_ms + clearing_ms + SETTLING_MS)

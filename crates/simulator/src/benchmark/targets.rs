@@ -169,6 +169,7 @@ pub(super) fn list_limits(options: &BenchmarkOptions, schedule: &Schedule) -> Ve
         Benchmark::Laggards => &[(AtTipMs, 1_000.0)],
         // `simulate bench-sync` measures the targets of a long outage.
         Benchmark::RegionReturn => &[],
+        Benchmark::Reconfiguration => &[(MaxStallMs, 600.0)],
         Benchmark::Asynchrony => &[(P99Ms, 1_200.0), (CoresPerValidator, 0.45)],
     };
     let completion =

@@ -281,3 +281,22 @@ fn a_validator_executes_nothing_until_proofs_lead_to_its_trusted_configuration()
     assert!(format!("{violation:?}").contains("give configuration 1 another hash"));
     Ok(())
 }
+
+#[test]
+fn a_cancelled_set_never_takes_over_and_the_old_one_shrinks() -> Verdict {
+    let mut simulation = start_with_changes(Scenario::new(1, 6), 4, &[])?;
+    let outage = simulation.start_fault(Fault::Crash((6..10).into(), Crash::Kill))?;
+    for change in [REPLACE_ALL, PlannedChange::CancelValidatorChange] {
+        simulation.plan_change(0, change);
+    }
+    simulation.require_planned_changes()?;
+    simulation.end_fault(outage)?;
+    simulation.run_for(10_000)?;
+    assert_eq!(simulation.get_governance().get_change_count(), 2);
+    assert_eq!(simulation.get_latest_validators(), (0..6).into());
+
+    simulation.plan_change(0, PlannedChange::ShrinkValidators);
+    simulation.require_reconfiguration()?;
+    assert_eq!(simulation.get_latest_validators().len(), 4);
+    Ok(())
+}

@@ -198,3 +198,23 @@ fn lost_index_is_restored_from_peers_in_either_protocol_version() -> Verdict {
     }
     Ok(())
 }
+
+/// The laggard reaches two of its three peers, which could be the faulty keys of an ended set.
+#[test]
+fn without_a_quorum_of_replies_a_state_waits_for_its_certified_header() -> Verdict {
+    let mut scenario = shorten_windows(Scenario::new(1, 4));
+    scenario.parameters.window = 8;
+    let mut simulation = start_network(scenario, 3_000)?;
+    simulation.start_fault(Fault::Link {
+        from: ValidatorIndex(3).into(),
+        to: LAGGARD.into(),
+        effect: LinkEffect::Hold,
+    })?;
+    simulation.run_with_fault(Fault::Crash(LAGGARD.into(), Crash::Kill), 24 * WINDOW_MS)?;
+    let restart_slot = simulation.get_tip();
+    simulation.run_until("a state is installed", 20_000, |simulation| {
+        simulation.get_event_count(Event::StateInstalled) > 0
+    })?;
+    assert!(simulation.get_tip() >= restart_slot + 7);
+    simulation.require_full_recovery()
+}
