@@ -4,9 +4,9 @@ mod effect;
 
 use std::time::Duration;
 
-use delmora_types::api::{ChangeStatus, RecordRequest};
+use delmora_types::api::{ChangeStatus, RecordRequest, Status};
 use delmora_types::governance::{Change, GovernanceRecord, Operation, ValidatorAction};
-use delmora_types::{MemberKey, SecretKey, SignatureSet, Slot};
+use delmora_types::{MemberKey, SecretKey, SignatureSet, Slot, ValidatorIndex};
 use http::StatusCode;
 use serde::Serialize;
 use tokio::time::sleep;
@@ -14,6 +14,7 @@ use tokio::time::sleep;
 pub use self::effect::Activation;
 use self::effect::{find_activations, is_reflected};
 use crate::error::RequestError;
+use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::{Client, Error};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -35,6 +36,22 @@ impl Client {
             )
         });
         Ok(statuses.swap_remove(statuses.len() / 2))
+    }
+
+    /// Returns the validators that one which has finalized `slot` states to be unresponsive.
+    pub async fn list_unresponsive_validators(
+        &self,
+        slot: Slot,
+    ) -> Result<Vec<ValidatorIndex>, Error> {
+        let read = |endpoint: usize| async move {
+            let status: Status = self.pool.connections[endpoint]
+                .get_json("/v1/status")
+                .await?;
+            let health = status.health.filter(|_| status.finalized_slot >= slot);
+            health.ok_or_else(|| RequestError::Transport(format!("slot {slot} is not finalized")))
+        };
+        let (_, health) = self.pool.read_with_failover(REQUEST_TIMEOUT, read).await?;
+        Ok(health.unresponsive)
     }
 
     /// Fails with [`Error::RecordRefused`] if a validator finds `change` invalid apart from its approvals.

@@ -8,7 +8,7 @@ use delmora_banking::network::Network;
 use delmora_ceremony::{Proposal, check_address, describe_change};
 use delmora_client::{Activation, Client};
 use delmora_types::api::ChangeStatus;
-use delmora_types::{MemberId, SecretKey};
+use delmora_types::{MemberId, SecretKey, Slot};
 
 use super::show::describe_progress;
 use crate::banking::{NetworkArguments, run_until_interrupt};
@@ -75,6 +75,27 @@ pub fn run_submit(arguments: SubmitArguments) -> Result<()> {
     })
 }
 
+/// A set takes over once a quorum of it runs, so it may start without any margin.
+async fn print_fault_margin(network: &Network, first_slot: Slot) -> Result<()> {
+    let client = network.start_client()?;
+    // A validator's status reflects the new set within a slot.
+    let unresponsive = client
+        .list_unresponsive_validators(first_slot.next())
+        .await?;
+    let margin = (network.get_configuration().get_max_faults()).saturating_sub(unresponsive.len());
+    let indexes = Vec::from_iter(unresponsive.iter().map(|index| index.0));
+    match (indexes.is_empty(), margin) {
+        (true, _) => println!("all validators of the new set respond"),
+        (false, 0) => eprintln!(
+            "warning: the validators {indexes:?} of the new set do not respond, and ONE MORE FAILURE HALTS THE CHAIN; start them now"
+        ),
+        (false, _) => eprintln!(
+            "warning: the validators {indexes:?} of the new set do not respond; it tolerates {margin} more failures"
+        ),
+    }
+    Ok(())
+}
+
 pub fn run_suspend(arguments: SuspendArguments) -> Result<()> {
     let (network, member) = (
         arguments.network.load_network()?,
@@ -125,6 +146,14 @@ fn print_activations(
         println!(
             "verified: {subject} is in force from slot {first_slot} (configuration {configuration_number})"
         );
+    }
+    if let Some(set) = activations
+        .iter()
+        .find(|activation| activation.is_validator_set)
+        && let Err(error) =
+            run_until_interrupt(print_fault_margin(network, set.first_slot), "interrupted")
+    {
+        eprintln!("warning: no validator told which of the new set respond: {error:#}");
     }
     if activations.is_empty() {
         println!(

@@ -5,36 +5,21 @@ use std::path::Path;
 use std::sync::Arc;
 
 use delmora_banking::network::Network;
+use delmora_banking::verify::confirm_chain_hashes;
 use delmora_client::{Client, Error, Lookup, ProofVerifier, Resolution, sign_transfer};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
-    ChainProof, Checkpoint, Hash, Parameters, Slot, Transfer, TransferBody,
-    build_checkpoint_message,
+    ChainProof, Checkpoint, Hash, Slot, Transfer, TransferBody, build_checkpoint_message,
 };
 use nix::sys::signal::Signal;
-use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
-use crate::local_network::{Host, LocalNetwork};
+use crate::local_network::LocalNetwork;
 use crate::operators::*;
 use crate::support::*;
 
 const PAY: &str =
     "transfer submit --to 1 --amount 1 --currency EUR --receipts receipts.jsonl --config";
-
-/// Returns four ready validators, and a directory with their keys and the config of member 0.
-fn start_network() -> (LocalNetwork, Vec<BackgroundProcess>, TempDir) {
-    let parameters = Parameters {
-        slot_interval_ms: 100,
-        window: 8,
-        ..Parameters::new(get_unix_time_ms())
-    };
-    let network = LocalNetwork::create(4, parameters, false);
-    let directory = network.create_operator_directory();
-    let validators = network.hosts.iter().map(Host::spawn_validator).collect();
-    network.hosts.iter().for_each(Host::wait_until_ready);
-    (network, validators, directory)
-}
 
 /// Returns a client with the endpoints of `member.toml` that knows only the genesis.
 fn start_client(runtime: &Runtime, path: &Path) -> Client {
@@ -47,6 +32,10 @@ fn start_client(runtime: &Runtime, path: &Path) -> Client {
         Arc::new(ProofVerifier::new(network.verifier.get_genesis().clone())),
     )
     .unwrap()
+}
+
+fn compute_future_expiry_ms() -> u64 {
+    get_unix_time_ms() + 3_600_000
 }
 
 fn create_transfer(network: &LocalNetwork, expires_at_ms: u64) -> Transfer {
@@ -199,7 +188,10 @@ fn a_member_joins_with_a_quorum_of_valid_approvals() {
 fn a_stolen_key_is_suspended_and_replaced() {
     let (network, _validators, directory) = start_network();
     let (path, runtime) = (directory.path(), Runtime::new().unwrap());
-    let (client, paid) = (start_client(&runtime, path), create_transfer(&network, 0));
+    let (client, paid) = (
+        start_client(&runtime, path),
+        create_transfer(&network, compute_future_expiry_ms()),
+    );
     let submit_transfer =
         |transfer: &Transfer| runtime.block_on(client.submit_transfer(transfer.clone()));
     let assert_rejected = |transfer: &Transfer, expected: &str| {
@@ -220,7 +212,10 @@ fn a_stolen_key_is_suspended_and_replaced() {
         "(configuration 1)",
     );
     assert_fails_with(path, &format!("{PAY} member.toml"), "member 0 is suspended");
-    assert_rejected(&create_transfer(&network, 0), "suspended");
+    assert_rejected(
+        &create_transfer(&network, compute_future_expiry_ms()),
+        "suspended",
+    );
 
     run_successfully(path, "keygen member --id 0 --key-file new-key.json");
     write_client_config(path, "new", &[(0, &network.hosts[0].api_address)]);
@@ -244,7 +239,10 @@ fn a_stolen_key_is_suspended_and_replaced() {
         "configuration suspend --member 0 --config member.toml",
         "signature",
     );
-    assert_rejected(&create_transfer(&network, 0), "signature");
+    assert_rejected(
+        &create_transfer(&network, compute_future_expiry_ms()),
+        "signature",
+    );
     assert!(matches!(
         submit_transfer(&paid),
         Ok(Resolution::Finalized(_))
@@ -264,25 +262,10 @@ fn clients_and_saved_files_follow_a_set_that_shares_no_validator_with_the_genesi
     run_successfully(path, &format!("{PAY} member.toml"));
     let mut operations = "--remove-validator 0 1 2 3 --add-validator".to_owned();
     let start_validator = |index: u16| {
-        let (peer_address, api_address) = (get_address(index - 4), get_address(index));
-        let output = run_successfully(
-            path,
-            &format!(
-                "keygen validator --region eu-west --address {peer_address} --key-file key-{index}.json"
-            ),
-        );
-        operations += &format!(
-            " exchange/validators/{}.json",
-            output.trim().trim_start_matches("public_key ")
-        );
-        let config = format!(
-            "genesis_file = 'genesis.json'\nvalidator_index = {index}\nkey_file = 'key-{index}.json'\ndata_dir = 'data-{index}'\nnetwork.listen = '{peer_address}'\napi.listen = '{api_address}'"
-        );
-        fs::write(path.join(format!("validator-{index}.toml")), config).unwrap();
-        BackgroundProcess::spawn_command(&mut build_command(
-            path,
-            &format!("validator --config validator-{index}.toml --log-filter warn"),
-        ))
+        let entry =
+            create_joining_validator(path, index, &get_address(index - 4), &get_address(index));
+        operations += &format!(" {entry}");
+        spawn_joining_validator(path, index)
     };
     let _joining = [4, 5, 6, 7].map(start_validator);
     let api_address = get_address(7);
@@ -316,7 +299,7 @@ fn clients_and_saved_files_follow_a_set_that_shares_no_validator_with_the_genesi
     drop(retiring);
 
     write_client_config(path, "member", &[(7, &api_address)]);
-    let transfer = create_transfer(&network, 0);
+    let transfer = create_transfer(&network, compute_future_expiry_ms());
     let Ok(Resolution::Finalized(finality)) =
         runtime.block_on(start_client(&runtime, path).submit_transfer(transfer.clone()))
     else {
@@ -397,6 +380,12 @@ fn clients_and_saved_files_follow_a_set_that_shares_no_validator_with_the_genesi
         chain_hash,
         signatures,
     });
+    let current = Network::from_config_file(&path.join("member.toml")).unwrap();
+    let result = runtime.block_on(confirm_chain_hashes(
+        &current,
+        [(Slot(1), chain_hash)].into(),
+    ));
+    assert!(result.unwrap_err().to_string().contains("is FALSE"));
     let is_accepted = |verifier: ProofVerifier| {
         verifier
             .get_history()

@@ -13,6 +13,7 @@ mod local_network;
 mod operations;
 mod operators;
 mod payments;
+mod procedures;
 mod rolling_upgrade;
 mod state_sync;
 mod support;

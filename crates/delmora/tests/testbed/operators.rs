@@ -3,6 +3,11 @@
 use std::fs;
 use std::path::Path;
 
+use delmora_types::Parameters;
+use delmora_types::clock::get_unix_time_ms;
+use tempfile::TempDir;
+
+use crate::local_network::{Host, LocalNetwork};
 use crate::support::*;
 
 /// Writes `NAME.toml` for the key `NAME-key.json`, with a state directory of its own.
@@ -50,4 +55,46 @@ pub fn wait_for_version_reports(address: &str, count: usize) {
         let status = fetch_response(address, "/v1/status")?;
         (status.matches("\"supported_protocol_version\":3").count() == count).then_some(())
     });
+}
+
+/// Returns four ready validators, and a directory with their keys and the config of member 0.
+pub fn start_network() -> (LocalNetwork, Vec<BackgroundProcess>, TempDir) {
+    let parameters = Parameters {
+        slot_interval_ms: 100,
+        window: 8,
+        ..Parameters::new(get_unix_time_ms())
+    };
+    let network = LocalNetwork::create(4, parameters, false);
+    let directory = network.create_operator_directory();
+    let validators = network.hosts.iter().map(Host::spawn_validator).collect();
+    network.hosts.iter().for_each(Host::wait_until_ready);
+    (network, validators, directory)
+}
+
+/// Generates `key-INDEX.json` and `validator-INDEX.toml`, and returns the path of the public entry.
+pub fn create_joining_validator(
+    directory: &Path,
+    index: u16,
+    peer_address: &str,
+    api_address: &str,
+) -> String {
+    let output = run_successfully(
+        directory,
+        &format!(
+            "keygen validator --region eu-west --address {peer_address} --key-file key-{index}.json"
+        ),
+    );
+    let config = format!(
+        "validator_index = {index}\ngenesis_file = 'genesis.json'\nkey_file = 'key-{index}.json'\ndata_dir = 'data-{index}'\nnetwork.listen = '{peer_address}'\napi.listen = '{api_address}'"
+    );
+    fs::write(directory.join(format!("validator-{index}.toml")), config).unwrap();
+    let public_key = output.trim().trim_start_matches("public_key ");
+    format!("exchange/validators/{public_key}.json")
+}
+
+pub fn spawn_joining_validator(directory: &Path, index: u16) -> BackgroundProcess {
+    BackgroundProcess::spawn_command(&mut build_command(
+        directory,
+        &format!("validator --config validator-{index}.toml --log-filter warn"),
+    ))
 }

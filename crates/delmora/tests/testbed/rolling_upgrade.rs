@@ -178,6 +178,16 @@ fn upgrade_network(network: &LocalNetwork) -> BTreeSet<u64> {
                 let submit = approve_change(path, "size", "--max-block-bytes 3000000", 0..quorum);
                 assert_prints(path, &submit, "(configuration 1)");
                 hosts[3].wait_for_text("/v1/configuration", "\"number\":1");
+
+                // A rollback keeps the data directory, and withdraws the report.
+                assert!(validators.remove(index).stop_with(Signal::SIGTERM));
+                let previous = spawn_previous_release(host);
+                host.wait_until_ready();
+                wait_for_version_reports(&hosts[0].api_address, 0);
+                load.wait_for_progress();
+                assert!(previous.stop_with(Signal::SIGTERM));
+                validators.insert(index, host.spawn_validator());
+                host.wait_until_ready();
             }
         }
         wait_for_version_reports(&hosts[0].api_address, validator_count - 1);

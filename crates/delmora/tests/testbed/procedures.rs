@@ -1,0 +1,170 @@
+//! Changes that stall or are cancelled, and configuration proofs that are damaged or lost.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use nix::sys::signal::Signal;
+
+use crate::local_network::Host;
+use crate::operators::*;
+use crate::support::*;
+
+const CANCEL: &str = "--cancel-validator-change";
+
+/// Returns the entries and API addresses of validators 4 and later.
+fn create_joiners<const COUNT: usize>(path: &Path) -> [(String, String); COUNT] {
+    let first_port = find_free_ports();
+    std::array::from_fn(|offset| {
+        let [peer_address, api_address] =
+            [offset, offset + 4].map(|offset| format!("127.0.0.1:{}", first_port + offset as u16));
+        let entry = create_joining_validator(path, 4 + offset as u16, &peer_address, &api_address);
+        (entry, api_address)
+    })
+}
+
+/// Returns the standard error of a command that may fail.
+fn read_stderr(path: &Path, arguments: &str) -> String {
+    String::from_utf8(build_command(path, arguments).output().unwrap().stderr).unwrap()
+}
+
+#[test]
+fn a_stalled_key_generation_is_cancelled_and_its_keys_join_later() {
+    let (network, _validators, directory) = start_network();
+    let path = directory.path();
+    let [(first, api_address), (second, _)] = create_joiners(path);
+    let operations = format!("--remove-validator 2 3 --add-validator {first} {second}");
+    let stalled = approve_change(path, "stalled", &operations, 0..3);
+    let stderr = read_stderr(path, &format!("{stalled} --timeout 1"));
+    assert!(stderr.contains("no proof within --timeout"), "{stderr}");
+    wait_until("only the joining validators are missing", || {
+        run_successfully(path, "configuration show --config member.toml").find("missing: [4, 5]")
+    });
+    run_successfully(path, &approve_change(path, "cancel", CANCEL, 0..3));
+    assert_fails_with(path, &stalled, "does not have its effect");
+
+    // The same keys get new indexes. The cancellation is approved in time, and submitted too late.
+    let repeated = approve_change(path, "repeated", &operations, 0..3);
+    read_stderr(path, &format!("{repeated} --timeout 1"));
+    network.hosts[0].wait_for_text("/v1/configuration/changes", "\"change_number\":3");
+    let late = approve_change(path, "late", CANCEL, 0..2);
+    let config = fs::read_to_string(path.join("validator-4.toml")).unwrap();
+    fs::write(
+        path.join("validator-6.toml"),
+        config.replace("index = 4", "index = 6"),
+    )
+    .unwrap();
+    let _joiner = spawn_joining_validator(path, 6);
+    let stderr = String::from_utf8(run_with_status(path, &repeated, true).stderr).unwrap();
+    assert!(
+        stderr.contains("[7] of the new set do not respond, and ONE MORE FAILURE"),
+        "{stderr}"
+    );
+    wait_for_response_text(&api_address, "/readyz", "200 OK");
+
+    let description = run_successfully(path, "configuration show late.json --config member.toml");
+    let (_, hash) = description.rsplit_once("change_hash ").unwrap();
+    run_successfully(
+        path,
+        &format!(
+            "configuration approve late.json --config member.toml --key-file key-4.json --change-hash {hash}"
+        ),
+    );
+    assert_fails_with(
+        path,
+        &format!("{late} late.approval-6.json"),
+        "nothing can be cancelled",
+    );
+}
+
+#[test]
+fn a_validator_that_missed_the_replacement_of_its_peers_asks_for_bootstrap_peers() {
+    let (network, mut validators, directory) = start_network();
+    let (path, absent) = (directory.path(), &network.hosts[3]);
+    assert!(validators.pop().unwrap().stop_with(Signal::SIGTERM));
+    let joiners = create_joiners::<3>(path);
+    let _joining = [4, 5, 6].map(|index| spawn_joining_validator(path, index));
+    let entries = joiners
+        .each_ref()
+        .map(|(entry, _)| entry.as_str())
+        .join(" ");
+    let operations = format!("--remove-validator 0 1 2 --add-validator {entries}");
+    run_successfully(path, &approve_change(path, "replace", &operations, 0..3));
+    network.hosts[0].wait_for_text("/readyz", "may be stopped");
+    write_client_config(path, "member", &[(4, &joiners[0].1)]);
+    let shown = run_successfully(path, "configuration show --json --config member.toml");
+    drop(validators);
+
+    let validator = absent.spawn_validator();
+    absent.wait_for_text("/readyz", "list current validators in bootstrap_peers");
+    drop(validator);
+    let shown: serde_json::Value = serde_json::from_str(&shown).unwrap();
+    let peer = &shown["configuration"]["validators"][1];
+    let setting = format!(
+        "bootstrap_peers = [{{ index = 4, region = 'eu-west', address = {}, public_key = {} }}]",
+        peer["address"], peer["public_key"]
+    );
+    let config_path = absent.directory.join("validator.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    fs::write(config_path, format!("{setting}\n{config}")).unwrap();
+    let _validator = absent.spawn_validator();
+    absent.wait_until_ready();
+}
+
+fn get_proof_path(host: &Host, number: u64) -> PathBuf {
+    (host.directory).join(format!("data/configurations/v1-{number:010}.proof"))
+}
+
+#[test]
+fn a_damaged_proof_is_repaired_and_a_lost_one_is_reported() {
+    let (network, mut validators, directory) = start_network();
+    let (path, hosts) = (directory.path(), &network.hosts);
+    for (name, operations) in [
+        ("first", "--suspend-member 1"),
+        ("second", "--resume-member 1"),
+    ] {
+        run_successfully(path, &approve_change(path, name, operations, 0..3));
+    }
+    let [first, second] = [1, 2].map(|number| {
+        wait_until("the proof is stored", || {
+            fs::read(get_proof_path(&hosts[3], number)).ok()
+        })
+    });
+    let mut flipped = first.clone();
+    flipped[20] ^= 1;
+    let proof_path = get_proof_path(&hosts[3], 1);
+    for content in [
+        Some(&flipped[..]),
+        Some(&first[..20]),
+        Some(&second[..]),
+        None,
+    ] {
+        assert!(validators.pop().unwrap().stop_with(Signal::SIGTERM));
+        match content {
+            Some(content) => fs::write(&proof_path, content).unwrap(),
+            None => fs::remove_file(&proof_path).unwrap(),
+        }
+        validators.push(hosts[3].spawn_validator());
+        hosts[3].wait_for_text("/v1/configuration/proofs", "\"is_suspended\":true");
+        assert_ne!(fs::read(&proof_path).unwrap(), content.unwrap_or_default());
+    }
+
+    hosts.iter().for_each(Host::wait_for_new_blocks);
+    for (host, validator) in hosts.iter().zip(validators) {
+        assert!(validator.stop_with(Signal::SIGTERM));
+        fs::remove_file(get_proof_path(host, 1)).unwrap();
+    }
+    let mut validators = Vec::from_iter(hosts.iter().map(Host::spawn_validator));
+    hosts[0].wait_for_text(
+        "/readyz",
+        "warning: 2 configuration proofs cannot be served",
+    );
+    assert!(validators.pop().unwrap().stop_with(Signal::SIGTERM));
+    fs::write(&proof_path, first).unwrap();
+    validators.push(hosts[3].spawn_validator());
+    hosts[0].wait_for_text("/v1/configuration/proofs", "\"is_suspended\":true");
+
+    let network_id = network.keys.genesis.get_network_id();
+    let stored = format!("member-state/configurations/{network_id}/1.json");
+    fs::write(path.join(&stored), "{").unwrap();
+    assert_fails_with(path, "configuration show --config member.toml", &stored);
+}
