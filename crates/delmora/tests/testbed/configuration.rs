@@ -34,6 +34,17 @@ fn start_client(runtime: &Runtime, path: &Path) -> Client {
     .unwrap()
 }
 
+/// Exit status 3, because an earlier run with the same key may have paid.
+#[track_caller]
+fn assert_key_is_refused(path: &Path, expected: &str) {
+    let output = build_command(path, &format!("{PAY} member.toml"))
+        .output()
+        .unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(3), "{stderr}");
+    assert!(stderr.contains(expected), "{stderr}");
+}
+
 fn compute_future_expiry_ms() -> u64 {
     get_unix_time_ms() + 3_600_000
 }
@@ -211,7 +222,7 @@ fn a_stolen_key_is_suspended_and_replaced() {
         "configuration suspend --member 0 --config member.toml",
         "(configuration 1)",
     );
-    assert_fails_with(path, &format!("{PAY} member.toml"), "member 0 is suspended");
+    assert_key_is_refused(path, "member 0 is suspended");
     assert_rejected(
         &create_transfer(&network, compute_future_expiry_ms()),
         "suspended",
@@ -229,11 +240,7 @@ fn a_stolen_key_is_suspended_and_replaced() {
         ),
     );
     run_successfully(path, &format!("{PAY} new.toml"));
-    assert_fails_with(
-        path,
-        &format!("{PAY} member.toml"),
-        "key_file is not the key of member 0",
-    );
+    assert_key_is_refused(path, "key_file is not the key of member 0");
     assert_fails_with(
         path,
         "configuration suspend --member 0 --config member.toml",
