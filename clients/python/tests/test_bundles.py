@@ -7,6 +7,7 @@ import pytest
 
 import delmora
 from delmora import Client, SignedTransfer, Transfer, VerificationError
+from delmora.codec import Reader
 from delmora.receipt_file import format_transfer
 
 
@@ -59,3 +60,21 @@ def test_a_changed_body_or_signature_is_detected(devnet):
     assert "signature is not by" in forged.find_defect(devnet.genesis)
     with pytest.raises(VerificationError, match="do not lead to its root"):
         SignedTransfer.decode(transfer.encode().replace(b"EUR", b"USD"))
+
+
+@pytest.mark.parametrize("count", [2, 5, 11, 128])
+def test_runs_of_one_transfer_share_their_bundle_and_each_is_verified(devnet, count):
+    fields = {"debtor_member": 0, "creditor_member": 1, "currency": "EUR"}
+    transfers = [Transfer(amount_minor=index, **fields) for index in range(count)]
+    signed = delmora.sign_transfers(devnet.genesis, transfers, devnet.secret_keys)
+    runs = [transfer.encode() for transfer in signed[1::2] + signed[::2]]
+    reader = Reader(b"".join(runs))
+    decoded = [SignedTransfer.read(reader) for _ in runs]
+    assert [transfer.encode() for transfer in decoded] == runs
+    assert len({transfer.bundle for transfer in decoded}) == 1
+    for transfer in signed[1:]:
+        altered = transfer.encode().replace(transfer.id.bytes, bytes(16))
+        reader = Reader(signed[0].encode() + altered)
+        SignedTransfer.read(reader)
+        with pytest.raises(VerificationError, match="do not lead to its root"):
+            SignedTransfer.read(reader)

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use delmora_client::{Client, ClientConfig, Devnet, Endpoint, ProofVerifier, TlsConfig};
+use delmora_types::file::check_secret_mode;
 use delmora_types::governance::TrustedConfiguration;
 use delmora_types::{Configuration, Genesis, MemberId, MemberKey};
 use serde::Deserialize;
@@ -78,8 +79,14 @@ impl Network {
         };
         let genesis = Genesis::load(resolve_path("genesis_file", file.genesis_file)?)
             .context("genesis_file")?;
-        let load_key =
-            |relative| MemberKey::load(resolve_path("key_file", relative)?).context("key_file");
+        let load_key = |relative| {
+            let path = resolve_path("key_file", relative)?;
+            let key = MemberKey::load(&path).context("key_file")?;
+            if let Err(error) = check_secret_mode(&path) {
+                eprintln!("warning: key_file: {error}");
+            }
+            anyhow::Ok(key)
+        };
         let member_key = file.key_file.map(load_key).transpose()?;
         let resolve_tls = |tls: TlsConfig| {
             anyhow::Ok(TlsConfig {

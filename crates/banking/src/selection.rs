@@ -1,7 +1,7 @@
 //! Decides which rows of a submission are safe to send (`journal/repeated-payments.md`).
 
 use anyhow::{Context, Result};
-use delmora_client::{Client, Lookup, LookupKey};
+use delmora_client::{Client, Lookup, LookupKey, check_transfer};
 use delmora_types::Slot;
 use delmora_types::clock::get_unix_time_ms;
 
@@ -72,16 +72,21 @@ struct Selection<'a, 'b> {
 impl<'a> Selection<'a, '_> {
     async fn check_rows(&mut self) -> Result<()> {
         let (rows, now_ms) = (self.rows, get_unix_time_ms());
+        let configuration = self.client.get_configuration();
         for (index, row) in rows.iter().enumerate() {
             if let Some(date) = row.date_ms.filter(|date_ms| *date_ms > now_ms).map(TimeMs) {
                 let reason = format!(
                     "its date, {date}, has not come; a date without a time and offset means 00:00 UTC"
                 );
                 self.report_row(index, RowResult::new(RowStatus::NotSent, reason))?;
+            } else if let Err(error) = check_transfer(&row.unsigned, &configuration) {
+                self.report_row(
+                    index,
+                    RowResult::new(RowStatus::Rejected, error.to_string()),
+                )?;
             }
         }
         if let Some(date_ms) = self.options.previous_date_ms {
-            let configuration = self.client.get_configuration();
             let restore_row = |row: &Row| row.with_date(date_ms, configuration.get_parameters());
             let previous_rows = rows.iter().map(restore_row).collect::<Result<Vec<_>>>()?;
             self.visit_results(&previous_rows, Self::accept_previous_result)

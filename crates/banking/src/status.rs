@@ -87,7 +87,12 @@ pub(crate) fn convert_lookup(
         }
         Lookup::OtherUse { transfer, finality } => {
             if row.unsigned.as_ref().is_same_payment(transfer.as_ref()) {
-                return compare_payment(row, transfer, *finality);
+                // The use is outside the row's validity, so an expiry separates as well as a date.
+                let row = Row {
+                    date_ms: row.date_ms.or(key.expires_at_ms),
+                    ..row.clone()
+                };
+                return compare_payment(&row, transfer, *finality);
             }
             build_reuse_result(&transfer, &finality)
         }

@@ -19,25 +19,22 @@ const PROBED_WINDOW_COUNT: u64 = 3;
 
 /// Returns the earliest block timestamp that [`Client::check_transfers`] covers for `deadline_ms`.
 pub fn compute_horizon_ms(deadline_ms: u64, parameters: &Parameters) -> u64 {
-    // Protocol version 1 forgets no id.
-    let horizon_ms = parameters.deduplication_window_ms.map_or(0, |window_ms| {
-        deadline_ms.saturating_sub((PROBED_WINDOW_COUNT + 1) * window_ms)
-    });
-    horizon_ms.max(parameters.genesis_time_ms)
+    let period_ms = (PROBED_WINDOW_COUNT + 1) * parameters.get_deduplication_window_ms();
+    deadline_ms
+        .saturating_sub(period_ms)
+        .max(parameters.genesis_time_ms)
 }
 
 /// Returns the expiries of the probes for `deadline_ms`: the windows before its validity and, for
 /// an old deadline, those before `now_ms` that have left the index.
 fn list_probe_expiries(deadline_ms: u64, now_ms: u64, parameters: &Parameters) -> Vec<u64> {
-    let Some(window_ms) = parameters.deduplication_window_ms else {
-        return Vec::new();
-    };
+    // Protocol version 1 forgets no id, but a validator can withhold the proof of the upgrade.
+    let window_ms = parameters.get_deduplication_window_ms();
     let step_back = |end_ms: u64| move |count| end_ms.checked_sub(count * window_ms);
     let earlier = (1..=PROBED_WINDOW_COUNT).filter_map(step_back(deadline_ms));
     let later = (1..PROBED_WINDOW_COUNT).filter_map(step_back(now_ms));
-    // A deadline that is too far ahead is never signed, and no validator attests a future window.
     (earlier.chain(later.filter(|expiry_ms| *expiry_ms > deadline_ms)))
-        .filter(|expiry_ms| (parameters.genesis_time_ms.max(1)..=now_ms).contains(expiry_ms))
+        .filter(|expiry_ms| *expiry_ms >= parameters.genesis_time_ms.max(1))
         .collect()
 }
 

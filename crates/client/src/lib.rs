@@ -69,7 +69,7 @@ pub use id_check::{Renewal, compute_horizon_ms};
 pub use lookup::{Lookup, LookupKey};
 pub use proof_verifier::ProofVerifier;
 pub use resolution::{Finality, Resolution};
-pub use signing::{compute_expiry_ms, sign_transfer, sign_transfers};
+pub use signing::{check_transfer, compute_expiry_ms, sign_transfer, sign_transfers};
 pub use statement::StatementFollower;
 
 /// Returns a new UUIDv7. Store it before submitting: a retry under a new id pays twice.

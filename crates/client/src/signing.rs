@@ -90,11 +90,8 @@ pub(crate) fn sign_in_place(
     }
 }
 
-/// Fails for a signed transfer that must not reach any validator.
-pub(crate) fn check_transfer(
-    transfer: &Transfer,
-    configuration: &Configuration,
-) -> Result<(), Error> {
+/// Fails for a transfer that must not reach any validator. Its signature is not checked.
+pub fn check_transfer(transfer: &Transfer, configuration: &Configuration) -> Result<(), Error> {
     let transfer = transfer.as_ref();
     check_currency_code(transfer.get_currency()).map_err(build_error)?;
     // Protocol version 1 applied transfers with any expiry, and their repeats still get a receipt.

@@ -86,6 +86,19 @@ impl Config {
                 .count();
             build_error(format!("line {line_number}: {}", error.message()))
         })?;
+        let mut option_names = config
+            .cold_store
+            .iter()
+            .flat_map(|store| store.options.keys());
+        let is_secret = |name: &String| {
+            ["secret", "token"]
+                .iter()
+                .any(|part| name.to_lowercase().contains(part))
+        };
+        if option_names.any(is_secret) {
+            delmora_types::file::check_secret_mode(path)
+                .map_err(|error| build_error(error.to_string()))?;
+        }
         config.resolve_paths(path.parent().unwrap_or(Path::new("")));
         Ok(config)
     }

@@ -55,7 +55,7 @@ pub fn load_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 }
 
 /// Fails if users outside the owner's group may read `path`.
-pub(crate) fn check_secret_mode(path: &Path) -> Result<()> {
+pub fn check_secret_mode(path: &Path) -> Result<()> {
     let check_mode = || match path.metadata()?.permissions().mode() & 0o777 {
         mode if mode & 0o004 == 0 => Ok(()),
         mode => Err(io::Error::other(format!(

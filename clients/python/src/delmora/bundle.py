@@ -38,11 +38,35 @@ class Bundle:
         root, (_, transfer_count, hash_count) = reader.read_bytes(32), reader.read_bytes(3)
         signature = reader.read_bytes(64)
         bitmap = int.from_bytes(reader.read_bytes((transfer_count + 7) // 8), "little")
-        hashes = [reader.read_bytes(32) for _ in range(hash_count)]
+        proof, key = reader.read_bytes(32 * hash_count), root + transfer_count.to_bytes() + signature
+        # A lookup response has one run for each transfer, and most share their bundle.
+        if bitmap.bit_count() == 1 and (known := reader.bundles.get(key)):
+            index, body = bitmap.bit_length() - 1, read_body(reader)
+            known.add_leaf(index, body, proof)
+            return known, {index: body}
+        hashes = [proof[start : start + 32] for start in range(0, len(proof), 32)]
         bodies = {index: read_body(reader) for index in range(bitmap.bit_length()) if bitmap >> index & 1}
         bundle = cls.from_proof(transfer_count, bodies, hashes, signature)
         require(bundle.get_root() == root, "a bundle's bodies and proof do not lead to its root")
+        reader.bundles[key] = bundle
         return bundle, bodies
+
+    def add_leaf(self, index: int, body: bytes, proof: bytes) -> None:
+        """Add the path of `body` up to the first known node, which it must equal. `proof` has its siblings."""
+        require(index < self.transfer_count, f"a bundle's index {index} is out of range")
+        node, offset, new_nodes = compute_hash(body), 0, []
+        for height, nodes in enumerate(self.levels):
+            if index in nodes:
+                require(nodes[index] == node, "a bundle's bodies and proof do not lead to its root")
+                break
+            new_nodes.append((nodes, index, node))
+            if index ^ 1 <= self.transfer_count - 1 >> height:
+                sibling, offset = proof[offset : offset + 32], offset + 32
+                new_nodes.append((nodes, index ^ 1, sibling))
+                node = compute_hash(NODE_TAG + (sibling + node if index & 1 else node + sibling))
+            index //= 2
+        for nodes, index, node in new_nodes:
+            nodes[index] = node
 
     def get_root(self) -> bytes:
         return self.levels[-1][0]

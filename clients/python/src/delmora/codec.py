@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from hashlib import sha256
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from ed25519_zebra import ed_verify
 
@@ -55,6 +55,8 @@ class Reader:
     def __init__(self, data: bytes) -> None:
         self.data = data
         self.offset = 0
+        # The bundles read so far by their run header, which later runs of one transfer extend.
+        self.bundles: dict[bytes, Any] = {}
 
     def read_bytes(self, count: int) -> bytes:
         start = self.offset

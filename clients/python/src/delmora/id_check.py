@@ -7,7 +7,7 @@ covered by a probe: a lookup with an expiry at that window's end, whose proof of
 from collections.abc import Callable, Mapping
 from dataclasses import replace
 
-from .deadline import get_time_ms
+from .deadline import check_deadline, get_time_ms
 from .genesis import Genesis
 from .receipt import Receipt
 from .response import Status
@@ -21,13 +21,12 @@ LookUpClaims = Callable[[list[bytes]], list[Result]]
 
 def list_probe_expiries(genesis: Genesis, deadline_ms: int, now_ms: int) -> list[int]:
     """Cover the windows before the validity and, for an old deadline, those before `now_ms` that left the index."""
-    if genesis.configuration.protocol_version == 1:
-        return []
+    # Protocol version 1 forgets no id, but a validator can withhold the proof of the upgrade.
     window_ms = genesis.deduplication_window_ms
     expiries_ms = [deadline_ms - count * window_ms for count in range(1, PROBED_WINDOW_COUNT + 1)]
     later_ms = (now_ms - count * window_ms for count in range(1, PROBED_WINDOW_COUNT))
     expiries_ms += (expiry_ms for expiry_ms in later_ms if expiry_ms > deadline_ms)
-    return [expiry_ms for expiry_ms in expiries_ms if genesis.genesis_time_ms <= expiry_ms <= now_ms]
+    return [expiry_ms for expiry_ms in expiries_ms if expiry_ms >= genesis.genesis_time_ms]
 
 
 def get_use(result: Result) -> tuple[SignedTransfer, Receipt] | None:
@@ -74,6 +73,7 @@ def renew_transfers(
     secret_keys: Mapping[int, bytes],
 ) -> list[SignedTransfer | Result]:
     """Implements `Client.renew_transfers`."""
+    check_deadline(genesis, expires_at_ms)
     renewed = [replace(transfer, expires_at_ms=expires_at_ms) for transfer in transfers]
     previous_results = check_transfers(genesis, look_up_claims, transfers)
     results: list[SignedTransfer | Result] = []

@@ -13,7 +13,7 @@ use delmora_client::mock::Behavior;
 use delmora_client::sign_transfers;
 use delmora_types::api::TransferStatus;
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Hash, Parameters};
+use delmora_types::{Hash, Parameters, Signature};
 
 use super::*;
 
@@ -278,6 +278,27 @@ async fn status_with_a_wrong_date_finds_the_payment_and_an_expired_row_names_its
         summary.details[0].contains(&format!("from {start} through its deadline, {deadline}")),
         "{summary}"
     );
+}
+
+#[tokio::test]
+async fn a_row_with_only_an_expiry_is_checked_like_a_dated_one() {
+    let text = format!("{HEADER}A,1,5,EUR");
+    let fixture = Fixture::start(&text, 25).await;
+    for (added_ms, expected) in [(0, PaidBeforeDate), (convert_age_to_ms(2), Rejected)] {
+        let mut rows = fixture.parse_rows(&text, 0);
+        let mut body = rows[0].unsigned.as_ref().to_body();
+        body.expires_at_ms += added_ms;
+        (rows[0].date_ms, rows[0].unsigned) =
+            (None, body.with_signature(Signature([0; 64])).unwrap());
+        let summary = submit_rows(
+            &fixture.network,
+            &rows,
+            &fixture.options,
+            fixture.create_writer(),
+        );
+        assert_counts(&summary.await.unwrap(), &[(expected, 1)], false);
+    }
+    assert_eq!(fixture.count_sent_transfers(), 0);
 }
 
 #[tokio::test]

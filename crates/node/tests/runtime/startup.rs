@@ -85,6 +85,25 @@ fn config_errors_name_line_and_key_without_quoting_file() {
 }
 
 #[test]
+fn config_with_a_secret_must_not_be_readable_by_every_user() {
+    let cluster = Cluster::new();
+    let path = cluster.directory.path().join("validator-0.toml");
+    let cold_store = "cold_store = { url = 's3://bucket', local_budget_bytes = 1000000000, options = { secret_access_key = 'SECRET' } }";
+    fs::write(
+        &path,
+        format!("{}\n{cold_store}", fs::read_to_string(&path).unwrap()),
+    )
+    .unwrap();
+    let load_with_mode = |mode| {
+        fs::set_permissions(&path, std::os::unix::fs::PermissionsExt::from_mode(mode)).unwrap();
+        Config::load(&path)
+    };
+    load_with_mode(0o600).unwrap();
+    let message = load_with_mode(0o644).unwrap_err().to_string();
+    assert!(message.contains("expected 0600"), "{message}");
+}
+
+#[test]
 fn example_config_shows_defaults() {
     let example = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/validator.toml");
     assert!(Config::load(&example).unwrap().cold_store.is_none());
