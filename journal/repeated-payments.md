@@ -17,10 +17,11 @@ A lookup also accepted the true receipt of an id's earlier use, and reported `co
 |---|---|---|
 | A chosen id without a date | Store the first deadline locally | Rejected: it fails on another machine |
 | | Refuse to sign | Chosen |
-| Evidence that an id is unused | The statuses of `f + 1` validators | Rejected: a bank lists three of 100 validators |
+| Evidence that an id is unused | The statuses of `f + 1` validators | Not enough by itself: a bank lists three of 100 validators |
 | | A lookup by key alone | Rejected: it covers two windows, and says `indeterminate` both for an unused id and for missing history |
 | | The member's statement of the last three windows | Rejected: its cost follows nine days of the member's traffic |
-| | Absence certificates for three earlier deadlines | Chosen. One honest validator suffices, none can lie, and validators of 0.2.0 already sign them |
+| | Absence certificates for three earlier deadlines | Built first, and too slow for every row (see below). Kept for rows that the statuses do not clear, and in Python |
+| | The statuses of `f + 1` or all of several listed validators, and certificates otherwise | Chosen. It holds if one listed validator is honest, which a bank needs anyway. A status covers two windows, so two probes suffice |
 | Where those deadlines lie | Back from the clock | Rejected: an id can leave the index between the check and a delayed block |
 | | One, two and three windows before the row's deadline | Chosen. The ledger covers the last window by itself, however late the block, and a chain younger than a window needs no probe |
 | One row's id was used | Send the other rows | Rejected: a re-dated file can straddle the horizon, so its older rows would be paid again |

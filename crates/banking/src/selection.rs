@@ -118,8 +118,7 @@ impl<'a> Selection<'a, '_> {
                 }
                 lookup => lookup,
             };
-            let result =
-                convert_lookup(&rows[index], keys[position], lookup, is_checked, parameters);
+            let result = convert_lookup(&rows[index], keys[position], lookup, parameters);
             accept_result(self, index, result)
         };
         match is_checked {

@@ -1,7 +1,7 @@
 //! Looks up transfers without sending or signing anything.
 
 use anyhow::Result;
-use delmora_client::{Client, Finality, Lookup, LookupKey, compute_horizon_ms};
+use delmora_client::{Client, Finality, Lookup, LookupKey};
 use delmora_types::{Parameters, Transfer};
 
 use crate::comparison::iter_differences;
@@ -26,12 +26,7 @@ pub async fn look_up_key(
             ..RowResult::from_finality(RowStatus::Finalized, transfer, *finality)
         },
         Lookup::OtherUse { transfer, finality } => build_reuse_result(&transfer, &finality),
-        lookup => convert_absence(
-            lookup,
-            key,
-            true,
-            client.get_configuration().get_parameters(),
-        ),
+        lookup => convert_absence(lookup, key, client.get_configuration().get_parameters()),
     };
     writer.write_result(1, reference, key.key, result)?;
     writer.finish()
@@ -48,10 +43,7 @@ pub async fn look_up_rows(
     let keys: Vec<_> = rows.iter().map(Row::get_lookup_key).collect();
     let write_lookup = |index: usize, lookup| {
         let (row, parameters) = (&rows[index], configuration.get_parameters());
-        writer.write_row(
-            row,
-            convert_lookup(row, keys[index], lookup, true, parameters),
-        )
+        writer.write_row(row, convert_lookup(row, keys[index], lookup, parameters))
     };
     client.visit_checks(&keys, write_lookup).await?;
     writer.finish()
@@ -64,13 +56,11 @@ async fn connect_client(network: &Network) -> Result<Client> {
     Ok(client)
 }
 
-/// Returns the result of `row`, given the `lookup` of `key`. `is_checked` says that the id's other
-/// uses were searched.
+/// Returns the result of `row`, given the `lookup` of `key`.
 pub(crate) fn convert_lookup(
     row: &Row,
     key: LookupKey,
     lookup: Lookup,
-    is_checked: bool,
     parameters: &Parameters,
 ) -> RowResult {
     match lookup {
@@ -96,20 +86,15 @@ pub(crate) fn convert_lookup(
             }
             build_reuse_result(&transfer, &finality)
         }
-        lookup => convert_absence(lookup, key, is_checked, parameters),
+        lookup => convert_absence(lookup, key, parameters),
     }
 }
 
 /// Converts a `lookup` that has no receipt.
-fn convert_absence(
-    lookup: Lookup,
-    key: LookupKey,
-    is_checked: bool,
-    parameters: &Parameters,
-) -> RowResult {
+fn convert_absence(lookup: Lookup, key: LookupKey, parameters: &Parameters) -> RowResult {
     match (lookup, key.expires_at_ms) {
         (Lookup::Pending, _) => RowResult::new(RowStatus::Pending, ""),
-        (Lookup::Expired, Some(_)) => build_expired_result(key, is_checked, parameters),
+        (Lookup::Expired, Some(_)) => build_expired_result(key, parameters),
         (Lookup::Indeterminate { reason }, Some(_)) => {
             RowResult::new(RowStatus::Indeterminate, reason)
         }
@@ -125,22 +110,17 @@ fn convert_absence(
     }
 }
 
-/// Names the period that the proofs of an expired `key` cover.
-pub(crate) fn build_expired_result(
-    key: LookupKey,
-    is_checked: bool,
-    parameters: &Parameters,
-) -> RowResult {
+/// Names the period that the proof of an expired `key` covers.
+pub(crate) fn build_expired_result(key: LookupKey, parameters: &Parameters) -> RowResult {
     let window_ms = parameters.get_deduplication_window_ms();
     let deadline_ms = key
         .key
         .get_deadline_ms(key.expires_at_ms.unwrap_or(0), window_ms)
         .unwrap_or(0);
-    let start_ms = match is_checked {
-        true => compute_horizon_ms(deadline_ms, parameters),
-        false => deadline_ms.saturating_sub(window_ms),
-    };
-    let (start, deadline) = (TimeMs(start_ms.min(deadline_ms)), TimeMs(deadline_ms));
+    let (start, deadline) = (
+        TimeMs(deadline_ms.saturating_sub(window_ms)),
+        TimeMs(deadline_ms),
+    );
     RowResult::new(
         RowStatus::Expired,
         format!(

@@ -115,7 +115,7 @@ pub async fn submit_rows(
         (client.get_finalized_slot().await).with_context(OutcomeOpen::before_sending)?;
     let rows =
         select_payable_rows(network, &client, rows, options, start_slot, &mut writer).await?;
-    (send_rows(&client, &keys, &rows, options, start_slot, writer).await)
+    (send_rows(&client, &keys, &rows, start_slot, writer).await)
         .with_context(|| OutcomeOpen("the submission is incomplete".into()))
 }
 
@@ -123,7 +123,6 @@ async fn send_rows(
     client: &Client,
     keys: &Arc<HashMap<MemberId, SecretKey>>,
     rows: &[&Row],
-    options: &SubmitOptions,
     start_slot: Slot,
     mut writer: ResultWriter,
 ) -> Result<Summary> {
@@ -135,7 +134,7 @@ async fn send_rows(
                 .map(|_| RowResult::new(RowStatus::NotSent, "an earlier row timed out"))
                 .collect());
         }
-        let results = submit_chunk(client, keys, chunk, options, start_slot).await?;
+        let results = submit_chunk(client, keys, chunk, start_slot).await?;
         has_timed_out.fetch_or(
             results
                 .iter()
@@ -160,7 +159,6 @@ async fn submit_chunk(
     client: &Client,
     keys: &Arc<HashMap<MemberId, SecretKey>>,
     rows: &[&Row],
-    options: &SubmitOptions,
     start_slot: Slot,
 ) -> Result<Vec<RowResult>> {
     let (configuration, keys) = (client.get_configuration(), keys.clone());
@@ -182,7 +180,7 @@ async fn submit_chunk(
     for (row, submission) in rows.iter().zip(submissions) {
         let mut result = match submission {
             Ok((resolution, transfer)) => {
-                convert_resolution(row, transfer, resolution.await, options, parameters)
+                convert_resolution(row, transfer, resolution.await, parameters)
             }
             Err(error) => RowResult::new(RowStatus::Rejected, error.to_string()),
         };
@@ -198,7 +196,6 @@ fn convert_resolution(
     row: &Row,
     transfer: Transfer,
     resolution: Result<Resolution, Error>,
-    options: &SubmitOptions,
     parameters: &Parameters,
 ) -> RowResult {
     match resolution {
@@ -210,9 +207,7 @@ fn convert_resolution(
             RowStatus::Conflict,
             "this id is finalized with other content, which `delmora transfer status` shows",
         ),
-        Ok(Resolution::Expired) => {
-            build_expired_result((&transfer).into(), !options.reuses_ids, parameters)
-        }
+        Ok(Resolution::Expired) => build_expired_result((&transfer).into(), parameters),
         Err(error @ Error::Rejected { .. }) => {
             RowResult::new(RowStatus::Indeterminate, error.to_string())
         }

@@ -14,7 +14,7 @@ use crate::lookup::{MergedLookup, look_up_keys, request_results};
 use crate::pool::Pool;
 use crate::{Error, Finality, Lookup, LookupKey};
 
-const OPEN_REQUEST_COUNT: usize = 4;
+pub(crate) const OPEN_REQUEST_COUNT: usize = 4;
 /// One key in this many is asked for first. If none of them is finalized, too few are to justify a request for
 /// each slot. That selects only the order of requests.
 const SAMPLE_INTERVAL: usize = 250;

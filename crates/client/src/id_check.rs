@@ -2,7 +2,8 @@
 //!
 //! The ledger itself skips a body if its id took effect in the window before the body's deadline.
 //! Each earlier window is covered by a *probe*: a lookup with an expiry at that window's end, whose
-//! absence certificate proves that the id did not take effect in it.
+//! absence certificate proves that the id did not take effect in it. Ids that several validators
+//! state to be unused need no certificate.
 
 use std::collections::HashMap;
 
@@ -12,6 +13,7 @@ use delmora_types::{AbsenceClaim, MemberId, Parameters, SecretKey, Transfer, Tra
 
 use crate::bulk_lookup::{look_up_indices, visit_lookups};
 use crate::lookup::MergedLookup;
+use crate::unused_ids::{IdWindows, confirm_unused_ids};
 use crate::{Client, Error, Lookup, LookupKey, sign_transfers};
 
 /// The windows that probes cover. A deadline is at most one window ahead, so they reach this many back.
@@ -25,7 +27,7 @@ pub fn compute_horizon_ms(deadline_ms: u64, parameters: &Parameters) -> u64 {
         .max(parameters.genesis_time_ms)
 }
 
-/// Returns the expiries of the probes for `deadline_ms`: the windows before its validity and, for
+/// Returns the descending expiries of the probes for `deadline_ms`: the windows before its validity and, for
 /// an old deadline, those before `now_ms` that have left the index.
 fn list_probe_expiries(deadline_ms: u64, now_ms: u64, parameters: &Parameters) -> Vec<u64> {
     // Protocol version 1 forgets no id, but a validator can withhold the proof of the upgrade.
@@ -33,9 +35,11 @@ fn list_probe_expiries(deadline_ms: u64, now_ms: u64, parameters: &Parameters) -
     let step_back = |end_ms: u64| move |count| end_ms.checked_sub(count * window_ms);
     let earlier = (1..=PROBED_WINDOW_COUNT).filter_map(step_back(deadline_ms));
     let later = (1..PROBED_WINDOW_COUNT).filter_map(step_back(now_ms));
-    (earlier.chain(later.filter(|expiry_ms| *expiry_ms > deadline_ms)))
-        .filter(|expiry_ms| *expiry_ms >= parameters.genesis_time_ms.max(1))
-        .collect()
+    (later
+        .filter(|expiry_ms| *expiry_ms > deadline_ms)
+        .chain(earlier))
+    .filter(|expiry_ms| *expiry_ms >= parameters.genesis_time_ms.max(1))
+    .collect()
 }
 
 /// The result of [`Client::renew_transfers`] for one body.
@@ -50,8 +54,9 @@ pub enum Renewal {
 impl Client {
     /// Like [`Self::look_up_transfers`], and searches each id's other uses since [`compute_horizon_ms`].
     ///
-    /// `Unknown`, `Pending` and `Expired` are returned only with proofs that the id has no use that
-    /// the ledger has forgotten, so only such a body is safe to submit under a date that may be new.
+    /// `Unknown`, `Pending` and `Expired` are returned only if the id has no use that the ledger has
+    /// forgotten, by proofs or by the statuses of f + 1 or all of several listed validators. Only
+    /// such a body is safe to submit under a date that may be new.
     /// A key without a deadline is only looked up.
     pub async fn check_transfers(
         &self,
@@ -87,7 +92,7 @@ impl Client {
 
         let (now_ms, parameters) = (get_unix_time_ms(), self.pool.verifier.get_parameters());
         let get_claim = |index: usize| AbsenceClaim::from(keys[index].into());
-        let (mut probes, mut owner_positions) = (Vec::new(), Vec::new());
+        let (mut ids, mut id_positions) = (Vec::new(), Vec::new());
         for (position, (index, merged)) in open_lookups.iter_mut().enumerate() {
             let claim = get_claim(*index);
             let deadline_ms = claim.get_deadline_ms(&parameters);
@@ -105,9 +110,18 @@ impl Client {
             {
                 (*lookup, *is_confirmed) = (Lookup::Unknown, false);
             }
-            let expiries_ms = list_probe_expiries(deadline_ms, now_ms, &parameters);
-            probes.extend(expiries_ms.into_iter().map(|expiry_ms| LookupKey {
+            ids.push(IdWindows {
                 key: claim.key,
+                ends_ms: list_probe_expiries(deadline_ms, now_ms, &parameters),
+            });
+            id_positions.push(position);
+        }
+        let is_unused = confirm_unused_ids(&self.pool, &ids).await;
+        let (mut probes, mut owner_positions) = (Vec::new(), Vec::new());
+        for ((id, position), is_unused) in ids.into_iter().zip(id_positions).zip(is_unused) {
+            let expiries_ms = id.ends_ms.into_iter().filter(|_| !is_unused);
+            probes.extend(expiries_ms.map(|expiry_ms| LookupKey {
+                key: id.key,
                 expires_at_ms: Some(expiry_ms),
             }));
             owner_positions.resize(probes.len(), position);

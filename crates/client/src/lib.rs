@@ -57,6 +57,7 @@ mod statement;
 mod submit_request;
 mod submitter;
 mod tls;
+mod unused_ids;
 
 pub use chain::{ChainEvidence, ChainVerifier};
 pub use client::{Client, Statistics};

@@ -130,6 +130,12 @@ impl From<MergedLookup> for Lookup {
     }
 }
 
+/// Returns how many validators must agree on an unproved answer: f + 1, or all of several listed ones.
+pub(crate) fn count_required_answers(pool: &Pool) -> usize {
+    let max_faults = pool.verifier.get_configuration().get_max_faults();
+    (max_faults + 1).min(pool.connections.len().max(2))
+}
+
 /// Asks one validator, then up to f more about the keys that it did not prove, so that no faulty one can hide a transfer.
 pub(crate) async fn look_up_keys(
     pool: &Pool,
@@ -177,7 +183,7 @@ pub(crate) async fn look_up_keys(
         }
     }
     let answer_count = 1 + max_faults - missing_count;
-    let has_enough_answers = missing_count == 0 || answer_count >= pool.connections.len().max(2);
+    let has_enough_answers = answer_count >= count_required_answers(pool);
     let merge_lookup = |lookup: Lookup| MergedLookup {
         is_confirmed: has_enough_answers || lookup.is_proved(),
         lookup,

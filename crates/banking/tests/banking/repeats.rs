@@ -120,7 +120,7 @@ async fn one_paid_row_of_a_large_file_with_a_new_date_stops_it_at_any_age_within
         .map(|index| format!("N{index},1,5,EUR\n"))
         .collect();
     let text = format!("{HEADER}{new_rows}A,1,5,EUR");
-    for age in [1, 11, 21, 31] {
+    for age in [1, 5, 11, 16, 21, 26, 31] {
         let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), age).await;
         let summary = fixture.submit_text(&text, 0).await.unwrap();
         assert_counts(&summary, &[(PaidBeforeDate, 1), (NotSent, 1001)], false);
@@ -152,6 +152,32 @@ async fn one_validator_cannot_clear_a_row() {
         assert_counts(&summary, &[(Indeterminate, 1)], true);
         assert_eq!(fixture.count_sent_transfers(), 0);
     }
+}
+
+#[tokio::test]
+async fn an_unused_id_is_cleared_by_two_statuses_or_by_the_proofs_of_one_validator() {
+    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 25).await;
+    fixture.network.client_config.endpoints.truncate(2);
+    // These statuses have no certificate, so only the two together clear the row.
+    (0..2).for_each(|index| {
+        fixture
+            .mock
+            .set_behavior(index, Behavior::FixedStatus(TransferStatus::Expired))
+    });
+    let text = format!("{HEADER}B,1,5,EUR");
+    assert_counts(&fixture.look_up_text(&text, 0).await, &[(Unknown, 1)], true);
+    fixture.mock.set_behavior(1, Behavior::Unavailable);
+    assert_counts(
+        &fixture.look_up_text(&text, 0).await,
+        &[(Indeterminate, 1)],
+        true,
+    );
+    fixture.mock.set_behavior(0, Behavior::Honest);
+    assert_counts(
+        &fixture.submit_text(&text, 0).await.unwrap(),
+        &[(Finalized, 1)],
+        false,
+    );
 }
 
 #[tokio::test]
@@ -273,7 +299,7 @@ async fn status_with_a_wrong_date_finds_the_payment_and_an_expired_row_names_its
     assert_counts(&summary, &[(Expired, 1)], false);
     let deadline_ms =
         delmora_client::compute_expiry_ms(fixture.get_date_ms(10), &Parameters::new(0));
-    let [start, deadline] = [deadline_ms - convert_age_to_ms(40), deadline_ms].map(TimeMs);
+    let [start, deadline] = [deadline_ms - convert_age_to_ms(10), deadline_ms].map(TimeMs);
     assert!(
         summary.details[0].contains(&format!("from {start} through its deadline, {deadline}")),
         "{summary}"

@@ -1,0 +1,126 @@
+//! Clears unused ids by the statuses of several validators (`journal/repeated-payments.md`).
+//!
+//! An absence certificate makes every validator read history. A status makes only the asked one do
+//! so, and `expired` for a deadline `d` states that the id has no use from `d - w` through `d + w`.
+
+use delmora_types::TransferKey;
+use delmora_types::api::{EvidenceVerifier, MAX_KEYS_PER_LOOKUP, TransferStatus};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+
+use crate::LookupKey;
+use crate::bulk_lookup::OPEN_REQUEST_COUNT;
+use crate::connection::apply_timeout;
+use crate::failover::EndpointIndex;
+use crate::failover::timing::get_lookup_timeout;
+use crate::lookup::{count_required_answers, request_results};
+use crate::pool::Pool;
+
+/// An id, and the ends of the windows in which it must have no use, in descending order.
+pub(crate) struct IdWindows {
+    pub key: TransferKey,
+    pub ends_ms: Vec<u64>,
+}
+
+/// Returns for each of `ids` whether enough validators state that it has no use in its windows.
+pub(crate) async fn confirm_unused_ids(pool: &Pool, ids: &[IdWindows]) -> Vec<bool> {
+    let first = pool.get_read_endpoint();
+    let endpoints = Mutex::new([vec![first], pool.list_alternatives(first)].concat());
+    let max_window_count = ids.iter().map(|id| id.ends_ms.len()).max().unwrap_or(0);
+    let chunks = ids.chunks((MAX_KEYS_PER_LOOKUP - 1) / max_window_count.max(1));
+    let requests = Vec::from_iter(chunks.map(|chunk| confirm_chunk(pool, &endpoints, chunk)));
+    stream::iter(requests)
+        .buffered(OPEN_REQUEST_COUNT)
+        .concat()
+        .await
+}
+
+/// Returns the fewest expiries whose statuses cover the windows that end at `ends_ms`.
+fn list_status_expiries(ends_ms: &[u64], window_ms: u64) -> Vec<u64> {
+    let (mut expiries_ms, mut ends_ms) = (Vec::new(), ends_ms.iter().copied().peekable());
+    while let Some(end_ms) = ends_ms.next() {
+        expiries_ms.push(
+            ends_ms
+                .next_if(|next_ms| next_ms + window_ms == end_ms)
+                .unwrap_or(end_ms),
+        );
+    }
+    expiries_ms
+}
+
+/// Removes an endpoint from `endpoints` when it fails, so that later chunks do not wait for it.
+async fn confirm_chunk(
+    pool: &Pool,
+    endpoints: &Mutex<Vec<EndpointIndex>>,
+    ids: &[IdWindows],
+) -> Vec<bool> {
+    let window_ms = pool.verifier.get_parameters().get_deduplication_window_ms();
+    let build_key = |id: &IdWindows, expiry_ms| LookupKey {
+        key: id.key,
+        expires_at_ms: Some(expiry_ms),
+    };
+    let (mut keys, mut owner_indices) = (Vec::new(), Vec::new());
+    for (index, id) in ids.iter().enumerate() {
+        let expiries_ms = list_status_expiries(&id.ends_ms, window_ms);
+        keys.extend(
+            expiries_ms
+                .into_iter()
+                .map(|expiry_ms| build_key(id, expiry_ms)),
+        );
+        owner_indices.resize(keys.len(), index);
+    }
+    // The last key shows that the validator's chain has passed every window.
+    let latest = ids
+        .iter()
+        .filter_map(|id| Some((id, *id.ends_ms.first()?)))
+        .max_by_key(|(_, end_ms)| *end_ms);
+    let Some((id, end_ms)) = latest else {
+        return vec![true; ids.len()];
+    };
+    keys.push(build_key(id, end_ms));
+
+    let (mut missing_count, candidates) = (count_required_answers(pool), endpoints.lock().clone());
+    if candidates.len() < missing_count {
+        return vec![false; ids.len()];
+    }
+    let ask_endpoint = async |endpoint| {
+        let request = request_results(pool, endpoint, &keys, false);
+        (
+            endpoint,
+            apply_timeout(get_lookup_timeout(keys.len()), request).await,
+        )
+    };
+    let mut candidates = candidates.into_iter();
+    let mut requests: FuturesUnordered<_> = candidates
+        .by_ref()
+        .take(missing_count)
+        .map(ask_endpoint)
+        .collect();
+    let mut is_unused = vec![true; ids.len()];
+    while let Some((endpoint, result)) = requests.next().await {
+        match result {
+            Ok(results) => {
+                if results
+                    .last()
+                    .is_some_and(|result| result.status == TransferStatus::Expired)
+                {
+                    missing_count -= 1;
+                }
+                for (index, result) in owner_indices.iter().zip(results) {
+                    is_unused[*index] &= result.status == TransferStatus::Expired;
+                }
+            }
+            Err(error) => {
+                pool.record_failure(endpoint, &error);
+                endpoints.lock().retain(|other| *other != endpoint);
+                requests.extend(candidates.next().map(ask_endpoint));
+            }
+        }
+    }
+    Vec::from_iter(
+        is_unused
+            .into_iter()
+            .map(|is_unused| is_unused && missing_count == 0),
+    )
+}
