@@ -51,7 +51,7 @@ fn compute_future_expiry_ms() -> u64 {
 
 fn create_transfer(network: &LocalNetwork, expires_at_ms: u64) -> Transfer {
     let body = TransferBody {
-        id: u128::from(rand::random::<u64>()).to_be_bytes(),
+        id: delmora_client::generate_transfer_id(),
         amount_minor: 1,
         currency: "EUR".into(),
         expires_at_ms,
