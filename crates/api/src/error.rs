@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 
 use crate::log_throttle::LogThrottle;
 
+pub(crate) const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
+
 /// A refusal of a whole request.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{detail}")]
@@ -103,10 +105,9 @@ impl IntoResponse for ApiError {
             self.status,
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE
         ) {
-            let retry_after_seconds = HeaderValue::from_static("1");
             response
                 .headers_mut()
-                .insert(header::RETRY_AFTER, retry_after_seconds);
+                .insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS);
         }
         response
     }

@@ -3,7 +3,9 @@
 use axum::extract::Request;
 use axum::http::{HeaderName, HeaderValue, header};
 use axum::response::Response;
-use delmora_types::api::{SealSchedule, SubmitRequest, SubmitResponse};
+use delmora_types::api::{
+    SealSchedule, SubmitRequest, SubmitResponse, TransferResult, TransferStatus,
+};
 use serde::Deserialize;
 use tokio::time::Instant;
 use utoipa::IntoParams;
@@ -12,7 +14,7 @@ use super::extract::{Context, Query};
 use super::openapi::BinaryBody;
 use super::request_body::{decode_submission, read_body};
 use super::response_body::encode_results;
-use crate::error::ApiError;
+use crate::error::{ApiError, RETRY_AFTER_SECONDS};
 use crate::format::{Format, ResultFormat};
 use crate::isolation::scheduler::WorkClass;
 use crate::transfers::submission::Submission;
@@ -75,7 +77,15 @@ pub(super) async fn submit_transfers(
     };
     let (admitted_at_ms, results) = submission.submit_transfers(&candidates).await?;
     state.metrics.count_results(&results);
+    let is_refused = |result: &&TransferResult| result.status == TransferStatus::Overloaded;
+    let refused_member = results
+        .iter()
+        .find(is_refused)
+        .and_then(|result| result.debtor_member);
     let mut response = encode_results(&context, result_format, WorkClass::Submit, results).await?;
+    if refused_member.is_some_and(|member| state.admitter.pending.is_backlogged(member)) {
+        (response.headers_mut()).insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS);
+    }
     let schedule = SealSchedule {
         admitted_at_ms,
         seal_times_ms: state.backend.get_seal_times_ms(),

@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 
 use super::answer::Answer;
 use super::pending::{Decision, PendingTable, PendingTransfer, TransferIdentity};
+use super::quota::Overload;
 use crate::backend::{Backend, BackendError};
 use crate::error::ApiError;
 use crate::isolation::batcher::Batcher;
@@ -36,7 +37,7 @@ pub(crate) type Candidate = Result<Transfer, MalformedTransfer>;
 /// The state of one element after admission.
 pub(super) enum Admission {
     Pending(Arc<PendingTransfer>),
-    OverQuota(TransferKey),
+    Overloaded(TransferKey, Overload),
     /// It was never valid.
     Malformed(Box<MalformedTransfer>),
     /// It is not valid now, with the reason, but its key may have taken effect.
@@ -47,7 +48,7 @@ impl Admission {
     fn new(key: TransferKey, decision: Decision) -> Self {
         match decision {
             Decision::Inserted(entry) | Decision::Attached(entry) => Self::Pending(entry),
-            Decision::OverQuota => Self::OverQuota(key),
+            Decision::Refused(cause) => Self::Overloaded(key, cause),
         }
     }
 
@@ -84,8 +85,9 @@ impl Admission {
                     |answer| *answer,
                 )
             }
-            Self::OverQuota(key) => Answer::new(key, TransferStatus::Overloaded)
-                .with_reason("the member's quota of pending transfers is full"),
+            Self::Overloaded(key, cause) => {
+                Answer::new(key, TransferStatus::Overloaded).with_reason(cause.get_reason())
+            }
             Self::Refused(key, reason) => Answer::new(key, TransferStatus::Rejected)
                 .with_reason(reason)
                 .into_provisional(),
@@ -104,6 +106,14 @@ impl Admission {
     }
 }
 
+/// The admissions of a request's elements, in order.
+#[derive(Default)]
+pub(super) struct Admissions {
+    pub items: Vec<Admission>,
+    /// The Unix time at which the last of them was decided.
+    pub time_ms: u64,
+}
+
 /// Whether an index entry that covers a transfer's deadline answers it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum RepeatPolicy {
@@ -113,7 +123,7 @@ pub(super) enum RepeatPolicy {
 }
 
 /// A small request's share of a job. It yields `None` if one of its signatures is invalid.
-type SharedJobs = Batcher<(Vec<Candidate>, ClientPermit), Option<Vec<Admission>>>;
+type SharedJobs = Batcher<(Vec<Candidate>, ClientPermit), Option<Admissions>>;
 
 pub(crate) struct Admitter {
     pub pending: PendingTable,
@@ -142,7 +152,7 @@ impl Admitter {
         caller: &Caller,
         candidates: &[Candidate],
         policy: RepeatPolicy,
-    ) -> Result<Vec<Admission>, ApiError> {
+    ) -> Result<Admissions, ApiError> {
         if candidates.len() <= MAX_SHARED_TRANSFERS && policy == RepeatPolicy::AnswerFromIndex {
             let (weight, admitter) = (REQUEST_WEIGHT + candidates.len(), self.clone());
             let jobs = &caller.connection.jobs;
@@ -164,11 +174,13 @@ impl Admitter {
                 return Ok(admissions);
             }
         }
-        let mut admissions = Vec::with_capacity(candidates.len());
+        let mut admissions = Admissions::default();
         for candidates in candidates.chunks(TRANSFERS_PER_JOB) {
             let (admitter, candidates) = (self.clone(), candidates.to_vec());
             let job = move || admitter.admit_alone(&candidates, policy);
-            admissions.extend(caller.run_job(WorkClass::Submit, job).await?);
+            let part = caller.run_job(WorkClass::Submit, job).await?;
+            admissions.items.extend(part.items);
+            admissions.time_ms = part.time_ms;
         }
         Ok(admissions)
     }
@@ -200,7 +212,7 @@ impl Admitter {
     fn admit_together<'a>(
         &self,
         requests: impl Iterator<Item = &'a [Candidate]>,
-    ) -> Vec<Option<Vec<Admission>>> {
+    ) -> Vec<Option<Admissions>> {
         let tip = self.backend.get_chain_state();
         let mut chunks =
             Vec::from_iter(requests.map(|request| self.screen_candidates(&tip, request)));
@@ -210,12 +222,15 @@ impl Admitter {
         for index in find_invalid(&chunks, verify_chunks) {
             chunks[index].unverified.clear();
         }
-        self.commit_chunks(&tip, &mut chunks, RepeatPolicy::AnswerFromIndex);
-        let finish_chunk = |chunk: Chunk<'_>| chunk.admissions.into_iter().collect();
+        let time_ms = self.commit_chunks(&tip, &mut chunks, RepeatPolicy::AnswerFromIndex);
+        let finish_chunk = |chunk: Chunk<'_>| {
+            let items = chunk.admissions.into_iter().collect::<Option<_>>()?;
+            Some(Admissions { items, time_ms })
+        };
         chunks.into_iter().map(finish_chunk).collect()
     }
 
-    fn admit_alone(&self, candidates: &[Candidate], policy: RepeatPolicy) -> Vec<Admission> {
+    fn admit_alone(&self, candidates: &[Candidate], policy: RepeatPolicy) -> Admissions {
         let tip = self.backend.get_chain_state();
         let mut chunk = self.screen_candidates(&tip, candidates);
         let Chunk {
@@ -236,8 +251,9 @@ impl Admitter {
             ));
         }
         unverified.retain(|item| admissions[item.index].is_none());
-        self.commit_chunks(&tip, std::slice::from_mut(&mut chunk), policy);
-        chunk.admissions.into_iter().flatten().collect()
+        let time_ms = self.commit_chunks(&tip, std::slice::from_mut(&mut chunk), policy);
+        let items = chunk.admissions.into_iter().flatten().collect();
+        Admissions { items, time_ms }
     }
 
     /// Decides what needs no signature check. It charges no quota.
@@ -263,7 +279,10 @@ impl Admitter {
             );
         }
         let identities = unverified.iter().map(|item| &item.identity);
-        let mut decisions = self.pending.screen_transfers(identities).into_iter();
+        let mut decisions = self
+            .pending
+            .screen_transfers(identities, now_ms, tip.get_next_start_ms())
+            .into_iter();
         unverified.retain(|item| {
             let decision = decisions.next().flatten();
             admissions[item.index] =
@@ -290,13 +309,20 @@ impl Admitter {
     }
 
     /// Inserts the remaining transfers, whose signatures are valid, and submits the new ones.
-    fn commit_chunks(&self, tip: &ChainState, chunks: &mut [Chunk<'_>], policy: RepeatPolicy) {
+    /// Returns the Unix time of that submission.
+    fn commit_chunks(
+        &self,
+        tip: &ChainState,
+        chunks: &mut [Chunk<'_>],
+        policy: RepeatPolicy,
+    ) -> u64 {
         let (persisted, receiver) = oneshot::channel();
         let items = Vec::from_iter(chunks.iter().flat_map(|chunk| &chunk.unverified));
         let identities = items.iter().map(|item| item.identity);
         let decisions = (self.pending).insert_transfers(identities, &receiver.shared(), true);
         self.pending.refuse_outdated(tip.get_configuration());
-        match self.check_index(&decisions, policy) {
+        let (indices, time_ms) = (self.check_index(&decisions, policy), get_unix_time_ms());
+        match indices {
             Ok(indices) if indices.is_empty() => {}
             Ok(indices) => {
                 // Copied, so that a few admitted transfers do not pin a large request body.
@@ -315,6 +341,7 @@ impl Admitter {
                 chunk.admissions[item.index] = Some(Admission::new(item.identity.key, decision));
             }
         }
+        time_ms
     }
 
     /// Looks up the inserted entries and returns the indices of the decisions that need a block.

@@ -4,6 +4,7 @@ mod absences;
 pub(crate) mod admission;
 mod answer;
 pub(crate) mod lookup;
+mod member_queue;
 pub(crate) mod path_search;
 pub(crate) mod pending;
 mod quota;

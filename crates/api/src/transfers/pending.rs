@@ -5,13 +5,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ahash::AHashMap;
 use delmora_types::api::TransferStatus::{Expired, Overloaded};
 use delmora_types::{
-    AbsenceClaim, ChainState, Configuration, FinalizedBlock, Fingerprints, IndexEntry, Outcome,
-    Parameters, ReceiptBuilder, ReceiptPaths, Signature, Slot, Transfer, TransferKey, TransferRef,
+    AbsenceClaim, ChainState, Configuration, FinalizedBlock, Fingerprints, IndexEntry, MemberId,
+    Outcome, Parameters, ReceiptBuilder, ReceiptPaths, Signature, Slot, Transfer, TransferKey,
+    TransferRef,
 };
 use futures_util::future::Shared;
 use parking_lot::Mutex;
@@ -19,7 +20,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{SetOnce, oneshot};
 
 use super::answer::Answer;
-use super::quota::Quota;
+use super::quota::{MAX_EXPECTED_WAIT_MS, Overload, Quota};
 use super::search::can_be_second_use;
 use crate::limits::Limits;
 
@@ -92,7 +93,7 @@ pub(super) enum Decision {
     Inserted(Arc<PendingTransfer>),
     /// The same body is already pending.
     Attached(Arc<PendingTransfer>),
-    OverQuota,
+    Refused(Overload),
 }
 
 pub(crate) struct PendingTable {
@@ -135,15 +136,26 @@ impl PendingTable {
     }
 
     /// Decides unverified transfers where that needs no signature check and changes nothing: exact
-    /// copies of pending transfers, and transfers over their quota. `None` means verify it.
+    /// copies of pending transfers, and transfers that must not be queued. `None` means verify it.
     pub(super) fn screen_transfers<'a>(
         &self,
         identities: impl Iterator<Item = &'a TransferIdentity>,
+        now_ms: u64,
+        next_start_ms: u64,
     ) -> Vec<Option<Decision>> {
         let inner = self.inner.lock();
         let screen = |identity: &TransferIdentity| match inner.find_entry(identity) {
             Some(entry) => (entry.identity == *identity).then(|| Decision::Attached(entry.clone())),
-            None => (!inner.has_capacity(identity)).then_some(Decision::OverQuota),
+            None if !inner.has_capacity(identity) => Some(Decision::Refused(Overload::Bytes)),
+            // It will not be queued, and its client needs the proof of its expiry.
+            None if identity.deadline_ms < next_start_ms => None,
+            None => {
+                let (member, deadline_ms) = (identity.key.debtor_member, identity.deadline_ms);
+                let result = inner
+                    .quota
+                    .check_wait(member, deadline_ms.saturating_sub(now_ms));
+                result.err().map(Decision::Refused)
+            }
         };
         identities.map(screen).collect()
     }
@@ -162,7 +174,7 @@ impl PendingTable {
                     return Decision::Attached(entry.clone());
                 }
                 if enforce_quota && !inner.has_capacity(&identity) {
-                    return Decision::OverQuota;
+                    return Decision::Refused(Overload::Bytes);
                 }
                 Decision::Inserted(inner.insert_entry(identity, persistence.clone()))
             };
@@ -232,6 +244,11 @@ impl PendingTable {
         self.update_table(|inner| inner.refuse_outdated(verified));
     }
 
+    /// Returns whether `member` has enough pending transfers to stay busy during a `Retry-After`.
+    pub fn is_backlogged(&self, member: MemberId) -> bool {
+        self.inner.lock().quota.estimate_wait_ms(member) > MAX_EXPECTED_WAIT_MS * 3 / 4
+    }
+
     /// Returns, for each key that is pending, the persistence of its oldest transfer.
     pub(super) fn find_keys(&self, keys: &[TransferKey]) -> Vec<Option<Persistence>> {
         let inner = self.inner.lock();
@@ -245,6 +262,12 @@ impl PendingTable {
         let mut early_transfers = Vec::new();
         let matches = self.update_table(|inner| {
             let matches = inner.remove_matches(finalized, &mut early_transfers);
+            inner.quota.record_block(Instant::now());
+            for TransferIdentity { key, byte_size, .. } in
+                matches.iter().map(|found| &found.entry.identity)
+            {
+                inner.quota.record_finalized(key.debtor_member, *byte_size);
+            }
             inner.resolve_past_deadline(tip.get_next_start_ms());
             let previous_slot = std::mem::replace(&mut inner.finalized_slot, finalized.link.slot);
             if previous_slot.next() != finalized.link.slot {

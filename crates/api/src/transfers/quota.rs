@@ -1,10 +1,41 @@
-//! Byte quotas of pending transfers.
+//! Quotas of pending transfers, in bytes and in waiting time (`journal/api-overload.md`).
 
 use std::collections::HashMap;
+use std::time::Instant;
 
 use delmora_types::MemberId;
 
+use super::member_queue::MemberQueue;
 use crate::Limits;
+
+/// The longest expected wait with which a transfer is queued. It exceeds the `Retry-After` of a
+/// refusal, so that the queue does not run empty while its client pauses.
+pub(super) const MAX_EXPECTED_WAIT_MS: u64 = 2000;
+/// What a transfer needs after its queue, to be sealed and proposed.
+const PROPOSAL_DELAY_MS: u64 = 500;
+/// The most that one block advances the progress clock.
+const MAX_CLOCK_STEP_MS: u64 = 500;
+
+/// A queue of up to this size waits for the chain, not for itself, so a refusal would not shorten it.
+const MAX_EXEMPT_BYTES: usize = 40_000;
+
+/// Why a transfer is not queued.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Overload {
+    Bytes,
+    Wait,
+    Deadline,
+}
+
+impl Overload {
+    pub fn get_reason(self) -> &'static str {
+        match self {
+            Self::Bytes => "the member's quota of pending transfers is full",
+            Self::Wait => "the member's pending transfers need over 2 s",
+            Self::Deadline => "it would expire behind the member's pending transfers",
+        }
+    }
+}
 
 /// Accounts for the wire bytes of pending transfers, per member and in total.
 ///
@@ -16,8 +47,12 @@ pub(crate) struct Quota {
     member_count: usize,
     max_member_bytes: usize,
     max_shared_bytes: usize,
-    member_bytes: HashMap<MemberId, usize>,
+    queues: HashMap<MemberId, MemberQueue>,
     total_bytes: usize,
+    /// A clock that only blocks advance. A halt therefore fills the byte quotas, while the
+    /// processors are idle, instead of leaving that work for the recovery.
+    progress_ms: u64,
+    last_block_time: Option<Instant>,
 }
 
 impl Quota {
@@ -28,8 +63,10 @@ impl Quota {
             member_count,
             max_member_bytes: limits.max_member_pending_bytes,
             max_shared_bytes: limits.max_pending_bytes - reserved_bytes,
-            member_bytes: HashMap::new(),
+            queues: HashMap::new(),
             total_bytes: 0,
+            progress_ms: 0,
+            last_block_time: None,
         }
     }
 
@@ -37,22 +74,59 @@ impl Quota {
         self.member_count = member_count;
     }
 
+    fn get_share_bytes(&self) -> usize {
+        self.reserved_bytes / self.member_count.max(1)
+    }
+
     /// Returns whether `member` may add a transfer of `byte_size` bytes.
     pub fn has_capacity(&self, member: MemberId, byte_size: usize) -> bool {
-        let member_bytes = self.member_bytes.get(&member).unwrap_or(&0) + byte_size;
+        let member_bytes = self.queues.get(&member).map_or(0, |queue| queue.byte_count) + byte_size;
         let free_bytes = self.max_shared_bytes.saturating_sub(self.total_bytes);
-        let limit_bytes = free_bytes.max(self.reserved_bytes / self.member_count.max(1));
-        member_bytes <= limit_bytes.min(self.max_member_bytes)
+        member_bytes
+            <= free_bytes
+                .max(self.get_share_bytes())
+                .min(self.max_member_bytes)
+    }
+
+    /// Returns how long a new transfer of `member` would wait behind its backlog.
+    pub fn estimate_wait_ms(&self, member: MemberId) -> u64 {
+        let queue = self.queues.get(&member);
+        let queue = queue.filter(|queue| queue.byte_count > MAX_EXEMPT_BYTES);
+        queue.map_or(0, |queue| queue.estimate_wait_ms(self.progress_ms))
+    }
+
+    /// Refuses a transfer of `member` that would wait too long, or for over `remaining_ms`.
+    pub fn check_wait(&self, member: MemberId, remaining_ms: u64) -> Result<(), Overload> {
+        match self.estimate_wait_ms(member) {
+            0 => Ok(()),
+            wait_ms if wait_ms > MAX_EXPECTED_WAIT_MS => Err(Overload::Wait),
+            wait_ms if wait_ms + PROPOSAL_DELAY_MS > remaining_ms => Err(Overload::Deadline),
+            _ => Ok(()),
+        }
     }
 
     pub fn charge_bytes(&mut self, member: MemberId, byte_size: usize) {
-        *self.member_bytes.entry(member).or_default() += byte_size;
+        (self.queues.entry(member).or_default()).add_bytes(self.progress_ms, byte_size);
         self.total_bytes += byte_size;
     }
 
     pub fn release_bytes(&mut self, member: MemberId, byte_size: usize) {
-        *self.member_bytes.entry(member).or_default() -= byte_size;
+        self.queues
+            .entry(member)
+            .or_default()
+            .remove_bytes(byte_size);
         self.total_bytes -= byte_size;
+    }
+
+    /// Advances the progress clock for a block that is published at `now`.
+    pub fn record_block(&mut self, now: Instant) {
+        let elapsed = self.last_block_time.replace(now).map(|last| now - last);
+        self.progress_ms += (elapsed.unwrap_or_default().as_millis() as u64).min(MAX_CLOCK_STEP_MS);
+    }
+
+    /// Counts released bytes as finalized by the last block.
+    pub fn record_finalized(&mut self, member: MemberId, byte_size: usize) {
+        (self.queues.entry(member).or_default()).record_finalized(self.progress_ms, byte_size);
     }
 
     pub fn get_total_bytes(&self) -> usize {
@@ -72,6 +146,104 @@ mod tests {
             quota.charge_bytes(MemberId(member), TRANSFER_BYTES);
         }
         quota.get_total_bytes() - before_bytes
+    }
+
+    const MEMBER: MemberId = MemberId(0);
+    const NO_DEADLINE: u64 = u64::MAX;
+
+    /// One member's quota on a virtual clock.
+    struct Simulation {
+        quota: Quota,
+        now: Instant,
+    }
+
+    impl Simulation {
+        fn new() -> Self {
+            let (mut quota, now) = (Quota::new(&Limits::default(), 200), Instant::now());
+            quota.record_block(now);
+            Self { quota, now }
+        }
+
+        /// Returns how many of `count` transfers are admitted.
+        fn offer_transfers(&mut self, count: usize) -> usize {
+            let quota = &mut self.quota;
+            let mut admit = || {
+                let is_admitted = quota.has_capacity(MEMBER, TRANSFER_BYTES)
+                    && quota.check_wait(MEMBER, NO_DEADLINE).is_ok();
+                is_admitted.then(|| quota.charge_bytes(MEMBER, TRANSFER_BYTES))
+            };
+            (0..count).filter_map(|_| admit()).count()
+        }
+
+        /// Publishes a block after `delay_ms`, and returns how many of `capacity` transfers it has.
+        fn finalize_block(&mut self, delay_ms: u64, capacity: usize) -> usize {
+            self.now += std::time::Duration::from_millis(delay_ms);
+            self.quota.record_block(self.now);
+            let byte_count = self.quota.get_total_bytes().min(capacity * TRANSFER_BYTES);
+            self.quota.release_bytes(MEMBER, byte_count);
+            self.quota.record_finalized(MEMBER, byte_count);
+            byte_count / TRANSFER_BYTES
+        }
+    }
+
+    #[test]
+    fn an_overload_keeps_blocks_full_and_the_queue_at_the_longest_wait() {
+        for factor in [2, 4, 10] {
+            let mut simulation = Simulation::new();
+            let mut paused_until_slot = 0;
+            for slot in 0..400 {
+                let offered_count = if slot < paused_until_slot {
+                    0
+                } else {
+                    500 * factor
+                };
+                if simulation.offer_transfers(offered_count) < offered_count {
+                    // The client obeys `Retry-After`.
+                    paused_until_slot = slot + 5;
+                }
+                assert_eq!(simulation.finalize_block(250, 500), 500, "slot {slot}");
+                let queued_count = simulation.quota.get_total_bytes() / TRANSFER_BYTES;
+                assert!(
+                    slot < 60 || queued_count <= 8 * 500,
+                    "{queued_count} in slot {slot}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_step_in_the_load_that_the_chain_carries_is_never_refused() {
+        let mut simulation = Simulation::new();
+        let mut previous_count = 0;
+        for count in [[10; 20], [9000; 20]].concat() {
+            assert_eq!(simulation.offer_transfers(count), count);
+            // Each transfer waits for the second block after its admission.
+            simulation.finalize_block(250, std::mem::replace(&mut previous_count, count));
+        }
+    }
+
+    #[test]
+    fn a_halt_refuses_nothing_within_the_byte_quota() {
+        let mut simulation = Simulation::new();
+        assert_eq!(simulation.offer_transfers(30_000), 30_000);
+        simulation.finalize_block(120_000, 0);
+        assert_eq!(simulation.offer_transfers(40_000), 30_000);
+    }
+
+    #[test]
+    fn a_backlog_refuses_only_its_own_member_and_deadlines_that_it_would_miss() {
+        let mut simulation = Simulation::new();
+        simulation.offer_transfers(10_000);
+        (0..4).for_each(|_| assert_eq!(simulation.finalize_block(250, 1000), 1000));
+        let quota = &mut simulation.quota;
+        assert_eq!(quota.estimate_wait_ms(MEMBER), 1500);
+        assert_eq!(quota.check_wait(MEMBER, 1999), Err(Overload::Deadline));
+        assert_eq!(quota.check_wait(MEMBER, 2000), Ok(()));
+        quota.charge_bytes(MemberId(1), MAX_EXEMPT_BYTES);
+        (0..8).for_each(|_| assert_eq!(simulation.finalize_block(250, 0), 0));
+        let quota = &simulation.quota;
+        assert_eq!(quota.check_wait(MEMBER, NO_DEADLINE), Err(Overload::Wait));
+        assert_eq!(quota.check_wait(MemberId(1), 1), Ok(()));
     }
 
     #[test]

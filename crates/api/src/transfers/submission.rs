@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use delmora_types::api::TransferStatus::{Expired, Finalized, Indeterminate};
 use delmora_types::api::{EvidenceVerifier, TransferResult};
-use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
     AbsenceCertificate, AbsenceClaim, ChainState, Fingerprints, HistoryQuery, Parameters,
     SlotProof, TransferRef,
@@ -12,7 +11,7 @@ use delmora_types::{
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::absences::attach_absences;
-use super::admission::{Admission, Candidate, RepeatPolicy};
+use super::admission::{Admission, Admissions, Candidate, RepeatPolicy};
 use super::answer::{ANSWER_BYTES, Answer};
 use super::pending::PERSISTENCE_TIMEOUT;
 use super::receipts::attach_receipts;
@@ -47,7 +46,7 @@ impl Submission<'_> {
         let admissions = self
             .admit_transfers(candidates, RepeatPolicy::AnswerFromIndex)
             .await?;
-        let admitted_at_ms = get_unix_time_ms();
+        let admitted_at_ms = admissions.time_ms;
         let (mut answers, unproved) = self.complete_admissions(candidates, admissions).await?;
         if !unproved.is_empty() {
             let repeats = Vec::from_iter(unproved.iter().map(|index| candidates[*index].clone()));
@@ -65,7 +64,7 @@ impl Submission<'_> {
         &self,
         candidates: &[Candidate],
         policy: RepeatPolicy,
-    ) -> Result<Vec<Admission>, ApiError> {
+    ) -> Result<Admissions, ApiError> {
         let admitting = self
             .state
             .admitter
@@ -78,7 +77,9 @@ impl Submission<'_> {
     async fn complete_admissions(
         &self,
         candidates: &[Candidate],
-        admissions: Vec<Admission>,
+        Admissions {
+            items: admissions, ..
+        }: Admissions,
     ) -> Result<(Vec<Answer>, Vec<usize>), ApiError> {
         self.wait_for_answers(&admissions).await?;
         (self.caller.reservation)

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use delmora_api::Limits;
-use delmora_types::api::TransferStatus::{Overloaded, Pending, Rejected, Unknown};
-use delmora_types::{Signature, Transfer, View};
+use delmora_types::api::TransferStatus::{Expired, Overloaded, Pending, Rejected, Unknown};
+use delmora_types::{Signature, Transfer, TransferBody, View};
 
 use crate::fixture::*;
 
@@ -188,4 +188,48 @@ async fn restored_transfers_are_pending_unless_they_are_already_final() {
     assert_eq!(fixture.get_submitted(), []);
     fixture.finalize_block(&transfers[1..3]);
     assert_eq!(fixture.submit_now(&transfers[3..]).await[0].status, Pending);
+}
+
+#[tokio::test]
+async fn a_backlog_refuses_its_member_before_verification_with_a_retry_after() {
+    let fixture = Fixture::start().await;
+    let transfers = fixture.sign_transfers(0, 0..1100);
+    fixture.finalize_block(&[]);
+    assert_eq!(
+        get_statuses(&fixture.submit_now(&transfers[..1000]).await),
+        [Pending; 1000]
+    );
+    for finalized in transfers[..2].chunks(1) {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        fixture.finalize_block(finalized);
+    }
+    let verified_count = fixture.get_verified_count();
+    let body = encode_submission(&transfers[900..]);
+    let response = fixture
+        .post_binary("/v1/transfers?timeout_ms=0", body)
+        .await;
+    assert_eq!(response.headers()["retry-after"], "1");
+    let statuses = get_statuses(&decode_results(response).await);
+    assert_eq!(statuses, [[Pending; 100], [Overloaded; 100]].concat());
+    assert_eq!(fixture.get_verified_count(), verified_count);
+
+    let expired = fixture.sign_body(&TransferBody {
+        expires_at_ms: 1,
+        ..build_body(0, 2000)
+    });
+    let others = [fixture.sign_transfers(1, [0]).remove(0), expired];
+    let response = fixture
+        .post_binary("/v1/transfers?timeout_ms=0", encode_submission(&others))
+        .await;
+    assert!(!response.headers().contains_key("retry-after"));
+    assert_eq!(
+        get_statuses(&decode_results(response).await),
+        [Pending, Expired]
+    );
+
+    fixture.finalize_block(&transfers[2..1000]);
+    assert_eq!(
+        get_statuses(&fixture.submit_now(&transfers[1000..]).await),
+        [Pending; 100]
+    );
 }
