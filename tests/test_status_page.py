@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import time
 
@@ -56,8 +57,17 @@ def send_signal(validators, signal_number):
         os.kill(validator["pid"], signal_number)
 
 
+def is_listening(port):
+    with socket.socket() as connection:
+        return connection.connect_ex(("127.0.0.1", port)) == 0
+
+
 def read_number(page, selector):
     return int(re.search(r"[\d,]+", page.inner_text(selector))[0].replace(",", ""))
+
+
+def keep_last_summary(route):
+    route.fulfill(body=route.fetch().text().splitlines()[-1])
 
 
 def test_the_page_follows_a_halt(validators, page):
@@ -75,7 +85,7 @@ def test_the_page_follows_a_halt(validators, page):
 
     send_signal(validators[4:5], signal.SIGSTOP)
     expect(health).to_have_text(
-        re.compile("Not ready: halted.*not responding: 4, 5, 6")
+        re.compile("Not ready: halted.*not responding: validators 4, 5, 6")
     )
     expect(page.locator("#regions .failed")).to_have_count(3)
     expect(page.locator("#responding-count")).to_have_text("4 of 7")
@@ -91,6 +101,11 @@ def test_the_page_follows_a_halt(validators, page):
     send_signal(validators[4:], signal.SIGCONT)
     expect(health).to_have_text("Ready")
     assert read_number(page, "#latency-maximum") >= halt_ms - 250
+    page.route(re.compile("/v1/block-summaries"), keep_last_summary)
+    page.goto(validators[0]["api_url"] + "/?utm=1")
+    expect(health).to_have_text("Ready")
+    assert read_number(page, "#latency-maximum") >= halt_ms - 250
+    page.unroute_all(behavior="ignoreErrors")
 
     send_signal(validators[:1], signal.SIGSTOP)
     expect(health).to_contain_text("No contact with this validator since")
@@ -119,4 +134,66 @@ def test_a_validator_that_catches_up_shows_its_lag_and_text_stays_text(
     expect(page.locator("#transfer-rate")).to_have_text("\N{EN DASH}")
     expect(page.locator("#warnings")).to_have_text("<b>cold</b>")
     expect(page.locator("#regions h3").first).to_have_text("<i>ap</i>")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_validator_that_restarts_during_a_halt_shows_it(validators, page):
+    send_signal(validators[4:], signal.SIGSTOP)
+    send_signal(validators[:1], signal.SIGKILL)
+    port = int(validators[0]["api_url"].rsplit(":", 1)[1])
+    while is_listening(port):
+        time.sleep(0.1)
+    with subprocess.Popen(validators[0]["command"]) as process:
+        try:
+            while not is_listening(port):
+                assert process.poll() is None
+                time.sleep(0.1)
+            page.goto(validators[0]["api_url"])
+            expect(page.locator("#health")).to_have_text(
+                re.compile("Not ready: .*halted.*3 of 7.*unable to sign: validator 0")
+            )
+            expect(page.locator("#regions .failed")).to_have_count(4)
+            page.goto(validators[1]["api_url"])
+            expect(page.locator("#validator-0")).to_contain_text("no votes")
+        finally:
+            process.terminate()
+            send_signal(validators[4:], signal.SIGCONT)
+
+
+def test_the_page_is_not_ready_without_a_quorum_or_without_summaries(validators, page):
+    def silence_validators(route):
+        body = route.fetch().json()
+        body["health"]["unresponsive"] = [4, 5, 6]
+        route.fulfill(json=body)
+
+    page.route(re.compile("/v1/status"), silence_validators)
+    page.goto(validators[0]["api_url"])
+    expect(page.locator("#health")).to_have_text("No quorum")
+    page.unroute_all(behavior="ignoreErrors")
+    page.route(
+        re.compile("/v1/block-summaries"),
+        lambda route: route.fulfill(status=503, json={"detail": "disk"}),
+    )
+    expect(page.locator("#health")).to_have_text("Recent slots are unavailable: disk")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_fetched_slots_do_not_count_towards_the_rate(validators, page):
+    def send_fetched_slots(route):
+        now_ms = int(time.time() * 1000)
+        summary = {"view": 0, "applied_count": 500, "proposer": 0}
+        lines = [
+            summary
+            | {
+                "slot": 10**6 - age,
+                "timestamp_ms": now_ms - 250 * age,
+                "finalized_at_ms": now_ms,
+            }
+            for age in reversed(range(200))
+        ]
+        route.fulfill(body="\n".join(map(json.dumps, lines)))
+
+    page.route(re.compile("/v1/block-summaries"), send_fetched_slots)
+    page.goto(validators[0]["api_url"])
+    expect(page.locator("#transfer-rate")).to_have_text("2,000")
     page.unroute_all(behavior="ignoreErrors")

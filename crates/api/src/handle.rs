@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{ExecutionCertificate, FinalizedBlock, Genesis, Transfer, Verifier};
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
@@ -35,6 +36,7 @@ impl Api {
         let state = State {
             chain: Chain::new(backend.clone(), tip.get_link().slot),
             proof_cache: Default::default(),
+            finality_maximum: Default::default(),
             record_admitter: Default::default(),
             admitter: Admitter::new(pending, verifier, backend.clone()),
             shutdown: CancellationToken::new(),
@@ -76,11 +78,26 @@ impl Api {
         self.state.proof_cache.insert_certificate(certificate);
     }
 
+    /// A block that is fetched before the validator is ready says nothing about the network's latency.
+    fn record_finality(&self, block: &FinalizedBlock) {
+        if !self.state.is_ready.load(Ordering::Acquire) {
+            return;
+        }
+        let previous = self.state.chain.get_latest_summary();
+        let start_ms = (previous.filter(|previous| previous.slot.next() == block.link.slot))
+            .and_then(|previous| previous.next_start_ms)
+            .unwrap_or(block.block.get_header().timestamp_ms);
+        let now_ms = get_unix_time_ms();
+        (self.state.finality_maximum.lock())
+            .record_latency(now_ms, now_ms.saturating_sub(start_ms));
+    }
+
     /// Makes `block` readable and answers the requests that wait for its transfers.
     ///
     /// Call it in slot order, after the index and the archive hold the block. Only a state sync may
     /// skip slots.
     pub fn publish_block(&self, block: Arc<FinalizedBlock>) {
+        self.record_finality(&block);
         // In this order, a transfer that has left the pending table has a readable block.
         self.state.chain.append_block(block.clone());
         let (backend, pending) = (&self.state.backend, &self.state.admitter.pending);

@@ -10,6 +10,7 @@ mod body_writer;
 mod chain;
 mod config;
 mod error;
+mod finality_maximum;
 mod format;
 mod handle;
 mod isolation;

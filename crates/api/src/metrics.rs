@@ -1,8 +1,7 @@
 //! The `delmora_api_*` Prometheus metrics.
 
-use std::collections::HashMap;
 use std::fmt::Display;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use delmora_types::api::TransferResult;
 use parking_lot::Mutex;
@@ -13,6 +12,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
 use crate::access::ClientId;
+use crate::log_throttle::{KeyedLogThrottle, LogThrottle};
 
 /// Label values that exist from the start, so that `increase` counts their first event.
 const CLOSURE_REASONS: [&str; 7] = [
@@ -24,7 +24,6 @@ const CLOSURE_REASONS: [&str; 7] = [
     "rejected_by_client",
     "handshake_failed",
 ];
-const CLOSURE_LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// Label values of the statuses, by discriminant.
 const STATUS_LABELS: [&str; 8] = [
     "finalized",
@@ -52,7 +51,7 @@ pub(crate) struct Metrics {
     pub client_certificate_expiry: Family<Label<String>, Gauge>,
     pub tls_reload_failing: Gauge,
     closed_connections: Family<Label, Counter>,
-    closure_log_times: Mutex<HashMap<&'static str, Instant>>,
+    closure_log: Mutex<KeyedLogThrottle<&'static str>>,
     result_family: Family<Label, Counter>,
     result_counters: [Counter; 8],
 }
@@ -70,7 +69,7 @@ impl Metrics {
             client_certificate_expiry: Family::default(),
             tls_reload_failing: Gauge::default(),
             closed_connections,
-            closure_log_times: Mutex::default(),
+            closure_log: Mutex::new(KeyedLogThrottle::new(LogThrottle::default())),
             pending_bytes: Gauge::default(),
             finality_seconds: Histogram::new(LATENCY_BUCKETS_SECONDS),
             connections: Gauge::default(),
@@ -138,9 +137,10 @@ impl Metrics {
             .closed_connections
             .get_or_create(&[("reason", reason)])
             .inc();
-        let mut log_times = self.closure_log_times.lock();
-        if (log_times.get(reason)).is_none_or(|time| time.elapsed() >= CLOSURE_LOG_INTERVAL) {
-            log_times.insert(reason, Instant::now());
+        if (self.closure_log.lock())
+            .admit_message(reason, Instant::now())
+            .is_some()
+        {
             tracing::warn!(%client, reason, %cause, total_count, "closed an API connection");
         }
     }

@@ -5,10 +5,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use delmora_types::Genesis;
 use delmora_types::api::{Status, ValidatorState};
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::chain::Chain;
 use crate::error::ApiError;
+use crate::finality_maximum::FinalityMaximum;
 use crate::metrics::Metrics;
 use crate::proof_cache::ProofCache;
 use crate::records::RecordAdmitter;
@@ -23,6 +25,7 @@ pub(crate) struct State {
     pub proof_cache: ProofCache,
     pub admitter: Arc<Admitter>,
     pub record_admitter: RecordAdmitter,
+    pub finality_maximum: Mutex<FinalityMaximum>,
     pub metrics: Metrics,
     pub shutdown: CancellationToken,
     pub is_ready: AtomicBool,

@@ -5,7 +5,6 @@ const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const VISIBLE_SLOT_COUNT = 120;
 const RATE_PERIOD_MS = 5000;
-const MAXIMUM_PERIOD_MS = 300_000;
 // The validator keeps the finalization times of this many slots.
 const MAX_FETCHED_SLOT_COUNT = 256;
 const LAG_THRESHOLD_MS = 2000;
@@ -39,14 +38,28 @@ async function fetchText(path) {
   return response.text();
 }
 
+async function fetchJson(path) {
+  return JSON.parse(await fetchText(path));
+}
+
 async function fetchUnreadyReason() {
   const response = await sendRequest("readyz");
   return response.ok ? null : (await response.json()).detail;
 }
 
-// Returns the summaries of the last MAXIMUM_PERIOD_MS, and at least the visible ones. It requests
-// only those after `known`.
-async function fetchSummaries(known, { finalized_slot, health }) {
+// A validator that is catching up does not serve its configuration. Its status then names the
+// validators, and the last known configuration or the genesis has the rest.
+async function fetchConfiguration(known, status) {
+  if (status.state === "ready") return fetchJson("v1/configuration");
+  const genesis = await fetchJson("v1/genesis");
+  const outdated = known?.network_id === genesis.network_id ? known : genesis;
+  const indexes = [status, ...status.peers].map(({ validator }) => validator).sort((a, b) => a - b);
+  const findValidator = (index) => outdated.validators.find((validator) => validator.index === index);
+  return { ...outdated, validators: indexes.map((index) => findValidator(index) ?? { index, region: "unknown region" }) };
+}
+
+// Returns the last MAX_FETCHED_SLOT_COUNT summaries. It requests only those after `known`.
+async function fetchSummaries(known, { finalized_slot }) {
   const from = Math.max(finalized_slot - MAX_FETCHED_SLOT_COUNT, known.at(-1)?.slot ?? 0) + 1;
   if (from > finalized_slot) return known;
   const text = await fetchText(`v1/block-summaries?from=${from}&to=${finalized_slot}`);
@@ -56,8 +69,7 @@ async function fetchSummaries(known, { finalized_slot, health }) {
     const startMs = previous?.slot === summary.slot - 1 ? previous.next_start_ms : undefined;
     summaries.push({ ...summary, start_ms: startMs ?? summary.timestamp_ms });
   }
-  return summaries.filter((summary) =>
-    summary.slot > finalized_slot - VISIBLE_SLOT_COUNT || summary.finalized_at_ms > health.time_ms - MAXIMUM_PERIOD_MS);
+  return summaries.slice(-MAX_FETCHED_SLOT_COUNT);
 }
 
 function getPath({ view }) {
@@ -75,12 +87,12 @@ function sortLatencies(summaries) {
 }
 
 // A slot that is still open counts with its age, so the figures show a halt while it lasts.
-function renderFigures(summaries, { time_ms, stall_ms }, isBehind) {
-  const selectRecent = (periodMs) => summaries.filter((summary) => summary.finalized_at_ms > time_ms - periodMs);
-  const recent = selectRecent(RATE_PERIOD_MS);
+function renderFigures(summaries, { time_ms, stall_ms, max_finality_ms: maximumMs }, isBehind) {
+  // The second condition excludes older blocks that this validator fetched after a restart or a pause.
+  const recent = summaries.filter(({ finalized_at_ms, timestamp_ms }) =>
+    finalized_at_ms > time_ms - RATE_PERIOD_MS && timestamp_ms > summaries.at(-1).timestamp_ms - RATE_PERIOD_MS);
   const appliedCount = recent.reduce((sum, summary) => sum + summary.applied_count, 0);
   const medianMs = sortLatencies(recent)[Math.floor(recent.length / 2)];
-  const maximumMs = sortLatencies(selectRecent(MAXIMUM_PERIOD_MS)).at(-1);
   const ongoing = `over ${formatLatency(stall_ms)}`;
   const figures = {
     "transfer-rate": formatNumber((1000 * appliedCount) / RATE_PERIOD_MS),
@@ -120,6 +132,7 @@ function selectSlot(slot) {
   renderSlots();
 }
 
+// Returns whether a quorum votes.
 function renderValidators(configuration, status) {
   const { health } = status;
   const peers = new Map(status.peers.map((peer) => [peer.validator, peer]));
@@ -145,6 +158,7 @@ function renderValidators(configuration, status) {
   )));
   const respondingCount = configuration.validators.filter(({ index }) => !describeFailure(index)).length;
   setText("responding-count", `${respondingCount} of ${configuration.validators.length}`);
+  return 3 * respondingCount > 2 * configuration.validators.length;
 }
 
 function renderIdentity(configuration, status) {
@@ -161,27 +175,35 @@ function renderHealth(className, text, warnings) {
 }
 
 async function refreshPage() {
-  const [configuration, status] = await Promise.all(
-    ["v1/configuration", "v1/status"].map(async (path) => JSON.parse(await fetchText(path))));
+  const status = await fetchJson("v1/status");
+  const previousNetworkId = configuration?.network_id;
+  configuration = await fetchConfiguration(configuration, status);
   const unreadyReason = await fetchUnreadyReason();
   const { warnings, network_slot } = status.health;
   const lagMs = (network_slot - status.finalized_slot) * configuration.parameters.slot_interval_ms;
   const isBehind = status.state !== "ready" || lagMs > LAG_THRESHOLD_MS;
   // The address may serve another network after a restart.
-  if (networkId !== configuration.network_id) [networkId, summaries] = [configuration.network_id, []];
-  if (!isBehind) summaries = await fetchSummaries(summaries, status).catch(() => summaries);
+  if (previousNetworkId !== configuration.network_id) summaries = [];
+  let summaryError;
+  try {
+    if (!isBehind) summaries = await fetchSummaries(summaries, status);
+  } catch (error) {
+    summaryError = error;
+  }
   renderIdentity(configuration, status);
-  renderValidators(configuration, status);
+  const hasQuorum = renderValidators(configuration, status);
   renderFigures(summaries, status.health, isBehind || (summaries.at(-1)?.slot ?? 0) < status.finalized_slot);
   renderSlots();
   if (unreadyReason !== null) renderHealth("unhealthy", `Not ready: ${unreadyReason}`, warnings);
+  else if (!hasQuorum) renderHealth("unhealthy", "No quorum", warnings);
   else if (isBehind) renderHealth("degraded", `Catching up: ${formatNumber(lagMs / 1000)} s behind the network`, warnings);
+  else if (summaryError) renderHealth("degraded", `Recent slots are unavailable: ${summaryError.message}`, warnings);
   else if (warnings.length > 0) renderHealth("degraded", "Ready, with warnings", warnings);
   else renderHealth("healthy", "Ready", warnings);
   document.body.className = isBehind ? "behind" : "";
 }
 
-let networkId;
+let configuration;
 let summaries = [];
 let selectedSlot;
 let lastContact = new Date();

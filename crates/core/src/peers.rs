@@ -379,6 +379,7 @@ impl Peers {
             finalized: peer.status.map_or(Slot(0), |(status, _)| status.finalized),
             status_age_ms: peer.status.map(|(_, arrived_ms)| self.now_ms - arrived_ms),
             is_responsive: self.is_responsive(index),
+            cannot_sign: peer.status.is_some_and(|(status, _)| !status.is_active()),
             round_trip_ms: peer.get_round_trip_ms(),
         }
     }

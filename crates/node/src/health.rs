@@ -10,11 +10,11 @@ use std::time::{Duration, Instant};
 
 use delmora_core::Report;
 use delmora_types::clock::get_unix_time;
-use delmora_types::{Configuration, Slot};
+use delmora_types::{Configuration, Slot, ValidatorIndex};
 use parking_lot::Mutex;
 
+use self::warnings::Absentees;
 pub(crate) use self::warnings::{describe_cold_store_failure, get_health, has_duplicate_key};
-use self::warnings::{format_validators, list_unresponsive};
 use crate::consensus::describe_retirement;
 use crate::log_throttle::LogThrottle;
 use crate::state::SharedState;
@@ -123,7 +123,7 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
             .map(|retirement| describe_retirement(retirement).to_owned()),
         (report.retirement.is_none() && !state.get_committee().has_validator(state.own_index))
             .then(|| "joining: this validator is not in the configuration yet".to_owned()),
-        describe_progress(&state.get_committee(), report, stall),
+        describe_progress(&state.get_committee(), report, state.own_index, stall),
         describe_unknown_set(&state.get_committee(), report, stall),
     ];
     let reasons: Vec<_> = reasons.into_iter().flatten().collect();
@@ -200,8 +200,11 @@ fn describe_unknown_set(
     report: &Report,
     stall: Duration,
 ) -> Option<String> {
-    let responsive_count =
-        configuration.get_validator_count() - list_unresponsive(configuration, report).len();
+    let responsive_count = report
+        .peers
+        .iter()
+        .filter(|peer| peer.is_responsive)
+        .count();
     let cause = match report.awaited_configuration {
         Some(number) => format!("no peer has proved trusted_configuration {number}"),
         None if stall > HALT_THRESHOLD
@@ -223,6 +226,7 @@ fn describe_unknown_set(
 fn describe_progress(
     configuration: &Configuration,
     report: &Report,
+    own_index: ValidatorIndex,
     stall: Duration,
 ) -> Option<String> {
     let parameters = configuration.get_parameters();
@@ -233,14 +237,14 @@ fn describe_progress(
         ));
     }
     (stall > HALT_THRESHOLD + Duration::from_millis(parameters.slot_interval_ms)).then(|| {
-        format!(
-            "halted: no block after slot {finalized} for {} s; {} of {} validators respond, the quorum is {}; not responding: {}",
+        let absentees = Absentees::from_report(configuration, report, own_index);
+        let (validator_count, quorum) = (configuration.get_validator_count(), configuration.get_quorum());
+        let summary = format!(
+            "halted: no block after slot {finalized} for {} s; {} of {validator_count} validators respond and can sign, the quorum is {quorum}",
             stall.as_secs(),
-            report.peers.iter().filter(|peer| peer.is_responsive).count(),
-            configuration.get_validator_count(),
-            configuration.get_quorum(),
-format_validators(&list_unresponsive(configuration, report)),
-        )
+            validator_count - absentees.get_count(),
+        );
+        (absentees.iter_descriptions()).fold(summary, |text, description| format!("{text}; {description}"))
     })
 }
 
@@ -265,7 +269,33 @@ mod tests {
             peers: peers.into(),
             ..Report::default()
         };
-        describe_progress(&genesis, &report, Duration::ZERO)
+        describe_progress(&genesis, &report, ValidatorIndex(0), Duration::ZERO)
+    }
+
+    #[test]
+    fn a_halt_counts_only_the_validators_that_can_sign() {
+        let network = deal_network(1, Parameters::new(0), &[("region", "host:1"); 7], 2).unwrap();
+        let build_peer = |index| PeerReport {
+            validator: ValidatorIndex(index),
+            is_responsive: index != 5,
+            cannot_sign: index == 4,
+            ..PeerReport::default()
+        };
+        let report = Report {
+            peers: (0..7).map(build_peer).collect(),
+            ..Report::default()
+        };
+        let reason = describe_progress(
+            &network.genesis,
+            &report,
+            ValidatorIndex(0),
+            Duration::from_secs(9),
+        );
+        assert_eq!(
+            reason.unwrap(),
+            "halted: no block after slot 0 for 9 s; 4 of 7 validators respond and can sign, the quorum is 5; \
+             not responding: validator 5; unable to sign: validators 0, 4"
+        );
     }
 
     #[test]

@@ -16,7 +16,8 @@ use crate::isolation::connection::Caller;
 #[derive(Clone)]
 pub(super) struct Policy {
     pub audience: Audience,
-    pub query_parameters: Arc<[String]>,
+    /// `None` ignores the query, as a page does that links lead to.
+    pub query_parameters: Option<Arc<[String]>>,
 }
 
 /// An extractor that enforces a [`Policy`].
@@ -29,7 +30,9 @@ impl FromRequestParts<Policy> for PolicyCheck {
         let caller = parts.extensions.get::<Caller>();
         let caller = caller.expect("the server adds the caller to every request");
         caller.connection.roles.check_audience(policy.audience)?;
-        let known_names = &policy.query_parameters;
+        let Some(known_names) = &policy.query_parameters else {
+            return Ok(Self);
+        };
         let mut pairs = form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
         match pairs.find(|(name, _)| !known_names.iter().any(|known| known == name)) {
             Some((name, _)) => {

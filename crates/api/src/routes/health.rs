@@ -39,7 +39,8 @@ pub(super) async fn get_status(
     if parameters.peers == Some(false) {
         status.peers.clear();
     } else {
-        status.health = Some(state.backend.get_health());
+        let health = status.health.insert(state.backend.get_health());
+        health.max_finality_ms = state.finality_maximum.lock().get_latency_ms(health.time_ms);
     }
     Json(status).into_response()
 }

@@ -86,17 +86,17 @@ fn guard_endpoint(
             }
         }
     }
-    (schemas, paths, guard_route(audience, names, route))
+    (schemas, paths, guard_route(audience, Some(names), route))
 }
 
 fn guard_route(
     audience: Audience,
-    query_parameters: Vec<String>,
+    query_parameters: Option<Vec<String>>,
     route: MethodRouter<Arc<State>>,
 ) -> MethodRouter<Arc<State>> {
     route.route_layer(from_extractor_with_state::<PolicyCheck, _>(Policy {
         audience,
-        query_parameters: query_parameters.into(),
+        query_parameters: query_parameters.map(Arc::from),
     }))
 }
 
@@ -105,12 +105,12 @@ pub(crate) fn build_router(state: Arc<State>, has_tls: bool) -> Router {
     let headers = [(header::CONTENT_TYPE, Format::Json.get_content_type())];
     let document = get((headers, encode_json_line(&document)));
     for (path, route) in status_page::list_routes() {
-        router = router.route(path, guard_route(Audience::Operator, vec![], route));
+        router = router.route(path, guard_route(Audience::Operator, None, route));
     }
     let router = router
         .route(
             "/openapi.json",
-            guard_route(Audience::AnyRole, vec![], document),
+            guard_route(Audience::AnyRole, Some(vec![]), document),
         )
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method);

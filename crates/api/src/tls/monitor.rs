@@ -1,9 +1,8 @@
 //! Reloads the TLS files, and reports certificates that are about to expire.
 
-use std::collections::HashSet;
 use std::fmt::Display;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use delmora_types::clock::get_unix_time;
 use x509_parser::time::ASN1Time;
@@ -11,6 +10,7 @@ use x509_parser::time::ASN1Time;
 use super::acceptor::Acceptor;
 use crate::isolation::connection::Connection;
 use crate::isolation::connection_table::ConnectionTable;
+use crate::log_throttle::{KeyedLogThrottle, LogThrottle};
 use crate::metrics::Metrics;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,21 +20,21 @@ const EXPIRY_WARNING_SECONDS: i64 = 30 * DAY_SECONDS;
 const MAX_REPORTED_CLIENTS: usize = 20;
 
 /// Logs each warning once a day.
-#[derive(Default)]
-struct DailyLog {
-    day: i64,
-    messages: HashSet<String>,
-}
+struct DailyLog(KeyedLogThrottle<String>);
 
 impl DailyLog {
+    fn new() -> Self {
+        let interval = Duration::from_secs(DAY_SECONDS as u64);
+        Self(KeyedLogThrottle::new(LogThrottle::with_interval(interval)))
+    }
+
     fn log_warning(&mut self, message: String) {
-        let day = get_unix_time().as_secs() as i64 / DAY_SECONDS;
-        if std::mem::replace(&mut self.day, day) != day {
-            self.messages.clear();
-        }
-        if !self.messages.contains(&message) {
+        if self
+            .0
+            .admit_message(message.clone(), Instant::now())
+            .is_some()
+        {
             tracing::warn!("{message}");
-            self.messages.insert(message);
         }
     }
 
@@ -56,7 +56,7 @@ pub(crate) async fn monitor_certificates(
     connections: &ConnectionTable<Arc<Connection>>,
     metrics: &Metrics,
 ) {
-    let mut log = DailyLog::default();
+    let mut log = DailyLog::new();
     loop {
         for (setting, expiry) in acceptor.list_expiries() {
             let gauges = &metrics.certificate_expiry;

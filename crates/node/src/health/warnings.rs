@@ -18,31 +18,63 @@ use crate::state::SharedState;
 /// The cold store counts as hung when a request takes this long.
 const HUNG_COLD_STORE_THRESHOLD: Duration = Duration::from_secs(20);
 
-pub(super) fn format_validators(validators: &[ValidatorIndex]) -> String {
-    let indexes: Vec<_> = validators.iter().map(ValidatorIndex::to_string).collect();
-    if indexes.is_empty() {
-        "none".to_owned()
-    } else {
-        indexes.join(", ")
+/// The validators of a configuration that do not vote.
+pub(super) struct Absentees {
+    pub silent: Vec<ValidatorIndex>,
+    /// They respond, but are rejoining or below their signing floor.
+    pub unable_to_sign: Vec<ValidatorIndex>,
+}
+
+impl Absentees {
+    pub fn from_report(
+        configuration: &Configuration,
+        report: &Report,
+        own_index: ValidatorIndex,
+    ) -> Self {
+        let (mut silent, mut unable_to_sign) = (Vec::new(), Vec::new());
+        let can_sign = report.is_ready && report.finalized >= report.signing_floor;
+        for index in configuration
+            .get_validators()
+            .iter()
+            .map(|validator| validator.index)
+        {
+            match report
+                .peers
+                .iter()
+                .find(|peer| peer.validator == index && peer.is_responsive)
+            {
+                None => silent.push(index),
+                Some(peer) if peer.cannot_sign || index == own_index && !can_sign => {
+                    unable_to_sign.push(index)
+                }
+                Some(_) => {}
+            }
+        }
+        Self {
+            silent,
+            unable_to_sign,
+        }
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.silent.len() + self.unable_to_sign.len()
+    }
+
+    pub fn iter_descriptions(&self) -> impl Iterator<Item = String> {
+        let silent = describe_validators("not responding", &self.silent);
+        silent
+            .into_iter()
+            .chain(describe_validators("unable to sign", &self.unable_to_sign))
     }
 }
 
-pub(super) fn list_unresponsive(
-    configuration: &Configuration,
-    report: &Report,
-) -> Vec<ValidatorIndex> {
-    let indexes = configuration
-        .get_validators()
-        .iter()
-        .map(|validator| validator.index);
-    indexes
-        .filter(|index| {
-            !report
-                .peers
-                .iter()
-                .any(|peer| peer.validator == *index && peer.is_responsive)
-        })
-        .collect()
+fn describe_validators(condition: &str, validators: &[ValidatorIndex]) -> Option<String> {
+    let indexes: Vec<_> = validators.iter().map(ValidatorIndex::to_string).collect();
+    match &indexes[..] {
+        [] => None,
+        [index] => Some(format!("{condition}: validator {index}")),
+        _ => Some(format!("{condition}: validators {}", indexes.join(", "))),
+    }
 }
 
 fn list_peers(state: &SharedState, is_listed: fn(&PeerCounters) -> bool) -> Vec<ValidatorIndex> {
@@ -78,16 +110,13 @@ pub(crate) fn describe_cold_store_failure(status: &ColdStoreStatus) -> Option<St
 
 pub(crate) fn get_health(state: &SharedState) -> Health {
     let (configuration, report) = (&state.get_committee(), state.core.lock().report.clone());
-    let unresponsive = list_unresponsive(configuration, &report);
+    let absentees = Absentees::from_report(configuration, &report, state.own_index);
     let banned = list_peers(state, |peer| peer.is_banned);
     let duplicate_key = list_peers(state, |peer| peer.has_duplicate_key);
     let (storage, index) = (
         state.reader.get_status(),
         state.reader.get_index_statistics(),
     );
-    let describe_validators = |condition: &str, validators: &[ValidatorIndex]| {
-        (!validators.is_empty()).then(|| format!("{condition}: {}", format_validators(validators)))
-    };
     let describe_gap = |store: &str, slot_count: u64| {
         (slot_count > 0).then(|| format!("restoring {store}: {slot_count} slots are missing"))
     };
@@ -104,11 +133,15 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
                     committee.get_protocol_version()
                 )
             }),
-        (!unresponsive.is_empty() && unresponsive.len() == configuration.get_max_faults())
-            .then(|| "one more failure halts the chain".to_owned()),
-        describe_validators("validators not responding", &unresponsive),
-        describe_validators("validators banned", &banned),
-        describe_validators("validators with a duplicate key", &duplicate_key),
+        match absentees.get_count() {
+            0 => None,
+            count if count > configuration.get_max_faults() => Some("no quorum".to_owned()),
+            count => (count == configuration.get_max_faults())
+                .then(|| "one more failure halts the chain".to_owned()),
+        },
+        (absentees.iter_descriptions()).reduce(|first, second| format!("{first}; {second}")),
+        describe_validators("banned", &banned),
+        describe_validators("duplicate key", &duplicate_key),
         storage
             .cold_store
             .as_ref()
@@ -123,7 +156,10 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
         describe_gap("the archive", storage.missing_slot_count),
         describe_gap("the id history", index.missing_history_slot_count),
     ];
+    let mut unresponsive = [absentees.silent, absentees.unable_to_sign].concat();
+    unresponsive.sort_unstable();
     Health {
+        max_finality_ms: None,
         time_ms: get_unix_time_ms(),
         network_slot: get_network_slot(configuration, &report),
         stall_ms: get_stall(state).as_millis() as u64,

@@ -44,6 +44,10 @@ pub struct Health {
     pub network_slot: Slot,
     /// The time since this validator last finalized a slot, or since its start.
     pub stall_ms: u64,
+    /// The longest time from a slot's start to its finalization here, in the last five minutes and
+    /// since this validator has been ready.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_finality_ms: Option<u64>,
     /// The validators that are silent or cannot sign, whether or not their link is up.
     pub unresponsive: Vec<ValidatorIndex>,
     /// The validators that are disconnected for proven misbehaviour.
