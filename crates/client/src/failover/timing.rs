@@ -160,9 +160,10 @@ impl Timing {
     }
 
     /// Returns the minimum gap between requests that no seal schedule times. It grows with
-    /// `longest_wait`, so that a halt does not exhaust HTTP/2 streams.
+    /// `longest_wait`, so that a halt leaves few requests: each costs its own proof of a batch, and
+    /// more processor time than ten transfers.
     pub fn get_linger(self, longest_wait: Duration) -> Duration {
         let excess = longest_wait.saturating_sub(self.get_late_threshold());
-        (excess / 8).clamp(Duration::from_millis(4), REPOLL_DELAY)
+        (excess / 8).clamp(Duration::from_millis(4), Duration::from_secs(1))
     }
 }
