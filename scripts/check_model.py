@@ -59,7 +59,11 @@ def run_tlc(jar_path: Path, worker_count: str, views: str, removed_rule: str) ->
             f"LeaderViewCount = {views.count('L')} ViewCount = {len(views)}\n"
             f'RemovedRule = "{removed_rule}"\n'
             "INIT Init NEXT Next INVARIANT Agreement SYMMETRY Symmetry\n"
-            + ("" if removed_rule == NO_REMOVED_RULE else "CONSTRAINT HasOnePartialQuorum\n")
+            + (
+                ""
+                if removed_rule == NO_REMOVED_RULE
+                else "CONSTRAINT HasOnePartialQuorum\n"
+            )
         )
         command = [
             "java",
