@@ -45,10 +45,14 @@ def encode_network_fields(document: Json) -> bytes:
     return data
 
 
+def get_protocol_version(document: Json) -> int:
+    """A genesis file and a served configuration name the field differently."""
+    return int(document.get("protocol_version") or document["version"])
+
+
 def compute_network_id(genesis: Json) -> bytes:
-    return compute_hash(
-        encode_text(f"delmora/v{genesis['version']}/genesis", 1) + encode_network_fields(genesis)
-    )
+    tag = encode_text(f"delmora/v{get_protocol_version(genesis)}/genesis", 1)
+    return compute_hash(tag + encode_network_fields(genesis))
 
 
 def is_valid_signature(public_key: bytes | None, message: bytes, signature: bytes) -> bool:
@@ -69,7 +73,7 @@ class Configuration:
         self.network_id = bytes.fromhex(document["network_id"])
         self.number: int = document.get("number", 0)
         self.first_slot: int = document.get("first_slot", 1)
-        self.protocol_version: int = document.get("protocol_version") or document["version"]
+        self.protocol_version = get_protocol_version(document)
         parameters = document["parameters"]
         self.genesis_time_ms: int = parameters["genesis_time_ms"]
         self.slot_interval_ms: int = parameters["slot_interval_ms"]
