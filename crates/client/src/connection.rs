@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use delmora_types::api::{
-    BINARY_CONTENT_TYPE, Problem, RESULTS_CONTENT_TYPE, SLOT_PROOFS_ONCE_HEADER, Status,
-    ValidatorState,
+    BINARY_CONTENT_TYPE, Problem, RESULTS_CONTENT_TYPE, SHORT_ACK_DELAY_HEADER,
+    SLOT_PROOFS_ONCE_HEADER, Status, ValidatorState,
 };
 use delmora_types::{Slot, ValidatorIndex};
 use http::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
@@ -36,6 +36,7 @@ const JSON_CONTENT_TYPE: &str = "application/json";
 struct Sender {
     requests: SendRequest<Full<Bytes>>,
     failure: Arc<OnceLock<RequestError>>,
+    has_short_ack_delay: bool,
 }
 
 /// Fails `request` with [`RequestError::Timeout`] after `timeout`.
@@ -197,14 +198,18 @@ impl Connection {
                 .header(ACCEPT, RESULTS_CONTENT_TYPE)
                 .header(name, once);
         }
+        let Sender {
+            mut requests,
+            failure,
+            has_short_ack_delay,
+        } = self.get_sender().await?;
+        if has_short_ack_delay {
+            request = request.header(SHORT_ACK_DELAY_HEADER.0, SHORT_ACK_DELAY_HEADER.1);
+        }
         let request = request
             .method(method)
             .body(Full::new(body))
             .map_err(RequestError::from_transport)?;
-        let Sender {
-            mut requests,
-            failure,
-        } = self.get_sender().await?;
         let response = requests
             .send_request(request)
             .await
@@ -240,9 +245,16 @@ impl Connection {
             .connect_tcp()
             .await
             .map_err(RequestError::from_transport)?;
+        let has_short_ack_delay = delmora_tcp::has_short_ack_delay(&stream);
         let sender = match credentials {
-            None => start_http2(stream).await?,
-            Some(tls) => start_http2(tls.connect_stream(&self.host, stream).await?).await?,
+            None => start_http2(stream, has_short_ack_delay).await?,
+            Some(tls) => {
+                start_http2(
+                    tls.connect_stream(&self.host, stream).await?,
+                    has_short_ack_delay,
+                )
+                .await?
+            }
         };
         *self.sender.lock() = Some(sender.clone());
         Ok(sender)
@@ -278,6 +290,7 @@ impl Connection {
 
 async fn start_http2(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    has_short_ack_delay: bool,
 ) -> Result<Sender, RequestError> {
     let failure = Arc::new(OnceLock::new());
     let stream = DiagnosedStream {
@@ -292,7 +305,11 @@ async fn start_http2(
         .await
         .map_err(|error| find_cause(&failure, error))?;
     tokio::spawn(connection);
-    Ok(Sender { requests, failure })
+    Ok(Sender {
+        requests,
+        failure,
+        has_short_ack_delay,
+    })
 }
 
 /// Returns the delay of a `Retry-After` header that is in seconds.

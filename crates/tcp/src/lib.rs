@@ -5,7 +5,8 @@ mod linux;
 
 #[cfg(target_os = "linux")]
 pub use linux::{
-    get_bbr_failure_count, grow_receive_buffer, limit_unsent_bytes, measure_queues, needs_warm_up,
+    get_bbr_failure_count, grow_receive_buffer, has_short_ack_delay, limit_unsent_bytes,
+    measure_queues, needs_warm_up, shorten_retransmission_timeout, tune_for_any_peer,
     tune_for_bursts,
 };
 
@@ -24,6 +25,20 @@ pub fn limit_unsent_bytes<S>(_socket: &S, _byte_count: usize) -> std::io::Result
 /// Does nothing on this system.
 #[cfg(not(target_os = "linux"))]
 pub fn tune_for_bursts<S>(_socket: &S) {}
+
+/// Does nothing on this system.
+#[cfg(not(target_os = "linux"))]
+pub fn tune_for_any_peer<S>(_socket: &S) {}
+
+/// Does nothing on this system.
+#[cfg(not(target_os = "linux"))]
+pub fn shorten_retransmission_timeout<S>(_socket: &S) {}
+
+/// Returns `false`: the delay is never limited on this system.
+#[cfg(not(target_os = "linux"))]
+pub fn has_short_ack_delay<S>(_socket: &S) -> bool {
+    false
+}
 
 /// Returns 0: BBR is never requested on this system.
 #[cfg(not(target_os = "linux"))]

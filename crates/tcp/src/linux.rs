@@ -42,14 +42,14 @@ sockopt_impl!(
 );
 sockopt_impl!(
     MinRetransmissionTimeoutUs,
-    SetOnly,
+    Both,
     libc::IPPROTO_TCP,
     TCP_RTO_MIN_US,
     usize
 );
 sockopt_impl!(
     MaxAckDelayUs,
-    SetOnly,
+    Both,
     libc::IPPROTO_TCP,
     TCP_DELACK_MAX_US,
     usize
@@ -83,14 +83,30 @@ fn select_congestion_control(socket: &impl AsFd, algorithm: &str, failure_count:
     }
 }
 
-/// Tunes `socket` for bursts on a path that may lose packets. The default remains where the kernel
-/// lacks an option (`journal/peer-transport.md`).
+/// Tunes `socket` for bursts on a path that may lose packets, to a peer that does the same. The
+/// default remains where the kernel lacks an option (`journal/peer-transport.md`).
 pub fn tune_for_bursts(socket: &impl AsFd) {
+    tune_for_any_peer(socket);
+    shorten_retransmission_timeout(socket);
+}
+
+/// The part of [`tune_for_bursts`] that assumes nothing about the peer.
+pub fn tune_for_any_peer(socket: &impl AsFd) {
     // BBR keeps its window through idle periods and random loss, where CUBIC does not.
     select_congestion_control(socket, "bbr", &BBR_FAILURE_COUNT);
-    // By default the last packet of a burst is retransmitted only after 200 ms.
-    let _ = setsockopt(socket, MinRetransmissionTimeoutUs, &20_000);
     let _ = setsockopt(socket, MaxAckDelayUs, &8_000);
+}
+
+/// Retransmits the last packet of a burst after 20 ms instead of 200. The peer must
+/// [acknowledge sooner](has_short_ack_delay) than that, where the default is about 40 ms.
+pub fn shorten_retransmission_timeout(socket: &impl AsFd) {
+    let _ = setsockopt(socket, MinRetransmissionTimeoutUs, &20_000);
+}
+
+/// Returns whether [`tune_for_any_peer`] has limited the acknowledgement delay of `socket`.
+pub fn has_short_ack_delay(socket: &impl AsFd) -> bool {
+    // The kernel rounds the value up to a timer tick, which is at most 10 ms.
+    getsockopt(socket, MaxAckDelayUs).is_ok_and(|delay_us| delay_us <= 10_000)
 }
 
 /// Returns whether a new connection should send a burst, so that BBR measures the path's capacity
@@ -134,6 +150,26 @@ mod tests {
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
+
+    #[test]
+    fn an_unknown_peer_keeps_the_default_retransmission_timeout() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let default_us = getsockopt(&socket, MinRetransmissionTimeoutUs).ok();
+        assert!(!has_short_ack_delay(&socket));
+        tune_for_any_peer(&socket);
+        // A kernel before 6.15 has neither option.
+        assert_eq!(has_short_ack_delay(&socket), default_us.is_some());
+        assert_eq!(
+            getsockopt(&socket, MinRetransmissionTimeoutUs).ok(),
+            default_us
+        );
+        shorten_retransmission_timeout(&socket);
+        assert_eq!(
+            getsockopt(&socket, MinRetransmissionTimeoutUs).ok(),
+            default_us.map(|_| 20_000)
+        );
+    }
 
     #[test]
     fn only_an_unavailable_congestion_control_counts_as_a_failure() {

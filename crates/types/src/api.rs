@@ -32,6 +32,8 @@ pub const RESULTS_CONTENT_TYPE: &str = "application/vnd.delmora.results.v2";
 /// The request header, with its value, that lets a response omit the slot proofs that its connection
 /// has carried before.
 pub const SLOT_PROOFS_ONCE_HEADER: (&str, &str) = ("delmora-slot-proofs", "once");
+/// The request header, with its value, by which a client states that its kernel acknowledges within 10 ms.
+pub const SHORT_ACK_DELAY_HEADER: (&str, &str) = ("delmora-ack-delay", "short");
 /// The limit on the slot proofs that one response omits.
 pub const MAX_OMITTED_SLOT_PROOFS: usize = 64;
 /// The `Content-Type` of a [`Problem`].

@@ -43,7 +43,7 @@ pub(crate) struct Socket {
 impl Socket {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        delmora_tcp::tune_for_bursts(&stream);
+        delmora_tcp::tune_for_any_peer(&stream);
         delmora_tcp::limit_unsent_bytes(&stream, MAX_UNSENT_BYTES)?;
         let state = SocketState {
             stream: Some(stream),
@@ -59,6 +59,12 @@ impl Socket {
 
     pub fn grow_receive_buffer(&self) -> io::Result<()> {
         delmora_tcp::grow_receive_buffer(&*self.state.lock().get_stream()?)
+    }
+
+    pub fn shorten_retransmission_timeout(&self) {
+        if let Some(stream) = &self.state.lock().stream {
+            delmora_tcp::shorten_retransmission_timeout(stream);
+        }
     }
 
     /// Returns the kernel memory of the socket's queues, which is zero once it is closed.

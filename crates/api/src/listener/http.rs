@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::http::{Request, Version};
+use delmora_types::api::SHORT_ACK_DELAY_HEADER;
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
@@ -39,12 +40,22 @@ pub(super) async fn serve_http(
     pool.update_gauges();
     let builder = configure_http(connection.spawner.clone());
     let (socket, shutdown) = (connection.socket.clone(), pool.state.shutdown.clone());
-    let buffer_growth = Once::new();
+    let (buffer_growth, timeout_tuning) = (Once::new(), Once::new());
     let service = hyper::service::service_fn(move |request: Request<Incoming>| {
         // HTTP/1.1 does not read during a request, so pipelined bytes would fill a large buffer.
         if request.version() == Version::HTTP_2 || request.size_hint().lower() > SMALL_BODY_BYTES {
             buffer_growth.call_once(|| drop(connection.socket.grow_receive_buffer()));
         }
+        timeout_tuning.call_once(|| {
+            let (name, short) = SHORT_ACK_DELAY_HEADER;
+            if request
+                .headers()
+                .get(name)
+                .is_some_and(|value| value == short)
+            {
+                connection.socket.shorten_retransmission_timeout();
+            }
+        });
         let request = Box::new(request.map(Body::new));
         handle_request(pool.clone(), router.clone(), connection.clone(), request)
     });
