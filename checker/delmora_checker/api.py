@@ -1,6 +1,7 @@
 """An HTTP client that writes every request's outcome to the record. It verifies nothing."""
 
 import json
+import random
 import ssl
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager
@@ -10,6 +11,7 @@ from typing import Any
 import aiohttp
 from aiohttp.http_exceptions import HttpProcessingError
 
+from .binary_results import decode_results
 from .configuration import Configuration
 from .encodings import Json
 from .record import RecordWriter, get_claimed_slot, get_time_ms, read_events
@@ -89,13 +91,13 @@ class RecordingClient:
         except (ValueError, LookupError, TypeError, AttributeError) as error:
             self.writer.write_event("malformed", validator=validator, path=path, cause=repr(error))
 
-    def _open(self, validator: int, path: str, body: Body = None, *, binary: bool = False) -> Any:  # noqa: ANN401
-        read_timeout_s = BLOCK_READ_TIMEOUT_S if binary else READ_TIMEOUT_S
+    def _open(self, validator: int, path: str, body: Body = None, *, accept: str = "*/*") -> Any:  # noqa: ANN401
+        read_timeout_s = BLOCK_READ_TIMEOUT_S if accept == BINARY_MEDIA_TYPE else READ_TIMEOUT_S
         return self.session.request(
             "POST" if body else "GET",
             self.urls[validator] + path,
             data=body,
-            headers={"Accept": BINARY_MEDIA_TYPE} if binary else None,
+            headers={"Accept": accept},
             timeout=aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=read_timeout_s),
         )
 
@@ -103,6 +105,16 @@ class RecordingClient:
         async with self._open(validator, path, body) as response:
             response.raise_for_status()
             return dict(json.loads(await response.read()))
+
+    async def _read_results(self, validator: int, path: str, body: Body = None) -> list[Json]:
+        """Requests either format at random. Without a `body`, the JSON response is a single result."""
+        accept = random.choice([RESULTS_MEDIA_TYPE, "application/json"])
+        async with self._open(validator, path, body, accept=accept) as response:
+            response.raise_for_status()
+            data = await response.read()
+        if response.content_type == RESULTS_MEDIA_TYPE:
+            return decode_results(data)
+        return list(json.loads(data)["results"]) if body else [dict(json.loads(data))]
 
     def _write(self, kind: str, validator: int, **fields: Any) -> None:  # noqa: ANN401
         # Indexing comes first, so that a response without the indexed fields is recorded as malformed.
@@ -124,7 +136,7 @@ class RecordingClient:
         results = []
         with self._record_failure(validator, path):
             body = aiohttp.JsonPayload({"transfers": transfers})
-            results = (await self._read_json(validator, path, body))["results"]
+            results = await self._read_results(validator, path, body)
             self._write("results", validator, **request, results=results)
         return list(results)
 
@@ -137,7 +149,7 @@ class RecordingClient:
             path += f"?expires_at_ms={transfer['expires_at_ms']}"
         request = {"sent_ms": get_time_ms(), "transfers": [transfer], "has_deadline": has_deadline}
         with self._record_failure(validator, path):
-            result = await self._read_json(validator, path)
+            [result] = await self._read_results(validator, path)
             self._write("lookup", validator, **request, results=[result])
             return str(result["status"])
         return None
@@ -190,7 +202,7 @@ class RecordingClient:
         path = f"/v1/blocks/{slot}"
         sent_ms = get_time_ms()
         with self._record_failure(validator, path):
-            async with self._open(validator, path, binary=True) as response:
+            async with self._open(validator, path, accept=BINARY_MEDIA_TYPE) as response:
                 if response.status == 404:
                     self._write("absent_block", validator, sent_ms=sent_ms, requested_slot=slot)
                     return
@@ -201,7 +213,7 @@ class RecordingClient:
     async def stream_blocks(self, validator: int, from_slot: int, to_slot: int) -> None:
         path = f"/v1/blocks?from={from_slot}&to={to_slot}"
         with self._record_failure(validator, path):
-            async with self._open(validator, path, binary=True) as response:
+            async with self._open(validator, path, accept=BINARY_MEDIA_TYPE) as response:
                 response.raise_for_status()
                 for slot in range(from_slot, to_slot + 1):
                     length = int.from_bytes(await response.content.readexactly(4))

@@ -51,19 +51,27 @@ class SignedBody(NamedTuple):
         return cls(body, bytes.fromhex(transfer["signature"]), bundle)
 
 
-def compute_bundle_root(bodies: dict[int, bytes], leaf_count: int, siblings: list[bytes]) -> bytes:
-    """`siblings` holds the nodes that `bodies` do not yield. Too few raise IndexError."""
-    nodes, remaining = {index: compute_hash(body) for index, body in bodies.items()}, siblings[::-1]
+def compute_known_nodes(
+    leaves: dict[int, bytes], leaf_count: int, siblings: list[bytes], tag: bytes
+) -> list[dict[int, bytes]]:
+    """Returns each level's nodes by index. Too few `siblings` for the gaps in `leaves` raise IndexError."""
+    levels, remaining = [dict(leaves)], siblings[::-1]
     while leaf_count > 1:
-        parents = {}
+        nodes, parents = levels[-1], {}
         for parent in sorted({index // 2 for index in nodes}):
             indexes = range(2 * parent, min(2 * parent + 2, leaf_count))
-            children = [nodes.get(index) or remaining.pop() for index in indexes]
-            parents[parent] = compute_merkle_root(children, BUNDLE_NODE_TAG)
-        nodes, leaf_count = parents, (leaf_count + 1) // 2
+            nodes |= {index: remaining.pop() for index in indexes if index not in nodes}
+            parents[parent] = compute_merkle_root([nodes[index] for index in indexes], tag)
+        levels.append(parents)
+        leaf_count = (leaf_count + 1) // 2
     if remaining:
-        raise ValueError(f"a run has {len(remaining)} unused hashes")
-    return nodes[0]
+        raise ValueError(f"a multiproof has {len(remaining)} unused hashes")
+    return levels
+
+
+def compute_bundle_root(bodies: dict[int, bytes], leaf_count: int, siblings: list[bytes]) -> bytes:
+    leaves = {index: compute_hash(body) for index, body in bodies.items()}
+    return compute_known_nodes(leaves, leaf_count, siblings, BUNDLE_NODE_TAG)[-1][0]
 
 
 def compute_bundle_path(leaves: list[bytes], index: int) -> list[bytes]:

@@ -183,6 +183,12 @@ class ExecutionSummary(NamedTuple):
 Signatures = tuple[tuple[int, bytes], ...]
 
 
+def read_signatures(reader: Reader) -> Signatures:
+    bitmap = int.from_bytes(reader.read_prefixed(), "little")
+    signers = [index for index in range(bitmap.bit_length()) if bitmap >> index & 1]
+    return tuple((index, reader.read_bytes(SIGNATURE_BYTES)) for index in signers)
+
+
 def parse_signatures(signatures: list[Json]) -> Signatures:
     return tuple((entry["validator"], bytes.fromhex(entry["signature"])) for entry in signatures)
 
@@ -221,9 +227,7 @@ class Certificate:
     @classmethod
     def decode(cls, reader: Reader) -> Self:
         slot, view, block_hash = reader.read_integer(8), reader.read_integer(4), reader.read_bytes(32)
-        bitmap = int.from_bytes(reader.read_prefixed(), "little")
-        signers = [index for index in range(bitmap.bit_length()) if bitmap >> index & 1]
-        return cls(slot, view, block_hash, tuple((i, reader.read_bytes(SIGNATURE_BYTES)) for i in signers))
+        return cls(slot, view, block_hash, read_signatures(reader))
 
     @classmethod
     def from_json(cls, value: Json) -> Self:
