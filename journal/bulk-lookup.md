@@ -48,3 +48,9 @@ unchanged block reader varied by as much between those runs, so the size of the 
 
 Proving the finalized slot by a checkpoint instead of a block made every command wait for the next slot: `transfer status` of one row took 0.22 to 0.25 s. The tip's header is also the anchor proof of the slot one
 window earlier, which members may read and which exists at once: 0.04 to 0.05 s.
+
+## Bundles in Python
+
+Once transfers were signed in bundles, 70% of a Python lookup's profile was decoding: each result is a run of one transfer, for which the client built the bundle's tree anew. A response now keeps one tree for each bundle,
+and a later run is hashed only up to its first known node. For 50,000 ids against validators of 0.2.0, old and new client alternating at a load average of 70: 6.6, 6.1 and 6.5 s of CPU before, and 2.3, 2.9 and 2.9 s after.
+The new client also has the new receipt decoder, which was not timed separately.

@@ -35,3 +35,21 @@ A lookup also accepted the true receipt of an id's earlier use, and reported `co
 The libraries' plain submissions run no check. They take the deadline that the caller gives, and a bank that sends thousands of transfers a second would otherwise make all validators read history for each.
 
 ## Cost
+
+Seconds for `transfer submit` of new ids, against four validators of 0.2.0 with a window of 60 s. The machine was shared, at a load average of 35 to 100, so the figures are noisy. Old and new alternated.
+
+| Chain | Client | 1 row | 1,000 rows | 200,000 rows |
+|---|---|---|---|---|
+| Younger than a window | 0.2.0 | 0.38, 0.48, 0.26 | 0.51, 0.53, 0.25 | 5.3, 6.0, 5.2 |
+| | New, which needs no probe | 0.47, 0.50, 0.25 | 0.53, 0.27, 0.24 | 7.2, 9.3, 11.5 |
+| Older | 0.2.0 | 0.09, 0.17, 0.27 | 0.28, 0.26, 0.27 | 5.2, 3.9, 4.1 |
+| | Certificates for every row | 0.26, 0.71, 0.25 | 0.74, 0.50, 0.24 | 238, 45, 9.5 |
+| Older, second network | 0.2.0 | 0.22, 0.34, 0.10 | 0.27, 0.28, 0.29 | 5.3, 6.5, 5.7 |
+| | Statuses first (development build) | 0.23, 0.24, 0.27 | 0.75, 0.50, 0.47 | 242, 9.2, 8.1 |
+
+Only the first run of each older network had over a million ids in the searched history; it was so slow that they had aged out before the last. In both first runs the check outlasted the deadline of 52 s,
+so their times include the proofs of expiry for the rows, and they do not compare the two designs. I had expected the statuses to remove that case. They cut the history lookups of one row from 15 to 4 at
+four validators, and from 303 to 6 at 100 with three listed (both calculated). One request for 1,000 probes took 34 to 48 ms with statuses, and 0.13 to 14 s with certificates while the attesters were busy.
+
+What remains appears to be the validator's history: by its code, a probe reads one page of every table in three windows, with no filter, on one thread for each connection. After 1.6 million ids in four windows of 30 s, `transfer status` took
+0.18 s for one new row and 0.9 s for 1,000, and had not finished 200,000 after 60 s, with no failed request. Filters for history tables, or one query over a range of windows, would reduce that. A cold store was not measured.
