@@ -64,7 +64,7 @@ impl SignatureSet {
         ensure!(
             verifier.verify_batch(&claims, &[]),
             "signatures",
-            "a signature does not verify or its signer is not in the known configuration"
+            "a signature does not verify or its signer is not in the known configuration; if the validators have changed, configuration proofs are missing, which the whole file or `delmora configuration show` supplies"
         );
         Ok(())
     }
