@@ -1,5 +1,5 @@
 //! What statuses reveal: peers' progress, liveness and round trips (L4, D6).
-//! All of it steers timing and routing only.
+//! Only the finalized slot of `f + 1` peers affects more than timing and routing (S4, R11).
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use delmora_types::{Slot, ValidatorIndex};
 use crate::clock::CalibratedClock;
 use crate::message::{Echo, Status};
 use crate::order_statistics::select_nth_highest;
-use crate::timing::{self, Delays};
+use crate::timing::{self, Timing};
 use crate::validator_table::ValidatorTable;
 use crate::{Committee, Membership, Mutation, Now, PeerReport, Setup};
 
@@ -17,15 +17,13 @@ use crate::{Committee, Membership, Mutation, Now, PeerReport, Setup};
 struct Peer {
     /// `None` while the link is closed.
     last_message_ms: Option<u64>,
-    /// When the link last connected or overflowed.
-    reset_ms: u64,
     /// The latest status and its arrival time.
     status: Option<(Status, u64)>,
     /// The latest round trip samples, newest first. The estimate is their minimum.
     samples_ms: [Option<u64>; 3],
     /// Echoes of statuses sent before this time waited in a queue and are ignored.
     probed_ms: u64,
-    /// The round trip without queueing: the lowest sample, which rises slowly to follow a longer route.
+    /// The round trip without queueing: the lowest sample, which rises by 1 ms with each sample to follow a longer route.
     base_round_trip_ms: Option<u64>,
     /// The latest sample's excess over that.
     queueing_delay_ms: u64,
@@ -50,8 +48,9 @@ pub(crate) struct Peers {
     refreshed_ms: u64,
     is_stale: bool,
     pub clock: CalibratedClock,
-    delays: Delays,
-
+    timing: Timing,
+    /// When any link last connected or overflowed.
+    pub last_reset_ms: u64,
     quorum_reachable_since_ms: Option<u64>,
     honest_finalized: Slot,
 }
@@ -68,8 +67,8 @@ impl Peers {
             now_ms: now.monotonic_ms,
             refreshed_ms: now.monotonic_ms,
             is_stale: false,
-            delays: Delays::default(),
-
+            timing: Timing::default(),
+            last_reset_ms: 0,
             quorum_reachable_since_ms: None,
             honest_finalized: Slot(0),
         }
@@ -117,13 +116,8 @@ impl Peers {
         self.peers[peer].last_message_ms = Some(self.now_ms);
     }
 
-    pub fn record_link_reset(&mut self, peer: ValidatorIndex) {
-        self.peers[peer].reset_ms = self.now_ms;
-    }
-
-    /// Returns the time before which messages on the link to `peer` may have been lost.
-    pub fn get_reset_ms(&self, peer: ValidatorIndex) -> u64 {
-        self.peers[peer].reset_ms
+    pub fn record_link_reset(&mut self) {
+        self.last_reset_ms = self.now_ms;
     }
 
     pub fn record_link_closed(&mut self, peer: ValidatorIndex) {
@@ -147,15 +141,14 @@ impl Peers {
         let Some(sample_ms) = elapsed_ms.filter(|_| echo.monotonic_ms >= peer.probed_ms) else {
             return false;
         };
-        let base_ms = peer.base_round_trip_ms.map_or(sample_ms, |base_ms| {
-            sample_ms.min(base_ms + timing::BASE_ROUND_TRIP_STEP_MS)
-        });
+        let base_ms =
+            (peer.base_round_trip_ms).map_or(sample_ms, |base_ms| sample_ms.min(base_ms + 1));
         peer.base_round_trip_ms = Some(base_ms);
         peer.queueing_delay_ms = sample_ms - if is_regional { 0 } else { base_ms };
         peer.samples_ms.rotate_right(1);
         peer.samples_ms[0] = Some(sample_ms.min(timing::MAX_ROUND_TRIP_MS));
         let estimate_ms = peer.get_round_trip_ms().unwrap_or(sample_ms);
-        let is_outlier = self.delays.is_round_trip_outlier(sample_ms, estimate_ms);
+        let is_outlier = self.timing.is_round_trip_outlier(sample_ms, estimate_ms);
         if is_outlier {
             peer.probed_ms = now_ms;
         } else {
@@ -190,7 +183,9 @@ impl Peers {
             self.quorum_reachable_since_ms = None;
         } else {
             self.quorum_reachable_since_ms.get_or_insert(self.now_ms);
-            self.delays.quorum_round_trip_ms = *round_trips_ms.select_nth_unstable(quorum - 1).1;
+            self.timing.quorum_round_trip_ms = *round_trips_ms.select_nth_unstable(quorum - 1).1;
+            let far_ms = round_trips_ms.into_iter().max().unwrap_or(0);
+            self.timing.far_round_trip_ms = far_ms.min(2 * self.timing.quorum_round_trip_ms);
         }
 
         let finalized = self.select_finalized(&self.committee);
@@ -199,9 +194,8 @@ impl Peers {
             .committee
             .iter_validators()
             .map(|peer| self.peers[peer].queueing_delay_ms);
-        self.delays.queueing_delay_ms =
-            select_nth_highest(delays_ms, self.committee.get_validator_count() / 2)
-                .min(timing::MAX_QUEUEING_DELAY_MS);
+        let median_ms = select_nth_highest(delays_ms, self.committee.get_validator_count() / 2);
+        self.timing.allowance_ms = median_ms.saturating_mul(4).min(timing::MAX_ALLOWANCE_MS);
 
         self.clock
             .calibrate_offset(now, &self.committee, self.own_index)
@@ -249,22 +243,17 @@ impl Peers {
             .unwrap_or(timing::DEFAULT_ROUND_TRIP_MS)
     }
 
-    pub fn get_delays(&self) -> Delays {
-        self.delays
+    pub fn get_timing(&self) -> Timing {
+        self.timing
     }
 
     pub fn is_quorum_reachable(&self) -> bool {
         self.quorum_reachable_since_ms.is_some()
     }
 
-    pub fn is_quorum_reachable_since(&self, time_ms: u64) -> bool {
-        self.quorum_reachable_since_ms
-            .is_some_and(|since_ms| since_ms <= time_ms)
-    }
-
     /// Returns the time after which `peer` is unresponsive unless another message arrives.
     fn get_silence_deadline_ms(&self, peer: ValidatorIndex) -> u64 {
-        let limit_ms = self.get_status_period_ms() + self.delays.get_silence_slack_ms();
+        let limit_ms = self.get_status_period_ms() + self.timing.get_silence_slack_ms();
         self.peers[peer]
             .last_message_ms
             .map_or(0, |last_message_ms| last_message_ms + limit_ms)
@@ -275,7 +264,8 @@ impl Peers {
     }
 
     /// L4: returns the time from which `leader` is suspected for `slot` unless another message arrives.
-    /// Its beacon for that slot is due at `beacon_ms`. Nobody is suspected before [`Peers::get_stable_from_ms`].
+    /// It sends its beacon at `beacon_ms` by its own clock, which may be slightly ahead.
+    /// Nobody is suspected before [`Peers::get_stable_from_ms`].
     pub fn get_suspicion_ms(
         &self,
         leader: ValidatorIndex,
@@ -290,12 +280,14 @@ impl Peers {
             .get_status(leader)
             .and_then(|status| status.signs_above);
         let round_trip_ms = self.get_round_trip_ms(leader);
-        let is_slow = self.delays.is_leader_slow(round_trip_ms);
+        let is_slow = self.timing.is_leader_slow(round_trip_ms);
         let suspicion_ms = if is_slow || signs_above.is_none_or(|floor| slot <= floor) {
             0
-        } else if self.peers[leader].last_message_ms < Some(beacon_ms) {
+        } else if self.peers[leader].last_message_ms
+            < Some(beacon_ms.saturating_sub(timing::JITTER_MS))
+        {
             self.get_silence_deadline_ms(leader)
-                .min(beacon_ms + round_trip_ms / 2 + self.delays.get_silence_slack_ms())
+                .min(beacon_ms + round_trip_ms / 2 + self.timing.get_silence_slack_ms())
         } else {
             self.get_silence_deadline_ms(leader)
         };
@@ -366,7 +358,7 @@ impl Peers {
         recipients.sort_by_cached_key(|peer| {
             let round_trip_ms = self.get_round_trip_ms(*peer);
             (
-                is_for_quorum && self.delays.is_beyond_quorum(round_trip_ms),
+                is_for_quorum && self.timing.is_beyond_quorum(round_trip_ms),
                 Reverse(round_trip_ms),
             )
         });

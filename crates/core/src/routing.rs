@@ -147,7 +147,10 @@ impl Router {
             Emission::Aggregated(message) if Self::is_collector(context, slot) => {
                 outbox.send_message(Self::get_certificate_recipients(context, slot), message);
             }
-            Emission::Aggregated(_) => {}
+            Emission::Collected(message) if Self::is_collector(context, slot) => {
+                outbox.send_after_sync(context.get_region_peers(), message);
+            }
+            Emission::Aggregated(_) | Emission::Collected(_) => {}
             Emission::EscalationNeeded => Self::schedule_escalation(context, outbox, slot),
         }
     }

@@ -152,7 +152,8 @@ impl LeaderSchedule {
         });
         let earlier = self.slots.iter().rev().map(|leaders| leaders.0[0]);
         let recent: BTreeSet<_> = earlier.clone().take(max_faults).collect();
-        let mut candidates = exclude_regions(configuration, eligible.clone(), earlier.clone());
+        let mut candidates =
+            exclude_regions(configuration, eligible.clone(), earlier.clone(), max_faults);
         candidates.retain(|info| !recent.contains(&info.index));
         let mut leaders = vec![candidates[0].index];
         let tried: BTreeSet<_> = earlier
@@ -160,6 +161,8 @@ impl LeaderSchedule {
             .skip(TRIED_SLOT_DISTANCES.start)
             .collect();
         eligible.sort_by_key(|info| !tried.contains(&info.index));
+        // From version 3 on a slot's leaders span all regions, so that fewer outages hit them all.
+        let is_spanning = configuration.get_protocol_version() >= 3;
         while leaders.len() < view_count.min(eligible.len()) {
             let remaining = eligible
                 .iter()
@@ -169,6 +172,7 @@ impl LeaderSchedule {
                 configuration,
                 remaining.collect(),
                 leaders.iter().rev().copied(),
+                if is_spanning { 0 } else { max_faults },
             );
             leaders.push(candidates[0].index);
         }
@@ -176,11 +180,12 @@ impl LeaderSchedule {
     }
 }
 
-/// Removes the region of each of `leaders` from `candidates` in turn, while more than `f` remain.
+/// Removes the region of each of `leaders` from `candidates` in turn, while more than `min_count` remain.
 fn exclude_regions<'a>(
     configuration: &Configuration,
     mut candidates: Vec<&'a ValidatorInfo>,
     leaders: impl Iterator<Item = ValidatorIndex>,
+    min_count: usize,
 ) -> Vec<&'a ValidatorInfo> {
     let find_info = |leader| {
         configuration
@@ -190,7 +195,7 @@ fn exclude_regions<'a>(
     };
     for leader in leaders.filter_map(find_info) {
         let is_kept = |info: &&ValidatorInfo| info.region != leader.region;
-        if candidates.iter().copied().filter(is_kept).count() <= configuration.get_max_faults() {
+        if candidates.iter().copied().filter(is_kept).count() <= min_count {
             break;
         }
         candidates.retain(is_kept);

@@ -123,6 +123,14 @@ fn views_and_consecutive_slots_alternate_regions_and_every_validator_leads() {
 }
 
 #[test]
+fn the_four_leaders_of_a_slot_are_from_four_regions() {
+    for leaders in Chain::new(100, Parameters::new(0)).finalize_slots(500, 0, |_| true) {
+        let regions = BTreeSet::from_iter(leaders.iter().map(|leader| leader % 4));
+        assert_eq!(regions.len(), 4, "{leaders:?}");
+    }
+}
+
+#[test]
 fn the_contents_of_a_timely_block_do_not_change_the_leaders() {
     let chain = Chain::new(16, Parameters::new(0));
     let [first, second] = [0, 1_999].map(|delay_ms| {

@@ -24,7 +24,7 @@ impl Instance {
         let committee = context.get_committee(self.slot);
         let sample = committee.draw_sample(self.slot, self.view);
         if sample.is_some() {
-            self.poll_sample_deadline(context, outbox, schedule);
+            self.poll_sample_deadline(context, outbox);
         }
         let winner = self.get_winner(committee);
         if let Some(winner) = winner

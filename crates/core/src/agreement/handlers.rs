@@ -2,7 +2,7 @@
 
 use delmora_types::{ValidatorIndex, View};
 
-use super::{Candidate, Emission, Instance, ViewSample, get_sole_recipient};
+use super::{Candidate, Emission, Instance, get_sole_recipient};
 use crate::context::Context;
 use crate::data::DataStore;
 use crate::message::{Certificate, Proposal, Timeout, Vote, VoteKind};
@@ -98,10 +98,6 @@ impl Instance {
         self.current.candidates.insert(sender, candidate);
         if context.committee.is_leader_view(self.view) && self.is_open(context) {
             context.observe_slot_stage(outbox, Stage::SlotStartToProposal, self.slot);
-            if let Some(elapsed_ms) = self.get_view_elapsed_ms(context) {
-                self.samples
-                    .push(ViewSample::UntilProposal(sender, elapsed_ms));
-            }
         }
     }
 

@@ -5,7 +5,6 @@ use delmora_types::ValidatorIndex;
 
 use super::{Emission, Instance};
 use crate::Mutation;
-use crate::chain::Schedule;
 use crate::context::Context;
 use crate::message::VoteKind;
 use crate::outbox::Outbox;
@@ -18,18 +17,13 @@ const DEADLINE_ESCALATION_DELAYS: u64 = 2;
 impl Instance {
     /// At the deadline the entry certificate is forwarded as in L3, since no honest validator may
     /// have sent it in a proposal.
-    pub(super) fn poll_sample_deadline(
-        &mut self,
-        context: &Context,
-        outbox: &mut Outbox,
-        schedule: Schedule,
-    ) {
+    pub(super) fn poll_sample_deadline(&mut self, context: &Context, outbox: &mut Outbox) {
         if self.current.has_deadline_passed
             || context.config.is_mutated(Mutation::SkipSampleDeadline)
         {
             return;
         }
-        let Some(begin_ms) = self.get_view_begin_ms(context, schedule) else {
+        let Some(begin_ms) = self.get_view_begin_ms() else {
             return;
         };
         let deadline_ms =

@@ -6,9 +6,8 @@ use std::collections::VecDeque;
 use delmora_types::{CertifiedBlock, FailedLeaders, ValidatorIndex, View};
 
 use crate::order_statistics::select_nth_highest;
-use crate::timing;
 
-/// A block is compared with this many blocks on each side, so that a step in the load blames nobody.
+/// A block is compared with this many blocks on each side, so that no block is undersized at a step in the load.
 const NEIGHBOR_COUNT: usize = 4;
 /// A block is undersized if the median around it is more than this multiple of it.
 const UNDERSIZE_FACTOR: usize = 3;
@@ -27,8 +26,6 @@ struct BlockSize {
 pub(crate) struct Suspects {
     leaders: FailedLeaders,
     recent_sizes: VecDeque<BlockSize>,
-    /// Slots are still late from a halt.
-    is_recovering: bool,
 }
 
 impl Suspects {
@@ -36,24 +33,19 @@ impl Suspects {
         self.leaders.contains(leader)
     }
 
-    /// Judges the `leaders` of the next slot of the chain, which is complete `delay_ms` after its start.
+    /// Passes over the next slot of the chain.
+    pub fn skip_block(&mut self) {
+        self.recent_sizes.clear();
+    }
+
+    /// Records which `leaders` of the next slot of the chain have failed.
     pub fn record_block(
         &mut self,
         certified: &CertifiedBlock,
         leaders: &[ValidatorIndex],
-        delay_ms: u64,
         max_faults: usize,
     ) {
         let CertifiedBlock { block, certificate } = certified;
-        let max_delay_ms = if self.is_recovering {
-            timing::RECOVERED_SLOT_DELAY_MS
-        } else {
-            FailedLeaders::MAX_SLOT_DELAY_MS
-        };
-        self.is_recovering = delay_ms > max_delay_ms;
-        if self.is_recovering {
-            return self.recent_sizes.clear();
-        }
         let mut failed: Vec<_> = leaders
             .iter()
             .copied()
@@ -72,7 +64,7 @@ impl Suspects {
     fn add_size(&mut self, size: BlockSize) -> Option<ValidatorIndex> {
         self.recent_sizes.push_front(size);
         self.recent_sizes.truncate(2 * NEIGHBOR_COUNT + 1);
-        let judged = self.recent_sizes.get(NEIGHBOR_COUNT)?;
+        let middle = self.recent_sizes.get(NEIGHBOR_COUNT)?;
         let get_median = |get_count: fn(&BlockSize) -> usize| {
             select_nth_highest(self.recent_sizes.iter().map(get_count), NEIGHBOR_COUNT)
         };
@@ -80,9 +72,9 @@ impl Suspects {
             get_median(|size| size.batch_count),
             get_median(|size| size.byte_count),
         );
-        let is_undersized = judged.batch_count * UNDERSIZE_FACTOR < batch_count
-            || judged.byte_count * UNDERSIZE_FACTOR < byte_count;
-        judged
+        let is_undersized = middle.batch_count * UNDERSIZE_FACTOR < batch_count
+            || middle.byte_count * UNDERSIZE_FACTOR < byte_count;
+        middle
             .leader
             .filter(|_| is_undersized && batch_count >= MIN_MEDIAN_BATCH_COUNT)
     }

@@ -15,38 +15,14 @@ use crate::{Event, Rejection, Stage, timing};
 const MAX_RUNNING_JOBS: usize = 2;
 /// A job stops growing at this many transfers, so that it cannot hold up an urgent one for long.
 const MAX_JOB_TRANSFERS: usize = 4_096;
-/// A job runs beside another only if it has this many transfers.
-const MIN_PARALLEL_JOB_TRANSFERS: usize = 1_024;
 /// This many newly logged bytes are fsynced at once, so that a vote's fsync stays small.
 const EARLY_SYNC_BYTES: usize = 128 * 1_024;
 
 #[derive(Default)]
 pub(crate) struct Verification {
-    /// When each running job started, oldest first.
-    started_ms: Vec<u64>,
-    /// When the slowest recent job will be forgotten.
-    forgotten_ms: u64,
-    /// The origins of invalid batches, each with the lowest target. A later configuration may excuse them.
+    running_job_count: usize,
+    /// The origins of invalid batches, each with the lowest target. A later configuration may make them valid.
     suspects: BTreeMap<ValidatorIndex, Slot>,
-}
-
-/// How long verification takes at this validator, an input of the timing policy (D6).
-#[derive(Clone, Copy, Default)]
-pub(crate) struct JobDurations {
-    oldest_started_ms: Option<u64>,
-    forgotten_ms: u64,
-}
-
-impl JobDurations {
-    /// Returns the age of the oldest running job, or the decayed duration of a finished one if longer.
-    pub fn get_duration_ms(self, now_ms: u64) -> u64 {
-        let finished_ms =
-            self.forgotten_ms.saturating_sub(now_ms) / timing::VERIFICATION_DECAY_DIVISOR;
-        finished_ms.max(
-            self.oldest_started_ms
-                .map_or(0, |started_ms| now_ms - started_ms),
-        )
-    }
 }
 
 /// Returns whether this validator is the expected proposer of a slot that has unverified batches.
@@ -59,13 +35,6 @@ fn is_about_to_propose(context: &Context, store: &DataStore) -> bool {
 }
 
 impl Verification {
-    pub fn get_job_durations(&self) -> JobDurations {
-        JobDurations {
-            oldest_started_ms: self.started_ms.first().copied(),
-            forgotten_ms: self.forgotten_ms,
-        }
-    }
-
     /// Returns the time by which a batch for `target` that arrives now should be in a job.
     pub(super) fn get_deadline_ms(context: &Context, target: Slot) -> u64 {
         let leader = (context.select_responsive_leader(target)).unwrap_or(context.own_index);
@@ -74,25 +43,26 @@ impl Verification {
         } else {
             timing::VOTER_VERIFICATION_LEAD_MS
         };
-        let proposal_ms = context.chain.get_schedule(target).map_or(0, |schedule| {
-            context.to_monotonic_ms(schedule.start_ms) + context.peers.get_round_trip_ms(leader) / 2
-        });
+        let start_ms = context.get_start_ms(target).unwrap_or(0);
+        let proposal_ms = start_ms + context.peers.get_round_trip_ms(leader) / 2;
         let now_ms = context.now.monotonic_ms;
         proposal_ms.saturating_sub(lead_ms).clamp(
             now_ms + timing::MIN_VERIFICATION_DELAY_MS,
-            now_ms + timing::MAX_VERIFICATION_DELAY_MS,
+            now_ms
+                + timing::MIN_VERIFICATION_DELAY_MS
+                + 2 * context.get_parameters().slot_interval_ms,
         )
     }
 
     pub fn start_jobs(&mut self, context: &Context, store: &mut DataStore, outbox: &mut Outbox) {
-        while self.started_ms.len() < MAX_RUNNING_JOBS {
+        while self.running_job_count < MAX_RUNNING_JOBS {
             let queue = &store.pool.verification_queue;
             let Some(earliest_ms) = queue.values().copied().min() else {
                 return outbox.timers.cancel_timer(Timer::Verification);
             };
             let queued_count = store.pool.queued_transfer_count;
-            if !self.started_ms.is_empty()
-                && queued_count < MIN_PARALLEL_JOB_TRANSFERS
+            if self.running_job_count > 0
+                && queued_count < MAX_JOB_TRANSFERS / 4
                 && !is_about_to_propose(context, store)
             {
                 return;
@@ -110,28 +80,27 @@ impl Verification {
     }
 
     fn start_job(&mut self, context: &Context, store: &mut DataStore, outbox: &mut Outbox) {
-        let pool = &store.pool;
-        // Blocks are finalized in order, so on a saturated machine the earliest goes first.
-        let get_slot = |digest| {
-            pool.iter_pinning_slots(digest)
-                .next()
-                .unwrap_or(Slot(u64::MAX))
-        };
-        let mut queue: Vec<_> = pool
-            .verification_queue
-            .iter()
-            .map(|(digest, deadline_ms)| (*deadline_ms, get_slot(digest), *digest))
-            .collect();
-        queue.sort_unstable();
-        store.pool.queued_transfer_count = 0;
+        let (pool, now_ms) = (&store.pool, context.now.monotonic_ms);
+        let due_ms = now_ms + timing::MIN_VERIFICATION_DELAY_MS;
         // When a block is waiting, batches that are not yet due would only delay it.
-        let is_urgent = queue[0].0 == 0;
-        let now_ms = context.now.monotonic_ms;
+        let is_urgent = pool
+            .verification_queue
+            .values()
+            .any(|time_ms| *time_ms == 0);
+        let mut queue = Vec::from_iter(pool.verification_queue.iter());
+        queue.retain(|(_, deadline_ms)| !is_urgent || **deadline_ms <= due_ms);
+        // The earliest block goes first. Then origins take turns by bytes, as they will in a block.
+        queue.sort_by_cached_key(|(digest, deadline_ms)| {
+            let slot = pool.iter_pinning_slots(digest).next();
+            let offer = pool.iter_offers(digest).next();
+            let rank = offer.map(|offer| (offer.envelope.is_bulk, offer.position_bytes));
+            (**deadline_ms > due_ms, slot.is_none(), slot, rank)
+        });
+        let digests = Vec::from_iter(queue.into_iter().map(|(digest, _)| *digest));
+        store.pool.queued_transfer_count = 0;
         let (mut batches, mut transfer_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
-        for (deadline_ms, _, digest) in queue {
-            if transfer_count >= MAX_JOB_TRANSFERS
-                || (is_urgent && deadline_ms > now_ms + timing::MIN_VERIFICATION_DELAY_MS)
-            {
+        for digest in digests {
+            if transfer_count >= MAX_JOB_TRANSFERS {
                 break;
             }
             let is_banned = |origin| outbox.bans.are_batches_refused(origin, now_ms);
@@ -141,7 +110,7 @@ impl Verification {
             }
         }
         if !batches.is_empty() {
-            self.started_ms.push(now_ms);
+            self.running_job_count += 1;
             outbox.count_event(Event::VerificationStarted);
             context.start_job(
                 outbox,
@@ -183,19 +152,9 @@ impl Verification {
         configuration_number: u64,
         started_ms: u64,
     ) {
-        self.started_ms.remove(
-            self.started_ms
-                .partition_point(|other_ms| *other_ms < started_ms),
-        );
-        let duration_ms = context.now.monotonic_ms - started_ms;
-        self.forgotten_ms = self.forgotten_ms.max(
-            context.now.monotonic_ms
-                + duration_ms.min(timing::MAX_REMEMBERED_VERIFICATION_MS)
-                    * timing::VERIFICATION_DECAY_DIVISOR,
-        );
-        outbox.observe_stage(Stage::Verification, duration_ms);
-        // In a halt, batches are sealed for slots that are further ahead.
-        let retain_through = context.get_retention_slot() + context.get_overdue_slot_count();
+        self.running_job_count -= 1;
+        outbox.observe_stage(Stage::Verification, context.now.monotonic_ms - started_ms);
+        let retain_through = context.get_retention_slot();
         let mut logged_bytes = 0;
         for verdict in verdicts {
             let validity = match &verdict.validity {

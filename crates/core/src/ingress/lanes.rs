@@ -9,47 +9,57 @@ use strum::EnumCount;
 
 use super::Rejection;
 use crate::fair_share::FairQueue;
+use crate::message::{Item, MAX_BATCH_BYTES};
 use crate::{Lane, Membership, Message};
 
 /// At most 16,000 signatures, or 2,000 small messages.
 const CONSENSUS_BYTES_PER_SECOND: usize = 1 << 20;
 const CONSENSUS_OVERHEAD_BYTES: usize = 512;
-/// One relay may deliver all that the chain holds, while another peer answers requests.
-const BATCH_CHAIN_CAPACITIES: usize = 2;
-const MIN_BATCH_BYTES_PER_SECOND: usize = 4 << 20;
+/// Only the 24 peers of a region relay, so the baseline of D8 does not cover them. While the chain is
+/// behind, they deliver the whole credit (D7) about twice a second, which is twice its capacity.
+const BATCH_CHAIN_CAPACITIES: usize = 4;
+const MIN_BATCH_BYTES_PER_SECOND: usize = 8 << 20;
+/// Two signatures, so that the lane admits 4,000 small batches a second by default.
+const BATCH_OVERHEAD_BYTES: usize = 2 * SIGNATURE_OVERHEAD_BYTES;
 /// A requested reply is charged only the overhead, so this admits 2,000 of those.
 const SYNC_BYTES_PER_SECOND: usize = 8 << 20;
 /// One signature costs as much as receiving and hashing this many bytes.
 const SIGNATURE_OVERHEAD_BYTES: usize = 4 << 10;
 
-/// The unanswered sync requests to each peer. The thread that sends shares it with those that receive.
-pub struct ReplyCredits(Vec<AtomicU8>);
+/// The unanswered requests to each peer, for each lane. The thread that sends shares it with those that receive.
+pub struct ReplyCredits(Vec<[AtomicU8; Lane::ALL.len()]>);
 
 impl Default for ReplyCredits {
     fn default() -> Self {
-        Self((0..=u16::MAX).map(|_| AtomicU8::new(0)).collect())
+        Self((0..=u16::MAX).map(|_| Default::default()).collect())
     }
 }
 
 impl ReplyCredits {
     /// Call before sending `message`.
     pub fn record_message(&self, recipients: &[ValidatorIndex], message: &Message) {
-        if let Message::SyncRequest(_) = message {
-            for peer in recipients {
-                self.0[peer.to_usize()].update(Relaxed, Relaxed, |count| count.saturating_add(1));
+        let (lane, reply_count) = match message {
+            Message::SyncRequest(_) => (Lane::Sync, 1),
+            Message::Request { items, .. } => {
+                let batches = items.iter().filter(|item| matches!(item, Item::Batch(_)));
+                (Lane::Batch, batches.count().try_into().unwrap_or(u8::MAX))
             }
+            _ => return,
+        };
+        for peer in recipients {
+            let credit = &self.0[peer.to_usize()][lane as usize];
+            credit.update(Relaxed, Relaxed, |count| count.saturating_add(reply_count));
         }
     }
 
     /// Returns what `peer` is charged for a message of `byte_count` bytes, and uses up a credit if
     /// one applies.
     pub fn take_charge_bytes(&self, lane: Lane, peer: ValidatorIndex, byte_count: usize) -> usize {
-        let take_credit =
-            || self.0[peer.to_usize()].try_update(Relaxed, Relaxed, |count| count.checked_sub(1));
-        if lane == Lane::Sync && take_credit().is_ok() {
-            0
-        } else {
-            byte_count
+        let credit = &self.0[peer.to_usize()][lane as usize];
+        match credit.try_update(Relaxed, Relaxed, |count| count.checked_sub(1)) {
+            Ok(_) if lane == Lane::Batch => byte_count.saturating_sub(MAX_BATCH_BYTES),
+            Ok(_) => 0,
+            Err(_) => byte_count,
         }
     }
 }
@@ -60,7 +70,8 @@ impl Lane {
     pub fn create_queue<T>(self, membership: &Membership) -> FairQueue<T> {
         let mut queue = FairQueue::new(match self {
             Self::Consensus => CONSENSUS_OVERHEAD_BYTES,
-            Self::Batch | Self::Sync => SIGNATURE_OVERHEAD_BYTES,
+            Self::Batch => BATCH_OVERHEAD_BYTES,
+            Self::Sync => SIGNATURE_OVERHEAD_BYTES,
         });
         self.configure_queue(&mut queue, membership);
         queue

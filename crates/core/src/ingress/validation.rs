@@ -224,6 +224,7 @@ impl<'a, 'b> Validator<'a, 'b> {
             | Message::ProofRequest { .. }
             | Message::Proofs(_)
             | Message::Watermark(_)
+            | Message::Demand { .. }
             | Message::RejoinRequest { .. } => Ok(()),
         }?;
         Ok(self.checks)

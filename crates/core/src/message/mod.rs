@@ -114,6 +114,10 @@ pub enum Message {
     Unverifiable(Slot),
     /// The highest protocol version of the sender's release, while a lower one is in force (G8).
     SupportedVersion(u32),
+    /// The bytes of transfers that the sender has accepted and not sealed (D7). Only a hint.
+    Demand {
+        queued_bytes: u64,
+    },
 }
 
 impl Message {

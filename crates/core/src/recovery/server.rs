@@ -54,7 +54,7 @@ impl Server {
     pub fn handle_request(
         &mut self,
         context: &Context,
-        store: &DataStore,
+        store: &mut DataStore,
         outbox: &mut Outbox,
         peer: ValidatorIndex,
         slot: Slot,
@@ -76,7 +76,10 @@ impl Server {
             };
             match reply {
                 Some(reply) => self.send_reply(context, outbox, peer, reply),
-                None => is_incomplete = true,
+                None => {
+                    is_incomplete = true;
+                    store.fetcher.add_requester(slot, item, peer);
+                }
             }
         }
         if is_incomplete && (Slot(1)..=context.chain.get_finalized()).contains(&slot) {

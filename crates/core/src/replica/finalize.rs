@@ -9,7 +9,7 @@ use crate::agreement::Instance;
 use crate::chain::iter_slots;
 use crate::recovery::fetch_certificates;
 use crate::routing::Router;
-use crate::{Action, Event, Message, Record, Stage, VerifiedState, timing};
+use crate::{Action, Event, Message, Record, Stage, VerifiedState};
 
 /// Blocks that the ledger may have been handed and not yet executed.
 const MAX_UNEXECUTED_SLOTS: u64 = 8;
@@ -44,16 +44,13 @@ impl Replica {
         }
         context.observe_slot_stage(&mut self.outbox, Stage::SlotStartToCertificate, slot);
         if let Some(instance) = self.instances.get(&slot) {
-            let sample = instance.get_commit_sample(context, certificate.view);
-            context
-                .view_durations
-                .add_samples(sample, context.committee.get_max_faults());
-        }
-        if context
-            .get_slot_age_ms(slot)
-            .is_some_and(|age_ms| context.get_timing().is_slot_late(age_ms))
-        {
-            context.last_late_slot = context.last_late_slot.max(Some(slot));
+            if let Some(sample) = instance.get_overrun(context, certificate.view) {
+                (context.view_durations).add_sample(sample, context.committee.get_max_faults());
+            }
+            let escalation_ms = context.get_timing().get_escalation_delay_ms();
+            if instance.get_active_ms(context) > Some(escalation_ms) && !context.is_behind() {
+                context.last_late_slot = context.last_late_slot.max(Some(slot));
+            }
         }
         // Both collectors forward, however each got it: one lost packet then delays no client.
         if Router::is_collector(context, slot) && slot > context.peers.get_honest_finalized() {
@@ -127,16 +124,10 @@ impl Replica {
             // Quotas no longer apply to what the next slot's proposals need.
             self.outbox.dirty_slots.insert(slot.next());
             // The block may have made their leaders suspects (L6).
-            let horizon_ms = context.get_clock_ms() + timing::EARLY_TIMEOUT_LEAD_MS;
-            let is_imminent = |slot: &&Slot| {
-                context
-                    .chain
-                    .get_schedule(**slot)
-                    .is_some_and(|schedule| schedule.start_ms <= horizon_ms)
-            };
-            self.outbox
-                .dirty_slots
-                .extend(self.instances.keys().take_while(is_imminent));
+            let imminent = self
+                .instances
+                .range(..=context.pipeline.get_last_imminent());
+            (self.outbox.dirty_slots).extend(imminent.map(|(slot, _)| slot));
         }
     }
 
@@ -158,7 +149,7 @@ impl Replica {
         let pool = &mut self.store.pool;
         pool.record_outcomes(context, finalized);
         self.origin.handle_outcomes(context, pool, finalized);
-        pool.retire_overtaken_batches(context, link.slot);
+        pool.retire_superseded_batches(context, link.slot);
         self.origin
             .requeue_transfers(context, pool, &mut self.outbox, finalized);
         self.advance_window(self.context.chain.get_window_end());
@@ -198,7 +189,6 @@ impl Replica {
             .blocks
             .remove_old_slots(&mut self.store.pool, finalized);
         self.store.pool.remove_expired(finalized);
-        self.last_finalized_ms = context.now.monotonic_ms;
         self.state_exchange
             .request_dropped_state(context, &mut self.outbox);
         for peer in context.get_all_peers() {

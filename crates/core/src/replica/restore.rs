@@ -61,7 +61,6 @@ impl Restorer {
             attestations: Default::default(),
             unconfirmed_submissions: Vec::new(),
             confirmation_deadline_ms: 0,
-            last_finalized_ms: now.monotonic_ms,
             context,
             store,
             outbox,

@@ -61,7 +61,7 @@ fn l2_a_commit_vote_waits_for_the_certified_block() {
 /// Unmeasured round trips count as 100 ms.
 #[test]
 fn l3_the_deadline_depends_on_the_view_and_on_its_progress() {
-    for (view, step_count, timeout_ms) in [(0, 0, 200), (1, 0, 250), (0, 1, 650), (0, 2, 850)] {
+    for (view, step_count, timeout_ms) in [(0, 0, 200), (1, 0, 250), (0, 1, 700), (0, 2, 750)] {
         let mut voter = Harness::start_voter();
         if view > 0 {
             voter.advance_clock(100);

@@ -89,6 +89,10 @@ pub fn suspend_a_member_with_sealed_transfers(scenario: Scenario) -> Verdict {
         to: all,
         effect: LinkEffect::Hold,
     })?;
+    let mut body = simulation.create_transfer().as_ref().to_body();
+    body.debtor_member = MemberId(0);
+    let transfer = simulation.sign_transfer(&body);
+    simulation.submit_transfers(ValidatorIndex(0), vec![transfer]);
     simulation.run_until("the suspension is executed", 60_000, |simulation| {
         simulation.get_governance().get_change_count() == 1
     })?;

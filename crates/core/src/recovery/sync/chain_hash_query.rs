@@ -74,7 +74,7 @@ impl ChainHashQuery {
             peers.retain(|peer| !self.replies.contains_key(peer));
             outbox.send_message(peers, Message::SyncRequest(self.request));
             self.due_ms = context.now.monotonic_ms
-                + context.peers.get_delays().quorum_round_trip_ms
+                + context.get_timing().quorum_round_trip_ms
                 + timing::get_sync_backoff_ms(self.attempt);
             self.attempt += 1;
         }

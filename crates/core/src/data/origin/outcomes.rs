@@ -1,0 +1,107 @@
+//! What a finalized block changes at an origin: it decides transfers, and shows which ones are lost (D2, D10).
+
+use delmora_types::FinalizedBlock;
+
+use super::Origin;
+use super::sealing::get_batch_bytes;
+use crate::context::Context;
+use crate::data::Pool;
+use crate::data::copies::{is_decisive, iter_body_ids};
+use crate::data::pool::{OFFER_LIFETIME_SLOTS, iter_batch_outcomes};
+use crate::outbox::Outbox;
+use crate::{Event, timing};
+
+impl Origin {
+    /// Forgets the transfers that `finalized` decides. Call it after [`Pool::record_outcomes`].
+    pub fn handle_outcomes(&mut self, context: &Context, pool: &Pool, finalized: &FinalizedBlock) {
+        self.records.remove_included(&finalized.block);
+        self.apply_configuration(context, context.chain.state.get_configuration());
+        let mut is_served = false;
+        for (batch, outcomes) in iter_batch_outcomes(finalized) {
+            let results = iter_body_ids(batch).zip(outcomes);
+            for (id, _) in results.filter(|(_, outcome)| is_decisive(**outcome)) {
+                self.backlog.remove_transfer(&id);
+                self.repeats.remove_transfer(&id);
+            }
+            for sealed in (self.sealed.iter_mut()).filter(|sealed| sealed.offer.batch == *batch) {
+                is_served = true;
+                (sealed.transfers).retain(|queued| pool.copies.get_outcome(&queued.id).is_none());
+                if !outcomes.iter().copied().all(is_decisive) {
+                    (sealed.transfers.iter_mut())
+                        .for_each(|queued| queued.restrict_to_deadline(context));
+                }
+            }
+        }
+        let is_queued = is_served && !has_spare_bytes(context, finalized);
+        for sealed in &mut self.sealed {
+            if !(pool.get_repeats(&sealed.offer.batch.get_digest())).is_empty() {
+                (sealed.transfers).retain(|queued| pool.copies.get_outcome(&queued.id).is_none());
+            }
+            // A full block that serves this origin shows that its batches arrive.
+            if is_queued && sealed.sent_ms >= Some(context.peers.last_reset_ms) {
+                sealed.sent_ms = Some(context.now.monotonic_ms);
+            }
+        }
+    }
+
+    /// Marks the batches that `finalized` should have held for resending. Queues again the transfers
+    /// whose batch the pool no longer offers, or whose deferral has ended.
+    pub fn requeue_transfers(
+        &mut self,
+        context: &Context,
+        pool: &mut Pool,
+        outbox: &mut Outbox,
+        finalized: &FinalizedBlock,
+    ) {
+        let (header, interval_ms) = (
+            finalized.block.get_header(),
+            context.get_parameters().slot_interval_ms,
+        );
+        // A faulty proposer may stamp its block ahead.
+        let proposed_ms = header.timestamp_ms.min(context.get_clock_ms());
+        let delay_ms = context.get_timing().get_inclusion_delay_ms(interval_ms);
+        let missed_ms = if has_spare_bytes(context, finalized) {
+            proposed_ms.saturating_sub(delay_ms)
+        } else {
+            0
+        };
+        let expired_ms = proposed_ms.saturating_sub(OFFER_LIFETIME_SLOTS * interval_ms);
+        let mut transfers = self.repeats.take_due_transfers(missed_ms, expired_ms);
+        self.sealed.retain_mut(|sealed| {
+            let (digest, target) = (
+                sealed.offer.batch.get_digest(),
+                sealed.offer.envelope.target,
+            );
+            if pool.find_live_offer(&digest, context.own_index).is_none() {
+                transfers.append(&mut sealed.transfers);
+                return false;
+            }
+            if target == header.slot {
+                outbox.count_event(Event::BatchMissedTarget);
+            }
+            let backoff_ms = timing::get_backoff_ms(delay_ms, sealed.resend_count);
+            let is_lost = |sent_ms: &mut u64| {
+                *sent_ms < context.peers.last_reset_ms
+                    || *sent_ms + backoff_ms <= context.to_monotonic_ms(proposed_ms)
+            };
+            if target <= header.slot && sealed.sent_ms.take_if(is_lost).is_some() {
+                outbox.count_event(Event::BatchResent);
+                sealed.resend_count += 1;
+                self.resent_at = Some(context.chain.delivered);
+            }
+            true
+        });
+        self.sealed.shrink_to_fit();
+        let next = context.chain.get_schedule(header.slot.next());
+        let next_start_ms = next.map_or(0, |schedule| schedule.start_ms);
+        transfers.retain(|queued| *queued.valid_ms.end() >= next_start_ms);
+        for queued in transfers.into_iter().rev() {
+            self.backlog.push_transfer(queued, true);
+        }
+    }
+}
+
+fn has_spare_bytes(context: &Context, finalized: &FinalizedBlock) -> bool {
+    finalized.block.get_byte_size() + get_batch_bytes(context)
+        <= context.get_parameters().max_block_bytes
+}

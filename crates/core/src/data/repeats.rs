@@ -1,0 +1,113 @@
+//! Keeps an origin from sealing what other origins seal (D10). Banks send a late transfer to several
+//! validators, so after a halt most of a backlog has copies. See `journal/repeated-transfers.md`.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+
+use delmora_types::{MemberId, ValidatorIndex};
+use foldhash::HashMap;
+
+use super::backlog::{Backlog, Queued};
+use super::copies::{BodyId, CopyIndex, iter_body_ids};
+use crate::message::BatchOffer;
+
+/// This many transfers of each offer are looked up. Members take turns within a batch.
+const SAMPLE_COUNT: usize = 16;
+
+#[derive(Default)]
+struct Member {
+    /// The *co-holders*: each origin that sealed an unsealed own transfer of this member, and when it last did.
+    co_holders: BTreeMap<ValidatorIndex, u64>,
+    /// The deferred transfers with the time of their deferral, oldest first. It keeps the ids of
+    /// removed transfers until they are due.
+    deferred: VecDeque<(u64, BodyId)>,
+}
+
+/// The own transfers whose turn has come, but which are not to be sealed yet. All times are on the
+/// calibrated clock.
+#[derive(Default)]
+pub(super) struct Repeats {
+    /// No output depends on its iteration order.
+    transfers: HashMap<BodyId, Queued>,
+    members: BTreeMap<MemberId, Member>,
+    pub byte_count: usize,
+}
+
+/// Returns the rendezvous hash of a transfer and an origin.
+fn compute_rank(id: &BodyId, origin: ValidatorIndex) -> u64 {
+    let hash = delmora_types::Hash::compute(&[id, &origin.0.to_be_bytes()]);
+    u64::from_be_bytes(std::array::from_fn(|index| hash.0[index]))
+}
+
+impl Repeats {
+    /// Notes the origin of `offer` as a co-holder if it has sealed an own transfer.
+    pub fn record_offer(&mut self, backlog: &Backlog, offer: &BatchOffer, clock_ms: u64) {
+        let transfers = offer.batch.iter().zip(iter_body_ids(&offer.batch));
+        for (transfer, id) in transfers.take(SAMPLE_COUNT) {
+            if backlog.contains_transfer(&id) || self.transfers.contains_key(&id) {
+                let member = self.members.entry(transfer.get_debtor_member());
+                (member.or_default().co_holders).insert(offer.envelope.origin, clock_ms);
+            }
+        }
+    }
+
+    /// Returns whether to defer `queued`, which happens once: because a batch holds it, or because it
+    /// `may_have_copies` and its hash assigns it to a co-holder.
+    pub fn try_yield(
+        &self,
+        copies: &CopyIndex,
+        own_index: ValidatorIndex,
+        queued: &mut Queued,
+        may_have_copies: bool,
+    ) -> bool {
+        let member = self.members.get(&queued.get_member());
+        let mut co_holders = member
+            .into_iter()
+            .flat_map(|member| member.co_holders.keys());
+        let is_outranked = |origin: &ValidatorIndex| {
+            compute_rank(&queued.id, *origin) > compute_rank(&queued.id, own_index)
+        };
+        (copies.contains_body(&queued.id) || (may_have_copies && co_holders.any(is_outranked)))
+            && !mem::replace(&mut queued.was_deferred, true)
+    }
+
+    pub fn defer_transfer(&mut self, queued: Queued, clock_ms: u64) {
+        if self.remove_transfer(&queued.id).is_none() {
+            let member = self.members.entry(queued.get_member()).or_default();
+            member.deferred.push_back((clock_ms, queued.id));
+        }
+        self.byte_count += queued.get_charged_size();
+        self.transfers.insert(queued.id, queued);
+    }
+
+    pub fn remove_transfer(&mut self, id: &BodyId) -> Option<Queued> {
+        let queued = self.transfers.remove(id)?;
+        self.byte_count -= queued.get_charged_size();
+        Some(queued)
+    }
+
+    /// Forgets the co-holders that have sealed nothing since `missed_ms`. Removes the transfers that
+    /// were deferred before `missed_ms` and have no co-holder, and all from before `expired_ms`.
+    pub fn take_due_transfers(&mut self, missed_ms: u64, expired_ms: u64) -> Vec<Queued> {
+        let (mut ids, missed_ms) = (Vec::new(), missed_ms.max(expired_ms));
+        self.members.retain(|_, member| {
+            member.co_holders.retain(|_, seen_ms| *seen_ms > missed_ms);
+            let is_shared = !member.co_holders.is_empty();
+            let due_ms = if is_shared { expired_ms } else { missed_ms };
+            while let Some((_, id)) = member.deferred.pop_front_if(|(at_ms, _)| *at_ms <= due_ms) {
+                ids.push(id);
+            }
+            is_shared || !member.deferred.is_empty()
+        });
+        let transfers = Vec::from_iter(ids.iter().filter_map(|id| self.remove_transfer(id)));
+        self.transfers.shrink_to(2 * self.transfers.len());
+        transfers
+    }
+
+    /// Visits each member's transfers in order of deferral.
+    pub fn visit_transfers(&mut self, mut visit: impl FnMut(&mut Queued)) {
+        for (_, id) in self.members.values().flat_map(|member| &member.deferred) {
+            self.transfers.get_mut(id).into_iter().for_each(&mut visit);
+        }
+    }
+}
