@@ -1,0 +1,98 @@
+# The bounded pipeline
+
+The design that this replaces is commit `5109e75`, release 0.2.0; [origin-flow-control.md](origin-flow-control.md) describes it.
+
+## Problem
+
+On 100 machines a 20 s halt with resending banks took 26 s or more to clear, with the machines half idle. After a second halt the backlog took 155 s.
+Past saturation the goodput halved, and with deadlines 10 s ahead a surge left blocks an eighth full for good. Three rounds of local fixes had failed.
+
+A review of 0.2.0 in the simulator (100 validators, three times the CPU costs, 300 Mbit/s) found one cause: the work in flight grew with the halt.
+
+| Loop | Measured after a halt of 20 or 30 s |
+|---|---|
+| The credit grew by 3/8 of a block for each overdue slot | Pools of 77 to 94 MB |
+| 64 slots ran at once, each with 250 ms of load | Blocks 23 to 29% full, none on the fast path |
+| A miss caused a resend, also when congestion caused the miss | 58 MB resent in 2 s |
+| A few relays carried everything | Uplinks queued for 1.5 to 2.7 s at a mean use of 11% |
+| Fetches asked two or three peers after 8 ms | Replies were 35 to 61% of the useful bytes |
+| Every wait grew with the overdue slots | A fetch was repeated only after the view's deadline |
+| Three origins sealed overlapping batches | 1.4 to 1.6 sealed bytes for each applied one |
+
+## The prototype
+
+That review built a prototype of seven rules. Seconds to clear the 20 s halt, one run each; differences under 15% mean little.
+
+| Added alone to 0.2.0 (18.4) | | Removed from the prototype (9.0) | |
+|---|---|---|---|
+| No overdue term in the credit | 14.8 | Targets follow the pipeline | Over 20 |
+| The same, with announced demands | 14.8 | A slot waits for the previous proposal | 17.3 |
+| Relays chosen by digest | 20.4 | The limit of eight slots | 16.8 |
+| Later, single fetches | Over 20 | Deleting the allowances | 14.1 |
+| No allowances | Over 20 | No standby, a resend backoff and no sealing in a stall | 19.3 |
+| Active slots and targets, no allowances | Over 20 | Later fetches | 10.8 |
+| | | Demands | 9.8 |
+| | | Splitting copies by hash | 9.6, with 10.5% repeats |
+| | | Relays chosen by digest | 9.6 |
+
+The rules work only together, which is why local fixes failed. Availability acknowledgements gained almost nothing (8.3 to 8.7 s against 8.8 to 9.7).
+Four active slots were worse than eight past saturation (18,200 against 21,100 a second). On 100 four-core machines the prototype cleared the halt in 15.5 and 17.1 s,
+but the p99 then stayed near 6.5 s, and it failed four simulator tests.
+
+## What the product does differently
+
+| Question | Options | Choice |
+|---|---|---|
+| How origins learn each other's backlog | A field in offers and statuses breaks the wire format. Inferring it from peak pool usage needs slow start, or lets 34 restarted origins seal 2 MB each at once. A window of a constant plus the own throughput needs no signal, but collapses when a slot takes longer than its gain allows, and ramps up too slowly for a failover (both on paper) | A message of its own, sent only upwards. It decays with each block, so no state expires. In a healthy network none is sent |
+| False demands | Discounting a demand that is not used needs a trust level that regenerates, which a faulty origin can wait for (on paper) | A floor at the origin's own throughput. Its sum is bounded by the block size, so it costs the bound nothing |
+| When the credit returns | At the own execution: the largest bank's validator was 6 to 10 slots behind its peers during a recovery on two cores, held its credit that long, and also counted as lagging | At the commit certificate |
+| Slots that take over 2 s | With eight slots the adversary's test missed its drain timeout. Not counting coin views against the limit removes the back pressure where slots cost most | One more slot a second while a quorum is reachable |
+| An origin without a quorum, or far behind | Sealing nothing lost liveness for an origin that stays 16 slots behind | Credit for one batch |
+| The 6.5 s tail | The prototype ended deferrals only when no member at all had a co-holder, so the bank's third resend, at 6 s, finalized them | Deferrals end member by member |
+| Bulk transfers used up their origin's credit | | Other members' batches count only their own bytes. `overload` p99: 986 ms in the prototype at the default costs, 693 at the machines' |
+| Expiring backlog | 0.2.0 counted transfers that expired in the pool against their origin, and penalized origins share an eighth of a block | Late transfers need a margin, and only one that was expired for an offer's lifetime counts |
+| Floods of copies | Postponed verification needed a state in each pool entry and a resume rule | Superseded copies count as waste. At full weight this penalized honest origins after a retry storm, and a test's backlog did not clear; an eighth does not |
+| One member behind `f` origins | Turns by origin gave it `f` shares of each block: p99 infinite at 31 validators | Members take turns first |
+
+### Batches that missed their target
+
+With link delays of 0 to 500 ms some earlier block is always unknown, so a missed batch belongs to no slot. 13 validators, a backlog of 216 blocks:
+
+| It also belongs to | Credit, blocks | Cleared, s | Repeated bytes |
+|---|---|---|---|
+| Every eighth slot, once it is eight slots old | 4 | Over 180 | |
+| Every eighth slot | 4 | 175 | 6.4% |
+| Every eighth slot, by digest | 4 | 171 | 6.3% |
+| Every second, fourth or eighth slot, by digest | 4 | 159 | 13.6% |
+| Every fourth or eighth slot, by digest | 4 | 163 | 5.5% |
+| Every fourth or eighth slot (chosen) | 4 | 167 | 4.4% |
+| The same | 6 | 123 | 4.3% |
+| The same | 8 | 104 | 5.3% |
+
+The credit is the limit there: the chain carries one credit in the time from sealing to a certificate. A larger credit lengthens the queue past saturation, so it is five blocks.
+
+### Withheld batches
+
+`simulate bench healthy --misbehaviors leader-only-origin,silent-relay,abstainer,premature-timeouts --placement paired --seed 2`, p99 in ms from 10 s after the start. 0.2.0 had 3,440 and 4,628.
+
+| Variant | Honest home | All banks | Backup slots |
+|---|---|---|---|
+| Two regional repairers fetch for the region | 1,910 | 2,380 | 44 of 113 |
+| One repairer and one peer of the nearest region | 1,726 | 1,863 | 44 of 120 |
+| Two repairers and the leader at once | 1,689 | 1,727 | 38 of 120 |
+| Two repairers; a fetch is no waste of its origin | 1,486 | 3,056 | 41 of 102 |
+| Also deadlines from the farthest peer | 1,802 | 1,880 | 22 of 86 |
+| Also the nearest region | 1,693 | 1,773 | 19 of 77 |
+| Also a shorter deadline for a block that the voter cannot obtain (chosen) | 1,582 | 1,644 | 21 of 87 |
+| The same, and no standby for large batches | 1,580 | 1,690 | 21 of 86 |
+
+A wrong guess was that the leader's uplink caused the timeouts; asking it at once changed little. The causes were two. Silent relays made honest origins' batches count as
+fetched, so they were penalized. And a well-connected voter's deadline came from its near quorum, although with `f` abstainers it waits for the farthest voter.
+What remains is the views of faulty leaders that withhold their block, until L6 and S6 have learnt all 33.
+
+### Timing
+
+Removing the allowance for slow verification cost 12 backup slots of 83 with uniformly slow validators, against none, so it stays as one input of the single allowance.
+
+With exactly a quorum alive, two slots of a run on two-core machines reached coin views (p99 3,111 ms), each after one voter's deadline. No other view can do without
+that voter, so its deadline now has the larger allowance. Drawing a slot's leaders from all regions lowers the chance that all four are down from about 0.2% to 0.12% a slot (calculated).
