@@ -2,17 +2,41 @@
 
 from dataclasses import replace
 from datetime import UTC, datetime
+from types import SimpleNamespace
+from uuid import UUID
 
 import pytest
 
 from delmora import Client, SignedTransfer, Status, Transfer, compute_expiry_ms, derive_transfer_id, sign_transfers
+from delmora.deadline import get_time_ms
+from delmora.id_check import check_transfers, list_probe_expiries
 from delmora.response import Answer
-from delmora.verdict import verify_claim
+from delmora.verdict import KEY_BYTES, Result, verify_claim
 
 
 def test_a_chosen_id_needs_a_date(devnet):
     with pytest.raises(ValueError, match="compute_expiry_ms"):
         devnet.sign_transfer(id=derive_transfer_id("INV-1"))
+
+
+def test_probes_cover_every_window_since_an_old_deadline_and_that_of_a_uuid_v7():
+    genesis = SimpleNamespace(deduplication_window_ms=80, genesis_time_ms=1)
+    uuid_v7 = UUID("00000000-0064-7000-8000-000000000000")
+    expiries_ms = list_probe_expiries(genesis, uuid_v7.bytes, deadline_ms=1000, now_ms=1500)
+    assert sorted(expiries_ms) == [170, 760, 840, 920, 1020, 1100, 1180, 1260, 1340, 1420]
+
+
+def test_a_proof_of_absence_hides_no_renewal(devnet):
+    renewed = devnet.sign_transfer()
+    with Client(devnet.genesis, devnet.urls) as client:
+        [paid] = client.submit_transfers([renewed])
+
+        def look_up_claims(claims):
+            return [paid if len(claim) == KEY_BYTES else Result(Status.EXPIRED) for claim in claims]
+
+        expired = replace(renewed.decode_body(), expires_at_ms=get_time_ms() - 60_000)
+        [result] = check_transfers(devnet.genesis, look_up_claims, [expired])
+    assert (result.status, result.other_use) == (Status.INDETERMINATE, paid.get_proof())
 
 
 def test_only_an_expired_transfer_gets_a_new_date(short_window_devnet):

@@ -23,7 +23,7 @@ use crate::submit::SubmitOptions;
 const ID_BYTES: usize = 16;
 const ENTRY_BYTES: usize = ID_BYTES + size_of::<u64>();
 
-pub(crate) const EDIT_REMEDY: &str = "an edited row would be paid beside its original. Nothing was sent; put only the rows that are still to be paid into a file with a new --batch-id";
+pub(crate) const EDIT_REMEDY: &str = "an edited row would be paid beside its original. Nothing was sent; put only the rows that expired or were never submitted into a file with a new --batch-id";
 
 /// The latest date under which an id was sent.
 #[derive(Clone, Copy)]
@@ -94,7 +94,8 @@ impl<'a> BatchRecord<'a> {
         self.dates.contains_key(&row.get_key().id)
     }
 
-    /// Fails if `rows` replace recorded rows, or give one a later date without naming the recorded one.
+    /// Fails if `rows` replace recorded rows, or give one a later date without a previous date from
+    /// which the search for other uses covers the recorded one.
     pub fn check_rows(&self, rows: &[Row], options: &SubmitOptions) -> Result<()> {
         let batch_id = self.batch_id;
         let missing_count =
@@ -112,7 +113,7 @@ impl<'a> BatchRecord<'a> {
             // An earlier date repeats a run from before a renewal, which cannot pay: its deadline has passed.
             let recorded = match self.dates.get(&row.get_key().id) {
                 Some(&RecordedDate::Exactly(recorded_ms))
-                    if date_ms > recorded_ms && previous_ms != Some(recorded_ms) =>
+                    if previous_ms.unwrap_or(date_ms) > recorded_ms =>
                 {
                     format!("with the date {}", TimeMs(recorded_ms))
                 }

@@ -20,13 +20,27 @@ pub async fn look_up_key(
     mut writer: ResultWriter,
 ) -> Result<Summary> {
     let client = connect_client(network).await?;
+    let configuration = client.get_configuration();
+    let parameters = configuration.get_parameters();
     let result = match client.check_transfers(&[key]).await?.remove(0) {
         Lookup::Finalized { transfer, finality } => RowResult {
             reason: describe_content(transfer.as_ref()),
             ..RowResult::from_finality(RowStatus::Finalized, transfer, *finality)
         },
-        Lookup::OtherUse { transfer, finality } => build_reuse_result(&transfer, &finality),
-        lookup => convert_absence(lookup, key, client.get_configuration().get_parameters()),
+        Lookup::OtherUse { transfer, finality }
+            if finality.receipt.precedes_deadline(key, parameters) =>
+        {
+            build_reuse_result(&transfer, &finality)
+        }
+        Lookup::OtherUse { transfer, finality } => RowResult {
+            reason: format!(
+                "{}; {}",
+                describe_content(transfer.as_ref()),
+                describe_renewal(&finality)
+            ),
+            ..RowResult::from_finality(RowStatus::Finalized, transfer, *finality)
+        },
+        lookup => convert_absence(lookup, key, parameters),
     };
     writer.write_result(1, reference, key.key, result)?;
     writer.finish()
@@ -77,6 +91,12 @@ pub(crate) fn convert_lookup(
         }
         Lookup::OtherUse { transfer, finality } => {
             if row.unsigned.as_ref().is_same_payment(transfer.as_ref()) {
+                if !finality.receipt.precedes_deadline(key, parameters) {
+                    return RowResult {
+                        reason: describe_renewal(&finality),
+                        ..RowResult::from_finality(RowStatus::Finalized, transfer, *finality)
+                    };
+                }
                 // The use is outside the row's validity, so an expiry separates as well as a date.
                 let row = Row {
                     date_ms: row.date_ms.or(key.expires_at_ms),
@@ -127,6 +147,11 @@ pub(crate) fn build_expired_result(key: LookupKey, parameters: &Parameters) -> R
             "it was not paid from {start} through its deadline, {deadline}; the proof covers no other time"
         ),
     )
+}
+
+fn describe_renewal(finality: &Finality) -> String {
+    let time = TimeMs(finality.receipt.header.timestamp_ms);
+    format!("it was paid at {time} under a later date")
 }
 
 fn build_reuse_result(transfer: &Transfer, finality: &Finality) -> RowResult {

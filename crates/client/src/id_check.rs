@@ -9,11 +9,13 @@ use std::collections::HashMap;
 
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{AbsenceClaim, MemberId, Parameters, SecretKey, Transfer, TransferBody};
+use delmora_types::{
+    AbsenceClaim, MemberId, Parameters, SecretKey, Transfer, TransferBody, TransferKey,
+};
 
 use crate::bulk_lookup::{look_up_indices, visit_lookups};
 use crate::lookup::MergedLookup;
-use crate::unused_ids::{IdWindows, confirm_unused_ids};
+use crate::unused_ids::{IdWindows, MAX_WINDOW_COUNT, confirm_unused_ids};
 use crate::{Client, Error, Lookup, LookupKey, sign_transfers};
 
 /// The windows that probes cover. A deadline is at most one window ahead, so they reach this many back.
@@ -27,19 +29,29 @@ pub fn compute_horizon_ms(deadline_ms: u64, parameters: &Parameters) -> u64 {
         .max(parameters.genesis_time_ms)
 }
 
-/// Returns the descending expiries of the probes for `deadline_ms`: the windows before its validity and, for
-/// an old deadline, those before `now_ms` that have left the index.
-fn list_probe_expiries(deadline_ms: u64, now_ms: u64, parameters: &Parameters) -> Vec<u64> {
+/// Returns the descending expiries of the probes for `key` and `deadline_ms`. They cover the windows:
+///
+/// - since an old deadline that have left the index, since a renewal can lie in any of them;
+/// - before the validity, back to the horizon;
+/// - of the deadline that a UUIDv7 implies, which is a known earlier date.
+fn list_probe_expiries(
+    key: TransferKey,
+    deadline_ms: u64,
+    now_ms: u64,
+    parameters: &Parameters,
+) -> Vec<u64> {
     // Protocol version 1 forgets no id, but a validator can withhold the proof of the upgrade.
     let window_ms = parameters.get_deduplication_window_ms();
-    let step_back = |end_ms: u64| move |count| end_ms.checked_sub(count * window_ms);
+    let step_back = |end_ms: u64| move |count: u64| end_ms.checked_sub(count * window_ms);
+    let later = (1..).map_while(step_back(now_ms));
     let earlier = (1..=PROBED_WINDOW_COUNT).filter_map(step_back(deadline_ms));
-    let later = (1..PROBED_WINDOW_COUNT).filter_map(step_back(now_ms));
-    (later
-        .filter(|expiry_ms| *expiry_ms > deadline_ms)
-        .chain(earlier))
-    .filter(|expiry_ms| *expiry_ms >= parameters.genesis_time_ms.max(1))
-    .collect()
+    let implied = (key.get_deadline_ms(0, window_ms))
+        .filter(|expiry_ms| expiry_ms + PROBED_WINDOW_COUNT * window_ms < deadline_ms);
+    (later.take_while(|expiry_ms| *expiry_ms > deadline_ms))
+        .chain(earlier)
+        .chain(implied)
+        .take_while(|expiry_ms| *expiry_ms >= parameters.genesis_time_ms.max(1))
+        .collect()
 }
 
 /// The result of [`Client::renew_transfers`] for one body.
@@ -93,6 +105,7 @@ impl Client {
         let (now_ms, parameters) = (get_unix_time_ms(), self.pool.verifier.get_parameters());
         let get_claim = |index: usize| AbsenceClaim::from(keys[index].into());
         let (mut ids, mut id_positions) = (Vec::new(), Vec::new());
+        let (mut probes, mut owner_positions) = (Vec::new(), Vec::new());
         for (position, (index, merged)) in open_lookups.iter_mut().enumerate() {
             let claim = get_claim(*index);
             let deadline_ms = claim.get_deadline_ms(&parameters);
@@ -110,14 +123,23 @@ impl Client {
             {
                 (*lookup, *is_confirmed) = (Lookup::Unknown, false);
             }
-            ids.push(IdWindows {
+            // The proof of an absence ends a lookup, so one validator could hide a renewal in the
+            // current window, for which no such proof exists yet.
+            if merged
+                .as_ref()
+                .is_some_and(|merged| merged.lookup == Lookup::Expired)
+            {
+                probes.push(LookupKey::from(claim.key));
+                owner_positions.push(position);
+            }
+            let ends_ms = list_probe_expiries(claim.key, deadline_ms, now_ms, &parameters);
+            ids.extend(ends_ms.chunks(MAX_WINDOW_COUNT).map(|ends_ms| IdWindows {
                 key: claim.key,
-                ends_ms: list_probe_expiries(deadline_ms, now_ms, &parameters),
-            });
-            id_positions.push(position);
+                ends_ms: ends_ms.to_vec(),
+            }));
+            id_positions.resize(ids.len(), position);
         }
         let is_unused = confirm_unused_ids(&self.pool, &ids).await;
-        let (mut probes, mut owner_positions) = (Vec::new(), Vec::new());
         for ((id, position), is_unused) in ids.into_iter().zip(id_positions).zip(is_unused) {
             let expiries_ms = id.ends_ms.into_iter().filter(|_| !is_unused);
             probes.extend(expiries_ms.map(|expiry_ms| LookupKey {
@@ -155,6 +177,7 @@ impl Client {
                         .into(),
                     );
                 }
+                _ if probes[probe_index].expires_at_ms.is_none() => return Ok(()),
                 Lookup::Indeterminate { reason } => reason,
                 Lookup::Pending | Lookup::Unknown => "the validators gave no proof".into(),
             };
@@ -181,7 +204,8 @@ impl Client {
     /// Signs each of `bodies` again with the later `expires_at_ms`, but only if it provably expired
     /// under the expiry that it has, and [`Self::check_transfers`] finds no use of its id.
     ///
-    /// Repeating the call with the same arguments never pays twice.
+    /// Repeating the call with the same `bodies` never pays twice, whatever `expires_at_ms` is. So
+    /// keep the expiry of a payment's first submission in them.
     pub async fn renew_transfers<'a>(
         &self,
         bodies: &[TransferBody],

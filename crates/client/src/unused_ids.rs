@@ -17,6 +17,9 @@ use crate::failover::timing::get_lookup_timeout;
 use crate::lookup::{count_required_answers, request_results};
 use crate::pool::Pool;
 
+/// The windows of one [`IdWindows`], which share a request with one more key.
+pub(crate) const MAX_WINDOW_COUNT: usize = MAX_KEYS_PER_LOOKUP - 1;
+
 /// An id, and the ends of the windows in which it must have no use, in descending order.
 pub(crate) struct IdWindows {
     pub key: TransferKey,
@@ -28,7 +31,7 @@ pub(crate) async fn confirm_unused_ids(pool: &Pool, ids: &[IdWindows]) -> Vec<bo
     let first = pool.get_read_endpoint();
     let endpoints = Mutex::new([vec![first], pool.list_alternatives(first)].concat());
     let max_window_count = ids.iter().map(|id| id.ends_ms.len()).max().unwrap_or(0);
-    let chunks = ids.chunks((MAX_KEYS_PER_LOOKUP - 1) / max_window_count.max(1));
+    let chunks = ids.chunks(MAX_WINDOW_COUNT / max_window_count.max(1));
     let requests = Vec::from_iter(chunks.map(|chunk| confirm_chunk(pool, &endpoints, chunk)));
     stream::iter(requests)
         .buffered(OPEN_REQUEST_COUNT)

@@ -104,7 +104,8 @@ class Client:
     ) -> list[SignedTransfer | Result]:
         """Sign each transfer again with the later `expires_at_ms`, if it provably expired and its id is unused.
 
-        Any other transfer gets the result that prevents that. Repeating the call never pays twice.
+        Any other transfer gets the result that prevents that. Repeating the call with the same `transfers` never pays
+        twice, whatever `expires_at_ms` is. So keep the expiry of a payment's first submission in them.
         """
         self.fetch_configuration()
         return id_check.renew_transfers(

@@ -7,7 +7,7 @@ covered by a probe: a lookup with an expiry at that window's end, whose proof of
 from collections.abc import Callable, Mapping
 from dataclasses import replace
 
-from .deadline import check_deadline, get_time_ms
+from .deadline import check_deadline, compute_deadline_ms, get_time_ms
 from .genesis import Genesis
 from .receipt import Receipt
 from .response import Status
@@ -19,13 +19,14 @@ PROBED_WINDOW_COUNT = 3
 LookUpClaims = Callable[[list[bytes]], list[Result]]
 
 
-def list_probe_expiries(genesis: Genesis, deadline_ms: int, now_ms: int) -> list[int]:
-    """Cover the windows before the validity and, for an old deadline, those before `now_ms` that left the index."""
+def list_probe_expiries(genesis: Genesis, id: bytes, deadline_ms: int, now_ms: int) -> list[int]:
+    """Cover the windows before the validity, all since an old deadline that left the index, and that of a UUIDv7."""
     # Protocol version 1 forgets no id, but a validator can withhold the proof of the upgrade.
     window_ms = genesis.deduplication_window_ms
     expiries_ms = [deadline_ms - count * window_ms for count in range(1, PROBED_WINDOW_COUNT + 1)]
-    later_ms = (now_ms - count * window_ms for count in range(1, PROBED_WINDOW_COUNT))
-    expiries_ms += (expiry_ms for expiry_ms in later_ms if expiry_ms > deadline_ms)
+    if (implied_ms := compute_deadline_ms(genesis, id, 0)) and implied_ms < expiries_ms[-1]:
+        expiries_ms.append(implied_ms)
+    expiries_ms += range(now_ms - window_ms, max(deadline_ms, genesis.genesis_time_ms - 1), -window_ms)
     return [expiry_ms for expiry_ms in expiries_ms if expiry_ms >= genesis.genesis_time_ms]
 
 
@@ -47,11 +48,16 @@ def check_transfers(genesis: Genesis, look_up_claims: LookUpClaims, transfers: l
     deadlines_ms = [transfer.require_deadline_ms(genesis) for transfer in transfers]
     results, now_ms = look_up_claims([body.get_claim() for body in bodies]), get_time_ms()
     uses = [get_use(result) for result in results]
+    # A proof of absence ends a lookup, so one validator could hide a renewal in the current window, which has none yet.
+    expired_indices = [index for index, result in enumerate(results) if result.status == Status.EXPIRED]
+    recent_results = look_up_claims([bodies[index].get_key() for index in expired_indices])
+    for index, result in zip(expired_indices, recent_results, strict=True):
+        uses[index] = get_use(result)
     probes = [
         (index, body.get_key() + expiry_ms.to_bytes(8))
         for index, body in enumerate(bodies)
         if uses[index] is None
-        for expiry_ms in list_probe_expiries(genesis, deadlines_ms[index], now_ms)
+        for expiry_ms in list_probe_expiries(genesis, transfers[index].id.bytes, deadlines_ms[index], now_ms)
     ]
     for (index, _), probe in zip(probes, look_up_claims([claim for _, claim in probes]), strict=True):
         uses[index] = uses[index] or get_use(probe)

@@ -139,11 +139,13 @@ impl<'a> RowCollector<'a> {
         let date_ms = self.determine_date(&fields)?;
         body.id = self.determine_id(&fields, &body, date_ms)?;
         if let Some(date_ms) = date_ms {
-            body.expires_at_ms = compute_expiry_ms(
-                date_ms,
-                body.expires_at_ms,
-                self.configuration.get_parameters(),
-            );
+            let parameters = self.configuration.get_parameters();
+            // The output of --dry-run states the expiry that follows from its date.
+            let previous_expiry_ms = (self.options.previous_date_ms)
+                .map(|previous_ms| compute_expiry_ms(previous_ms, 0, parameters));
+            let stated_ms =
+                Some(body.expires_at_ms).filter(|time_ms| Some(*time_ms) != previous_expiry_ms);
+            body.expires_at_ms = compute_expiry_ms(date_ms, stated_ms.unwrap_or(0), parameters);
         }
         let unsigned = body
             .with_signature(Signature([0; 64]))

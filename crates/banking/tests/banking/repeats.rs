@@ -7,11 +7,11 @@ use delmora_banking::input::Row;
 use delmora_banking::range::TimeMs;
 use delmora_banking::results::RowStatus::{self, *};
 use delmora_banking::results::{OutcomeOpen, ResultPaths, ResultWriter, Summary};
-use delmora_banking::status::look_up_rows;
-use delmora_banking::submit::{SubmitOptions, submit_rows};
+use delmora_banking::status::{look_up_key, look_up_rows};
+use delmora_banking::submit::{SubmitOptions, submit_rows, write_rows};
 use delmora_client::mock::Behavior;
 use delmora_client::sign_transfers;
-use delmora_types::api::TransferStatus;
+use delmora_types::api::{MAX_KEYS_PER_LOOKUP, TransferStatus};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Hash, Parameters, Signature};
 
@@ -37,7 +37,7 @@ impl Fixture {
     /// Starts a chain on which `text` was paid at `age`, with that time as its date.
     async fn start(text: &str, age: u64) -> Self {
         let now_ms = get_unix_time_ms();
-        let mock = MockNetwork::start_in_past(4, convert_age_to_ms(100)).await;
+        let mock = MockNetwork::start_in_past(4, convert_age_to_ms(age.max(100))).await;
         let state_directory = tempfile::tempdir().unwrap();
         let fixture = Self {
             network: Network {
@@ -70,6 +70,7 @@ impl Fixture {
     fn parse_rows(&self, text: &str, age: u64) -> Vec<Row> {
         let options = InputOptions {
             date_ms: Some(self.get_date_ms(age)),
+            previous_date_ms: self.options.previous_date_ms,
             batch_id: self.options.batch_id.clone(),
             ..get_default_options()
         };
@@ -242,6 +243,82 @@ async fn previous_date_signs_nothing_before_the_old_deadline_or_after_a_wrong_ol
         .unwrap();
     assert_counts(&summary, &[(PaidBeforeDate, 1)], false);
     assert_eq!(fixture.count_sent_transfers(), 0);
+}
+
+#[tokio::test]
+async fn a_renewed_row_is_found_under_its_old_date_at_any_age() {
+    let text = format!("{HEADER}A,1,5,EUR");
+    for (age, behavior) in [
+        (5, Behavior::HiddenLaterUses),
+        (45, Behavior::Honest),
+        (65, Behavior::HiddenLaterUses),
+    ] {
+        let mut fixture = Fixture::start(&text, age).await;
+        fixture.mock.set_behavior(0, behavior);
+        let summary = fixture.look_up_text(&text, 95).await;
+        assert_counts(&summary, &[(Finalized, 1)], false);
+        assert!(summary.details[0].contains("a later date"), "{summary}");
+        let key = fixture.parse_rows(&text, 95)[0].unsigned.clone();
+        let summary = look_up_key(
+            &fixture.network,
+            "A",
+            (&key).into(),
+            fixture.create_writer(),
+        );
+        assert_counts(&summary.await.unwrap(), &[(Finalized, 1)], false);
+
+        fixture.options.previous_date_ms = Some(fixture.get_date_ms(95));
+        let summary = fixture.submit_text(&text, 0).await.unwrap();
+        assert_counts(&summary, &[(AlreadyFinalized, 1)], false);
+        assert_eq!(fixture.count_sent_transfers(), 0);
+    }
+}
+
+#[tokio::test]
+async fn a_uuid_v7_that_was_paid_at_its_own_time_is_found_beyond_the_horizon() {
+    let time_ms = get_unix_time_ms() - convert_age_to_ms(80);
+    let id = uuid::Builder::from_unix_timestamp_millis(time_ms, &[1; 10]).into_uuid();
+    let text = format!("{HEADER}{id},1,5,EUR");
+    let fixture = Fixture::start(&text, 80).await;
+    let summary = fixture.submit_text(&text, 0).await.unwrap();
+    assert_counts(&summary, &[(PaidBeforeDate, 1)], false);
+}
+
+#[tokio::test]
+async fn the_first_date_of_a_recorded_batch_renews_it_again() {
+    let mut fixture = Fixture::start(&format!("{BATCH_HEADER}1,5,EUR"), 60).await;
+    let text = format!("{BATCH_HEADER}1,5,EUR\n1,7,EUR");
+    fixture.options.previous_date_ms = Some(fixture.get_date_ms(60));
+    for (age, expected) in [
+        (1, &[(AlreadyFinalized, 1), (Finalized, 1)][..]),
+        (0, &[(AlreadyFinalized, 2)]),
+    ] {
+        let summary = fixture.submit_text(&text, age).await.unwrap();
+        assert_counts(&summary, expected, false);
+    }
+}
+
+#[tokio::test]
+async fn the_search_for_a_renewal_spans_more_windows_than_a_request_has_keys() {
+    let age = 25 * MAX_KEYS_PER_LOOKUP as u64 / 2;
+    let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), age).await;
+    let text = format!("{HEADER}A,1,5,EUR\nB,1,5,EUR");
+    let summary = fixture.look_up_text(&text, age + 50).await;
+    assert_counts(&summary, &[(Finalized, 1), (Expired, 1)], false);
+}
+
+#[tokio::test]
+async fn previous_date_renews_the_output_of_a_dry_run() {
+    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 20).await;
+    let (text, mut output) = (format!("{HEADER}A,1,5,EUR\nB,1,7,EUR"), Vec::new());
+    write_rows(&fixture.parse_rows(&text, 20), &mut output).unwrap();
+    fixture.options.previous_date_ms = Some(fixture.get_date_ms(20));
+    let summary = (fixture.submit_text(str::from_utf8(&output).unwrap(), 0)).await;
+    assert_counts(
+        &summary.unwrap(),
+        &[(AlreadyFinalized, 1), (Finalized, 1)],
+        false,
+    );
 }
 
 #[tokio::test]

@@ -183,8 +183,13 @@ impl Chain {
     }
 
     /// Returns the use of an id that a validator reports for `claim`: the first that is retained
-    /// through the deadline, or else the last of the window before.
-    pub fn find_applied_result(&self, claim: AbsenceClaim) -> Option<TransferResult> {
+    /// through the deadline, or else the last of the window before. Of the uses after the deadline,
+    /// it finds those of the next window and of the current one, if `has_later_uses`.
+    pub fn find_applied_result(
+        &self,
+        claim: AbsenceClaim,
+        has_later_uses: bool,
+    ) -> Option<TransferResult> {
         let (state, parameters) = (self.state.lock(), self.keys.genesis.get_parameters());
         let results = state.results.get(&(claim.key, true))?;
         let Some(deadline_ms) = (claim.get_deadline_ms(parameters))
@@ -192,11 +197,20 @@ impl Chain {
         else {
             return results.last().cloned();
         };
+        let (window_ms, now_ms) = (parameters.get_deduplication_window_ms(), get_unix_time_ms());
+        let is_searched = move |time_ms: u64| {
+            time_ms <= deadline_ms
+                || has_later_uses
+                    && (time_ms <= deadline_ms + window_ms || time_ms + window_ms >= now_ms)
+        };
         let is_within = |window_count: u64| {
-            let start_ms =
-                deadline_ms.saturating_sub(window_count * parameters.get_deduplication_window_ms());
+            let start_ms = deadline_ms.saturating_sub(window_count * window_ms);
             move |result: &&TransferResult| {
-                (result.receipt.iter()).any(|receipt| receipt.header.timestamp_ms >= start_ms)
+                (result
+                    .receipt
+                    .iter()
+                    .map(|receipt| receipt.header.timestamp_ms))
+                .any(|time_ms| time_ms >= start_ms && is_searched(time_ms))
             }
         };
         (results

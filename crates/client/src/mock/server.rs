@@ -56,6 +56,8 @@ pub enum Behavior {
     SkippedReceipts,
     /// Answers with the receipt of an id's first use, whatever the deadline.
     FirstUses,
+    /// Proves that a transfer expired, and omits the uses of its id after the deadline.
+    HiddenLaterUses,
     /// Reports every transfer as expired, with the signatures of f validators.
     ShortAbsences,
     /// Marks every transfer in the block stream with another outcome.
@@ -351,7 +353,13 @@ impl Validator {
             }
             Behavior::SkippedReceipts => self.chain.find_result(claim.key, false),
             Behavior::FirstUses => self.chain.find_result(claim.key, true),
-            _ => self.chain.find_applied_result(claim).or_else(|| {
+            Behavior::HiddenLaterUses if claim.expires_at_ms == AbsenceClaim::UNKNOWN_EXPIRY => {
+                None
+            }
+            _ => (self
+                .chain
+                .find_applied_result(claim, behavior != Behavior::HiddenLaterUses))
+            .or_else(|| {
                 let window_ms = genesis.get_parameters().get_deduplication_window_ms();
                 let deadline_ms = claim.key.get_deadline_ms(claim.expires_at_ms, window_ms)?;
                 (deadline_ms < get_unix_time_ms()).then(|| {
