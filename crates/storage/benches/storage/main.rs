@@ -3,6 +3,7 @@
 #[path = "../../tests/storage/chain.rs"]
 mod chain;
 mod ledger;
+mod slow_disk;
 mod wal;
 
 use std::time::Duration;
@@ -25,6 +26,8 @@ enum Command {
     Wal(wal::Arguments),
     /// CPU per transfer, index size, memory and restart time of one ledger.
     Ledger(ledger::Arguments),
+    /// Delays of the WAL behind background I/O, on disks with little spare bandwidth.
+    SlowDisk(slow_disk::Arguments),
 }
 
 fn read_clock(clock: ClockId) -> Duration {
@@ -40,6 +43,7 @@ fn main() {
     match Arguments::parse().command {
         Some(Command::Wal(arguments)) => wal::run_benchmark(&arguments),
         Some(Command::Ledger(arguments)) => ledger::run_benchmark(&arguments),
-        None => println!("choose a benchmark: wal or ledger"),
+        Some(Command::SlowDisk(arguments)) => slow_disk::run_benchmark(&arguments),
+        None => println!("choose a benchmark: wal, ledger or slow-disk"),
     }
 }
