@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use delmora_core::{Input, Restoration};
 use delmora_persistence::store_restoration;
-use delmora_storage::LedgerReader;
+use delmora_storage::{IoPriority, LedgerReader};
 
 use crate::Error;
 use crate::inbox::Inbox;
@@ -32,7 +32,12 @@ pub(crate) fn start_repair(
         loop {
             match receiver.recv_timeout(REPORT_INTERVAL) {
                 Ok(restoration) => {
-                    if let Err(error) = store_restoration(&reader, &restoration) {
+                    // Execution waits for key lists, and for no old block.
+                    let priority = match restoration {
+                        Restoration::KeyLists { .. } => IoPriority::Foreground,
+                        Restoration::Blocks(_) => IoPriority::Background,
+                    };
+                    if let Err(error) = priority.run_task(|| store_restoration(&reader, &restoration)) {
                         if let Some(suppressed_count) = throttle.admit_message(Instant::now()) {
                             tracing::error!(%error, suppressed_count, "cannot store restored history");
                         }

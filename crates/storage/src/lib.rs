@@ -21,7 +21,8 @@ pub use cold_store::{ColdStore, ColdStoreConfig, ColdStoreStatus};
 pub use data_directory::DataDirectory;
 pub use error::{Result, StorageError};
 pub use file_system::{
-    Directory, DiskFileSystem, File, FileHandle, FileSystem, OpenMode, ReadRequest, SyncSite,
+    Directory, DiskFileSystem, File, FileHandle, FileSystem, IoPriority, OpenMode, ReadRequest,
+    SyncSite,
 };
 #[cfg(feature = "memory-file-system")]
 pub use file_system::{DiskFault, MemoryFileSystem};

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{File, FileSystem, OpenMode, ReadRequest};
+use super::budget::IoBudget;
+use super::{File, FileHandle, FileSystem, OpenMode, ReadRequest};
 use crate::Result;
 use crate::error::WithPath;
 
@@ -16,21 +17,34 @@ use crate::error::WithPath;
 #[derive(Clone)]
 pub struct Directory {
     file_system: Arc<dyn FileSystem>,
+    budget: Arc<IoBudget>,
     path: Arc<Path>,
 }
 
 impl Directory {
-    /// Returns a handle to `path`, without I/O.
+    /// Returns a handle to `path`, without I/O. All I/O through it shares one background budget.
     pub fn new(file_system: Arc<dyn FileSystem>, path: &Path) -> Self {
         Self {
             file_system,
+            budget: Arc::default(),
             path: path.into(),
         }
     }
 
+    fn replace_path(&self, path: &Path) -> Self {
+        Self {
+            path: path.into(),
+            ..self.clone()
+        }
+    }
+
+    fn wrap_handle(&self, handle: Box<dyn FileHandle>, path: PathBuf) -> File {
+        File::new(handle, path, self.get_block_bytes(), self.budget.clone())
+    }
+
     /// Returns a handle to the subdirectory `name`, without I/O.
     pub fn get_subdirectory(&self, name: &str) -> Self {
-        Self::new(self.file_system.clone(), &self.path.join(name))
+        self.replace_path(&self.path.join(name))
     }
 
     /// Returns the subdirectory `name`, which is durably created if it is missing.
@@ -45,7 +59,7 @@ impl Directory {
         let Some(parent) = self.path.parent() else {
             return Ok(());
         };
-        let parent = Self::new(self.file_system.clone(), parent);
+        let parent = self.replace_path(parent);
         let mut result = self.file_system.create_directory(&self.path);
         if matches!(&result, Err(error) if error.kind() == io::ErrorKind::NotFound) {
             parent.create_durably()?;
@@ -93,7 +107,7 @@ impl Directory {
     pub fn create_file(&self, name: &str) -> Result<File> {
         let path = self.get_file_path(name);
         let handle = self.file_system.create_file(&path).with_path(&path)?;
-        Ok(File::new(handle, path, self.get_block_bytes()))
+        Ok(self.wrap_handle(handle, path))
     }
 
     /// Opens the file `name`, which must exist.
@@ -108,7 +122,7 @@ impl Directory {
         let path = self.get_file_path(name);
         let handle = self.file_system.open_file(&path, mode);
         let handle = ignore_error(handle, io::ErrorKind::NotFound).with_path(&path)?;
-        Ok(handle.map(|handle| File::new(handle, path, self.get_block_bytes())))
+        Ok(handle.map(|handle| self.wrap_handle(handle, path)))
     }
 
     /// Atomically renames a file, replacing `to` if it exists. Open handles stay valid.
@@ -153,7 +167,7 @@ impl Directory {
                 length: request.length,
             })
             .collect();
-        let results = self.file_system.read_ranges(&handle_requests);
+        let results = (self.budget).run_read(|| self.file_system.read_ranges(&handle_requests));
         (requests.iter().zip(results))
             .map(|(request, result)| {
                 request

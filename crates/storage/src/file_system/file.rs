@@ -3,12 +3,14 @@
 use std::io;
 use std::panic::Location;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use rustix::io::Errno;
 
-use super::FileHandle;
+use super::budget::{IoBudget, MAX_BACKGROUND_BYTES};
+use super::{FileHandle, IoPriority};
 use crate::Result;
 use crate::error::WithPath;
 
@@ -23,21 +25,35 @@ const BAD_SECTOR_ERRNOS: &[Errno] = &[
     Errno::UCLEAN,
 ];
 
+fn get_max_operation_bytes() -> usize {
+    match IoPriority::get_current() {
+        IoPriority::Foreground => usize::MAX,
+        _ => MAX_BACKGROUND_BYTES,
+    }
+}
+
 /// An open file. Threads may share it.
 pub struct File {
     handle: Box<dyn FileHandle>,
     path: PathBuf,
     block_bytes: u64,
     has_bad_sector: AtomicBool,
+    budget: Arc<IoBudget>,
 }
 
 impl File {
-    pub(super) fn new(handle: Box<dyn FileHandle>, path: PathBuf, block_bytes: usize) -> Self {
+    pub(super) fn new(
+        handle: Box<dyn FileHandle>,
+        path: PathBuf,
+        block_bytes: usize,
+        budget: Arc<IoBudget>,
+    ) -> Self {
         Self {
             handle,
             path,
             block_bytes: block_bytes as u64,
             has_bad_sector: AtomicBool::new(false),
+            budget,
         }
     }
 
@@ -58,7 +74,20 @@ impl File {
     /// Reads `length` bytes at any `offset`, or fewer if the file ends first. A bad sector reads as
     /// zeros, so the caller's checksums report exactly the data in it as damaged.
     pub fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
-        self.finish_read(offset, length, self.handle.read_at(offset, length))
+        if length <= get_max_operation_bytes() {
+            let result = self.budget.run_read(|| self.handle.read_at(offset, length));
+            return self.finish_read(offset, length, result);
+        }
+        let mut bytes = Vec::new();
+        while bytes.len() < length {
+            let part_length = (length - bytes.len()).min(MAX_BACKGROUND_BYTES);
+            let part = self.read_at(offset + bytes.len() as u64, part_length)?;
+            bytes.extend_from_slice(&part);
+            if part.len() < part_length {
+                break;
+            }
+        }
+        Ok(bytes.into())
     }
 
     /// Reads the whole file, as [`Self::read_at`] does.
@@ -75,7 +104,15 @@ impl File {
     /// last block with zeros. On failure, any part may have been written.
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         assert!(offset.is_multiple_of(self.block_bytes));
-        self.handle.write_at(offset, bytes).with_path(&self.path)
+        let part_bytes = get_max_operation_bytes();
+        for (index, part) in bytes.chunks(part_bytes).enumerate() {
+            let write_part = || {
+                self.handle
+                    .write_at(offset + (index * part_bytes) as u64, part)
+            };
+            self.budget.run_write(write_part).with_path(&self.path)?;
+        }
+        Ok(())
     }
 
     /// Truncates the file, or extends it with zeros.
@@ -87,7 +124,8 @@ impl File {
     /// call succeeds.
     #[track_caller]
     pub fn sync_data(&self) -> Result<()> {
-        (self.handle.sync_file(Location::caller())).with_path(&self.path)
+        let site = Location::caller();
+        (self.budget.run_write(|| self.handle.sync_file(site))).with_path(&self.path)
     }
 
     /// Bisects a read that met a bad sector, down to the blocks that cannot be read.

@@ -4,6 +4,7 @@
 //! [`Directory::sync_entries`] makes creations, renames and removals durable; a power loss may keep
 //! any subset of everything else.
 
+mod budget;
 mod directory;
 mod disk;
 mod file;
@@ -17,6 +18,7 @@ use std::panic::Location;
 use std::path::Path;
 use std::time::Duration;
 
+pub use budget::IoPriority;
 use bytes::Bytes;
 pub use directory::Directory;
 pub use disk::DiskFileSystem;

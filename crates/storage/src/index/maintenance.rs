@@ -258,6 +258,12 @@ impl DiskIndex {
         Ok(is_behind)
     }
 
+    /// Returns whether execution waits for the background steps, or soon would.
+    pub(crate) fn is_overdue(&self) -> bool {
+        let is_flush_late = self.state.lock().active.exceeds_limit(1);
+        is_flush_late || create_policy(&self.context, &self.get_manifest()).is_overdue()
+    }
+
     /// Returns whether [`Self::flush_memtable`] must precede the next insertion, because the
     /// background steps have fallen behind.
     pub fn is_memtable_full(&self) -> bool {

@@ -7,10 +7,10 @@ use std::time::Duration;
 use strum::VariantArray;
 
 use super::shared::Shared;
-use crate::Result;
 use crate::archive::Tier;
 use crate::error::WithPath;
 use crate::worker::Worker;
+use crate::{IoPriority, Result};
 
 /// A kind of step for [`super::Ledger::run_step`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr, VariantArray)]
@@ -61,7 +61,8 @@ pub(super) fn spawn_workers(shared: &Arc<Shared>) -> Result<Vec<Worker>> {
             task.get_interval(shared.options.sync_interval),
             shared.clone(),
         );
-        Worker::spawn(task.into(), interval, move || shared.run_step(task))
+        let run_step = move || shared.get_priority(task).run_task(|| shared.run_step(task));
+        Worker::spawn(task.into(), interval, run_step)
     };
     (BackgroundTask::VARIANTS.iter())
         .filter(|task| shared.archive.reader.cold_store.is_some() || !task.needs_cold_store())
@@ -70,6 +71,17 @@ pub(super) fn spawn_workers(shared: &Arc<Shared>) -> Result<Vec<Worker>> {
 }
 
 impl Shared {
+    fn get_priority(&self, task: BackgroundTask) -> IoPriority {
+        use BackgroundTask::*;
+        match task {
+            ArchiveSync => IoPriority::Foreground,
+            IndexMaintain | IndexRefill if self.index.is_overdue() => IoPriority::Foreground,
+            LocalScrub | ColdScrub => IoPriority::Deferrable,
+            ArchiveAdopt | ArchiveEvict | IndexMaintain | IndexRefill | IndexHistory
+            | StatementWrite | StatementRepair => IoPriority::Background,
+        }
+    }
+
     pub fn run_step(&self, task: BackgroundTask) -> Result<bool> {
         let (archive, scrub_bytes) = (&self.archive, self.options.scrub_step_bytes);
         match task {
