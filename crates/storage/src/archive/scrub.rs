@@ -13,7 +13,7 @@ use super::{Archive, Tier};
 use crate::Result;
 
 const TABLES_PER_STEP: u64 = 4;
-/// Steps between two passes.
+/// The mean number of steps between two passes. It varies by half, so that validators differ.
 const IDLE_STEP_COUNT: u64 = 60;
 /// The least that a slot counts toward the rate, by tier. It bounds the requests for small blocks.
 const MIN_SLOT_BYTES: [u64; 2] = [32 << 10, 256 << 10];
@@ -69,7 +69,8 @@ impl Archive {
                 status.pass_count += u64::from(is_finished);
             }
             if is_finished {
-                cost = budget.saturating_mul(IDLE_STEP_COUNT + 1);
+                let jitter = self.reader.directory.generate_salt() % IDLE_STEP_COUNT;
+                cost = budget.saturating_mul(IDLE_STEP_COUNT / 2 + jitter + 1);
             }
         }
         state.scrub_excess_costs[tier_index][depth_index] = cost - budget;

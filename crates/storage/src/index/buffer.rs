@@ -119,7 +119,7 @@ impl Memtable {
             buffer,
             tip,
             entry_indexes: HashTable::with_capacity(capacity),
-            flush_entry_count: context.draw_flush_entry_count(),
+            flush_entry_count: options.flush_entry_count,
             flush_slot_count: options.flush_slot_count,
         }
     }

@@ -29,11 +29,6 @@ impl Context {
         self.window_ms.store(window_ms, Ordering::Relaxed);
     }
 
-    /// Validators finalize the same blocks. Those that share a disk should not flush together.
-    pub fn draw_flush_entry_count(&self) -> u64 {
-        self.options.flush_entry_count * (40 + self.directory.generate_salt() % 25) / 64
-    }
-
     /// Selects one of `tables` in proportion to its entries, and one of its pages.
     pub fn select_random_page<'a, T: AsRef<Descriptor>>(
         &self,

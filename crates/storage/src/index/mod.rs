@@ -152,7 +152,7 @@ impl DiskIndex {
         let context = Arc::new(Context {
             directory,
             cold_store,
-            options,
+            options: options.shift_phases(stored.hash_key),
             window_ms: stored.tip.window_ms.into(),
             hash_key: stored.hash_key,
             counters: Default::default(),

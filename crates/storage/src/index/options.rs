@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
+use super::entry::HashKey;
+
 const MIN_FILTER_MEMORY_BYTES: u64 = 16 << 20;
 /// A table of this many entries takes 2.2 GB.
 const MAX_TABLE_ENTRY_COUNT: u64 = 48_000_000;
@@ -37,13 +39,14 @@ fn deserialize_memory_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Resul
 pub struct IndexOptions {
     /// Limit on the Bloom filters in memory. More memory means fewer reads and fewer rewrites.
     pub filter_memory_bytes: u64,
-    /// The memtable is flushed at 5/8 to 8/8 of this many entries.
+    /// The memtable is flushed at this many entries. Each index lowers it by up to 3/8.
     pub flush_entry_count: u64,
     /// It is also flushed after this many slots, which bounds the replay at a start.
     pub flush_slot_count: u64,
     /// Root tables are merged when the result is this many times the largest of them.
     pub merge_factor: u64,
-    /// The size at which the root moves to the shards, and at which a shard splits.
+    /// The size at which the root moves to the shards, and at which a shard splits. Each index lowers
+    /// it by up to 1/8.
     pub table_entry_count: u64,
 }
 
@@ -56,6 +59,15 @@ impl IndexOptions {
         merge_factor: 2,
         table_entry_count: 128,
     };
+
+    /// Validators finalize the same blocks, and a quorum should not merge at once. So each index has
+    /// its own periods, from its `hash_key`. Drawing each period anew would average out.
+    pub(super) fn shift_phases(mut self, hash_key: HashKey) -> Self {
+        let [flush_seed, table_seed] = hash_key.0;
+        self.flush_entry_count -= self.flush_entry_count * (flush_seed % 1_024) * 3 / 8_192;
+        self.table_entry_count -= self.table_entry_count * (table_seed % 1_024) / 8_192;
+        self
+    }
 
     /// Returns how many entries one step adds to a merge.
     pub(super) fn get_step_entry_count(&self) -> u64 {

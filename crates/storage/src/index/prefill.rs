@@ -28,7 +28,7 @@ fn plan_tables(context: &Context, entry_count: u64) -> Tree<Descriptor> {
     let mut first = insertions.first;
     while let Some(slots) = insertions.intersect(Interval {
         first,
-        last: first + context.draw_flush_entry_count(),
+        last: first + options.flush_entry_count,
     }) {
         first = slots.last + 1;
         let bounds = Bounds {
