@@ -52,6 +52,12 @@ impl Archive {
                 .set_chain_hash(parent_slot, first.parent_chain_hash);
         })?;
         files.chain_state = chain_state;
+        // The next segment opens early, so that staging goes on while commits lag.
+        let number = layout.get_segment_number(last.link.slot + layout.slots_per_segment / 4);
+        if !self.staging.ends.lock().contains_key(&number) {
+            // After a failure the WAL holds the batches, and the segment's first commit reports it.
+            let _ = (files.segments).write_blocks(&self.staging, number, &[], true);
+        }
         Ok(batch_offsets)
     }
 

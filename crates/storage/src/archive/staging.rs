@@ -1,7 +1,7 @@
 //! Writes batches into the newest segment before their block is finalized. The WAL and the block's
 //! record then refer to the same bytes, which halves the writes (`journal/write-amplification.md`).
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use super::extent::Extent;
 use crate::{File, Result};
 
-/// Bounds the bytes of a segment that no block uses, whatever batches the peers send.
+/// Bounds the bytes of a segment that no executed block uses, whatever batches the peers send.
 const MAX_UNUSED_BYTES: usize = 16 << 20;
 
 /// The location of a batch that is durable in the archive, whether or not a block holds it.
@@ -21,9 +21,8 @@ pub struct StagedBatch {
     pub(super) extent: Extent,
 }
 
-/// The end of the newest segment, to which batches and records are both appended.
+/// The end of a recent segment, to which batches and records are both appended.
 pub(super) struct SegmentEnd {
-    pub number: u64,
     pub file_id: u64,
     /// `None` once the segment has its last record, or after a failure.
     pub file: Option<Arc<File>>,
@@ -36,15 +35,8 @@ pub(super) struct SegmentEnd {
 }
 
 impl SegmentEnd {
-    pub fn new(
-        number: u64,
-        file_id: u64,
-        file: Arc<File>,
-        min_offset: u64,
-        block_bytes: u64,
-    ) -> Self {
+    pub fn new(file_id: u64, file: Arc<File>, min_offset: u64, block_bytes: u64) -> Self {
         Self {
-            number,
             file_id,
             file: Some(file),
             end_offset: min_offset.next_multiple_of(block_bytes),
@@ -72,22 +64,27 @@ impl SegmentEnd {
 /// Shared by the archive's writer and the WAL's thread. The lock is not held during I/O.
 #[derive(Default)]
 pub(crate) struct Staging {
-    pub(super) end: Mutex<Option<SegmentEnd>>,
+    /// The two newest segments, by number. The later one is opened before its first slot.
+    pub(super) ends: Mutex<BTreeMap<u64, SegmentEnd>>,
 }
 
 impl Staging {
     /// Durably appends `batches` to segment `number`. Returns `None` if that segment takes no more.
+    /// `uncommitted_bytes` is the size of the executed blocks that have not taken their batches yet.
     pub fn stage_batches(
         &self,
         number: u64,
+        uncommitted_bytes: usize,
         batches: &[&Batch],
         buffer: &mut Vec<u8>,
     ) -> Result<Option<Vec<StagedBatch>>> {
         let measure_batch =
             |batch| borsh::object_length(batch).expect("sequence lengths fit in u32");
-        let Some((file, file_id, offset)) =
-            self.reserve_space(number, batches.iter().map(measure_batch).sum())
-        else {
+        let Some((file, file_id, offset)) = self.reserve_space(
+            number,
+            uncommitted_bytes,
+            batches.iter().map(measure_batch).sum(),
+        ) else {
             return Ok(None);
         };
         buffer.clear();
@@ -102,8 +99,8 @@ impl Staging {
             .write_at(offset, buffer)
             .and_then(|()| file.sync_data());
 
-        let mut guard = self.end.lock();
-        let Some(end) = guard.as_mut().filter(|end| end.file_id == file_id) else {
+        let mut guard = self.ends.lock();
+        let Some(end) = guard.get_mut(&number).filter(|end| end.file_id == file_id) else {
             return result.map(|()| None);
         };
         result.inspect_err(|_| end.file = None)?;
@@ -117,11 +114,15 @@ impl Staging {
     }
 
     /// Returns the file, its `file_id` and the reserved offset.
-    fn reserve_space(&self, number: u64, byte_count: usize) -> Option<(Arc<File>, u64, u64)> {
-        let mut guard = self.end.lock();
-        let end = (guard.as_mut()).filter(|end| {
-            end.number == number && end.unused_bytes + byte_count <= MAX_UNUSED_BYTES
-        })?;
+    fn reserve_space(
+        &self,
+        number: u64,
+        uncommitted_bytes: usize,
+        byte_count: usize,
+    ) -> Option<(Arc<File>, u64, u64)> {
+        let mut guard = self.ends.lock();
+        let end = (guard.get_mut(&number))
+            .filter(|end| end.unused_bytes + byte_count <= MAX_UNUSED_BYTES + uncommitted_bytes)?;
         let file = end.file.clone()?;
         end.unused_bytes += byte_count;
         Some((file, end.file_id, end.reserve_bytes(byte_count)))

@@ -1,5 +1,6 @@
 //! Durable additions to segment files.
 
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use delmora_types::FinalizedBlock;
@@ -59,10 +60,10 @@ impl SegmentWriter {
         file.write_at(allocation.offset, &allocation.records)
             .inspect_err(|_| {
                 // The retries on a full disk then reuse the same range.
-                let mut newest = staging.end.lock();
+                let mut ends = staging.ends.lock();
                 let reservation = (table.file_id, allocation.end_offset);
-                if let Some(end) = newest
-                    .as_mut()
+                if let Some(end) = ends
+                    .get_mut(&number)
                     .filter(|end| (end.file_id, end.end_offset) == reservation)
                 {
                     end.end_offset = allocation.offset;
@@ -125,18 +126,23 @@ impl SegmentWriter {
         // The whole file is preserved, because the WAL of an earlier process may refer to any of it.
         let length = file.read_length()?.max(2 * self.get_table_bytes());
         let block_bytes = self.directory.get_directory().get_block_bytes() as u64;
-        let mut file_end =
-            SegmentEnd::new(number, table.file_id, file.clone(), length, block_bytes);
-        let mut newest = staging.end.lock();
-        let end = match newest.as_mut().filter(|end| end.number == number) {
-            Some(end) if end.file_id == table.file_id => end,
-            Some(end) => {
-                // The file or its tables were lost. A batch may still be on its way into it.
-                file_end.end_offset = file_end.end_offset.max(end.end_offset);
-                newest.insert(file_end)
+        let mut file_end = SegmentEnd::new(table.file_id, file.clone(), length, block_bytes);
+        let mut ends = staging.ends.lock();
+        if is_newest {
+            ends.retain(|other, _| other + 1 >= number);
+        }
+        let end = match ends.entry(number) {
+            Entry::Occupied(entry) => {
+                let end = entry.into_mut();
+                if end.file_id != table.file_id {
+                    // The file or its tables were lost. A batch may still be on its way into it.
+                    file_end.end_offset = file_end.end_offset.max(end.end_offset);
+                    *end = file_end;
+                }
+                end
             }
-            None if is_newest => newest.insert(file_end),
-            None => &mut file_end,
+            Entry::Vacant(entry) if is_newest => entry.insert(file_end),
+            Entry::Vacant(_) => &mut file_end,
         };
         let (mut records, mut batch_offsets) = (Vec::new(), Vec::new());
         for block in blocks {

@@ -243,12 +243,9 @@ impl Ledger {
     }
 
     fn is_tail_full(&self) -> bool {
-        let blocks = &self.shared.tail.read().unsynced_blocks;
-        let unsynced_bytes: usize = blocks
-            .iter()
-            .map(|finalized| finalized.block.get_byte_size())
-            .sum();
-        unsynced_bytes >= MAX_UNSYNCED_BYTES || blocks.len() >= MAX_UNSYNCED_BLOCK_COUNT
+        let tail = self.shared.tail.read();
+        tail.get_unsynced_bytes() >= MAX_UNSYNCED_BYTES
+            || tail.unsynced_blocks.len() >= MAX_UNSYNCED_BLOCK_COUNT
     }
 }
 

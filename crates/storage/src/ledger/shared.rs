@@ -21,6 +21,13 @@ pub(super) struct Tail {
 }
 
 impl Tail {
+    pub fn get_unsynced_bytes(&self) -> usize {
+        let blocks = self.unsynced_blocks.iter();
+        blocks
+            .map(|finalized| finalized.block.get_byte_size())
+            .sum()
+    }
+
     fn get_durable_slot(&self) -> Slot {
         self.state
             .get_link()

@@ -7,8 +7,9 @@ use delmora_types::{Batch, Slot};
 use super::shared::Shared;
 use crate::{Result, StagedBatch};
 
-/// A batch is expected to be finalized within this many slots. A later segment cannot refer to it.
-const HORIZON_SLOTS: u64 = 4;
+/// A batch is expected in the block this far after the last executed one. The records of another
+/// segment cannot refer to it, and hold a copy.
+const HORIZON_SLOTS: u64 = 2;
 
 /// Stores batches in the archive ahead of their block, so that they are written only once.
 pub struct BatchStager {
@@ -34,11 +35,13 @@ impl BatchStager {
             return None;
         }
         let number = layout.get_segment_number(last_slot + HORIZON_SLOTS);
-        let result = self
-            .shared
-            .archive
-            .staging
-            .stage_batches(number, batches, &mut self.buffer);
+        let uncommitted_bytes = self.shared.tail.read().get_unsynced_bytes();
+        let result = self.shared.archive.staging.stage_batches(
+            number,
+            uncommitted_bytes,
+            batches,
+            &mut self.buffer,
+        );
         result.unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot stage batches; the WAL holds them until the next segment");
             None

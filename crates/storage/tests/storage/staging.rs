@@ -3,7 +3,7 @@
 use std::fs;
 
 use delmora_storage::{Ledger, StagedBatch};
-use delmora_types::{Batch, Slot};
+use delmora_types::{Batch, CertifiedBlock, FinalizedBlock, Slot};
 
 use crate::cold_store::build_directory_config;
 use crate::fixture::{Fixture, assert_corrupt, flip_byte, wait_until};
@@ -122,20 +122,50 @@ fn batch_that_could_outlive_its_segment_is_not_staged() {
     assert_eq!(stager.stage_batches(&batches, Slot(258)), None);
 }
 
+/// No commit happens from slot 231 to 271. Each block is staged while the one before it is open.
 #[test]
-fn staging_pauses_between_segments() {
+fn batches_are_written_once_across_a_segment_boundary_while_commits_lag() {
     let mut fixture = Fixture::new();
     let mut ledger = fixture.open_manual_ledger();
-    fixture.extend_ledger(&mut ledger, 1, TRANSFER_COUNT);
-    for (block_count, is_staged) in [(250, true), (3, false), (2, false), (1, true)] {
-        fixture.extend_ledger(&mut ledger, block_count, 1);
-        let locations = stage_batches(&ledger, &get_batches(&fixture, 1));
-        assert_eq!(
-            locations.is_some(),
-            is_staged,
-            "slot {}",
-            fixture.blocks.len()
-        );
+    fixture.extend_ledger(&mut ledger, 230, 1);
+    let get_stored_bytes = |fixture: &Fixture| -> u64 {
+        let get_bytes = |slot| fs::metadata(fixture.get_segment_path(slot)).unwrap().len();
+        [1, 257].map(get_bytes).iter().sum()
+    };
+    let initial_bytes = get_stored_bytes(&fixture);
+    fixture.generate_blocks(41, TRANSFER_COUNT);
+    stage_batches(&ledger, &get_batches(&fixture, 231)).unwrap();
+    for slot in 231..=271 {
+        if slot < 271 {
+            stage_batches(&ledger, &get_batches(&fixture, slot + 1)).unwrap();
+        }
+        let FinalizedBlock {
+            block, certificate, ..
+        } = fixture.blocks[slot - 1].clone();
+        ledger
+            .append_block(CertifiedBlock { block, certificate })
+            .unwrap();
     }
-    fixture.check_reader(&ledger.get_reader());
+    ledger.sync_archive().unwrap();
+    let block_bytes = fixture.blocks[230].block.get_byte_size() as u64;
+    assert!(get_stored_bytes(&fixture) - initial_bytes < 43 * block_bytes);
+    drop(ledger);
+    fixture.check_reader(&fixture.open_manual_ledger().get_reader());
+}
+
+#[test]
+fn executed_blocks_that_await_their_commit_do_not_count_as_unused_batches() {
+    let (fixture, mut ledger) = prepare_ledger(45);
+    (2..=30).for_each(|slot| _ = stage_batches(&ledger, &get_batches(&fixture, slot)).unwrap());
+    for finalized in &fixture.blocks[1..30] {
+        let FinalizedBlock {
+            block, certificate, ..
+        } = finalized.clone();
+        ledger
+            .append_block(CertifiedBlock { block, certificate })
+            .unwrap();
+    }
+    assert_eq!(ledger.get_reader().get_durable_slot(), Slot(1));
+    assert!((31..=46).all(|slot| stage_batches(&ledger, &get_batches(&fixture, slot)).is_some()));
+    assert!(get_segment_bytes(&fixture) > 17 << 20);
 }
