@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use delmora_types::api::{Health, StatementPage, Status};
+use delmora_types::api::{BlockSummary, Health, StatementPage, Status};
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer, HistoryQuery,
@@ -86,6 +86,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Reads a published block without its batches.
     fn read_summary(&self, slot: Slot) -> Result<SlotSummary, BackendError> {
         Ok(SlotSummary::from(&*self.read_block(slot)?))
+    }
+
+    /// Reads the sizes and counts of a published block.
+    fn read_block_summary(&self, slot: Slot) -> Result<BlockSummary, BackendError> {
+        Ok(BlockSummary::new(&*self.read_block(slot)?, None))
     }
 
     /// Reads a published block.

@@ -229,10 +229,7 @@ impl Chain {
         if let Some((summary, _)) = self.get_recent_summaries(slot) {
             return Ok(summary);
         }
-        let job = |block: Arc<FinalizedBlock>| BlockSummary::new(&block, None);
-        Ok(self
-            .process_block(caller, slot, WorkClass::Query, job)
-            .await?
-            .0)
+        let read = |backend: &dyn Backend, slot| backend.read_block_summary(slot);
+        self.read_slot(caller, slot, read).await
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use delmora_api::{Backend, BackendError};
 use delmora_core::Input;
-use delmora_types::api::{Health, PeerStatus, StatementPage, Status, ValidatorState};
+use delmora_types::api::{BlockSummary, Health, PeerStatus, StatementPage, Status, ValidatorState};
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer, HistoryQuery,
@@ -127,6 +127,10 @@ impl Backend for RuntimeBackend {
 
     fn read_summary(&self, slot: Slot) -> Result<SlotSummary, BackendError> {
         Ok(self.state.reader.read_summary(slot)?)
+    }
+
+    fn read_block_summary(&self, slot: Slot) -> Result<BlockSummary, BackendError> {
+        Ok(self.state.reader.read_block_summary(slot)?)
     }
 
     fn is_slot_local(&self, slot: Slot) -> bool {

@@ -28,6 +28,9 @@ pub struct Arguments {
     /// Use UUIDv4 instead of UUIDv7.
     #[arg(long)]
     random_ids: bool,
+    /// Stage the batches before their block, as a validator does that votes for it.
+    #[arg(long)]
+    staged: bool,
     /// Append one block every 250 ms. With many processes at once, caches are cold as in a validator.
     #[arg(long)]
     real_time: bool,
@@ -97,6 +100,10 @@ pub fn run_benchmark(arguments: &Arguments) {
         let certified = generate_next_block(&ledger);
         if arguments.real_time {
             sleep(Duration::from_millis(250 * slot).saturating_sub(started_at.elapsed()));
+        }
+        if arguments.staged {
+            let batches = Vec::from_iter(certified.block.get_batches());
+            ledger.create_stager().stage_batches(&batches, Slot(slot));
         }
         let start = read_clock(ClockId::ThreadCPUTime);
         let finalized = ledger.append_block(certified).unwrap();
@@ -183,9 +190,12 @@ fn measure_restoration(source: &Ledger, genesis: &Genesis) {
         .install_state(source.get_state().as_ref().clone(), &tip)
         .unwrap();
     let slots = (1..tip.link.slot.0).rev().take(512).map(Slot);
-    let (mut durations, mut block_bytes) = ([Duration::ZERO; 4], 0);
+    let (mut durations, mut block_bytes) = ([Duration::ZERO; 5], 0);
     for slot in slots.clone() {
         add_duration(&mut durations[0], || source.read_summary(slot).unwrap());
+        add_duration(&mut durations[4], || {
+            source.read_block_summary(slot).unwrap()
+        });
         let finalized = add_duration(&mut durations[1], || source.read_block(slot).unwrap());
         block_bytes += finalized.block.get_byte_size();
         add_duration(&mut durations[2], || {
@@ -199,9 +209,15 @@ fn measure_restoration(source: &Ledger, genesis: &Genesis) {
         ledger.run_step(BackgroundTask::LocalScrub).unwrap()
     });
     let slot_count = slots.count().max(1);
-    for (name, duration) in ["read summary", "read block", "restore", "scrub"]
-        .iter()
-        .zip(durations)
+    for (name, duration) in [
+        "read summary",
+        "read block",
+        "restore",
+        "scrub",
+        "read block summary",
+    ]
+    .iter()
+    .zip(durations)
     {
         println!(
             "{name}: {:.2?} per block of {} bytes",

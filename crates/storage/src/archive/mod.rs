@@ -24,6 +24,7 @@ mod writer;
 use std::collections::BTreeSet;
 
 use catalog::{Catalog, CatalogFiles};
+use delmora_types::api::BlockSummary;
 use delmora_types::{FinalizedBlock, Slot};
 pub(crate) use extent::Extent;
 pub use layout::SLOTS_PER_SEGMENT;
@@ -102,6 +103,10 @@ impl Archive {
 
     pub fn read_summary(&self, slot: Slot) -> Result<SlotSummary> {
         self.read_slot(slot, Segment::read_summary)
+    }
+
+    pub fn read_block_summary(&self, slot: Slot) -> Result<BlockSummary> {
+        self.read_slot(slot, Segment::read_block_summary)
     }
 
     fn read_slot<T>(

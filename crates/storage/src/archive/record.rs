@@ -6,7 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use delmora_types::SlotSummary;
-use delmora_types::{Batch, ExecutionRecord, FinalizedBlock};
+use delmora_types::api::BlockSummary;
+use delmora_types::{Batch, ExecutionRecord, FinalizedBlock, Header, Outcome};
 
 use super::extent::Extent;
 use super::table::TableEntry;
@@ -82,6 +83,21 @@ pub(super) fn merge_ranges(mut ranges: Vec<(u64, u64)>, max_gap_bytes: u64) -> V
 }
 
 impl Body {
+    /// Returns `None` if an outcome is unknown.
+    pub fn summarize_block(&self, summary: &SlotSummary) -> Option<BlockSummary> {
+        let get_batch_bytes = |part: &Part| {
+            let encoded_bytes = match part {
+                Part::Inline(bytes) => bytes.len(),
+                Part::Staged(extent) => extent.length as usize,
+            };
+            encoded_bytes - LENGTH_BYTES as usize
+        };
+        let byte_size = Header::BYTE_SIZE + self.parts.iter().map(get_batch_bytes).sum::<usize>();
+        let decode_outcome = |byte: &u8| Outcome::try_from_slice(&[*byte]).ok();
+        let outcomes: Option<Vec<_>> = self.outcomes.iter().map(decode_outcome).collect();
+        Some(BlockSummary::from_parts(summary, byte_size, &outcomes?))
+    }
+
     /// Locates the batches of a body that is stored at `body_offset`.
     pub fn list_batch_offsets(&self, body_offset: u64) -> BatchOffsets {
         let mut part_offset = body_offset + LENGTH_BYTES;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use delmora_types::api::BlockSummary;
 use delmora_types::{FinalizedBlock, Slot};
 
 use super::layout::{Layout, Version};
@@ -108,21 +109,31 @@ impl Segment {
         Ok(bytes.and_then(|bytes| decode_summary(entry, &bytes)))
     }
 
-    pub fn read_record(&self, slot: Slot) -> Result<Option<Record>> {
+    /// Returns the offset of the body too.
+    fn read_body(&self, slot: Slot) -> Result<Option<(SlotSummary, Body, u64)>> {
         let Some(entry) = self.get_table().entries.get(&slot) else {
             return Ok(None);
         };
         let bytes = self
             .source
             .read_range(entry.body.offset, entry.summary.get_end_offset())?;
-        let Some((summary, body)) = decode_record(entry, &bytes) else {
+        Ok(decode_record(entry, &bytes).map(|(summary, body)| (summary, body, entry.body.offset)))
+    }
+
+    /// Reads no staged batch, and decodes no batch.
+    pub fn read_block_summary(&self, slot: Slot) -> Result<Option<BlockSummary>> {
+        Ok((self.read_body(slot)?).and_then(|(summary, body, _)| body.summarize_block(&summary)))
+    }
+
+    pub fn read_record(&self, slot: Slot) -> Result<Option<Record>> {
+        let Some((summary, body, body_offset)) = self.read_body(slot)? else {
             return Ok(None);
         };
         let mut spans = Vec::new();
         for (offset, end_offset) in body.merge_extents() {
             spans.push((offset, self.source.read_range(offset, end_offset)?));
         }
-        Ok(Record::assemble(summary, body, entry.body.offset, &spans))
+        Ok(Record::assemble(summary, body, body_offset, &spans))
     }
 
     pub fn read_block(&self, slot: Slot) -> Result<Option<FinalizedBlock>> {

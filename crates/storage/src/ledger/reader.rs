@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use delmora_types::api::BlockSummary;
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{ChainLink, ChainState, FinalizedBlock, Gap, GapContent, Slot};
 
@@ -89,6 +90,14 @@ impl LedgerReader {
     /// Returns the header, certificate, link and execution summary of `slot`, without reading its batches.
     pub fn read_summary(&self, slot: Slot) -> Result<SlotSummary> {
         self.0.read_summary(slot)
+    }
+
+    /// Returns the sizes and counts of `slot`, without reading its staged batches.
+    pub fn read_block_summary(&self, slot: Slot) -> Result<BlockSummary> {
+        match self.0.get_unsynced_block(slot)? {
+            Some(finalized) => Ok(BlockSummary::new(&finalized, None)),
+            None => self.0.archive.read_block_summary(slot),
+        }
     }
 
     /// Returns the link after `slot`, which may be 0.

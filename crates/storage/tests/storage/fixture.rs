@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use delmora_storage::{ColdStoreConfig, Ledger, LedgerOptions, LedgerReader, StorageError};
+use delmora_types::api::BlockSummary;
 use delmora_types::{
     CertifiedBlock, FinalizedBlock, Genesis, Hash, MemoryLedger, Slot, TransferBody,
 };
@@ -171,6 +172,10 @@ impl Fixture {
                 "slot {slot}"
             );
             assert_eq!(reader.read_summary(slot).unwrap(), expected.into());
+            assert_eq!(
+                reader.read_block_summary(slot).unwrap(),
+                BlockSummary::new(expected, None)
+            );
         }
         assert!(self.is_index_correct(reader).unwrap());
     }

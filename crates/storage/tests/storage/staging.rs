@@ -3,6 +3,7 @@
 use std::fs;
 
 use delmora_storage::{Ledger, StagedBatch};
+use delmora_types::api::BlockSummary;
 use delmora_types::{Batch, CertifiedBlock, FinalizedBlock, Slot};
 
 use crate::cold_store::build_directory_config;
@@ -99,6 +100,22 @@ fn damaged_staged_batch_is_detected_and_repaired() {
     assert_corrupt(reader.read_block(Slot(2)), 2);
     reader.restore_blocks(&fixture.blocks[1..2]).unwrap();
     fixture.check_reader(&reader);
+}
+
+#[test]
+fn block_summary_reads_no_staged_batch() {
+    let (fixture, mut ledger) = prepare_ledger(2);
+    let offset = get_segment_bytes(&fixture);
+    stage_batches(&ledger, &get_batches(&fixture, 2)).unwrap();
+    fixture.append_missing_blocks(&mut ledger);
+    ledger.sync_archive().unwrap();
+    flip_byte(&fixture.get_segment_path(1), offset + 100);
+    let reader = ledger.get_reader();
+    for finalized in &fixture.blocks {
+        let summary = reader.read_block_summary(finalized.link.slot).unwrap();
+        assert_eq!(summary, BlockSummary::new(finalized, None));
+    }
+    assert_corrupt(reader.read_block(Slot(2)), 2);
 }
 
 #[test]

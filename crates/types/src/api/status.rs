@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FinalizedBlock, Hash, Outcome, Slot, ValidatorIndex, View};
+use crate::{FinalizedBlock, Hash, Outcome, Slot, SlotSummary, ValidatorIndex, View};
 
 /// Whether a validator serves transfers and blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -107,23 +107,30 @@ pub struct BlockSummary {
 impl BlockSummary {
     /// Summarizes `finalized`.
     pub fn new(finalized: &FinalizedBlock, finalized_at_ms: Option<u64>) -> Self {
-        let header = finalized.block.get_header();
-        let outcomes = &finalized.outcomes;
+        let (byte_size, outcomes) = (finalized.block.get_byte_size(), &finalized.outcomes);
+        Self {
+            finalized_at_ms,
+            ..Self::from_parts(&finalized.into(), byte_size, outcomes)
+        }
+    }
+
+    /// Summarizes a block of `byte_size` bytes without its batches.
+    pub fn from_parts(summary: &SlotSummary, byte_size: usize, outcomes: &[Outcome]) -> Self {
+        let header = &summary.header;
         let is_applied = |outcome: &&Outcome| **outcome == Outcome::Applied;
         Self {
             slot: header.slot,
-            block_hash: finalized.block.get_block_hash(),
-            parent_chain_hash: finalized.parent_chain_hash,
-            chain_hash: finalized.link.chain_hash,
+            block_hash: summary.certificate.block_hash,
+            parent_chain_hash: summary.parent_chain_hash,
+            chain_hash: summary.link.chain_hash,
             timestamp_ms: header.timestamp_ms,
             proposer: header.proposer,
-            view: finalized.certificate.view,
-            byte_size: finalized.block.get_byte_size(),
+            view: summary.certificate.view,
+            byte_size,
             transfer_count: outcomes.len(),
             applied_count: outcomes.iter().filter(is_applied).count(),
-            next_start_ms: (finalized.execution.as_ref())
-                .map(|execution| execution.summary.next_start_ms),
-            finalized_at_ms,
+            next_start_ms: summary.execution.map(|execution| execution.next_start_ms),
+            finalized_at_ms: None,
         }
     }
 }
