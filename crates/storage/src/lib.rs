@@ -22,7 +22,7 @@ pub use data_directory::DataDirectory;
 pub use error::{Result, StorageError};
 pub use file_system::{
     Directory, DiskFileSystem, File, FileHandle, FileSystem, IoPriority, OpenMode, ReadRequest,
-    SyncSite,
+    SyncSite, get_async_read_error,
 };
 #[cfg(feature = "memory-file-system")]
 pub use file_system::{DiskFault, MemoryFileSystem};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use delmora_core::Report;
 use delmora_network::PeerCounters;
-use delmora_storage::ColdStoreStatus;
+use delmora_storage::{ColdStoreStatus, get_async_read_error};
 use delmora_types::api::Health;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Configuration, ValidatorIndex};
@@ -153,6 +153,8 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
             )
         }),
         describe_unknown_set(configuration, &report, get_stall(state)),
+        get_async_read_error()
+            .map(|error| format!("slow index reads: asynchronous I/O is unavailable: {error}")),
         describe_gap("the archive", storage.missing_slot_count),
         describe_gap("the id history", index.missing_history_slot_count),
     ];

@@ -4,6 +4,8 @@
 //! [`Directory::sync_entries`] makes creations, renames and removals durable; a power loss may keep
 //! any subset of everything else.
 
+#[cfg(target_os = "linux")]
+mod aio;
 mod budget;
 mod directory;
 mod disk;
@@ -25,6 +27,8 @@ pub use disk::DiskFileSystem;
 pub use file::File;
 #[cfg(feature = "memory-file-system")]
 pub use memory::{DiskFault, MemoryFileSystem};
+pub use parallel_read::get_async_read_error;
+pub(crate) use parallel_read::probe_async_reads;
 
 /// The source location of an fsync. Tests disable one at a time, to show that each is necessary.
 pub type SyncSite = &'static Location<'static>;

@@ -27,6 +27,7 @@ pub use stager::BatchStager;
 
 use crate::archive::{Archive, SLOTS_PER_SEGMENT};
 use crate::data_directory::Identity;
+use crate::file_system::probe_async_reads;
 use crate::statements::StatementIndex;
 use crate::worker::Worker;
 use crate::{ColdStore, ColdStoreConfig, DataDirectory, IndexOptions, Result, StorageError};
@@ -86,6 +87,7 @@ impl Ledger {
         genesis: &Genesis,
         options: LedgerOptions,
     ) -> Result<Self> {
+        probe_async_reads();
         let identity = Identity::load(data_directory.get_root())?;
         let cold_store =
             (options.cold_store.as_ref()).map(|config| ColdStore::open(config, &identity));
