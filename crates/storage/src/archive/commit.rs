@@ -54,7 +54,7 @@ impl Archive {
         files.chain_state = chain_state;
         // The next segment opens early, so that staging goes on while commits lag.
         let number = layout.get_segment_number(last.link.slot + layout.slots_per_segment / 4);
-        if !self.staging.ends.lock().contains_key(&number) {
+        if self.staging.is_segment_due(number) {
             // After a failure the WAL holds the batches, and the segment's first commit reports it.
             let _ = (files.segments).write_blocks(&self.staging, number, &[], true);
         }

@@ -33,9 +33,7 @@ impl Archive {
             .min(layout.get_segment_number(first_required_slot));
         for (&number, segment_bytes) in sizes.range(..end_number) {
             let is_cold = self.get_tier(layout.get_first_slot(number)) == Tier::Cold;
-            // Segments fill at the same time on all validators. Each evicts up to one segment early.
-            let lead_bytes = segment_bytes * u64::from(self.eviction_phase) / 256;
-            if (is_cold || local_bytes + lead_bytes > store.get_local_budget_bytes())
+            if (is_cold || local_bytes > store.get_local_budget_bytes())
                 && self.evict_segment(store, number)?
             {
                 local_bytes -= segment_bytes;

@@ -74,8 +74,6 @@ pub(crate) struct Archive {
     pub staging: Staging,
     state: Mutex<State>,
     pub reader: ArchiveReader,
-    /// Random for each process.
-    eviction_phase: u8,
 }
 
 impl Archive {

@@ -63,7 +63,6 @@ impl Archive {
                 chain_state: encode_state(&chain_state),
             }),
             staging: Default::default(),
-            eviction_phase: root.generate_salt() as u8,
             state: Mutex::new(State {
                 catalog,
                 ..State::default()

@@ -32,6 +32,7 @@ pub(super) struct SegmentEnd {
     /// Durable batches that no record refers to.
     unused_extents: HashMap<Hash, Extent>,
     unused_bytes: usize,
+    has_staged_batches: bool,
 }
 
 impl SegmentEnd {
@@ -43,6 +44,7 @@ impl SegmentEnd {
             block_bytes,
             unused_extents: HashMap::new(),
             unused_bytes: 0,
+            has_staged_batches: false,
         }
     }
 
@@ -69,6 +71,12 @@ pub(crate) struct Staging {
 }
 
 impl Staging {
+    /// Returns whether segment `number` is not open, and batches are being staged in an earlier one.
+    pub(super) fn is_segment_due(&self, number: u64) -> bool {
+        (self.ends.lock().last_key_value())
+            .is_some_and(|(last, end)| *last < number && end.has_staged_batches)
+    }
+
     /// Durably appends `batches` to segment `number`. Returns `None` if that segment takes no more.
     /// `uncommitted_bytes` is the size of the executed blocks that have not taken their batches yet.
     pub fn stage_batches(
@@ -125,6 +133,7 @@ impl Staging {
             .filter(|end| end.unused_bytes + byte_count <= MAX_UNUSED_BYTES + uncommitted_bytes)?;
         let file = end.file.clone()?;
         end.unused_bytes += byte_count;
+        end.has_staged_batches = true;
         Some((file, end.file_id, end.reserve_bytes(byte_count)))
     }
 }

@@ -142,9 +142,9 @@ fn batch_that_could_outlive_its_segment_is_not_staged() {
 /// No commit happens from slot 231 to 271. Each block is staged while the one before it is open.
 #[test]
 fn batches_are_written_once_across_a_segment_boundary_while_commits_lag() {
-    let mut fixture = Fixture::new();
-    let mut ledger = fixture.open_manual_ledger();
-    fixture.extend_ledger(&mut ledger, 230, 1);
+    let (mut fixture, mut ledger) = prepare_ledger(1);
+    stage_batches(&ledger, &get_batches(&fixture, 2)).unwrap();
+    fixture.extend_ledger(&mut ledger, 228, 1);
     let get_stored_bytes = |fixture: &Fixture| -> u64 {
         let get_bytes = |slot| fs::metadata(fixture.get_segment_path(slot)).unwrap().len();
         [1, 257].map(get_bytes).iter().sum()
