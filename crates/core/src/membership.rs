@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use delmora_types::governance::{Governance, Participant};
-use delmora_types::size_limits::get_max_message_bytes;
+use delmora_types::size_limits::MessageLimits;
 use delmora_types::{ChainState, Configuration, Slot, ValidatorIndex};
 
 use crate::{Committee, Setup};
@@ -52,14 +52,14 @@ struct Roster {
 #[derive(Clone, Debug, Default)]
 struct SizeLimits {
     max_block_bytes: usize,
-    max_message_bytes: usize,
+    messages: MessageLimits,
 }
 
 impl SizeLimits {
     fn raise_for(&mut self, configuration: &Configuration) {
         let max_block_bytes = configuration.get_parameters().max_block_bytes;
         self.max_block_bytes = self.max_block_bytes.max(max_block_bytes);
-        self.max_message_bytes = (self.max_message_bytes).max(get_max_message_bytes(configuration));
+        self.messages = (self.messages).raise_to(MessageLimits::from_configuration(configuration));
     }
 }
 
@@ -231,9 +231,9 @@ impl Membership {
         self.roster.limits.max_block_bytes
     }
 
-    /// The highest limit on a peer message of any known configuration.
-    pub fn get_max_message_bytes(&self) -> usize {
-        self.roster.limits.max_message_bytes
+    /// The highest limits on a peer message of any known configuration.
+    pub fn get_message_limits(&self) -> MessageLimits {
+        self.roster.limits.messages
     }
 
     /// Returns the index of an active validator's region, and its index in that region.

@@ -9,7 +9,7 @@ use delmora_core::{History, Message, build_sync_reply};
 use delmora_types::api::BlockStreamItem;
 use delmora_types::dealer::deal_network;
 use delmora_types::size_limits::{
-    MAX_FRAME_BYTES, MAX_JSON_LINE_BYTES, get_max_finalized_block_bytes, get_max_message_bytes,
+    MAX_FRAME_BYTES, MAX_JSON_LINE_BYTES, MessageLimits, get_max_finalized_block_bytes,
 };
 use delmora_types::*;
 
@@ -142,7 +142,7 @@ fn every_sync_reply_for_a_block_of_extensions_fits() {
             assert!(reply.payload != SyncPayload::Unavailable, "{content:?}");
             let byte_count = get_message_bytes(&Message::SyncReply(reply));
             assert!(
-                byte_count <= get_max_message_bytes(&genesis),
+                byte_count <= MessageLimits::from_configuration(&genesis).max_sync_bytes,
                 "{content:?} has {byte_count} bytes"
             );
         }
@@ -216,7 +216,7 @@ fn largest_live_messages_fit_the_smallest_configuration() {
         },
         expires_at_ms: 0,
     };
-    let max_bytes = get_max_message_bytes(&create_genesis(256, 1, 1));
+    let max_bytes = MessageLimits::from_configuration(&create_genesis(256, 1, 1)).max_live_bytes;
     for message in [
         Message::Proposal(proposal.into()),
         Message::BatchOffer(offer),

@@ -150,7 +150,7 @@ impl Sink for MessageSink<'_> {
     }
 
     fn consume_plaintext(&mut self, plaintext: &mut &[u8]) -> io::Result<()> {
-        let limit_bytes = self.shared.get_max_message_bytes();
+        let limit_bytes = self.shared.get_max_message_bytes(self.link.lane);
         let message = self.decoder.decode_message(plaintext, limit_bytes)?;
         message.map_or(Ok(()), |payload| self.accept_payload(payload))
     }

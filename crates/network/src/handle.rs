@@ -18,7 +18,7 @@ use crate::{Counters, Lane, Outgoing, Topology};
 const PAGE_PEER_COUNT: usize = 128;
 const PAGE_COUNT: usize = (u16::MAX as usize + 1) / PAGE_PEER_COUNT;
 
-/// A message exceeded [`Topology::max_message_bytes`] and was not sent.
+/// A message exceeded [`Topology::message_limits`] and was not sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{} message of {payload_bytes} bytes exceeds the limit of {limit_bytes} bytes", lane.as_str())]
 pub struct MessageTooLarge {
@@ -37,7 +37,8 @@ struct PeerEntry {
 pub(crate) struct SharedState {
     pub own_index: ValidatorIndex,
     pub topology: Mutex<Arc<Topology>>,
-    max_message_bytes: AtomicUsize,
+    /// By lane.
+    max_message_bytes: [AtomicUsize; Lane::ALL.len()],
     send_queue_bytes: AtomicUsize,
     pub ready_links: Arc<ReadyLinks>,
     pub counters: CounterTable,
@@ -52,7 +53,7 @@ impl SharedState {
     pub fn new(topology: Topology, waker: Waker) -> Self {
         Self {
             own_index: topology.own_index,
-            max_message_bytes: topology.max_message_bytes.into(),
+            max_message_bytes: Lane::ALL.map(|lane| topology.get_max_message_bytes(lane).into()),
             send_queue_bytes: topology.get_send_queue_bytes().into(),
             topology: Mutex::new(Arc::new(topology)),
             ready_links: Arc::new(ReadyLinks::new(waker)),
@@ -64,8 +65,8 @@ impl SharedState {
         }
     }
 
-    pub fn get_max_message_bytes(&self) -> usize {
-        self.max_message_bytes.load(Ordering::Relaxed)
+    pub fn get_max_message_bytes(&self, lane: Lane) -> usize {
+        self.max_message_bytes[lane as usize].load(Ordering::Relaxed)
     }
 
     fn get_entry(&self, peer: ValidatorIndex) -> &PeerEntry {
@@ -132,7 +133,7 @@ impl Handle {
             payload,
         } in messages
         {
-            let (payload_bytes, limit_bytes) = (payload.len(), shared.get_max_message_bytes());
+            let (payload_bytes, limit_bytes) = (payload.len(), shared.get_max_message_bytes(lane));
             if payload_bytes > limit_bytes {
                 result = Err(MessageTooLarge {
                     lane,
@@ -163,9 +164,10 @@ impl Handle {
     /// Links with the peers of `topology`, and closes the links to all others.
     pub fn set_topology(&self, topology: Topology) {
         // The limit never falls, since a peer may still send what an earlier one allowed.
-        self.0
-            .max_message_bytes
-            .fetch_max(topology.max_message_bytes, Ordering::Relaxed);
+        for lane in Lane::ALL {
+            (self.0.max_message_bytes[lane as usize])
+                .fetch_max(topology.get_max_message_bytes(lane), Ordering::Relaxed);
+        }
         (self.0.send_queue_bytes).fetch_max(topology.get_send_queue_bytes(), Ordering::Relaxed);
         *self.0.topology.lock() = Arc::new(topology);
         self.0.ready_links.wake_thread();

@@ -1,8 +1,10 @@
 //! The peers that the network links with. They change with the configuration (G5).
 
 use delmora_types::governance::Participant;
-use delmora_types::size_limits::get_max_message_bytes;
+use delmora_types::size_limits::MessageLimits;
 use delmora_types::{Genesis, Hash, ValidatorIndex};
+
+use crate::Lane;
 
 /// One validator that may connect.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,7 +26,7 @@ pub struct Topology {
     /// Sizes the send queues.
     pub max_block_bytes: usize,
     /// A longer message is not sent, and closes the connection on which it arrives.
-    pub max_message_bytes: usize,
+    pub message_limits: MessageLimits,
 }
 
 impl Topology {
@@ -39,13 +41,18 @@ impl Topology {
             own_index,
             peers: peers.collect(),
             max_block_bytes: genesis.get_parameters().max_block_bytes,
-            max_message_bytes: get_max_message_bytes(genesis),
+            message_limits: MessageLimits::from_configuration(genesis),
         }
+    }
+
+    pub(crate) fn get_max_message_bytes(&self, lane: Lane) -> usize {
+        self.message_limits.get_max_bytes(lane == Lane::Sync)
     }
 
     /// Returns the capacity of a send queue of live messages: three blocks, or the longest message.
     pub(crate) fn get_send_queue_bytes(&self) -> usize {
-        (3 * self.max_block_bytes + (512 << 10)).max(self.max_message_bytes + (64 << 10))
+        (3 * self.max_block_bytes + (512 << 10))
+            .max(self.message_limits.max_sync_bytes + (64 << 10))
     }
 
     /// Returns the length of a table by validator index.

@@ -301,7 +301,7 @@ pub(crate) fn build_topology(membership: &Membership, own_index: ValidatorIndex)
         own_index,
         peers: peers.collect(),
         max_block_bytes: membership.get_max_block_bytes(),
-        max_message_bytes: membership.get_max_message_bytes(),
+        message_limits: membership.get_message_limits(),
     }
 }
 

@@ -93,7 +93,7 @@ impl Simulation {
     pub(crate) fn check_message_size(&mut self, node: NodeIndex, message: &Message) -> Verdict {
         let byte_count = borsh::object_length(message).expect("messages are encodable");
         let membership = self.get_running_process(node).replica.get_membership();
-        let max_bytes = membership.get_max_message_bytes();
+        let max_bytes = message.get_max_bytes(membership.get_message_limits());
         require!(
             byte_count <= max_bytes,
             WellFormedMessage,

@@ -184,7 +184,8 @@ impl Simulation {
                 .schedule_after(interval_us.start / 1_000 - now_ms, task);
         } else if self.network.links[from][to].generation == generation {
             let is_oversized = self.nodes[to].process.as_ref().is_some_and(|process| {
-                packet.byte_count > process.replica.get_membership().get_max_message_bytes() as u64
+                let limits = process.replica.get_membership().get_message_limits();
+                packet.byte_count > packet.message.get_max_bytes(limits) as u64
             });
             if !is_oversized {
                 self.push_arrival(to, Arrival::Message(self.nodes[from].validator, packet));

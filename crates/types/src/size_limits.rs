@@ -43,19 +43,54 @@ pub const fn get_max_finalized_block_bytes(max_block_bytes: usize) -> usize {
     max_block_bytes + max_result_bytes + MAX_SIGNATURE_SET_BYTES + FIXED_BYTES
 }
 
-/// Returns the limit on a peer message under `configuration`. It holds a finalized block with the
-/// chain state, during a key generation and with one scheduled amendment. It also holds the proof
-/// of the next configuration, whose new members fit in a block, and so every smaller message.
-pub fn get_max_message_bytes(configuration: &Configuration) -> usize {
-    let validator_count = configuration.get_validator_count();
-    let member_count = configuration.get_members().len();
-    let amendment_bytes =
-        Configuration::MAX_VALIDATORS * MAX_VALIDATOR_BYTES + member_count * MEMBER_BYTES;
-    let state_bytes = MAX_SCHEDULE_BYTES
-        + member_count * (MEMBER_BYTES + HEAD_BYTES)
-        + validator_count * (MAX_VALIDATOR_BYTES + MAX_PARTICIPANT_BYTES)
-        + validator_count.pow(2) * MAX_PAIR_BYTES;
-    get_max_finalized_block_bytes(configuration.get_parameters().max_block_bytes)
-        + amendment_bytes
-        + state_bytes
+/// The limits on the encoding of one peer message.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MessageLimits {
+    /// Holds the proof of the next configuration, whose new members fit in a block. Every other
+    /// message but a sync reply is smaller.
+    pub max_live_bytes: usize,
+    /// Holds a finalized block with the chain state, during a key generation and with one
+    /// scheduled amendment.
+    pub max_sync_bytes: usize,
+}
+
+impl MessageLimits {
+    /// Returns the limits under `configuration`.
+    pub fn from_configuration(configuration: &Configuration) -> Self {
+        let max_block_bytes = configuration.get_parameters().max_block_bytes;
+        let validator_count = configuration.get_validator_count();
+        let member_count = configuration.get_members().len();
+        let amendment_bytes =
+            Configuration::MAX_VALIDATORS * MAX_VALIDATOR_BYTES + member_count * MEMBER_BYTES;
+        let state_bytes = MAX_SCHEDULE_BYTES
+            + member_count * (MEMBER_BYTES + HEAD_BYTES)
+            + validator_count * (MAX_VALIDATOR_BYTES + MAX_PARTICIPANT_BYTES)
+            + validator_count.pow(2) * MAX_PAIR_BYTES;
+        Self {
+            max_live_bytes: max_block_bytes
+                + amendment_bytes
+                + MAX_SIGNATURE_SET_BYTES
+                + FIXED_BYTES,
+            max_sync_bytes: get_max_finalized_block_bytes(max_block_bytes)
+                + amendment_bytes
+                + state_bytes,
+        }
+    }
+
+    /// Returns the higher of each limit.
+    pub fn raise_to(self, other: Self) -> Self {
+        Self {
+            max_live_bytes: self.max_live_bytes.max(other.max_live_bytes),
+            max_sync_bytes: self.max_sync_bytes.max(other.max_sync_bytes),
+        }
+    }
+
+    /// Returns the limit of the sync lane if `is_sync`, and otherwise that of the live lanes.
+    pub fn get_max_bytes(self, is_sync: bool) -> usize {
+        if is_sync {
+            self.max_sync_bytes
+        } else {
+            self.max_live_bytes
+        }
+    }
 }

@@ -8,6 +8,7 @@ mod sync;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
+use delmora_types::size_limits::MessageLimits;
 use delmora_types::{
     Assertion, Batch, Checkpoint, Coin, CoinShare, ExecutionCertificate, Hash, Manifest, Signature,
     Slot, View,
@@ -132,6 +133,11 @@ impl Message {
             | Self::Records(_) => Lane::Batch,
             _ => Lane::Consensus,
         }
+    }
+
+    /// Returns the one of `limits` that applies to this message.
+    pub fn get_max_bytes(&self, limits: MessageLimits) -> usize {
+        limits.get_max_bytes(self.get_lane() == Lane::Sync)
     }
 
     /// Returns the slot and view of a message that belongs to a slot's agreement.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use delmora_types::ValidatorIndex;
-use delmora_types::size_limits::get_max_message_bytes;
+use delmora_types::size_limits::MessageLimits;
 
 use super::harness::*;
 use crate::{Lane, MessageTooLarge, Outgoing, Scope};
@@ -11,20 +11,21 @@ use crate::{Lane, MessageTooLarge, Outgoing, Scope};
 fn messages_of_every_size_arrive_in_order() {
     for cluster in Cluster::iter_transports() {
         let [sender, mut receiver] = cluster.start_connected();
-        let sizes = [
-            4,
-            16_384,
-            131_068,
-            131_069,
-            get_max_message_bytes(&cluster.dealt.genesis),
-            100,
-        ];
-        let mut payloads: Vec<_> = (0..)
-            .zip(sizes)
-            .map(|(index, size)| build_payload(index, size))
-            .collect();
-        payloads.push(Bytes::new());
+        let limits = MessageLimits::from_configuration(&cluster.dealt.genesis);
         for lane in Lane::ALL {
+            let sizes = [
+                4,
+                16_384,
+                131_068,
+                131_069,
+                limits.get_max_bytes(lane == Lane::Sync),
+                100,
+            ];
+            let mut payloads: Vec<_> = (0..)
+                .zip(sizes)
+                .map(|(index, size)| build_payload(index, size))
+                .collect();
+            payloads.push(Bytes::new());
             sender.send_messages(receiver.index, lane, payloads.clone());
             payloads
                 .iter()
@@ -74,7 +75,10 @@ fn recipients_and_scopes_are_respected() {
 fn oversized_message_is_refused_and_the_others_are_sent() {
     let cluster = Cluster::new();
     let [sender, mut receiver] = cluster.start_connected();
-    let (lane, limit_bytes) = (Lane::Sync, get_max_message_bytes(&cluster.dealt.genesis));
+    let (lane, limit_bytes) = (
+        Lane::Sync,
+        MessageLimits::from_configuration(&cluster.dealt.genesis).max_sync_bytes,
+    );
     let messages = [vec![0; limit_bytes + 1], vec![1]].map(|payload| Outgoing {
         recipients: vec![receiver.index],
         lane,

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use delmora_link_proxy::get_source_ip;
-use delmora_types::size_limits::get_max_message_bytes;
+use delmora_types::size_limits::MessageLimits;
 use delmora_types::{SecretKey, ValidatorIndex};
 
 use super::harness::*;
@@ -49,7 +49,8 @@ fn oversized_length_prefix_closes_the_link() {
     let cluster = Cluster::new();
     let mut validator = cluster.start_validator(0);
     let mut stream = connect_from(1, cluster.get_direct_address(0));
-    let length = get_max_message_bytes(&cluster.dealt.genesis) as u32 + 1;
+    let length =
+        MessageLimits::from_configuration(&cluster.dealt.genesis).max_live_bytes as u32 + 1;
     let plaintext = [b"\0\0\0\x02ok".as_slice(), &length.to_be_bytes()].concat();
     send_plaintext(
         &cluster,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use delmora_types::size_limits::get_max_message_bytes;
+use delmora_types::size_limits::MessageLimits;
 use delmora_types::{
     CertifiedBlock, ChainState, FinalizedBlock, Hash, Parameters, Slot, SlotCommitment,
 };
@@ -82,8 +82,8 @@ fn read_state(history: &impl History) -> Option<SyncPayload> {
     let tip = history.read_block(state.get_link().slot)?;
     let payload = SyncPayload::State(state.to_snapshot(), tip.into());
     let byte_count = borsh::object_length(&payload).expect("counting bytes cannot fail");
-    (REPLY_PREFIX_BYTES + byte_count <= get_max_message_bytes(state.get_configuration()))
-        .then_some(payload)
+    let limits = MessageLimits::from_configuration(state.get_configuration());
+    (REPLY_PREFIX_BYTES + byte_count <= limits.max_sync_bytes).then_some(payload)
 }
 
 /// Reads the newest requested slots that fit in a reply. Returns `None` if there is none.
