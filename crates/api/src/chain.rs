@@ -20,6 +20,8 @@ use crate::transfers::path_search::PathSearches;
 const RECENT_BLOCK_BYTES: usize = 8 << 20;
 /// Serves runs of lookups in one old block with one read.
 const ARCHIVED_BLOCK_BYTES: usize = 2 << 20;
+/// The most that the cached blocks take.
+pub const CACHED_BLOCK_BYTES: usize = RECENT_BLOCK_BYTES + ARCHIVED_BLOCK_BYTES;
 /// Charged per block for its certificate and bookkeeping, so empty blocks are bounded too.
 const BLOCK_OVERHEAD_BYTES: usize = 32 << 10;
 const RECENT_SUMMARY_COUNT: usize = 256;

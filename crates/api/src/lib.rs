@@ -29,6 +29,7 @@ mod tls;
 mod transfers;
 
 pub use backend::{Backend, BackendError};
+pub use chain::CACHED_BLOCK_BYTES;
 pub use config::{BindError, Config, TlsConfig};
 pub use handle::Api;
 pub use limits::Limits;

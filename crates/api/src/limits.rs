@@ -32,7 +32,7 @@ impl Default for Limits {
         Self {
             max_transfers_per_request: MAX_TRANSFERS_PER_REQUEST,
             max_request_bytes: MAX_REQUEST_BYTES,
-            max_memory_bytes: 384 << 20,
+            max_memory_bytes: 256 << 20,
             max_timeout_ms: MAX_TIMEOUT_MS,
             max_member_pending_bytes: 12_000_000,
             max_pending_bytes: 32_000_000,

@@ -23,6 +23,7 @@ mod ingress;
 mod jobs;
 mod ledger;
 mod log_queue;
+mod memory;
 mod metrics;
 mod prefetcher;
 mod process;

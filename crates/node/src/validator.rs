@@ -20,6 +20,7 @@ use crate::inbox::{Command, Inbox};
 use crate::ingress::start_ingress;
 use crate::jobs::JobPool;
 use crate::ledger::start_ledger;
+use crate::memory::list_memory_budgets;
 use crate::metrics::build_registry;
 use crate::repair::start_repair;
 use crate::state::{CoreSnapshot, SharedState};
@@ -59,6 +60,9 @@ impl Validator {
                 .map_or(defaults.scrub_step_bytes, u64::from),
             ..defaults
         };
+        let budgets = list_memory_budgets(&Limits::default(), &options);
+        let total_bytes: usize = budgets.iter().map(|(_, byte_count)| byte_count).sum();
+        tracing::info!(total_mib = total_bytes.div_ceil(1 << 20), "memory budget");
         let ledger = Ledger::open(&directory, &genesis, options)?;
         let (inbox, commands) = Inbox::new();
 

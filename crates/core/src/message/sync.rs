@@ -61,9 +61,12 @@ impl SyncRequest {
 }
 
 impl SyncReply {
+    /// The highest result of [`Self::get_max_bytes`].
+    pub const MAX_BYTES: usize = 1 << 20;
+
     /// Returns the size that only a reply with a single slot exceeds.
     pub fn get_max_bytes(parameters: &Parameters) -> usize {
-        (parameters.max_block_bytes / 2 + (128 << 10)).min(1 << 20)
+        (parameters.max_block_bytes / 2 + (128 << 10)).min(Self::MAX_BYTES)
     }
 }
 

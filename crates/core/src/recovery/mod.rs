@@ -16,4 +16,7 @@ pub(crate) use self::server::Server;
 pub(crate) use self::state_exchange::StateExchange;
 pub(crate) use self::status::StatusSchedule;
 pub(crate) use self::sync::Synchronizer;
-pub use self::sync::{History, build_sync_reply};
+pub use self::sync::{
+    History, MAX_BLOCK_RESTORATION_BYTES, MAX_KEY_LIST_BYTES, MAX_RANGE_SYNC_BYTES,
+    build_sync_reply,
+};

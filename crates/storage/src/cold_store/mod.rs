@@ -22,7 +22,7 @@ use crate::operation_tracker::OperationTracker;
 use crate::{File, Result, StorageError};
 
 /// Size of one upload part; S3 requires at least 5 MiB.
-const PART_BYTES: usize = 8 << 20;
+pub(crate) const PART_BYTES: usize = 8 << 20;
 
 fn build_error(reason: impl Display) -> StorageError {
     StorageError::ColdStore {

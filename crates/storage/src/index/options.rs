@@ -2,11 +2,16 @@
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use super::entry::HashKey;
+use super::entry::{ENTRY_BYTES, HashKey};
+use super::load::LOAD_SIZE_FACTOR;
+use super::lookup::MAX_CACHE_BYTES;
 
 const MIN_FILTER_MEMORY_BYTES: u64 = 16 << 20;
 /// A table of this many entries takes 2.2 GB.
 const MAX_TABLE_ENTRY_COUNT: u64 = 48_000_000;
+
+/// A row of 256 KiB for each of 64 inputs and outputs.
+const MERGE_BUFFER_BYTES: usize = 16 << 20;
 
 /// The `[index]` table of a validator's configuration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +25,7 @@ pub struct IndexConfig {
 impl Default for IndexConfig {
     fn default() -> Self {
         Self {
-            filter_memory_bytes: 384 << 20,
+            filter_memory_bytes: 256 << 20,
         }
     }
 }
@@ -60,6 +65,20 @@ impl IndexOptions {
         table_entry_count: 128,
     };
 
+    /// Returns a bound on the memory of an index without a live gap.
+    pub fn get_max_memory_bytes(&self) -> usize {
+        // The active memtable can reach twice its size beside the frozen one, whose flush sorts a copy.
+        let memtable_bytes = 4 * self.flush_entry_count as usize * (ENTRY_BYTES + 16);
+        // A large merge holds the filter of one output, at 10 bits an entry.
+        let merge_bytes = self.table_entry_count as usize * 10 / 8 + MERGE_BUFFER_BYTES;
+        self.filter_memory_bytes as usize + memtable_bytes + MAX_CACHE_BYTES + merge_bytes
+    }
+
+    /// Returns what a live gap adds: the entries of one loaded table, and their sorted copy.
+    pub fn get_max_load_bytes(&self) -> usize {
+        (LOAD_SIZE_FACTOR * self.flush_entry_count) as usize * (2 * ENTRY_BYTES + 8)
+    }
+
     /// Validators finalize the same blocks, and a quorum should not merge at once. So each index has
     /// its own periods, from its `hash_key`. Drawing each period anew would average out.
     pub(super) fn shift_phases(mut self, hash_key: HashKey) -> Self {
@@ -94,5 +113,31 @@ impl From<IndexConfig> for IndexOptions {
 impl Default for IndexOptions {
     fn default() -> Self {
         IndexConfig::default().into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn periods_of_indexes_spread_over_their_ranges_and_never_grow() {
+        let options = IndexOptions::default();
+        let list_percentages = |get_count: fn(&IndexOptions) -> u64| {
+            let shifted = (0..2_000).map(|seed| options.shift_phases(HashKey([seed; 2])));
+            std::collections::BTreeSet::from_iter(
+                shifted.map(|shifted| 100 * get_count(&shifted) / get_count(&options)),
+            )
+        };
+        assert!(
+            list_percentages(|options| options.flush_entry_count)
+                .into_iter()
+                .eq(62..=100)
+        );
+        assert!(
+            list_percentages(|options| options.table_entry_count)
+                .into_iter()
+                .eq(87..=100)
+        );
     }
 }

@@ -26,6 +26,7 @@ use shared::{Shared, Tail};
 pub use stager::BatchStager;
 
 use crate::archive::{Archive, SLOTS_PER_SEGMENT};
+use crate::cold_store::PART_BYTES;
 use crate::data_directory::Identity;
 use crate::file_system::probe_async_reads;
 use crate::statements::StatementIndex;
@@ -54,6 +55,11 @@ pub struct LedgerOptions {
     pub min_staged_bytes: usize,
     /// The sizes of the transfer index.
     pub index: IndexOptions,
+}
+
+impl LedgerOptions {
+    /// The blocks that await a commit, their encoding, and two parts of an upload.
+    pub const MAX_ARCHIVE_MEMORY_BYTES: usize = 2 * MAX_UNSYNCED_BYTES + 2 * PART_BYTES;
 }
 
 impl Default for LedgerOptions {

@@ -41,6 +41,10 @@ fn build_medium_index(seed: u64, chain: &Chain, filter_memory_bytes: u64) -> Dis
         table_entry_count: 24_000,
         ..MEDIUM
     };
+    build_index_with(seed, chain, options)
+}
+
+fn build_index_with(seed: u64, chain: &Chain, options: IndexOptions) -> DiskIndex {
     let index = Disks {
         options,
         ..Disks::new(seed, false)
@@ -210,7 +214,7 @@ fn lookups_that_race_with_insertions_and_flushes_leave_no_stale_result() {
 
 #[test]
 fn prefilled_index_costs_as_much_as_one_that_was_written_slot_by_slot() {
-    // The root is distributed about every 25,000 entries, and both indexes are between two of those.
+    // The root is distributed every 22,750 to 27,500 entries, and both indexes are between two of those.
     let chain = build_large_chain(36, |_, number| build_key(0, number, None));
     let measure_costs = |index: &DiskIndex| {
         let (initial, read_count) = (index.get_statistics(), count_reads_of_absent_keys(index));
@@ -233,8 +237,13 @@ fn prefilled_index_costs_as_much_as_one_that_was_written_slot_by_slot() {
     // The reads depend on the merges that are due, so several indexes of each kind are summed.
     let (mut written, mut prefilled) = ([0; 5], [0; 5]);
     for seed in 0..6 {
-        let indexes = [&chain, &Chain::default()]
-            .map(|chain| build_medium_index(seed, chain, 70_000 + 4_000 * seed));
+        let options = IndexOptions {
+            filter_memory_bytes: 70_000 + 4_000 * seed,
+            table_entry_count: 26_000,
+            ..MEDIUM
+        };
+        let indexes =
+            [&chain, &Chain::default()].map(|chain| build_index_with(seed, chain, options));
         indexes[1].prefill_entries(90_000).unwrap();
         for (totals, index) in [&mut written, &mut prefilled].into_iter().zip(&indexes) {
             (totals.iter_mut().zip(measure_costs(index))).for_each(|(total, cost)| *total += cost);

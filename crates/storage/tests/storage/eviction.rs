@@ -36,9 +36,21 @@ fn count_local_segments(machine: &Machine) -> usize {
 
 #[test]
 fn local_archive_does_not_grow_with_the_chain() {
-    let (machine, ..) = prepare_ledger(200);
+    let machine = Machine::new(MemoryFileSystem::new(1), true);
+    // A flush commits the archive, which pads a segment. These flushes are at fixed slots.
+    let options = IndexOptions {
+        flush_entry_count: 1_000,
+        ..IndexOptions::SMALL
+    };
+    let fill_ledger = |last_slot| {
+        let mut ledger = machine.open_ledger_with(options).unwrap();
+        CHAIN.append_through(&mut ledger, last_slot).unwrap();
+        run_tasks(&ledger, 2);
+        ledger.get_reader()
+    };
+    fill_ledger(200);
     let young_bytes = machine.disk.get_stored_bytes("archive");
-    let reader = machine.fill_ledger(1_000).get_reader();
+    let reader = fill_ledger(1_000);
     assert_eq!(
         (
             count_local_segments(&machine),

@@ -15,6 +15,15 @@ use crate::{Event, Message};
 /// The window starts at this many pieces and grows with each reply, since the link rate is unknown.
 const INITIAL_PIECE_COUNT: usize = 16;
 
+/// Splits push received pieces out of a window of `max_piece_count`. This many keep their payload.
+const fn get_max_buffered_count(max_piece_count: usize) -> usize {
+    max_piece_count * 3 / 2 + 1
+}
+
+pub(super) const fn get_max_buffered_bytes(max_piece_count: usize) -> usize {
+    get_max_buffered_count(max_piece_count) * SyncReply::MAX_BYTES
+}
+
 enum PieceState {
     Queued,
     Requested {
@@ -141,8 +150,10 @@ impl Download {
         piece.slot_count = slot_count;
         let rest_last = piece.last.saturating_sub(slot_count);
         self.insert_piece(index + 1, rest_last, rest_count);
-        // Splits push received pieces out of the window. This bounds their memory.
-        if let Some(piece) = self.pieces.get_mut(self.max_piece_count * 3 / 2 + 1) {
+        if let Some(piece) = self
+            .pieces
+            .get_mut(get_max_buffered_count(self.max_piece_count))
+        {
             piece.state = PieceState::Queued;
         }
     }

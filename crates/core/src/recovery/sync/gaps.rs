@@ -4,6 +4,7 @@ use std::iter;
 
 use delmora_types::{Gap, GapContent};
 
+use super::download::get_max_buffered_bytes;
 use super::gap_fill::GapFill;
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -15,6 +16,11 @@ const KEY_LIST_PIECE_COUNT: usize = 56;
 const BLOCK_PIECE_COUNT: usize = 8;
 /// Several gaps are filled at once, so that one which no peer can supply does not block the others.
 const BLOCK_FILL_COUNT: usize = 4;
+/// The most that downloaded key lists take. A decoded update has 56 bytes for its 36 on the wire.
+pub const MAX_KEY_LIST_BYTES: usize = get_max_buffered_bytes(KEY_LIST_PIECE_COUNT) * 56 / 36;
+/// The most that downloaded old blocks of up to a reply's size take.
+pub const MAX_BLOCK_RESTORATION_BYTES: usize =
+    BLOCK_FILL_COUNT * get_max_buffered_bytes(BLOCK_PIECE_COUNT);
 /// Old blocks take a quarter of a 1 Gbit/s link, and almost none of it while the validator catches up.
 const BLOCK_BYTES_PER_MS: usize = 32_000;
 const CATCH_UP_BLOCK_BYTES_PER_MS: usize = 2_000;

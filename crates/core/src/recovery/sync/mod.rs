@@ -14,6 +14,8 @@ mod state_sync;
 use delmora_types::{CertifiedBlock, Hash, ValidatorIndex};
 
 use self::gaps::Gaps;
+pub use self::gaps::{MAX_BLOCK_RESTORATION_BYTES, MAX_KEY_LIST_BYTES};
+pub use self::range_sync::MAX_RANGE_SYNC_BYTES;
 use self::range_sync::RangeSync;
 pub(super) use self::range_sync::get_last_distant_slot;
 pub use self::reply::{History, build_sync_reply};

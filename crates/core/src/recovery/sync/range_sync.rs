@@ -12,7 +12,7 @@ use crate::outbox::Outbox;
 /// Slots this close to the peers' finalized slot are completed item by item while peers cache them.
 const NEAR_TIP_SLOTS: u64 = 4;
 /// Full blocks of this total size may be requested or held ahead of the ledger.
-const WINDOW_BYTES: usize = 64_000_000;
+pub const MAX_RANGE_SYNC_BYTES: usize = 64_000_000;
 const MIN_WINDOW_SLOTS: usize = 8;
 
 /// Returns the last slot that is fetched whole without first asking for its items.
@@ -24,7 +24,7 @@ pub(in crate::recovery) fn get_last_distant_slot(context: &Context) -> Slot {
 }
 
 fn get_window_slot_count(context: &Context) -> usize {
-    (WINDOW_BYTES / context.get_parameters().max_block_bytes).max(MIN_WINDOW_SLOTS)
+    (MAX_RANGE_SYNC_BYTES / context.get_parameters().max_block_bytes).max(MIN_WINDOW_SLOTS)
 }
 
 fn is_needed(context: &Context, blocks: &BlockStore, slot: Slot) -> bool {

@@ -1,0 +1,73 @@
+//! The bounds on a validator's memory, from the limits that its components enforce.
+
+use delmora_api::{CACHED_BLOCK_BYTES, Limits};
+use delmora_core::{MAX_BLOCK_RESTORATION_BYTES, MAX_KEY_LIST_BYTES, MAX_RANGE_SYNC_BYTES};
+use delmora_persistence::MAX_GROUP_BYTES;
+use delmora_storage::LedgerOptions;
+
+/// Code, stacks, logs, metrics, the buffers of 300 peer links and one send queue of each lane. This
+/// one is an allowance, not a limit.
+const FIXED_BYTES: usize = 80 << 20;
+
+/// Its share. The flow control of the core (D7) keeps the pool within it.
+const POOL_BYTES: usize = 64_000_000;
+
+/// Returns each component's name and bound, at the default `max_block_bytes`.
+pub(crate) fn list_memory_budgets(
+    limits: &Limits,
+    options: &LedgerOptions,
+) -> [(&'static str, usize); 8] {
+    // The API admits no work while key lists are missing.
+    let key_list_bytes = MAX_KEY_LIST_BYTES + options.index.get_max_load_bytes();
+    [
+        (
+            "clients or key lists",
+            limits.max_memory_bytes.max(key_list_bytes),
+        ),
+        (
+            "pending transfers and cached blocks",
+            limits.max_pending_bytes + CACHED_BLOCK_BYTES,
+        ),
+        ("batch pool", POOL_BYTES),
+        ("index", options.index.get_max_memory_bytes()),
+        ("WAL", MAX_GROUP_BYTES),
+        ("archive", LedgerOptions::MAX_ARCHIVE_MEMORY_BYTES),
+        (
+            "block downloads",
+            MAX_RANGE_SYNC_BYTES + MAX_BLOCK_RESTORATION_BYTES,
+        ),
+        ("fixed", FIXED_BYTES),
+    ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_default_budgets() -> [(&'static str, usize); 8] {
+        list_memory_budgets(&Limits::default(), &LedgerOptions::default())
+    }
+
+    #[test]
+    fn default_budgets_add_up_to_less_than_one_gibibyte() {
+        let budgets = list_default_budgets();
+        let total_bytes: usize = budgets.iter().map(|(_, byte_count)| byte_count).sum();
+        assert!(total_bytes < 1 << 30, "{total_bytes} bytes in {budgets:?}");
+    }
+
+    #[test]
+    fn documented_budgets_are_the_defaults() {
+        let page = include_str!("../../../docs/operations.md").to_lowercase();
+        for (name, byte_count) in list_default_budgets() {
+            let row = format!(
+                "| {} | {} |",
+                name.to_lowercase(),
+                byte_count.div_ceil(1 << 20)
+            );
+            assert!(
+                page.contains(&row),
+                "docs/operations.md lacks the row {row:?}"
+            );
+        }
+    }
+}
