@@ -55,3 +55,11 @@ With grouped lookups they start 0.3 and 0.5 s later. That run used a debug build
 - Readiness first required being within one window of the peers. With `window = 2` and long round trips, range sync follows the chain a constant six slots behind, and the
   validator never became ready. The bound is now 64 slots.
 - In the simulator's small chains range sync usually won the race against state sync, and no random seed installed a state. A third of the seeds now set `max_replayed_slots = 0`.
+
+## Why an empty disk reaches only a fraction of the link
+
+The limit is the servers' CPU. A key list is 135 kB, but its server reads and decodes the whole 750 kB block, on one thread with a lower priority.
+
+With 0.2.0, four validators and 167 MB of key lists, at a load average of about 60, the download took 12 s, which is 14 MB/s, with one timeout. One server's `history` thread ran for 2.7 s and waited 8.4 s for a core. That is
+6.5 ms a list, or 21 MB/s for a whole core, below its budget of 32. The receiver's `network`, `consensus` and `repair` threads took 1.1 s each. So 60% of 1 Gbit/s needs 3.6 idle cores among the peers. Three or seven
+peers on saturated machines lack them, and 99 have them; the run with 7% had seven, each of which also ran a tunnel and 38,000 transfers a second on two cores.

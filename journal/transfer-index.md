@@ -114,3 +114,16 @@ SQLite's B-tree, which every flush rewrites; that was not verified. Random ids r
 | Power loss | By reading: the page file is fsynced before the commit that refers to it, and a start truncates the rest. A test restores an older database beside a newer file. |
 | Full disk | A test raises a file size limit in steps, so that flushes fail at many offsets of both files, with restarts between. No defect. |
 | No direct I/O | The storage tests pass with `TMPDIR` on ramfs, which refuses `O_DIRECT`. |
+
+## Native AIO instead of io_uring
+
+Containers deny io_uring by default, and an aged index then sustained under half of 38,000 transfers a second. The fallback started 16 threads for every 64 reads.
+
+| Option | CPU for each transfer, µs | Behind after 12 s, s |
+|---|---|---|
+| io_uring | 13.4, 11.4, 13.6 | 2.4, 0.5, 1.1 |
+| Threads, with io_uring denied | 229, 205, 208 | 73, 63, 60 |
+| Native AIO, with io_uring denied (chosen) | 12.3, 13.8, 13.6 | 3.3, 2.7, 0.8 |
+
+The command was `steady-state --ids 20000000 --filter-memory-bytes 4000000 --windows 0.001 --rates 38000 --seconds 12`, which reads 1.05 pages a transfer, in a debug build, alternated, with a seccomp filter. The load average
+was 40 to 60 and other jobs used the disk, so no variant quite kept up. AIO costs the same and is allowed by default, so it replaces io_uring. A pool of threads was not built: it would still cost a `pread` for each page, 25 to 30 µs.

@@ -14,13 +14,14 @@ use tokio_util::sync::CancellationToken;
 /// What the kernel accepts beyond the bytes in flight. By default it queues 4 MB for a client
 /// that does not read.
 const MAX_UNSENT_BYTES: usize = 64 << 10;
-/// Reading yields after this many bytes. HTTP/2 would otherwise decode every available request
-/// before the first one is charged.
+/// One poll of a connection reads this many bytes. Otherwise every connection could decode all its
+/// requests before one that exceeded the memory limit is dropped.
 const READ_QUANTUM_BYTES: usize = 4 << 10;
 
 struct SocketState {
     stream: Option<TcpStream>,
-    quantum_bytes: usize,
+    /// What the current poll may still read. A handshake has no limit.
+    remaining_quantum_bytes: usize,
     written_at: Instant,
     is_write_blocked: bool,
 }
@@ -47,13 +48,23 @@ impl Socket {
         delmora_tcp::limit_unsent_bytes(&stream, MAX_UNSENT_BYTES)?;
         let state = SocketState {
             stream: Some(stream),
-            quantum_bytes: 0,
+            remaining_quantum_bytes: usize::MAX,
             written_at: Instant::now(),
             is_write_blocked: false,
         };
         Ok(Self {
             state: Arc::new(Mutex::new(state)),
             closed: CancellationToken::new(),
+        })
+    }
+
+    /// Runs `serving`, which makes all further reads. Only a new poll of it renews the quantum,
+    /// because the HTTP/2 library reads again after each request that it accepts.
+    pub fn limit_reads<F: Future>(&self, serving: F) -> impl Future<Output = F::Output> + use<F> {
+        let (state, mut serving) = (self.state.clone(), Box::pin(serving));
+        std::future::poll_fn(move |context| {
+            state.lock().remaining_quantum_bytes = READ_QUANTUM_BYTES;
+            serving.as_mut().poll(context)
         })
     }
 
@@ -101,14 +112,14 @@ impl AsyncRead for Socket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let mut state = self.state.lock();
-        if state.quantum_bytes >= READ_QUANTUM_BYTES {
-            state.quantum_bytes = 0;
+        if state.remaining_quantum_bytes == 0 {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
         let filled_bytes = buffer.filled().len();
         let poll = state.get_stream()?.poll_read(context, buffer);
-        state.quantum_bytes += buffer.filled().len() - filled_bytes;
+        let read_bytes = buffer.filled().len() - filled_bytes;
+        state.remaining_quantum_bytes = state.remaining_quantum_bytes.saturating_sub(read_bytes);
         poll
     }
 }

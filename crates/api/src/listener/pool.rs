@@ -95,7 +95,8 @@ impl ConnectionPool {
         let registration =
             self.register_entry(&self.connections, client, connection.clone(), max_count);
         let closed = socket.closed.clone();
-        let serving = futures_util::FutureExt::map(serve(connection.clone()), move |()| {
+        let serving = socket.limit_reads(serve(connection.clone()));
+        let serving = futures_util::FutureExt::map(serving, move |()| {
             socket.close_socket();
         });
         connection.spawner.spawn_task(serving);

@@ -16,8 +16,8 @@ use tempfile::TempDir;
 
 use crate::support::*;
 
-/// Half of a validator's 1 GiB; the rest is for consensus, pending transfers and the index.
-const MAX_MEMORY_MIB: u64 = 512;
+/// The budget of clients and the fixed allowance, of `docs/operations.md`.
+const MAX_MEMORY_MIB: u64 = 256 + 80;
 
 struct Devnet {
     process: BackgroundProcess,
