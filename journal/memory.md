@@ -7,8 +7,8 @@ In 0.2.0 the API's 384 MiB, the filters' 384 MiB and the pool's 448 MB exceeded 
 | API / filters, MiB | Sum | Cost |
 |---|---|---|
 | 384 / 256 | 1,112 | Too much |
-| 384 / 160 | About 1,000 | 540 written bytes a transfer at 1.3 billion ids (calculated), near the target of 600, and little room for the load of key lists |
-| 256 / 256 (chosen) | 984 | 420 written bytes instead of 360 (calculated), and about 2,700 idle connections instead of 3,072 for one client |
+| 384 / 160 | About 1,000 | 540 written bytes a transfer at 1.3 billion ids (calculated), near the target of 600 |
+| 256 / 256 (chosen) | 984 | 420 written bytes instead of 360 (calculated), and about 2,200 idle connections instead of 3,072 for one client |
 
 With the lower limit, the test of 400,000 small requests at once failed at 521 MiB. The limit was not the cause. Reading was meant to yield after 4 KiB, but the HTTP/2 library reads again after each request that it
 accepts, so one poll decoded a whole socket buffer, and all connections did so before a closed one was dropped.
@@ -32,7 +32,6 @@ The second run set `MIMALLOC_ARENA_PURGE_MULT=0`, so that the allocator returns 
 | 2, restarted | 116 | 170 | 175 | 63 | 102 | 106 |
 
 - It is no leak, and restarts are not its main cause: validators that never restart grow 1.3 and 1.4 times too, and all level off after about 160 s.
-- The allocator's free pages are a nearly constant 55 to 80 MiB. They double the level, and explain a third of the growth at most. They are kept on purpose ([one-machine-overload.md](one-machine-overload.md)).
-- The rest, 25 to 55 MiB, remains when pages are returned. By calculation the index accounts for about 25: its lookup cache fills to 17 MB, and its filters take 2.25 bytes an id, 9 MB at 280 s. The filters go on growing for
-  one window, which matches the hour-long runs that levelled off.
-- The remaining 10 to 30 MiB appear on validators that caught up or took over a failed one's banks. They were not traced to an allocation; tables that keep their peak capacity and partly used pages are the likely cause.
+- The allocator's free pages are a nearly constant 53 to 78 MiB. They double the level, and explain a third of the growth at most. They are kept on purpose ([one-machine-overload.md](one-machine-overload.md)).
+- The rest, 25 to 55 MiB, remains when pages are returned. The index's filters take 2.25 bytes an id, which is 8 MB of it (calculated). They go on growing for one window, as in the hour-long runs that levelled off.
+- The remainder is 17 and 28 MiB without a restart, and 35 and 47 with one. It stays once it is reached. It was not traced to an allocation. Tables that keep their peak capacity and partly used pages are the likely cause.

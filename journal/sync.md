@@ -62,4 +62,5 @@ The limit is the servers' CPU. A key list is 135 kB, but its server reads and de
 
 With 0.2.0, four validators and 167 MB of key lists, at a load average of about 60, the download took 12 s, which is 14 MB/s, with one timeout. One server's `history` thread ran for 2.7 s and waited 8.4 s for a core. That is
 6.5 ms a list, or 21 MB/s for a whole core, below its budget of 32. The receiver's `network`, `consensus` and `repair` threads took 1.1 s each. So 60% of 1 Gbit/s needs 3.6 idle cores among the peers. Three or seven
-peers on saturated machines lack them, and 99 have them; the run with 7% had seven, each of which also ran a tunnel and 38,000 transfers a second on two cores.
+peers on saturated machines lack them, and 99 have them; the run with 7% had seven, each of which also ran a tunnel and 38,000 transfers a second. That run was not repeated.
+Listing a block's keys without its Merkle trees would save perhaps half (estimated), and was not built.
