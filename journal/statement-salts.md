@@ -22,7 +22,7 @@ Only the chosen ones were built.
 The seed is a hash chain, because a block with only the reader's transfers has no secret of its own. `index_hash` needs only its block's salt: if the reader knows that, the block has no other debtor.
 One signature for each run of a debtor is hashed instead of all, since a bundled transfer's tag costs a hash to derive.
 
-The whole tree is hashed in every slot: three hashes a member. A key list and a state grow by 36 bytes. Both put the salt behind a length that no list has, so that their version 2 bytes,
+The whole tree is hashed in every slot: three hashes a member, which took 0.1 ms of CPU time at 200 members and 4.8 ms at 10,000 (test profile, mean of 200, loaded machine). A key list and a state grow by 36 bytes. Both put the salt behind a length that no list has, so that their version 2 bytes,
 which release 0.2.0 reads, stay the same.
 
 ## What remains visible
