@@ -34,6 +34,7 @@ impl VoteTally {
         (signatures.len() == quorum).then(|| Certificate {
             statement: vote.statement,
             signatures: signatures.iter().copied().collect(),
+            vectors: Vec::new(),
         })
     }
 }

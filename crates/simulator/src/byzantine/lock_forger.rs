@@ -39,6 +39,7 @@ fn forge_certificate(
             Certificate {
                 statement,
                 signatures: [(actor.index, signature)].into_iter().collect(),
+                vectors: Vec::new(),
             }
         }
         _ => genuine,
