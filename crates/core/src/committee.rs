@@ -9,7 +9,7 @@ use delmora_types::{Batch, Coin, Configuration, Hash, Slot, ValidatorIndex, Veri
 /// The proposers of a sampled view (C7). See `journal/coin-views.md`.
 const SAMPLE_SIZE: usize = 6;
 /// The first coin views of a slot that are sampled.
-const SAMPLED_VIEW_COUNT: u32 = 0;
+const SAMPLED_VIEW_COUNT: u32 = 3;
 
 /// The validators of one configuration.
 #[derive(Clone)]

@@ -40,7 +40,6 @@ pub enum Record {
     Commit(CommitCertificate),
     Rejoin(RejoinState),
     PeerWatermarks(Vec<(ValidatorIndex, Watermark)>),
-    VoteVector(std::sync::Arc<crate::message::VoteVector>),
 }
 
 /// The durable part of R6. The last record wins.

@@ -99,7 +99,6 @@ pub(crate) fn describe_record(record: &Record) -> String {
         Record::Decision(decision) => describe_message(&Message::Decision(decision)),
         Record::Commit(certificate) => describe_message(&Message::Certificate(certificate.into())),
         Record::Rejoin(state) => format!("{state:?}"),
-        Record::VoteVector(vector) => describe_message(&Message::VoteVector(vector)),
         Record::PeerWatermarks(watermarks) => format!("peer_watermarks count={}", watermarks.len()),
     }
 }

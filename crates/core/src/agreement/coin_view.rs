@@ -44,7 +44,6 @@ impl Instance {
             self.current.handled_certificate_count = self.certificates.len();
             self.vote_for_locks(context, outbox);
         }
-        self.send_due_vector(context, outbox);
         // C3.
         let is_share_due = match sample {
             Some(sample) => self.is_sample_share_due(context, &sample),
@@ -105,10 +104,11 @@ impl Instance {
                     return None;
                 };
                 let kind = VoteKind::Lock(proposer);
-                (!self.has_voted(self.view, kind))
-                    .then_some((kind, certificate.statement.block_hash))
+                (!self.has_voted(self.view, kind)).then(|| (kind, certificate.clone()))
             });
-        for (kind, block_hash) in unvoted.collect::<Vec<_>>() {
+        for (kind, certificate) in unvoted.collect::<Vec<_>>() {
+            let block_hash = certificate.statement.block_hash;
+            outbox.log_record(self.slot, Record::PrepareCertificate(certificate));
             self.cast_vote(context, outbox, self.view, kind, block_hash);
         }
     }

@@ -56,7 +56,6 @@ impl Instance {
             Message::Timeout(timeout) => {
                 self.handle_timeout(context, store, outbox, sender, &timeout)
             }
-            Message::VoteVector(vector) => self.handle_vector(context, outbox, vector),
             Message::CoinShare { share, .. } => self.current.shares.add_share(sender, share),
             Message::Coin { coin, .. } => {
                 _ = self.learn_coin(context.get_committee(self.slot), coin)

@@ -5,7 +5,7 @@ use delmora_types::{ValidatorIndex, View};
 use super::{Instance, get_sole_recipient};
 use crate::context::Context;
 use crate::data::DataStore;
-use crate::message::{Lock, Vote, VoteKind};
+use crate::message::{Lock, VoteKind};
 use crate::outbox::Outbox;
 use crate::{Event, Message, Mutation, Record};
 
@@ -57,22 +57,23 @@ impl Instance {
             Some(proposal) => messages.push(Message::Proposal(Box::new(proposal.clone()))),
             None => messages.extend(self.entry.clone().map(Message::TimeoutCertificate)),
         }
-        let (vector_votes, votes): (Vec<&Vote>, Vec<&Vote>) =
-            self.own_votes.values().partition(|vote| {
-                get_sole_recipient(context.get_committee(self.slot), &vote.statement).is_some()
-            });
-        messages.extend(votes.into_iter().copied().map(Message::Vote));
-        if !vector_votes.is_empty() {
-            let votes = vector_votes
-                .iter()
-                .map(|vote| (vote.statement.kind, vote.statement.block_hash));
-            messages.push(self.sign_vector(context, votes.collect()));
-        }
-        if let Some(leader) = context.chain.get_leader(self.slot, self.view) {
-            let certificate = self
-                .certificates
-                .get(&(self.view, VoteKind::Prepare(leader)));
-            messages.extend(certificate.cloned().map(Message::Certificate));
+        let is_resent = !context.config.is_mutated(Mutation::SkipResendToProposer);
+        let votes = self.own_votes.values().filter(|vote| {
+            get_sole_recipient(context.get_committee(self.slot), &vote.statement)
+                .is_none_or(|proposer| proposer == peer && is_resent)
+        });
+        messages.extend(votes.copied().map(Message::Vote));
+        let proposer = context
+            .chain
+            .get_leader(self.slot, self.view)
+            .unwrap_or(context.own_index);
+        for kind in [VoteKind::Prepare(proposer), VoteKind::Lock(proposer)] {
+            messages.extend(
+                self.certificates
+                    .get(&(self.view, kind))
+                    .cloned()
+                    .map(Message::Certificate),
+            );
         }
         messages.extend(self.get_share_message());
         messages.extend(self.own_timeouts.values().cloned().map(Message::Timeout));
@@ -169,9 +170,6 @@ impl Instance {
                 }
                 self.certificates
                     .insert((self.view, certificate.statement.kind), certificate);
-            }
-            Record::VoteVector(vector) if vector.view == self.view => {
-                _ = self.count_vector(context, &vector)
             }
             Record::Decision(decision) => self.decision = Some(decision),
             _ => {}

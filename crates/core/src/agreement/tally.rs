@@ -34,7 +34,6 @@ impl VoteTally {
         (signatures.len() == quorum).then(|| Certificate {
             statement: vote.statement,
             signatures: signatures.iter().copied().collect(),
-            vectors: Vec::new(),
         })
     }
 }

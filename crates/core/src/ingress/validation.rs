@@ -114,7 +114,6 @@ impl<'a, 'b> Validator<'a, 'b> {
                     &vote.signature,
                 )
             }
-            Message::VoteVector(vector) => self.check_vector(vector),
             Message::Certificate(certificate) => self.check_certificate(certificate),
             Message::Timeout(timeout) => self.check_timeout(sender, timeout),
             Message::TimeoutCertificate(certificate) => self.check_timeout_certificate(certificate),
@@ -391,42 +390,8 @@ impl<'a, 'b> Validator<'a, 'b> {
         )
     }
 
-    fn check_vector(&mut self, vector: &crate::message::VoteVector) -> Outcome {
-        self.check_coin_view(vector.view)?;
-        for (kind, _) in &vector.votes {
-            self.check_index(
-                kind.get_proposer()
-                    .ok_or(Rejection::Malformed("commit vote in a vector"))?,
-            )?;
-        }
-        self.require_signature(
-            vector.build_message(&self.network_id),
-            vector.signer,
-            &vector.signature,
-        )
-    }
-
     fn check_certificate(&mut self, certificate: &Certificate) -> Outcome {
         self.check_statement(&certificate.statement)?;
-        if !certificate.vectors.is_empty() {
-            let Statement {
-                slot,
-                view,
-                kind,
-                block_hash,
-            } = certificate.statement;
-            let mut signers = BTreeSet::new();
-            for vector in &certificate.vectors {
-                require_condition(
-                    (vector.slot, vector.view) == (slot, view)
-                        && vector.votes.contains(&(kind, block_hash)),
-                    "vector does not contain the statement",
-                )?;
-                self.check_vector(vector)?;
-                signers.insert(vector.signer);
-            }
-            return self.check_quorum(signers.len());
-        }
         self.check_quorum(certificate.signatures.len())?;
         let message = certificate.statement.build_message(&self.network_id);
         self.require_signatures(message, certificate.signatures.iter())

@@ -1,7 +1,5 @@
 //! Messages of one slot's agreement, and the bytes that their signatures cover.
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use delmora_types::{
     Coin, CommitCertificate, Hash, Manifest, Signature, SignatureSet, Slot, ValidatorIndex, View,
@@ -37,31 +35,6 @@ pub struct Vote {
 pub struct Certificate {
     pub statement: Statement,
     pub signatures: SignatureSet,
-    /// In a coin view these replace `signatures`. Each contains the statement.
-    pub vectors: Vec<Arc<VoteVector>>,
-}
-
-/// Prepare and lock votes of one coin view under one signature.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct VoteVector {
-    pub slot: Slot,
-    pub view: View,
-    pub signer: ValidatorIndex,
-    pub votes: Vec<(VoteKind, Hash)>,
-    pub signature: Signature,
-}
-
-impl VoteVector {
-    pub fn build_message(&self, network_id: &Hash) -> Vec<u8> {
-        let votes = borsh::to_vec(&self.votes).expect("a vector is writable");
-        build_view_message(
-            "delmora/v3/vote-vector",
-            network_id,
-            self.slot,
-            self.view,
-            &[&votes],
-        )
-    }
 }
 
 /// A prepare certificate of a view's winner. In a coin view, `coin` proves the election.
@@ -216,7 +189,6 @@ impl From<CommitCertificate> for Certificate {
                 block_hash,
             },
             signatures,
-            vectors: Vec::new(),
         }
     }
 }

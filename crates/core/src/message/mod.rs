@@ -16,7 +16,7 @@ use delmora_types::{
 
 pub use self::agreement::{
     Certificate, Decision, Lock, Proposal, Statement, Timeout, TimeoutCertificate, Vote, VoteKind,
-    VoteVector, build_coin_message, build_proposal_message, build_timeout_message,
+    build_coin_message, build_proposal_message, build_timeout_message,
 };
 pub use self::data::{BatchOffer, Envelope, Item, MAX_BATCH_BYTES, MAX_BLOCK_BATCHES, Route};
 pub use self::key_list::KeyList;
@@ -119,7 +119,6 @@ pub enum Message {
     Demand {
         queued_bytes: u64,
     },
-    VoteVector(std::sync::Arc<VoteVector>),
 }
 
 impl Message {
@@ -144,7 +143,6 @@ impl Message {
     /// Returns the slot and view of a message that belongs to a slot's agreement.
     pub fn get_slot_and_view(&self) -> Option<(Slot, View)> {
         let statement = match self {
-            Self::VoteVector(vector) => return Some((vector.slot, vector.view)),
             Self::Vote(vote) => vote.statement,
             Self::Certificate(certificate) => certificate.statement,
             Self::Decision(decision) => decision.certificate.statement,

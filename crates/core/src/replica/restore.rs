@@ -183,7 +183,6 @@ fn get_slot(record: &Record) -> Option<Slot> {
         Record::Timeout(timeout) => Some(timeout.slot),
         Record::PrepareCertificate(certificate) => Some(certificate.statement.slot),
         Record::Entry(certificate) => Some(certificate.slot),
-        Record::VoteVector(vector) => Some(vector.slot),
         Record::Decision(decision) => Some(decision.certificate.statement.slot),
         Record::Commit(certificate) => Some(certificate.slot),
         Record::Submitted(_)

@@ -39,7 +39,6 @@ fn forge_certificate(
             Certificate {
                 statement,
                 signatures: [(actor.index, signature)].into_iter().collect(),
-                vectors: Vec::new(),
             }
         }
         _ => genuine,
