@@ -94,7 +94,7 @@ def main() -> int:
     parser.add_argument(
         "--views",
         type=parse_views,
-        help="check only agreement, in these views, such as LLCC",
+        help="check only agreement, in these views, such as CCC",
     )
     parser.add_argument(
         "--removed-rule",
