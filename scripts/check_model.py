@@ -50,7 +50,7 @@ def parse_views(text: str) -> str:
     return text
 
 
-def run_tlc(jar_path: Path, worker_count: str, views: str, removed_rule: str) -> str:
+def run_tlc(jar_path: Path, worker_count: int, views: str, removed_rule: str) -> str:
     """Return the output of one exhaustive search."""
     with tempfile.TemporaryDirectory() as directory:
         shutil.copy(MODEL_PATH, directory)
@@ -77,7 +77,7 @@ def run_tlc(jar_path: Path, worker_count: str, views: str, removed_rule: str) ->
             "tlc2.TLC",
             "-deadlock",
             "-workers",
-            worker_count,
+            str(worker_count),
             "Slot",
         ]
         return subprocess.run(
@@ -90,7 +90,7 @@ def main() -> int:
     parser.add_argument(
         "--jar", type=Path, default=find_packaged_jar(), help="tla2tools.jar"
     )
-    parser.add_argument("--workers", default="auto", help="TLC's thread count")
+    parser.add_argument("--workers", type=int, default=2, help="TLC's thread count")
     parser.add_argument(
         "--views",
         type=parse_views,
