@@ -72,3 +72,60 @@ version 1 client had 37 to 133. Some standby always looks better for a moment, a
 
 Once a client has tried each of its validators without a timely result, it now stays for 4 s, and twice as long after each further move, up to 32 s. A failed request
 still moves it at once. The first version reset the count at any timely result, and still moved 15 times a minute in the test. It is now reset after 3 s without a late transfer.
+
+## One policy, by comparison and with a retry budget
+
+The sections above describe commit `5109e75`, which also has the hedged strategy.
+
+### Problem
+
+- Submissions, reads, block streams and statements each had their own retry rules, with five backoff formulas. Python had a sixth policy, which copied a halted chain's backlog to every validator.
+- Past saturation, banks resubmitted 40 to 85% of their transfers: every move resent all open ones.
+- Banks stayed on a validator that took 1.0 to 1.2 s, and a skipped request waited 5.5 s, because the thresholds were fixed.
+
+### Design
+
+A move and a resubmission are now separate. Moving new transfers adds no load, so it may follow weak evidence. A resubmission does, so it is charged to a budget.
+
+- The failure kinds are unresponsive and stalled. The rules for lagging validators and overdue transfers are replaced by two comparisons: a **trial** of one new transfer at a standby, and a **copy** of a request that newer ones have passed.
+- Both are off for twice the length of a halt, or until transfers have been on time for 3 s.
+- One `Backoff` gives every growing delay, and one `Ranking` orders the endpoints of submissions, reads and streams.
+- Hedging is removed: it lost in every case above but one, and the copy covers lost batches with evidence.
+
+The code did not shrink: 2,604 lines became about 2,850, since the budget and the comparisons outweigh what they replace.
+
+### Each change by itself
+
+`simulate bench` with 31 validators, 15,000 transfers a second and a prototype of the bounded pipeline. One run each, in ms; differences under 15% mean little.
+Each row but the first two switches one rule off. The attack is `leader-only-origin,silent-relay,abstainer,premature-timeouts`, paired, seed 2, over all banks from 10 s on.
+The other cases have a CPU factor of 3 and 300 Mbit/s, except saturation: a factor of 20, and 38,000 a second for 15 s.
+
+| Client | Attack: p99; maximum | Saturation: resubmitted transfers | 20 s halt: resubmitted; cleared | `slow-origin`: p99 |
+|---|---|---|---|---|
+| `5109e75` | 2,150; 10,492 | 1,204,399 | 374; 5,947 | 641 |
+| New | 1,517; 5,218 | 127,220 | 0; 5,933 | 635 |
+| No copies | 3,877 unfinished | | | |
+| No return backoff | 2,665; 7,069 | | | |
+| No trials | 1,458; 4,769 | | | 688 |
+| No budget | 1,517; 5,218 | 756,405 | | |
+| Comparisons also after a halt | | | 70,723; not cleared | |
+
+With seed 3 the attack's p99 fell from 3,520 to 1,434. With resending banks the halt cleared in 7.0 s instead of 8.2. Trials matter for a slow disk, which only the virtual-clock test covers.
+
+With 100 validators on that prototype, the maximum of `region-outage` went from 1,158 to 1,171, that of a cut of a region's outbound links from 2,431 to 2,344, and the p99 of `slow-origin` from 739 to 634.
+**The attack got worse there:** the chain fell behind with both clients, and the median was 3.0 s instead of 1.3 s. That was not diagnosed. On the rewritten pipeline the new client has a p99 of 1,753 and a maximum of 6,634.
+
+The outbound cut still misses its 2 s. Banks move 1.2 s after their oldest transfer, because the proof of three more slots is late: the region's leaders have failed too. The transfers then need over 1 s in a chain that is still replacing those leaders.
+
+### What failed
+
+- **Returning after one good trial.** A validator that loses some batches passes most trials: 200 banks returned about 280 times in 27 s. After a lost comparison they now stay away for 16 to 256 s, unless the home validator wins one.
+- **Refunds for every timely resubmission.** A fresh origin has credit of its own, so copies were timely and a whole backlog followed: 243,239 transfers in the last row's case. No refunds after a comparison starved the banks of Byzantine origins, with a maximum of 16.9 s. Only transfers younger than 6 s are refunded there now.
+- **Copying part of a backlog.** The last row's halt did not clear although few transfers were copied. Probably the origins then split the backlog by hash, and the first defers transfers that the second never got.
+- **Counting `Retry-After` from the response.** A response with receipts arrives seconds after its refusals, so the pauses overlapped. It now counts from a slot after the request. With a rough model of early refusal, goodput in `saturation` rose from 82 to 88% of its peak, together with restarting a refused transfer's wait.
+- Half the margin for copies, and ignoring halts under 1.5 s, changed nothing beyond the noise.
+
+### Two tails on real machines
+
+- **6.5 s after a halt.** It was not reproduced. The old client's 5.5 s wait cannot be the only cause: the testbed's banks also resend after 2 and 4 s, through other clients. Their third resend reaches the home validator after 6 s, which fits the figure.
+- **700 ms after rolling restarts.** On the virtual clock the client is back at its home validator 6 s after the last restart, with the healthy latency. Nothing points to the client.

@@ -1,4 +1,4 @@
-"""Submission, lookup and following, with lying and silent validators."""
+"""Submission, lookup and following, with Byzantine and silent validators."""
 
 import json
 import os
@@ -58,11 +58,11 @@ def encode_bare_status(status):
 @pytest.mark.parametrize("status", list(Status))
 def test_unproved_status_is_not_believed(devnet, start_proxy, status):
     assert decode_answers(encode_bare_status(status), 1)[0].status == status
-    liar = start_proxy(lambda _: encode_bare_status(status))
-    with Client(devnet.genesis, [liar, *devnet.urls[1:]]) as client:
+    faulty_url = start_proxy(lambda _: encode_bare_status(status))
+    with Client(devnet.genesis, [faulty_url, *devnet.urls[1:]]) as client:
         [result] = client.submit_transfers([devnet.sign_transfer()])
     assert result.status == Status.FINALIZED
-    with Client(devnet.genesis, [liar, *devnet.urls[1:]]) as client:
+    with Client(devnet.genesis, [faulty_url, *devnet.urls[1:]]) as client:
         assert client.look_up_transfers(0, [result.transfer.decode_body().id])[0].status == Status.FINALIZED
 
 
@@ -134,10 +134,10 @@ def test_bounded_follower_reports_its_last_failure(devnet, start_proxy):
 
 @pytest.mark.parametrize("status_body", [b'{"finalized_slot": 1}', b'{"finalized_slot": 999999}', b"[]", b"\xff"])
 def test_finalized_slot_is_neither_inflated_nor_understated(devnet, start_proxy, status_body):
-    liar = start_proxy(lambda body: status_body if body.startswith(b'{"state"') else body)
+    faulty_url = start_proxy(lambda body: status_body if body.startswith(b'{"state"') else body)
     with Client(devnet.genesis, devnet.urls[1:]) as client:
         list(client.follow_blocks(3, 4))
-    with Client(devnet.genesis, [liar, *devnet.urls[1:]]) as client:
+    with Client(devnet.genesis, [faulty_url, *devnet.urls[1:]]) as client:
         assert 3 <= client.get_finalized_slot() < 999999
 
 

@@ -1,4 +1,4 @@
-"""What a lying validator can build from genuine proofs."""
+"""What a Byzantine validator can build from genuine proofs."""
 
 import json
 from contextlib import suppress

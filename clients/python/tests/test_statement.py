@@ -1,4 +1,4 @@
-"""Statements, from honest and lying validators."""
+"""Statements, from honest and Byzantine validators."""
 
 from itertools import repeat
 
@@ -114,8 +114,8 @@ def test_lie_is_detected_and_another_validator_completes_the_statement(devnet, s
         index = [frame[0] for frame in frames].index(ENTRIES_FRAME)
         return (len(frame).to_bytes(4) + frame for frame in rewrite_frames(frames, index))
 
-    liar, slots = start_proxy(rewrite_body), (expected[0][1], expected[2][1])
-    with Client(devnet.genesis, [liar], timeout_s=0) as client, pytest.raises(UnavailableError):
+    faulty_url, slots = start_proxy(rewrite_body), (expected[0][1], expected[2][1])
+    with Client(devnet.genesis, [faulty_url], timeout_s=0) as client, pytest.raises(UnavailableError):
         next(client.follow_statement(CREDITOR, *slots))
-    with Client(devnet.genesis, [liar, devnet.urls[1]]) as client:
+    with Client(devnet.genesis, [faulty_url, devnet.urls[1]]) as client:
         assert list_entries(client.follow_statement(CREDITOR, *slots)) == expected[:3]

@@ -27,7 +27,7 @@ impl Client {
             self.pool.connections[endpoint].get_json::<ChangeStatus>("/v1/configuration/changes")
         };
         let mut statuses = self.pool.read_from_several(read).await?;
-        // The median, which one liar among three cannot choose.
+        // The median, which one faulty validator among three cannot choose.
         statuses.sort_by_key(|status| {
             (
                 status.next_change_number,

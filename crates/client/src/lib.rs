@@ -1,6 +1,6 @@
 //! The client SDK of the Delmora Settlement Network.
 //!
-//! Every permanent answer is verified from the genesis, so a lying or silent validator can delay a
+//! Every permanent answer is verified from the genesis, so a Byzantine or silent validator can delay a
 //! client but cannot mislead it.
 //!
 //! ```no_run

@@ -29,7 +29,7 @@ impl Finality {
     }
 }
 
-/// The permanent outcome of a submission. Up to f lying validators cannot falsify it.
+/// The permanent outcome of a submission. Up to f Byzantine validators cannot falsify it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Resolution {
     /// The transfer, or one that differs only in its expiry, took effect. These bytes never do so again.

@@ -28,6 +28,7 @@ struct Entry {
     ends_request: bool,
     /// How often it was sent to a further validator.
     resubmission_count: u32,
+    was_overloaded: bool,
 }
 
 /// What becomes of the transfers that a request does not resolve.
@@ -120,6 +121,7 @@ impl Backlog {
                 waiting_since: None,
                 ends_request: false,
                 resubmission_count: 0,
+                was_overloaded: false,
             },
         );
         self.queue_transfers(&[id]);
@@ -148,6 +150,16 @@ impl Backlog {
         }
         let increase = self.remove_transfer(id).unwrap_or(0) / 4;
         self.window_bytes = MAX_WINDOW_BYTES.min(self.window_bytes + increase);
+    }
+
+    /// Restarts the wait of a transfer at its first `overloaded` answer, since newer ones may
+    /// have passed it. Further answers do not, so that they cannot hold it for ever.
+    pub fn record_overload(&mut self, now: Time, id: TransferId) {
+        if let Some(entry) = self.entries.get_mut(&id)
+            && !std::mem::replace(&mut entry.was_overloaded, true)
+        {
+            entry.waiting_since = Some(now);
+        }
     }
 
     pub fn shrink_window(&mut self) {

@@ -131,7 +131,10 @@ impl Failover {
                             .update_times(submission.due_at, &seal_schedule);
                     }
                     if answers.contains(&Answer::Overloaded) {
-                        self.start_overload_delay(retry_after.unwrap_or_default());
+                        self.start_overload_delay(
+                            submission.due_at,
+                            retry_after.unwrap_or_default(),
+                        );
                     }
                 }
                 self.handle_answers(submission, &answers)
@@ -141,10 +144,14 @@ impl Failover {
         }
     }
 
-    fn start_overload_delay(&mut self, retry_after: Duration) {
+    fn start_overload_delay(&mut self, sent_at: Time, retry_after: Duration) {
         let (now, backoff) = (self.outbox.now, &mut self.overload_backoff);
         backoff.start_delay(now);
-        backoff.ends_at = backoff.ends_at.max(now + retry_after.min(MAX_RETRY_AFTER));
+        // A response that also has receipts arrives long after its refusals.
+        let refused_at = now.min(sent_at + self.timing.slot_interval);
+        backoff.ends_at = backoff
+            .ends_at
+            .max(refused_at + retry_after.min(MAX_RETRY_AFTER));
         self.backlog.shrink_window();
     }
 
@@ -174,6 +181,10 @@ impl Failover {
                 }
                 Answer::Declined if matches!(submission.role, Role::Active { .. }) => {
                     declined.push(id)
+                }
+                Answer::Overloaded if matches!(submission.role, Role::Active { .. }) => {
+                    self.backlog.record_overload(now, id);
+                    unresolved.push(id);
                 }
                 Answer::Declined | Answer::Pending | Answer::Overloaded => unresolved.push(id),
             }

@@ -1,4 +1,4 @@
-//! The client against mock validators that are honest, silent or lying.
+//! The client against mock validators that are honest, silent or Byzantine.
 
 mod bundles;
 mod failover;

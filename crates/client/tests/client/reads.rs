@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use super::*;
 
 #[tokio::test]
-async fn a_liar_can_neither_hide_nor_invent_a_transfer() {
+async fn a_byzantine_validator_can_neither_hide_nor_invent_a_transfer() {
     let run_case = async |behavior| {
         let network = MockNetwork::start(4).await;
         let (finalized, unsent) = (create_transfer(&network), create_transfer(&network));

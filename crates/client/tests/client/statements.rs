@@ -5,7 +5,7 @@ use futures_util::future::join_all;
 use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_statement_resumes_elsewhere_without_a_gap_when_its_validator_starts_to_lie() {
+async fn a_statement_resumes_elsewhere_without_a_gap_when_its_validator_turns_byzantine() {
     let run_case = async |behavior| {
         let network = MockNetwork::start(4).await;
         let mut follower = start_client(&network).follow_statement(MemberId(1), Slot(1), None);
@@ -49,7 +49,7 @@ const LIES: [(Behavior, &str); 5] = [
 ];
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_liar_alone_completes_no_statement() {
+async fn a_byzantine_validator_alone_completes_no_statement() {
     let network = MockNetwork::start(4).await;
     let mut last_slot = Slot(1);
     while !last_slot.0.is_multiple_of(3) {

@@ -96,7 +96,7 @@ async fn one_validator_proves_every_refusal() {
 }
 
 #[tokio::test]
-async fn f_liars_can_neither_falsify_nor_stop_a_transfer() {
+async fn f_byzantine_validators_can_neither_falsify_nor_stop_a_transfer() {
     let statuses = [
         TransferStatus::Finalized,
         TransferStatus::Conflict,

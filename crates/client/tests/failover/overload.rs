@@ -63,3 +63,27 @@ fn a_backlog_beyond_the_budget_leaves_a_frozen_validator() {
         network.now_ms - resumed_ms
     );
 }
+
+#[test]
+fn a_refusal_that_arrives_with_late_receipts_pauses_nothing_for_long() {
+    let mut network = Network::start("a", 7);
+    (network.agreement_ms, network.retry_after) = (2000, Some(Duration::from_secs(1)));
+    let id = network.submit_transfer();
+    network.behaviors[HOME] = Behavior::Answering(Answer::Overloaded, Some(id));
+    network.run_for(3500);
+    assert_eq!(network.failover.get_counters().overloaded_transfer_count, 1);
+    let gaps_ms = network
+        .submissions
+        .windows(2)
+        .map(|pair| pair[1].0 - pair[0].0);
+    assert!(gaps_ms.max() <= Some(300));
+}
+
+#[test]
+fn a_transfer_that_alone_is_always_refused_goes_to_a_standby() {
+    let mut network = Network::start("aab", 7);
+    let id = network.submit_transfer();
+    network.behaviors[HOME] = Behavior::Answering(Answer::Overloaded, Some(id));
+    network.run_for(3000);
+    assert!(network.latencies_ms.contains_key(&id));
+}
