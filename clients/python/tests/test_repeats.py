@@ -26,6 +26,20 @@ def test_probes_cover_every_window_since_an_old_deadline_and_that_of_a_uuid_v7()
     assert sorted(expiries_ms) == [170, 760, 840, 920, 1020, 1100, 1180, 1260, 1340, 1420]
 
 
+def test_an_expiry_from_before_an_upgrade_to_another_window_is_not_submitted(version_1_network, monkeypatch):
+    network, genesis = version_1_network, version_1_network.genesis
+    fields = {"debtor_member": 0, "creditor_member": 0, "amount_minor": 1, "currency": "EUR"}
+    transfer = Transfer(expires_at_ms=compute_expiry_ms(genesis, datetime.now(UTC)), **fields)
+    upgraded = replace(genesis.configuration, protocol_version=2, deduplication_window_ms=86_400_000)
+    with network.create_client() as client:
+        with monkeypatch.context() as patch:
+            patch.setattr(client, "fetch_configuration", lambda: patch.setattr(genesis, "configuration", upgraded))
+            with pytest.raises(ValueError, match="call Client.fetch_configuration"):
+                client.submit_transfers([network.sign_transfer(transfer)])
+        assert client.look_up_transfers(0, [transfer.id])[0].status == Status.UNKNOWN
+        assert client.submit_transfers([network.sign_transfer(transfer)])[0].status == Status.FINALIZED
+
+
 def test_a_proof_of_absence_hides_no_renewal(devnet):
     renewed = devnet.sign_transfer()
     with Client(devnet.genesis, devnet.urls) as client:

@@ -12,7 +12,7 @@ from uuid import UUID
 from . import follower, id_check, statement
 from .block import Block
 from .configuration import Configuration
-from .deadline import check_deadline
+from .deadline import check_assumed_window, check_deadline
 from .failover import POLL_TIMEOUT_S, Submission, resolve_items
 from .genesis import Genesis
 from .history import store_proofs
@@ -72,6 +72,7 @@ class Client:
             deadlines_ms = (transfer.get_deadline_ms(self._genesis) or 0 for transfer in transfers)
             check_deadline(self._genesis, max(deadlines_ms, default=0))
         try:
+            self._confirm_window()
             return map_chunks(self._submit_chunk, transfers, SUBMISSION_THREAD_COUNT)
         except UnavailableError as error:
             error.transfers = transfers
@@ -97,6 +98,7 @@ class Client:
         UNKNOWN, PENDING and EXPIRED are returned only with proofs that the id has no use that the ledger has
         forgotten, so only such a transfer is safe to submit under a date that may be new.
         """
+        self._confirm_window()
         return id_check.check_transfers(self._genesis, self._look_up_claims, list(transfers))
 
     def renew_transfers(
@@ -108,9 +110,16 @@ class Client:
         twice, whatever `expires_at_ms` is. So keep the expiry of a payment's first submission in them.
         """
         self.fetch_configuration()
+        check_assumed_window(self._genesis)
         return id_check.renew_transfers(
             self._genesis, self._look_up_claims, list(transfers), expires_at_ms, secret_keys
         )
+
+    def _confirm_window(self) -> None:
+        """Release 0.2.0 could upgrade a network from protocol version 1 to any window."""
+        if self._genesis.assumed_window_ms and self._genesis.configuration.protocol_version == 1:
+            self.fetch_configuration()
+        check_assumed_window(self._genesis)
 
     def _look_up_claims(self, queries: list[bytes]) -> list[Result]:
         """`queries` are keys, either all with or all without an expiry."""

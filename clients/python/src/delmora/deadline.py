@@ -38,6 +38,8 @@ def compute_expiry_ms(genesis: Genesis, value_date: date | datetime) -> int:
         value_date = datetime(value_date.year, value_date.month, value_date.day, tzinfo=UTC)
     if value_date.utcoffset() is None:
         raise ValueError(f"value_date is {value_date}, expected a time with a UTC offset")
+    if genesis.configuration.protocol_version == 1:
+        genesis.assumed_window_ms = genesis.deduplication_window_ms
     return compute_dated_deadline_ms(genesis, (value_date - UNIX_EPOCH) // timedelta(milliseconds=1))
 
 
@@ -47,6 +49,15 @@ def check_deadline(genesis: Genesis, deadline_ms: int) -> None:
         raise ValueError(
             f"the deadline {deadline_ms}, from expires_at_ms or a UUIDv7 id, "
             f"is more than deduplication_window_ms = {genesis.deduplication_window_ms} ahead"
+        )
+
+
+def check_assumed_window(genesis: Genesis) -> None:
+    """Refuse expiries that a machine with the latest configuration computes differently, which could pay twice."""
+    if genesis.assumed_window_ms not in (None, genesis.deduplication_window_ms):
+        raise ValueError(
+            f"compute_expiry_ms used a window of {genesis.assumed_window_ms} ms, but the network was upgraded to "
+            f"deduplication_window_ms = {genesis.deduplication_window_ms}; call Client.fetch_configuration before it"
         )
 
 

@@ -34,6 +34,8 @@ class Genesis:
         self.proof_directory: Path | None = None
         # The lowest and highest verified slot that commit to a later configuration.
         self.outdated_slots: tuple[int, int] | None = None
+        # The window of the expiries that were computed while only protocol version 1 was known.
+        self.assumed_window_ms: int | None = None
 
     @property
     def max_faults(self) -> int:
