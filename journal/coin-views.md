@@ -35,6 +35,9 @@ Traffic is one validator's in the eleventh second, and excludes batches. At abou
 | A sample of 6, 20 s | 796 | 1,021 | 0.53 | 1,176 | 0.9 | 1.4% |
 | A sample of 4, 20 s | 798 | 1,127 | 0.49 | 1,113 | 0.7 | 0.4% |
 
+With the bounded pipeline, the sample of 6 has a p99 of 1,090, 1,001 and 1,012 ms in seeds 1 to 3, each at 0.52 cores. That misses 0.45 in this model; the cost above `healthy` fell from at least 0.74 cores to 0.14.
+A validator now looks up under 3,000 batch digests a second for its votes, about one pass over six manifests a slot, where full views took 265,000. The block store was therefore left as it is.
+
 - **Vote vectors** are in the commit "Prototype coin views with vote vectors", which the next one reverts. They need no timer and keep the bound of 2/3 in every view, and 300 campaign seeds pass.
   They remove most signature checks, but each vector goes to all behind a watermark, and packets cost more than signatures. A lock also becomes 67 whole vectors. Sending them through collectors was not built: it gives
   back part of the saved hops, and the manifests remain.
@@ -70,5 +73,5 @@ The wait is from the slot's start to its commit certificate at one validator in 
 - The first build turned samples on from protocol version 2. The campaign failed within 100 seeds, because the switch from version 1 applies to slots that are already open, so validators disagreed on a view's proposers.
   Version 3 starts a window after its change.
 - Seeds 44000008 and 44000015 with `--validators 100 --changes` were expected to finish in five minutes once coin views were cheap. They do not: after seven minutes on a loaded machine they were at slots 32 and 37.
-  Nearly all their slots now end in a sampled view. One thread executes the key generation of 128 nodes, which was 20% and 87% of a profile, and the rest is spread over their steps.
+  Nearly all their slots now end before a full view. One thread executes the key generation of 128 nodes, which was 20% and 87% of a profile, and the rest is spread over their steps.
 - The first TLA+ model kept each validator's messages, and had over a million states at three views. Counting signers gives 158,000. A model checker written in Rust explored 1,000 states a second, so TLC is used.
