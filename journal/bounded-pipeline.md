@@ -69,7 +69,8 @@ With link delays of 0 to 500 ms some earlier block is always unknown, so a misse
 | The same | 6 | 123 | 4.3% |
 | The same | 8 | 104 | 5.3% |
 
-The credit is the limit there: the chain carries one credit in the time from sealing to a certificate. A larger credit lengthens the queue past saturation, so it is five blocks.
+The credit is the limit there: the chain carries one credit in the time from sealing to a certificate. A larger credit lengthens the queue past saturation, so it is six blocks.
+On 100 four-core machines, a credit of five blocks cleared the 20 s halt in 10.0 s and one of eight in 8.1 s (one run each).
 
 ### Withheld batches
 

@@ -12,7 +12,7 @@ use crate::pipeline::MAX_ACTIVE_SLOTS;
 use crate::validator_table::ValidatorTable;
 
 /// The unfinalized batches of all origins share this many blocks' worth of credit.
-pub(super) const CREDIT_BLOCKS: usize = 5;
+pub(super) const CREDIT_BLOCKS: usize = 6;
 /// A pool accepts this multiple of an origin's credit, since the two finalize at different times.
 pub(super) const POOL_CREDIT_FACTOR: usize = 3;
 /// Penalized origins together get this fraction of the credit, and of each block.

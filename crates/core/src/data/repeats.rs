@@ -86,14 +86,21 @@ impl Repeats {
         Some(queued)
     }
 
-    /// Forgets the co-holders that have sealed nothing since `missed_ms`. Removes the transfers that
-    /// were deferred before `missed_ms` and have no co-holder, and all from before `expired_ms`.
-    pub fn take_due_transfers(&mut self, missed_ms: u64, expired_ms: u64) -> Vec<Queued> {
-        let (mut ids, missed_ms) = (Vec::new(), missed_ms.max(expired_ms));
+    /// Forgets the co-holders that have sealed nothing since `missed_ms`. Removes the transfers that were
+    /// deferred before `expired_ms`, and if a block `has_spare_bytes` those from before `missed_ms`
+    /// that have no co-holder.
+    pub fn take_due_transfers(
+        &mut self,
+        missed_ms: u64,
+        expired_ms: u64,
+        has_spare_bytes: bool,
+    ) -> Vec<Queued> {
+        let mut ids = Vec::new();
         self.members.retain(|_, member| {
             member.co_holders.retain(|_, seen_ms| *seen_ms > missed_ms);
             let is_shared = !member.co_holders.is_empty();
-            let due_ms = if is_shared { expired_ms } else { missed_ms };
+            let is_missed = has_spare_bytes && !is_shared;
+            let due_ms = if is_missed { missed_ms } else { expired_ms };
             while let Some((_, id)) = member.deferred.pop_front_if(|(at_ms, _)| *at_ms <= due_ms) {
                 ids.push(id);
             }

@@ -60,13 +60,12 @@ impl Origin {
         // A faulty proposer may stamp its block ahead.
         let proposed_ms = header.timestamp_ms.min(context.get_clock_ms());
         let delay_ms = context.get_timing().get_inclusion_delay_ms(interval_ms);
-        let missed_ms = if has_spare_bytes(context, finalized) {
-            proposed_ms.saturating_sub(delay_ms)
-        } else {
-            0
-        };
         let expired_ms = proposed_ms.saturating_sub(OFFER_LIFETIME_SLOTS * interval_ms);
-        let mut transfers = self.repeats.take_due_transfers(missed_ms, expired_ms);
+        let mut transfers = self.repeats.take_due_transfers(
+            proposed_ms.saturating_sub(delay_ms),
+            expired_ms,
+            has_spare_bytes(context, finalized),
+        );
         self.sealed.retain_mut(|sealed| {
             let (digest, target) = (
                 sealed.offer.batch.get_digest(),

@@ -98,7 +98,12 @@ impl Origin {
         }
         let origin = context.own_index;
         if is_bulk {
-            return (pool.accounts).has_credit(origin, pool.accounts[origin].pooled_bytes);
+            // More than a block for one slot would only queue on the link, ahead of the other batches.
+            let offers = self.sealed.iter().map(|sealed| &sealed.offer);
+            let current = offers.filter(|offer| offer.envelope.target == self.clock.target);
+            let target_bytes: usize = current.map(|offer| offer.batch.get_byte_size()).sum();
+            return target_bytes < context.get_parameters().max_block_bytes
+                && (pool.accounts).has_credit(origin, pool.accounts[origin].pooled_bytes);
         }
         let charges = (self.sealed.iter())
             .filter(|sealed| !sealed.offer.envelope.is_bulk)
