@@ -30,6 +30,7 @@ a slot's three fsyncs at the fifth fastest ledger, p50 / p99 in ms. Each row add
 - The budget is nearly all of the gain. The phases are within the noise here: once a merge yields, it hardly matters that the others run theirs. They stay for the merges of a full index, which last minutes.
 - Two of the blocks are the first ones, before any segment exists. At 5.5 MB/s a commit lags by more than the tail's 16 MiB at times.
 - The budget defers work and removes none. Of about two due merges, 2.3, 1.1 and 0.1 completed. At the two lower rates the index falls behind until it is overdue, and then takes the disk as before. Such a disk is too slow for this load.
+- Four ledgers at 12 MB/s for eight minutes had 83 / 124 ms, and completed nine merges each.
 - A block's own 750 kB take 62, 100 and 136 ms at these rates, so the p50 is within 1.7 times the limit.
 
 ## What failed

@@ -1,7 +1,9 @@
 //! The bounds on a validator's memory, from the limits that its components enforce.
 
 use delmora_api::{CACHED_BLOCK_BYTES, Limits};
-use delmora_core::{MAX_BLOCK_RESTORATION_BYTES, MAX_KEY_LIST_BYTES, MAX_RANGE_SYNC_BYTES};
+use delmora_core::{
+    MAX_BLOCK_RESTORATION_BYTES, MAX_KEY_LIST_BYTES, MAX_RANGE_SYNC_BYTES, get_max_pool_bytes,
+};
 use delmora_persistence::MAX_GROUP_BYTES;
 use delmora_storage::LedgerOptions;
 
@@ -9,13 +11,11 @@ use delmora_storage::LedgerOptions;
 /// one is an allowance, not a limit.
 const FIXED_BYTES: usize = 80 << 20;
 
-/// Its share. The flow control of the core (D7) keeps the pool within it.
-const POOL_BYTES: usize = 64_000_000;
-
-/// Returns each component's name and bound, at the default `max_block_bytes`.
+/// Returns each component's name and bound.
 pub(crate) fn list_memory_budgets(
     limits: &Limits,
     options: &LedgerOptions,
+    max_block_bytes: usize,
 ) -> [(&'static str, usize); 8] {
     // The API admits no work while key lists are missing.
     let key_list_bytes = MAX_KEY_LIST_BYTES + options.index.get_max_load_bytes();
@@ -28,7 +28,7 @@ pub(crate) fn list_memory_budgets(
             "pending transfers and cached blocks",
             limits.max_pending_bytes + CACHED_BLOCK_BYTES,
         ),
-        ("batch pool", POOL_BYTES),
+        ("batch pool", get_max_pool_bytes(max_block_bytes)),
         ("index", options.index.get_max_memory_bytes()),
         ("WAL", MAX_GROUP_BYTES),
         ("archive", LedgerOptions::MAX_ARCHIVE_MEMORY_BYTES),
@@ -45,7 +45,12 @@ mod tests {
     use super::*;
 
     fn list_default_budgets() -> [(&'static str, usize); 8] {
-        list_memory_budgets(&Limits::default(), &LedgerOptions::default())
+        let max_block_bytes = delmora_types::Parameters::new(0).max_block_bytes;
+        list_memory_budgets(
+            &Limits::default(),
+            &LedgerOptions::default(),
+            max_block_bytes,
+        )
     }
 
     #[test]

@@ -60,10 +60,15 @@ impl Validator {
                 .map_or(defaults.scrub_step_bytes, u64::from),
             ..defaults
         };
-        let budgets = list_memory_budgets(&Limits::default(), &options);
+        let ledger = Ledger::open(&directory, &genesis, options.clone())?;
+        let chain_state = ledger.get_reader().get_state();
+        let max_block_bytes = chain_state
+            .get_configuration()
+            .get_parameters()
+            .max_block_bytes;
+        let budgets = list_memory_budgets(&Limits::default(), &options, max_block_bytes);
         let total_bytes: usize = budgets.iter().map(|(_, byte_count)| byte_count).sum();
         tracing::info!(total_mib = total_bytes.div_ceil(1 << 20), "memory budget");
-        let ledger = Ledger::open(&directory, &genesis, options)?;
         let (inbox, commands) = Inbox::new();
 
         let clock = Clock::new();
