@@ -107,7 +107,7 @@ impl StateExchange {
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        instances: &BTreeMap<Slot, Instance>,
+        instances: &BTreeMap<Slot, Box<Instance>>,
     ) {
         let oldest = instances.values().next().filter(|instance| {
             context.config.requests_stalled_state
@@ -145,7 +145,7 @@ impl StateExchange {
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
-        instances: &BTreeMap<Slot, Instance>,
+        instances: &BTreeMap<Slot, Box<Instance>>,
     ) {
         let now_ms = context.now.monotonic_ms;
         self.requested.0.retain(|peer, (first, last)| {

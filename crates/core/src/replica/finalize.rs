@@ -203,7 +203,7 @@ impl Replica {
             if self.store.blocks.get_certificate(slot).is_none() {
                 self.instances
                     .entry(slot)
-                    .or_insert_with(|| Instance::new(slot));
+                    .or_insert_with(|| Box::new(Instance::new(slot)));
             }
             self.outbox.dirty_slots.insert(slot);
         }

@@ -127,7 +127,7 @@ impl Restorer {
                 let slot = slot.expect("the remaining records belong to a slot");
                 instances
                     .entry(slot)
-                    .or_insert_with(|| Instance::new(slot))
+                    .or_insert_with(|| Box::new(Instance::new(slot)))
                     .restore_record(context, store, outbox, record);
             }
         }

@@ -2,7 +2,9 @@
 
 use delmora_core::{Event, Footprint};
 use delmora_simulator::MessageClass::Data;
-use delmora_simulator::{Crash, Fault, Misbehavior, Scenario, Selector, Simulation, Verdict};
+use delmora_simulator::{
+    Crash, Fault, LinkEffect, Misbehavior, Scenario, Selector, Simulation, Verdict,
+};
 use delmora_types::ValidatorIndex;
 
 use crate::support::{
@@ -99,7 +101,8 @@ fn state_levels_off_under_a_flood_and_honest_traffic_is_served() -> Verdict {
     simulation.require_full_recovery()
 }
 
-/// Every reply is lost, so the peer asks its only regional peer for full blocks again and again.
+/// Every reply is lost, so the peer asks for full blocks again and again. Its backoff stays within the
+/// budget, so its link also holds those requests and then delivers them at once.
 #[test]
 fn peer_over_its_reply_budget_is_refused_and_still_catches_up() -> Verdict {
     let mut scenario = Scenario {
@@ -112,6 +115,13 @@ fn peer_over_its_reply_budget_is_refused_and_still_catches_up() -> Verdict {
     let mut simulation = start_network(scenario, 1_000)?;
     let (all, peer) = (simulation.get_all(), ValidatorIndex(0).into());
     let loss = simulation.start_fault(drop_selected(all, peer, Selector::new(&[Data])))?;
+    assert!(simulation.count_slots(5_000)? + 4 >= 5_000 / SLOT_MS);
+    let hold = Fault::Link {
+        from: peer,
+        to: all,
+        effect: LinkEffect::Hold,
+    };
+    simulation.run_with_fault(hold, 5_000)?;
     assert!(simulation.count_slots(5_000)? + 4 >= 5_000 / SLOT_MS);
     assert!(simulation.get_event_count(Event::RequestRefused) > 0);
     simulation.end_fault(loss)?;
