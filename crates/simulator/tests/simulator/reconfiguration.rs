@@ -186,6 +186,28 @@ fn a_generated_key_decides_coin_views_with_real_cryptography() -> Verdict {
     simulation.require_progress((4..8).into())
 }
 
+/// A joining validator has no share of the genesis coin, with which its mocks could sign.
+#[test]
+fn a_joining_validator_forges_coin_shares_with_real_cryptography() -> Verdict {
+    let mut scenario = configure_validators(Scenario::new(1, 4), |config| {
+        config.max_leader_timeout_ms = 0
+    });
+    (scenario.uses_real_crypto, scenario.parameters.backup_views) = (true, 0);
+    scenario.misbehaviors = [Misbehavior::Flooder, Misbehavior::BadCoinShare]
+        .map(|misbehavior| (ValidatorIndex(7), misbehavior))
+        .into();
+    let mut simulation = start_with_changes(scenario, 4, &[REPLACE_ALL])?;
+    simulation.require_planned_changes()?;
+    simulation.require_progress((4..7).into())?;
+    assert!(
+        simulation
+            .get_summary()
+            .injections
+            .contains_key("invalid_coin")
+    );
+    Ok(())
+}
+
 #[test]
 fn an_empty_disk_follows_an_upgrade_and_a_new_set_by_state_sync() -> Verdict {
     let mut scenario =

@@ -54,20 +54,6 @@ fn seeds_hold_with_real_cryptography_and_wire_encoding() {
     assert!(summary.get_event_count(Event::CertifiedInCoinView) > 0);
 }
 
-#[test]
-fn mocks_of_joining_validators_run_with_real_cryptography() {
-    let options = SeedOptions {
-        validators: Some(4),
-        real_crypto: true,
-        changes: true,
-        ..SeedOptions::default()
-    };
-    assert_eq!(
-        run_campaign(46_000_178..46_000_179, 1, options).failures,
-        []
-    );
-}
-
 fn run_simulator(arguments: &[&str]) -> (bool, String) {
     let output = Command::new(env!("CARGO_BIN_EXE_delmora-simulator"))
         .args(arguments)
