@@ -54,6 +54,9 @@ fn build_runtime() -> Result<Runtime, Error> {
     runtime::Builder::new_current_thread()
         .enable_all()
         .thread_name("api-blocking")
+        // At a higher priority than the verification of blocks, admission would starve the chain
+        // that it feeds (`journal/api-overload.md`).
+        .on_thread_start(crate::threads::lower_thread_priority)
         .build()
         .map_err(Error::for_resource("the async runtime"))
 }

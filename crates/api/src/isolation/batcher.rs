@@ -5,14 +5,55 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
+use super::fair_queue::{FairQueue, Queue, Weighted};
 use crate::error::ApiError;
+
+/// An item past its deadline is only refused, which costs this many times less.
+const REFUSAL_WEIGHT_DIVISOR: usize = 8;
 
 type OutputSender<Output> = oneshot::Sender<Result<Output, ApiError>>;
 
-struct Queue<Input, Output> {
-    /// Each input with its weight.
-    items: VecDeque<(usize, Input, OutputSender<Output>)>,
+/// How an input is scheduled.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Ticket {
+    pub weight: usize,
+    /// The keys of its client and its connection. Inputs with equal keys keep their order.
+    pub flow_keys: [usize; 2],
+    /// The time from which its processing is a refusal.
+    pub deadline: Option<Instant>,
+}
+
+impl From<usize> for Ticket {
+    fn from(weight: usize) -> Self {
+        Self {
+            weight,
+            ..Self::default()
+        }
+    }
+}
+
+struct Item<Input, Output> {
+    ticket: Ticket,
+    input: Input,
+    sender: OutputSender<Output>,
+}
+
+impl<Input, Output> Weighted for Item<Input, Output> {
+    fn get_weight(&self) -> usize {
+        match self.ticket.deadline {
+            _ if self.sender.is_closed() => 0,
+            Some(deadline) if deadline <= Instant::now() => {
+                self.ticket.weight / REFUSAL_WEIGHT_DIVISOR
+            }
+            _ => self.ticket.weight,
+        }
+    }
+}
+
+struct State<Input, Output> {
+    items: FairQueue<FairQueue<VecDeque<Item<Input, Output>>>>,
     is_running: bool,
 }
 
@@ -20,13 +61,13 @@ struct Queue<Input, Output> {
 /// and an idle batcher adds no delay.
 pub(crate) struct Batcher<Input, Output> {
     max_weight: usize,
-    queue: Mutex<Queue<Input, Output>>,
+    queue: Mutex<State<Input, Output>>,
 }
 
 impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
     pub fn new(max_weight: usize) -> Arc<Self> {
-        let queue = Mutex::new(Queue {
-            items: VecDeque::new(),
+        let queue = Mutex::new(State {
+            items: FairQueue::default(),
             is_running: false,
         });
         Arc::new(Self { max_weight, queue })
@@ -36,14 +77,24 @@ impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
     /// pass equivalent functions.
     pub async fn process_item<F: Future<Output = Result<Vec<Output>, ApiError>> + Send>(
         self: &Arc<Self>,
-        weight: usize,
+        ticket: impl Into<Ticket>,
         input: Input,
         process: impl Fn(Vec<Input>) -> F + Send + 'static,
     ) -> Result<Output, ApiError> {
         let (sender, receiver) = oneshot::channel();
         let was_running = {
             let mut queue = self.queue.lock();
-            queue.items.push_back((weight, input, sender));
+            let ticket: Ticket = ticket.into();
+            let ([client, connection], weight) = (ticket.flow_keys, ticket.weight);
+            let flow = queue
+                .items
+                .open_flow(client, weight)
+                .open_flow(connection, weight);
+            flow.push_back(Item {
+                ticket,
+                input,
+                sender,
+            });
             std::mem::replace(&mut queue.is_running, true)
         };
         if !was_running {
@@ -66,9 +117,10 @@ impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
     fn take_batch(&self) -> Option<(Vec<Input>, Vec<OutputSender<Output>>)> {
         let mut queue = self.queue.lock();
         let (mut inputs, mut senders, mut total_weight) = (Vec::new(), Vec::new(), 0);
-        while let Some((weight, input, sender)) = (queue.items).pop_front_if(|(weight, ..)| {
-            total_weight == 0 || total_weight + *weight <= self.max_weight
-        }) {
+        while let Some(weight) = queue.items.peek_item().map(Item::get_weight)
+            && (total_weight == 0 || total_weight + weight <= self.max_weight)
+            && let Some(Item { input, sender, .. }) = queue.items.pop_item()
+        {
             if !sender.is_closed() {
                 total_weight += weight;
                 inputs.push(input);

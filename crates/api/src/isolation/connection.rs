@@ -89,6 +89,15 @@ impl Caller {
         }
     }
 
+    /// Returns keys that identify the client and the connection while `self` exists.
+    pub fn get_flow_keys(&self) -> [usize; 2] {
+        let connection = &self.connection;
+        [
+            Arc::as_ptr(&connection.client).addr(),
+            Arc::as_ptr(connection).addr(),
+        ]
+    }
+
     /// Runs `job` on a blocking thread. It stays charged if the request is cancelled.
     pub async fn run_job<T: Send + 'static>(
         &self,

@@ -5,6 +5,7 @@ pub(crate) mod batcher;
 pub(crate) mod client;
 pub(crate) mod connection;
 pub(crate) mod connection_table;
+mod fair_queue;
 pub(crate) mod memory;
 pub(crate) mod scheduler;
 pub(crate) mod socket;

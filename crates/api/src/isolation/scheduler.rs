@@ -10,10 +10,8 @@ use crate::error::ApiError;
 /// Kinds of work. Each has its own permits, so none waits for another.
 #[derive(Clone, Copy, EnumCount, VariantArray)]
 pub(crate) enum WorkClass {
-    /// Parsing, admission and receipts of one submission.
+    /// Parsing and receipts of one submission, and its search for a bad signature.
     Submit,
-    /// The admission of small submissions together. A permit stands for one transfer.
-    SharedSubmit,
     /// Receipts and block encodings of read requests.
     Query,
     /// The JSON encodings of recent blocks, which followers of the chain wait for.
@@ -47,8 +45,6 @@ impl WorkClass {
             Self::LocalBlock | Self::ColdBlock => [1, 2, 4],
             Self::Attestation => [4, 4, 16],
             Self::Follower => [8, 16, 16],
-            // The batcher runs one job at a time.
-            Self::SharedSubmit => [512, 1024, 0],
         }
     }
 }
@@ -75,12 +71,9 @@ impl Semaphores {
     fn acquire_permit(
         &self,
         class: WorkClass,
-        weight: usize,
     ) -> impl Future<Output = OwnedSemaphorePermit> + use<> {
         let semaphore = self.0[class as usize].clone();
-        async move {
-            (semaphore.acquire_many_owned(weight as u32).await).expect("no semaphore is closed")
-        }
+        async move { (semaphore.acquire_owned().await).expect("no semaphore is closed") }
     }
 }
 
@@ -103,8 +96,8 @@ impl JobQueue {
         Self {
             max_length,
             capacity: Semaphores::new(|class| match class {
-                // Every open request can be of these classes, so only memory limits them.
-                WorkClass::SharedSubmit | WorkClass::Follower => Semaphore::MAX_PERMITS,
+                // Every open request can be of this class, so only memory limits it.
+                WorkClass::Follower => Semaphore::MAX_PERMITS,
                 _ => max_length,
             }),
             connection: Semaphores::new(|class| class.get_permit_counts()[0]),
@@ -114,8 +107,8 @@ impl JobQueue {
     }
 
     pub async fn acquire_permit(&self, class: WorkClass) -> Result<Permit, ApiError> {
-        let client_permits = self.acquire_client_permit(class, 1).await?;
-        Ok((client_permits, self.server.acquire_permit(class, 1).await))
+        let client_permits = self.acquire_client_permit(class).await?;
+        Ok((client_permits, self.server.acquire_permit(class).await))
     }
 
     /// Runs `job` on a blocking thread.
@@ -124,8 +117,8 @@ impl JobQueue {
         class: WorkClass,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, ApiError> {
-        let client_permits = self.acquire_client_permit(class, 1).await?;
-        let thread_permit = self.server.acquire_permit(class, 1);
+        let client_permits = self.acquire_client_permit(class).await?;
+        let thread_permit = self.server.acquire_permit(class);
         let (sender, receiver) = oneshot::channel();
         // A task of its own, so that a free thread does not wait for a busy client's run queue.
         tokio::spawn(async move {
@@ -145,8 +138,8 @@ impl JobQueue {
     /// Lets the runnable tasks of the I/O thread run first. Of many callers, only a few resume in each
     /// pass over the run queue, so a request waits for that many and not for all.
     pub async fn yield_to_requests(&self) -> Result<(), ApiError> {
-        let _client_permits = self.acquire_client_permit(WorkClass::Follower, 1).await?;
-        let server_permit = self.server.acquire_permit(WorkClass::Follower, 1);
+        let _client_permits = self.acquire_client_permit(WorkClass::Follower).await?;
+        let server_permit = self.server.acquire_permit(WorkClass::Follower);
         // A task of its own, so that a busy client's run queue holds no permit of the server.
         let task = tokio::spawn(async move {
             let _permit = server_permit.await;
@@ -155,21 +148,13 @@ impl JobQueue {
         task.await.map_err(|_| ApiError::shutting_down())
     }
 
-    pub async fn acquire_client_permit(
-        &self,
-        class: WorkClass,
-        weight: usize,
-    ) -> Result<ClientPermit, ApiError> {
+    async fn acquire_client_permit(&self, class: WorkClass) -> Result<ClientPermit, ApiError> {
         let capacity = self.capacity.0[class as usize].clone();
         let queued = capacity.try_acquire_owned().map_err(|_| {
             ApiError::too_many_requests("max_queued_jobs_per_connection", self.max_length)
         })?;
-        let connection = self.connection.acquire_permit(class, weight).await;
-        Ok([
-            queued,
-            connection,
-            self.client.acquire_permit(class, weight).await,
-        ])
+        let connection = self.connection.acquire_permit(class).await;
+        Ok([queued, connection, self.client.acquire_permit(class).await])
     }
 }
 
@@ -182,7 +167,7 @@ mod tests {
     #[tokio::test]
     async fn a_job_does_not_wait_for_the_connections_of_another_client() {
         let server = Semaphores::for_server();
-        let busy_thread = server.acquire_permit(WorkClass::Query, 1).await;
+        let busy_thread = server.acquire_permit(WorkClass::Query).await;
         let completed_count = Arc::new(AtomicUsize::new(0));
         let spawn_job = |client: &Semaphores| {
             let queue = JobQueue::new(server.clone(), client.clone(), 1);

@@ -3,9 +3,7 @@
 use axum::extract::Request;
 use axum::http::{HeaderName, HeaderValue, header};
 use axum::response::Response;
-use delmora_types::api::{
-    SealSchedule, SubmitRequest, SubmitResponse, TransferResult, TransferStatus,
-};
+use delmora_types::api::{SealSchedule, SubmitRequest, SubmitResponse};
 use serde::Deserialize;
 use tokio::time::Instant;
 use utoipa::IntoParams;
@@ -17,7 +15,7 @@ use super::response_body::encode_results;
 use crate::error::{ApiError, RETRY_AFTER_SECONDS};
 use crate::format::{Format, ResultFormat};
 use crate::isolation::scheduler::WorkClass;
-use crate::transfers::submission::Submission;
+use crate::transfers::submission::{Submission, SubmissionResults};
 
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 /// Bodies up to this size are decoded on the I/O thread.
@@ -57,6 +55,7 @@ pub(super) async fn submit_transfers(
     // An HTTP/1.1 client that is still sending would not see the refusal.
     let result_format = result_format?;
 
+    let received_at = Instant::now();
     let is_small = body.len() <= MAX_INLINE_BODY_BYTES;
     let max_transfers = state.limits.max_transfers_per_request;
     let decode = move || decode_submission(body, format, max_transfers);
@@ -72,18 +71,18 @@ pub(super) async fn submit_transfers(
         state,
         caller,
         arrival,
+        received_at,
         wait_timeout,
         has_receipts: parameters.receipts.unwrap_or(true),
     };
-    let (admitted_at_ms, results) = submission.submit_transfers(&candidates).await?;
+    let SubmissionResults {
+        results,
+        admitted_at_ms,
+        is_backlogged,
+    } = submission.submit_transfers(&candidates).await?;
     state.metrics.count_results(&results);
-    let is_refused = |result: &&TransferResult| result.status == TransferStatus::Overloaded;
-    let refused_member = results
-        .iter()
-        .find(is_refused)
-        .and_then(|result| result.debtor_member);
     let mut response = encode_results(&context, result_format, WorkClass::Submit, results).await?;
-    if refused_member.is_some_and(|member| state.admitter.pending.is_backlogged(member)) {
+    if is_backlogged {
         (response.headers_mut()).insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS);
     }
     let schedule = SealSchedule {

@@ -4,6 +4,7 @@
 //! in the table that the backend never got.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use delmora_types::api::{MalformedTransfer, TransferResult, TransferStatus};
 use delmora_types::clock::get_unix_time_ms;
@@ -12,24 +13,26 @@ use delmora_types::{
 };
 use futures_util::{FutureExt, TryFutureExt};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::answer::Answer;
 use super::pending::{Decision, PendingTable, PendingTransfer, TransferIdentity};
 use super::quota::Overload;
 use crate::backend::{Backend, BackendError};
 use crate::error::ApiError;
-use crate::isolation::batcher::Batcher;
+use crate::isolation::batcher::{Batcher, Ticket};
 use crate::isolation::connection::Caller;
-use crate::isolation::scheduler::{ClientPermit, WorkClass};
+use crate::isolation::scheduler::WorkClass;
 
-/// Requests up to this size are admitted together with those of other connections, which shares a
-/// batch verification, a round of index reads and a WAL record (`journal/api-admission.md`).
-const MAX_SHARED_TRANSFERS: usize = 128;
-/// The unit in which requests take turns on the blocking threads.
+/// The unit in which requests take turns. Smaller ones of any connections are admitted together,
+/// which shares a batch verification, a round of index reads and a WAL record (`journal/api-admission.md`).
 const TRANSFERS_PER_JOB: usize = 512;
 /// What a request weighs in a shared job besides its transfers: the cost of finding that it is the
 /// one with a bad signature.
 const REQUEST_WEIGHT: usize = 8;
+
+/// Transfers that have waited this long for a thread are refused instead of verified.
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
 
 /// One element of a submission.
 pub(crate) type Candidate = Result<Transfer, MalformedTransfer>;
@@ -107,11 +110,27 @@ impl Admission {
 }
 
 /// The admissions of a request's elements, in order.
-#[derive(Default)]
 pub(super) struct Admissions {
     pub items: Vec<Admission>,
     /// The Unix time at which the last of them was decided.
     pub time_ms: u64,
+}
+
+impl Admissions {
+    /// Returns whether a transfer was refused because it waited too long for its verification.
+    pub fn has_queue_timeout(&self) -> bool {
+        (self.items.iter())
+            .any(|item| matches!(item, Admission::Overloaded(_, Overload::Verification)))
+    }
+}
+
+/// Part of a request that waits for a thread.
+struct QueuedCandidates {
+    candidates: Vec<Candidate>,
+    /// From this time on, those that need a signature check are refused.
+    deadline: Instant,
+    /// Keeps the request charged if it is cancelled.
+    _caller: Caller,
 }
 
 /// Whether an index entry that covers a transfer's deadline answers it.
@@ -122,8 +141,8 @@ pub(super) enum RepeatPolicy {
     RequireBlock,
 }
 
-/// A small request's share of a job. It yields `None` if one of its signatures is invalid.
-type SharedJobs = Batcher<(Vec<Candidate>, ClientPermit), Option<Admissions>>;
+/// The queue of all admissions. An item yields `None` if one of its signatures is invalid.
+type SharedJobs = Batcher<QueuedCandidates, Option<Admissions>>;
 
 pub(crate) struct Admitter {
     pub pending: PendingTable,
@@ -146,43 +165,66 @@ impl Admitter {
         })
     }
 
-    /// Returns one admission for each of `candidates`, in order.
+    /// Returns one admission for each of `candidates`, which have waited since `queued_at`.
     pub(super) async fn admit_transfers(
         self: &Arc<Self>,
         caller: &Caller,
         candidates: &[Candidate],
         policy: RepeatPolicy,
+        queued_at: Instant,
     ) -> Result<Admissions, ApiError> {
-        if candidates.len() <= MAX_SHARED_TRANSFERS && policy == RepeatPolicy::AnswerFromIndex {
-            let (weight, admitter) = (REQUEST_WEIGHT + candidates.len(), self.clone());
-            let jobs = &caller.connection.jobs;
-            let permit = jobs
-                .acquire_client_permit(WorkClass::SharedSubmit, weight)
-                .await?;
-            let process = move |requests: Vec<(Vec<Candidate>, _)>| {
-                let admitter = admitter.clone();
-                let job =
-                    move || admitter.admit_together(requests.iter().map(|request| &request.0[..]));
-                tokio::task::spawn_blocking(job).map_err(|_| ApiError::shutting_down())
-            };
-            let input = (candidates.to_vec(), permit);
-            if let Some(admissions) = self
-                .shared_jobs
-                .process_item(weight, input, process)
-                .await?
-            {
-                return Ok(admissions);
-            }
-        }
-        let mut admissions = Admissions::default();
+        let mut deadline = queued_at + MAX_QUEUE_TIME;
+        let mut admissions = Admissions {
+            items: Vec::with_capacity(candidates.len()),
+            time_ms: get_unix_time_ms(),
+        };
         for candidates in candidates.chunks(TRANSFERS_PER_JOB) {
-            let (admitter, candidates) = (self.clone(), candidates.to_vec());
-            let job = move || admitter.admit_alone(&candidates, policy);
-            let part = caller.run_job(WorkClass::Submit, job).await?;
+            let part = self
+                .admit_part(caller, candidates, policy, deadline)
+                .await?;
+            if !part.has_queue_timeout() {
+                deadline = Instant::now() + MAX_QUEUE_TIME;
+            }
             admissions.items.extend(part.items);
             admissions.time_ms = part.time_ms;
         }
         Ok(admissions)
+    }
+
+    async fn admit_part(
+        self: &Arc<Self>,
+        caller: &Caller,
+        candidates: &[Candidate],
+        policy: RepeatPolicy,
+        mut deadline: Instant,
+    ) -> Result<Admissions, ApiError> {
+        let queue_candidates = |deadline| QueuedCandidates {
+            candidates: candidates.to_vec(),
+            deadline,
+            _caller: caller.clone(),
+        };
+        if policy == RepeatPolicy::AnswerFromIndex {
+            let ticket = Ticket {
+                weight: REQUEST_WEIGHT + candidates.len(),
+                flow_keys: caller.get_flow_keys(),
+                deadline: Some(deadline),
+            };
+            let admitter = self.clone();
+            let process = move |requests: Vec<QueuedCandidates>| {
+                let admitter = admitter.clone();
+                let job = move || admitter.admit_together(&requests);
+                tokio::task::spawn_blocking(job).map_err(|_| ApiError::shutting_down())
+            };
+            let admitting =
+                (self.shared_jobs).process_item(ticket, queue_candidates(deadline), process);
+            if let Some(admissions) = admitting.await? {
+                return Ok(admissions);
+            }
+            deadline = Instant::now() + MAX_QUEUE_TIME;
+        }
+        let (admitter, candidates) = (self.clone(), queue_candidates(deadline));
+        let job = move || admitter.admit_alone(&candidates, policy);
+        caller.run_job(WorkClass::Submit, job).await
     }
 
     /// Records transfers that the backend recovered from its disk.
@@ -209,13 +251,13 @@ impl Admitter {
 
     /// The search for a bad signature costs up to ten times more than a verification. So a request
     /// that has one is left out, and pays for the search in a job of its own.
-    fn admit_together<'a>(
-        &self,
-        requests: impl Iterator<Item = &'a [Candidate]>,
-    ) -> Vec<Option<Admissions>> {
+    fn admit_together(&self, requests: &[QueuedCandidates]) -> Vec<Option<Admissions>> {
         let tip = self.backend.get_chain_state();
-        let mut chunks =
-            Vec::from_iter(requests.map(|request| self.screen_candidates(&tip, request)));
+        let mut chunks = Vec::from_iter(
+            requests
+                .iter()
+                .map(|request| self.screen_candidates(&tip, request)),
+        );
         let verify_chunks = |chunks: &[Chunk<'_>]| {
             self.verify_signatures(&tip, chunks.iter().flat_map(|chunk| &chunk.unverified))
         };
@@ -230,7 +272,7 @@ impl Admitter {
         chunks.into_iter().map(finish_chunk).collect()
     }
 
-    fn admit_alone(&self, candidates: &[Candidate], policy: RepeatPolicy) -> Admissions {
+    fn admit_alone(&self, candidates: &QueuedCandidates, policy: RepeatPolicy) -> Admissions {
         let tip = self.backend.get_chain_state();
         let mut chunk = self.screen_candidates(&tip, candidates);
         let Chunk {
@@ -257,7 +299,8 @@ impl Admitter {
     }
 
     /// Decides what needs no signature check. It charges no quota.
-    fn screen_candidates<'a>(&self, tip: &ChainState, candidates: &'a [Candidate]) -> Chunk<'a> {
+    fn screen_candidates<'a>(&self, tip: &ChainState, queued: &'a QueuedCandidates) -> Chunk<'a> {
+        let (candidates, is_late) = (&queued.candidates, queued.deadline <= Instant::now());
         let parameters = tip.get_configuration().get_parameters();
         // The chain's time stands still in a halt.
         let now_ms = get_unix_time_ms().max(tip.get_next_start_ms());
@@ -284,7 +327,8 @@ impl Admitter {
             .screen_transfers(identities, now_ms, tip.get_next_start_ms())
             .into_iter();
         unverified.retain(|item| {
-            let decision = decisions.next().flatten();
+            let decision = (decisions.next().flatten())
+                .or(is_late.then_some(Decision::Refused(Overload::Verification)));
             admissions[item.index] =
                 decision.map(|decision| Admission::new(item.identity.key, decision));
             admissions[item.index].is_none()

@@ -7,6 +7,8 @@ const RATE_PERIOD_MS: u64 = 2000;
 /// A queue whose oldest bytes are younger than this is a burst, not a backlog: its rate of
 /// finalization still reflects the earlier load, and not what the chain can take.
 const MIN_BACKLOG_AGE_MS: u64 = 1000;
+/// Bounds the estimate for a queue that has not moved, so that distant deadlines are never refused.
+const MAX_ESTIMATE_MS: u64 = 60_000;
 
 /// One member's pending bytes, as a FIFO queue. Times are those of the quota's progress clock.
 #[derive(Default)]
@@ -63,6 +65,6 @@ impl MemberQueue {
         let finalized_bytes: usize = recent.map(|(_, bytes)| bytes).sum();
         (self.byte_count as u64 * period_ms)
             .checked_div(finalized_bytes as u64)
-            .unwrap_or(u64::MAX)
+            .map_or(MAX_ESTIMATE_MS, |wait_ms| wait_ms.min(MAX_ESTIMATE_MS))
     }
 }

@@ -20,12 +20,14 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{SetOnce, oneshot};
 
 use super::answer::Answer;
-use super::quota::{MAX_EXPECTED_WAIT_MS, Overload, Quota};
+use super::quota::{Overload, Quota};
 use super::search::can_be_second_use;
 use crate::limits::Limits;
 
 /// Bounds the linear search among pending transfers that have one key and different bodies.
 const MAX_BODIES_PER_KEY: usize = 4;
+/// The expected wait from which a queue does not run empty while its client obeys `Retry-After`.
+const RETRY_AFTER_WAIT_MS: u64 = 2000;
 /// How long a request waits past its timeout for the disk write that `pending` promises.
 pub(super) const PERSISTENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -151,10 +153,10 @@ impl PendingTable {
             None if identity.deadline_ms < next_start_ms => None,
             None => {
                 let (member, deadline_ms) = (identity.key.debtor_member, identity.deadline_ms);
-                let result = inner
+                let is_timely = inner
                     .quota
-                    .check_wait(member, deadline_ms.saturating_sub(now_ms));
-                result.err().map(Decision::Refused)
+                    .can_meet_deadline(member, deadline_ms.saturating_sub(now_ms));
+                (!is_timely).then_some(Decision::Refused(Overload::Deadline))
             }
         };
         identities.map(screen).collect()
@@ -246,7 +248,7 @@ impl PendingTable {
 
     /// Returns whether `member` has enough pending transfers to stay busy during a `Retry-After`.
     pub fn is_backlogged(&self, member: MemberId) -> bool {
-        self.inner.lock().quota.estimate_wait_ms(member) > MAX_EXPECTED_WAIT_MS * 3 / 4
+        self.inner.lock().quota.estimate_wait_ms(member) > RETRY_AFTER_WAIT_MS
     }
 
     /// Returns, for each key that is pending, the persistence of its oldest transfer.

@@ -8,11 +8,9 @@ use delmora_types::MemberId;
 use super::member_queue::MemberQueue;
 use crate::Limits;
 
-/// The longest expected wait with which a transfer is queued. It exceeds the `Retry-After` of a
-/// refusal, so that the queue does not run empty while its client pauses.
-pub(super) const MAX_EXPECTED_WAIT_MS: u64 = 2000;
-/// What a transfer needs after its queue, to be sealed and proposed.
-const PROPOSAL_DELAY_MS: u64 = 500;
+/// A transfer is queued if the time to its deadline is this many times its expected wait, which is
+/// a rough estimate and excludes the slots from its seal to its block.
+const DEADLINE_SAFETY_FACTOR: u64 = 2;
 /// The most that one block advances the progress clock.
 const MAX_CLOCK_STEP_MS: u64 = 500;
 
@@ -23,15 +21,15 @@ const MAX_EXEMPT_BYTES: usize = 40_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Overload {
     Bytes,
-    Wait,
     Deadline,
+    Verification,
 }
 
 impl Overload {
     pub fn get_reason(self) -> &'static str {
         match self {
             Self::Bytes => "the member's quota of pending transfers is full",
-            Self::Wait => "the member's pending transfers need over 2 s",
+            Self::Verification => "it has waited 2 s for its signature check",
             Self::Deadline => "it would expire behind the member's pending transfers",
         }
     }
@@ -49,8 +47,7 @@ pub(crate) struct Quota {
     max_shared_bytes: usize,
     queues: HashMap<MemberId, MemberQueue>,
     total_bytes: usize,
-    /// A clock that only blocks advance. A halt therefore fills the byte quotas, while the
-    /// processors are idle, instead of leaving that work for the recovery.
+    /// A clock that only blocks advance. A halt therefore makes no backlog, since nothing predicts its end.
     progress_ms: u64,
     last_block_time: Option<Instant>,
 }
@@ -95,14 +92,9 @@ impl Quota {
         queue.map_or(0, |queue| queue.estimate_wait_ms(self.progress_ms))
     }
 
-    /// Refuses a transfer of `member` that would wait too long, or for over `remaining_ms`.
-    pub fn check_wait(&self, member: MemberId, remaining_ms: u64) -> Result<(), Overload> {
-        match self.estimate_wait_ms(member) {
-            0 => Ok(()),
-            wait_ms if wait_ms > MAX_EXPECTED_WAIT_MS => Err(Overload::Wait),
-            wait_ms if wait_ms + PROPOSAL_DELAY_MS > remaining_ms => Err(Overload::Deadline),
-            _ => Ok(()),
-        }
+    /// Returns whether a new transfer of `member` is likely to be final within `remaining_ms`.
+    pub fn can_meet_deadline(&self, member: MemberId, remaining_ms: u64) -> bool {
+        DEADLINE_SAFETY_FACTOR * self.estimate_wait_ms(member) <= remaining_ms
     }
 
     pub fn charge_bytes(&mut self, member: MemberId, byte_size: usize) {
@@ -149,7 +141,7 @@ mod tests {
     }
 
     const MEMBER: MemberId = MemberId(0);
-    const NO_DEADLINE: u64 = u64::MAX;
+    const VALIDITY_MS: u64 = 4000;
 
     /// One member's quota on a virtual clock.
     struct Simulation {
@@ -169,7 +161,7 @@ mod tests {
             let quota = &mut self.quota;
             let mut admit = || {
                 let is_admitted = quota.has_capacity(MEMBER, TRANSFER_BYTES)
-                    && quota.check_wait(MEMBER, NO_DEADLINE).is_ok();
+                    && quota.can_meet_deadline(MEMBER, VALIDITY_MS);
                 is_admitted.then(|| quota.charge_bytes(MEMBER, TRANSFER_BYTES))
             };
             (0..count).filter_map(|_| admit()).count()
@@ -187,7 +179,7 @@ mod tests {
     }
 
     #[test]
-    fn an_overload_keeps_blocks_full_and_the_queue_at_the_longest_wait() {
+    fn an_overload_keeps_blocks_full_and_the_queue_at_half_of_the_validity() {
         for factor in [2, 4, 10] {
             let mut simulation = Simulation::new();
             let mut paused_until_slot = 0;
@@ -237,13 +229,14 @@ mod tests {
         (0..4).for_each(|_| assert_eq!(simulation.finalize_block(250, 1000), 1000));
         let quota = &mut simulation.quota;
         assert_eq!(quota.estimate_wait_ms(MEMBER), 1500);
-        assert_eq!(quota.check_wait(MEMBER, 1999), Err(Overload::Deadline));
-        assert_eq!(quota.check_wait(MEMBER, 2000), Ok(()));
+        assert!(!quota.can_meet_deadline(MEMBER, 2999));
+        assert!(quota.can_meet_deadline(MEMBER, 3000));
         quota.charge_bytes(MemberId(1), MAX_EXEMPT_BYTES);
         (0..8).for_each(|_| assert_eq!(simulation.finalize_block(250, 0), 0));
         let quota = &simulation.quota;
-        assert_eq!(quota.check_wait(MEMBER, NO_DEADLINE), Err(Overload::Wait));
-        assert_eq!(quota.check_wait(MemberId(1), 1), Ok(()));
+        assert!(!quota.can_meet_deadline(MEMBER, 119_999));
+        assert!(quota.can_meet_deadline(MEMBER, 120_000));
+        assert!(quota.can_meet_deadline(MemberId(1), 0));
     }
 
     #[test]

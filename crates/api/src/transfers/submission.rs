@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use delmora_types::api::TransferStatus::{Expired, Finalized, Indeterminate};
+use delmora_types::api::TransferStatus::{Expired, Finalized, Indeterminate, Overloaded};
 use delmora_types::api::{EvidenceVerifier, TransferResult};
 use delmora_types::{
     AbsenceCertificate, AbsenceClaim, ChainState, Fingerprints, HistoryQuery, Parameters,
@@ -26,49 +26,72 @@ use crate::state::State;
 /// The memory of one element while its request waits, a reason for its refusal included.
 const ELEMENT_BYTES: usize = size_of::<Candidate>() + size_of::<Admission>() + 256;
 
+/// The response to a [`Submission`].
+pub(crate) struct SubmissionResults {
+    /// One for each candidate.
+    pub results: Vec<TransferResult>,
+    /// The Unix time of the admission.
+    pub admitted_at_ms: u64,
+    /// Whether transfers were refused behind a queue that outlasts a `Retry-After`.
+    pub is_backlogged: bool,
+}
+
 /// One request to `POST /v1/transfers`.
 pub(crate) struct Submission<'a> {
     pub state: &'a State,
     pub caller: &'a Caller,
     pub arrival: Instant,
+    /// When the last byte of the body arrived.
+    pub received_at: Instant,
     pub wait_timeout: Duration,
     pub has_receipts: bool,
 }
 
 impl Submission<'_> {
-    /// Returns the Unix time of the admission, and one result for each of `candidates`.
     pub async fn submit_transfers(
         &self,
         candidates: &[Candidate],
-    ) -> Result<(u64, Vec<TransferResult>), ApiError> {
+    ) -> Result<SubmissionResults, ApiError> {
         (self.caller.reservation)
             .add_bytes(candidates.len() * ELEMENT_BYTES, Priority::Admission)?;
         let admissions = self
-            .admit_transfers(candidates, RepeatPolicy::AnswerFromIndex)
+            .admit_transfers(candidates, RepeatPolicy::AnswerFromIndex, self.received_at)
             .await?;
-        let admitted_at_ms = admissions.time_ms;
+        let (admitted_at_ms, has_queue_timeout) =
+            (admissions.time_ms, admissions.has_queue_timeout());
         let (mut answers, unproved) = self.complete_admissions(candidates, admissions).await?;
         if !unproved.is_empty() {
             let repeats = Vec::from_iter(unproved.iter().map(|index| candidates[*index].clone()));
-            let admitting = self.admit_transfers(&repeats, RepeatPolicy::RequireBlock);
+            let admitting =
+                self.admit_transfers(&repeats, RepeatPolicy::RequireBlock, Instant::now());
             let (repeat_answers, _) = self.complete_admissions(&repeats, admitting.await?).await?;
             for (index, answer) in unproved.into_iter().zip(repeat_answers) {
                 answers[index] = answer;
             }
         }
-        let results = answers.into_iter().map(|answer| answer.result);
-        Ok((admitted_at_ms, results.collect()))
+        let results = Vec::from_iter(answers.into_iter().map(|answer| answer.result));
+        let refused = results.iter().find(|result| result.status == Overloaded);
+        let is_backlogged =
+            (refused.and_then(|result| result.debtor_member)).is_some_and(|member| {
+                has_queue_timeout || self.state.admitter.pending.is_backlogged(member)
+            });
+        Ok(SubmissionResults {
+            results,
+            admitted_at_ms,
+            is_backlogged,
+        })
     }
 
     async fn admit_transfers(
         &self,
         candidates: &[Candidate],
         policy: RepeatPolicy,
+        queued_at: Instant,
     ) -> Result<Admissions, ApiError> {
-        let admitting = self
-            .state
-            .admitter
-            .admit_transfers(self.caller, candidates, policy);
+        let admitting =
+            self.state
+                .admitter
+                .admit_transfers(self.caller, candidates, policy, queued_at);
         let result = timeout(self.wait_timeout + PERSISTENCE_TIMEOUT, admitting).await;
         result.map_err(|_| ApiError::service_unavailable("the admission timed out; resubmit"))?
     }

@@ -191,9 +191,15 @@ async fn restored_transfers_are_pending_unless_they_are_already_final() {
 }
 
 #[tokio::test]
-async fn a_backlog_refuses_its_member_before_verification_with_a_retry_after() {
+async fn a_backlog_refuses_close_deadlines_before_verification_with_a_retry_after() {
     let fixture = Fixture::start().await;
-    let transfers = fixture.sign_transfers(0, 0..1100);
+    let sign_transfer = |id| {
+        fixture.sign_body(&TransferBody {
+            expires_at_ms: GENESIS_TIME_MS + 100_000,
+            ..build_body(0, id)
+        })
+    };
+    let transfers = Vec::from_iter((0..1100).map(sign_transfer));
     fixture.finalize_block(&[]);
     assert_eq!(
         get_statuses(&fixture.submit_now(&transfers[..1000]).await),
@@ -232,4 +238,27 @@ async fn a_backlog_refuses_its_member_before_verification_with_a_retry_after() {
         get_statuses(&fixture.submit_now(&transfers[1000..]).await),
         [Pending; 100]
     );
+}
+
+#[tokio::test]
+async fn transfers_that_wait_too_long_for_a_thread_are_refused_unverified() {
+    // The larger request has several parts.
+    for count in [10, 1200] {
+        let fixture = Fixture::start().await;
+        let transfers = fixture.sign_transfers(0, 0..2 * count as u128);
+        let (first, second) = transfers.split_at(count);
+        let blocking = || std::thread::sleep(Duration::from_secs(3));
+        fixture.backend.ledger.lock().lookup_hook = Some(Box::new(blocking));
+        let admitted = fixture.start_submit(first, 0);
+        wait_until(|| fixture.get_verified_count() > 0).await;
+        let body = encode_submission(&[&first[..1], second].concat());
+        let response = fixture
+            .post_binary("/v1/transfers?timeout_ms=0", body)
+            .await;
+        assert_eq!(response.headers()["retry-after"], "1");
+        let statuses = get_statuses(&decode_results(response).await);
+        assert_eq!(statuses, [vec![Pending], vec![Overloaded; count]].concat());
+        assert_eq!(get_statuses(&admitted.await.unwrap()), vec![Pending; count]);
+        assert_eq!(fixture.get_verified_count(), count);
+    }
 }

@@ -161,9 +161,9 @@ impl Timing {
 
     /// Returns the minimum gap between requests that no seal schedule times. It grows with
     /// `longest_wait`, so that a halt leaves few requests: each costs its own proof of a batch, and
-    /// more processor time than ten transfers.
+    /// more processor time than ten transfers. Beyond a slot it would delay the recovery.
     pub fn get_linger(self, longest_wait: Duration) -> Duration {
         let excess = longest_wait.saturating_sub(self.get_late_threshold());
-        (excess / 8).clamp(Duration::from_millis(4), Duration::from_secs(1))
+        (excess / 8).clamp(Duration::from_millis(4), MIN_SLOT_INTERVAL)
     }
 }
