@@ -125,6 +125,19 @@ The outbound cut still misses its 2 s. Banks move 1.2 s after their oldest trans
 - **Counting `Retry-After` from the response.** A response with receipts arrives seconds after its refusals, so the pauses overlapped. It now counts from a slot after the request. With a rough model of early refusal, goodput in `saturation` rose from 82 to 88% of its peak, together with restarting a refused transfer's wait.
 - Half the margin for copies, and ignoring halts under 1.5 s, changed nothing beyond the noise.
 
+### An open attack
+
+`repeat-flooder,silent-relay,abstainer,premature-timeouts`, paired, with 31 validators, 4,500 transfers a second, 600 kB blocks and machine costs, leaves 24 transfers unfinished 10 s after the load, at a p99 of 2,455.
+Honest homes have 1,325. The budget is not the cause. A stall counts as a halt until the first proof arrives, which suspends the comparisons, and slow results raise the stall timeout to 6 s.
+
+| Attempt | Unfinished; p99 | Why it was not kept |
+|---|---|---|
+| Copies while the backoff between moves runs | 60; 3,572 | No gain |
+| A halt's length counts from the first request for a proof | 72; 3,779 | No gain |
+| The same, and only after a slot without a proof | 0; 1,902 | Short halts cause resubmissions in two tests, and another attack rose from 1,525 to 2,079 |
+
+A signal of the chain's spare capacity, such as proved block sizes, would replace the guess from a halt's length.
+
 ### Two tails on real machines
 
 - **6.5 s after a halt.** It was not reproduced. The old client's 5.5 s wait cannot be the only cause: the testbed's banks also resend after 2 and 4 s, through other clients. Their third resend reaches the home validator after 6 s, which fits the figure.
