@@ -125,6 +125,16 @@ impl Origin {
         }
     }
 
+    /// Returns how long a new batch may wait for a block: twice as long as the oldest of its class that
+    /// has missed its target, within twice the time in which full blocks take the credit.
+    fn estimate_pool_wait_ms(&self, context: &Context, is_bulk: bool) -> u64 {
+        let envelopes = self.sealed.iter().map(|sealed| sealed.offer.envelope);
+        let mut missed = envelopes.filter(|envelope| envelope.target <= context.chain.delivered);
+        let oldest = missed.find(|envelope| is_bulk || !envelope.is_bulk);
+        let slot_count = oldest.map_or(0, |oldest| self.clock.target.0 - oldest.target.0);
+        2 * (slot_count * context.get_parameters().slot_interval_ms).min(get_drain_ms(context))
+    }
+
     /// Takes one batch's worth of transfers from the members in turn, and defers those that must wait.
     fn take_transfers(
         &mut self,
@@ -137,16 +147,15 @@ impl Origin {
         let governance = context.chain.state.get_governance();
         let configuration = governance.get_configuration(self.clock.target);
         let (clock_ms, drain_ms) = (context.get_clock_ms(), get_drain_ms(context));
+        let margin_ms = self.estimate_pool_wait_ms(context, is_bulk);
         // Origins with equal backlogs would otherwise seal the same transfers at the same moment.
         while let Some(mut queued) = self.backlog.pop_transfer(is_bulk, context.is_behind()) {
             let outcome = pool.copies.get_outcome(&queued.id);
             if outcome == Some(Outcome::Applied) {
                 continue;
             }
-            // A transfer that has waited this long is part of a backlog: it will also wait in the
-            // pool, and its bank may have sent it elsewhere.
+            // The bank of a transfer that has waited this long may have sent it elsewhere.
             let is_late = queued.submitted_ms + drain_ms < context.now.monotonic_ms;
-            let margin_ms = if is_late { 2 * drain_ms } else { 0 };
             let is_valid = *queued.valid_ms.start() <= clock_ms
                 && clock_ms + margin_ms <= *queued.valid_ms.end()
                 && configuration.accepts_transfer(queued.transfer.as_ref(), &self.committee);
