@@ -30,6 +30,12 @@ const fn use_limits(command: &'static str, limits: &'static [Limit]) -> Case {
 }
 
 const COMPLETION: Limit = Limit(UnfinishedCount, 0.0);
+/// Those of a halt of 20 s, which attackers do not change.
+const RETRY_STORM_LIMITS: &[Limit] = &[
+    Limit(BacklogClearedMs, 15_000.0),
+    Limit(RepeatedPercent, 5.0),
+    COMPLETION,
+];
 
 /// The longest runs come first, so that they start first.
 pub(super) const CASES: &[Case] = &[
@@ -72,6 +78,40 @@ pub(super) const CASES: &[Case] = &[
     use_targets("bench healthy --duration-s 10"),
     use_targets("bench large-transfers --machine-costs --duration-s 10"),
     use_targets("bench laggards --machine-costs --duration-s 10"),
+    // Attacks on the pipeline, with the load and the block scaled to 31 validators.
+    use_targets(
+        "bench healthy --duration-s 12 --misbehaviors transfer-flooder --validators 31 --rate 4500 --max-block-bytes 600000 --machine-costs",
+    ),
+    use_targets(
+        "bench healthy --duration-s 12 --misbehaviors tiny-batch-flooder --validators 31 --rate 4500 --max-block-bytes 600000 --machine-costs",
+    ),
+    use_targets(
+        "bench healthy --duration-s 12 --misbehaviors pool-flooder,false-demand --validators 31 --rate 4500 --max-block-bytes 600000 --machine-costs",
+    ),
+    use_targets(
+        "bench healthy --duration-s 14 --misbehaviors repeat-flooder,silent-relay,abstainer,premature-timeouts --placement paired --validators 31 --rate 4500 --max-block-bytes 600000 --machine-costs",
+    ),
+    use_targets(
+        "bench healthy --duration-s 14 --misbehaviors front-runner,silent-relay,abstainer,premature-timeouts --placement paired --validators 31 --rate 4500 --max-block-bytes 600000 --machine-costs",
+    ),
+    use_targets(
+        "bench healthy --duration-s 14 --misbehaviors late-leader,proposal-hider,silent-relay,abstainer,premature-timeouts --placement paired --validators 31 --rate 4500 --max-block-bytes 600000 --machine-costs",
+    ),
+    use_targets(
+        "bench healthy --duration-s 14 --misbehaviors stalling-leader,commit-abstainer,silent-relay,leader-only-origin --placement paired --validators 31 --rate 4500 --max-block-bytes 600000 --machine-costs",
+    ),
+    use_limits(
+        "bench retry-storm --misbehaviors selective-demand,false-co-holder,late-leader --placement paired --validators 31 --rate 4500 --max-block-bytes 600000 --machine-costs",
+        RETRY_STORM_LIMITS,
+    ),
+    use_limits(
+        "bench retry-storm --misbehaviors silent-relay,leader-only-origin,late-leader --placement paired --validators 31 --rate 4500 --max-block-bytes 600000 --machine-costs",
+        RETRY_STORM_LIMITS,
+    ),
+    use_limits(
+        "bench healthy --duration-s 12 --misbehaviors repeat-flooder --validators 10 --machine-costs",
+        &[Limit(SettledP99Ms, 800.0), COMPLETION],
+    ),
     // Smaller networks, with limits that the quick tests cannot require yet.
     use_targets("bench overload --duration-s 10 --validators 13"),
     use_targets(
