@@ -1,6 +1,6 @@
 //! Checks of each process's output against the disks, the reference chain and the signing history.
 
-use delmora_core::message::VoteKind;
+use delmora_core::message::{MAX_BATCH_BYTES, VoteKind};
 use delmora_core::{Footprint, Message, Record};
 use delmora_persistence::WalGroup;
 use delmora_types::{CertifiedBlock, Slot, ValidatorIndex};
@@ -12,9 +12,12 @@ use crate::{Simulation, Verdict};
 
 /// S3 allows 2 s. The rest covers the error of the calibrated clock under asymmetric delays.
 const MAX_TIMESTAMP_LEAD_MS: u64 = 10_000;
-/// A footprint takes time linear in the pool, so in a large network or under the banks' load one
-/// step in this many has one.
-const LOADED_FOOTPRINT_STEPS: u64 = 257;
+/// D7: a pool accepts four times the credit of five blocks.
+const POOLED_CREDIT_BLOCKS: f64 = 20.0;
+/// R4: what a pool fetches for one proposer.
+const FETCH_QUOTA_BLOCKS: usize = 5;
+/// D1: the blocks that may be certified above the tip.
+const ACTIVE_SLOT_COUNT: u64 = 8;
 
 impl Simulation {
     /// S4, and R8: nothing is pruned that the archive could still lose.
@@ -192,17 +195,28 @@ impl Simulation {
         Ok(())
     }
 
+    /// D4 and D7, for a validator that holds `block_count` certified blocks. Honest origins share one
+    /// credit. The `k`-th Byzantine origin to fill its share gets a `k`-th of another, and has a fetch
+    /// quota. Every origin can exceed its share by one batch.
+    fn compute_max_pool_bytes(&self, block_count: usize) -> usize {
+        let block_sizes = (self.chain.committees.iter())
+            .map(|committee| committee.get_parameters().max_block_bytes);
+        let block_bytes = block_sizes.max().expect("the genesis has a committee");
+        let byzantine_count = self.history.byzantine.len();
+        let share_sum: f64 = (1..=byzantine_count + 1)
+            .map(|rank| 1.0 / rank as f64)
+            .sum();
+        let offer_block_count = (POOLED_CREDIT_BLOCKS * share_sum) as usize;
+        (block_count + offer_block_count + byzantine_count * FETCH_QUOTA_BLOCKS) * block_bytes
+            + self.scenario.validator_count * block_bytes.min(MAX_BATCH_BYTES)
+    }
+
     /// R8. The limits depend on the window and the validator count, never on the run's length.
     pub(crate) fn check_footprint(&mut self, node: NodeIndex) -> Verdict {
-        let is_sampled = (self.scenario.bank_load.is_none() && !self.scenario.shares_verification)
-            || self
-                .summary
-                .step_count
-                .is_multiple_of(LOADED_FOOTPRINT_STEPS);
         let Some(process) = self.nodes[node]
             .process
             .as_ref()
-            .filter(|_| self.nodes[node].is_honest && is_sampled)
+            .filter(|_| self.nodes[node].is_honest)
         else {
             return Ok(());
         };
@@ -211,18 +225,25 @@ impl Simulation {
             instance_count,
             timer_count,
             manifest_count,
+            pool_bytes,
             ..
         } = footprint;
         // After a restart, the WAL may hold slots above the window of the shortened archive.
         let restored_count = process.restored_through.saturating_sub(process.executed.0);
         let window = self.scenario.parameters.window.max(restored_count.0) as usize;
+        let lag_slot_count = self.chain.get_tip().0.saturating_sub(process.executed.0);
+        let block_count = window
+            .min((lag_slot_count + ACTIVE_SLOT_COUNT) as usize)
+            .max(restored_count.0 as usize);
+        let max_pool_bytes = self.compute_max_pool_bytes(block_count);
         let is_bounded = instance_count <= window
+            && pool_bytes <= max_pool_bytes
             && timer_count <= 5 * window + 16
             && manifest_count <= 16 * window * self.scenario.validator_count;
         require!(
             is_bounded,
             BoundedState,
-            "validator {node} has {footprint:?} with window {window}"
+            "validator {node} has {footprint:?} with window {window} and max_pool_bytes {max_pool_bytes}"
         );
         Ok(())
     }
