@@ -34,3 +34,4 @@ pub use config::{BindError, Config, TlsConfig};
 pub use handle::Api;
 pub use limits::Limits;
 pub use listener::server::Server;
+pub use transfers::quota::Quota;

@@ -1,16 +1,18 @@
 //! A model of one validator's API: its table of pending transfers, and the requests that wait.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
+use delmora_api::{Limits, Quota};
 use delmora_client::failover::{Answer, RequestId, Response};
 use delmora_types::api::SealSchedule;
 use delmora_types::{MemberId, Slot, Transfer, TransferKey};
 use rustc_hash::FxHashMap;
 
 use crate::chain::Chain;
+use crate::scenario::START_WALL_MS;
 
-/// The pending bytes of one member above which its transfers are answered `overloaded`.
-const MAX_MEMBER_PENDING_BYTES: usize = 16 << 20;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Where the response to a request goes.
 #[derive(Clone, Copy)]
@@ -51,7 +53,6 @@ pub(crate) struct OpenRequest {
     pub deadline_ms: u64,
 }
 
-#[derive(Default)]
 pub(crate) struct Api {
     /// The process that this state belongs to.
     pub incarnation: u32,
@@ -68,40 +69,64 @@ pub(crate) struct Api {
     next_start_ms: u64,
     /// The debtor, size and deadline of each pending transfer.
     pending: FxHashMap<TransferKey, (MemberId, usize, u64)>,
-    pending_bytes: FxHashMap<MemberId, usize>,
+    /// The production quota, on a clock that is the virtual one plus `epoch`.
+    quota: Quota,
+    epoch: Instant,
 }
 
 impl Api {
-    pub fn new(incarnation: u32) -> Self {
+    pub fn new(incarnation: u32, member_count: usize) -> Self {
         Self {
             incarnation,
-            ..Self::default()
+            published: Slot(0),
+            proved_slots: BTreeSet::new(),
+            unread_requests: Vec::new(),
+            open_requests: Vec::new(),
+            next_deadline_ms: 0,
+            next_start_ms: 0,
+            pending: FxHashMap::default(),
+            quota: Quota::new(&Limits::default(), member_count),
+            epoch: Instant::now(),
         }
     }
 
+    /// Returns whether the quota admits `transfer`, which is known before its verification.
+    pub fn has_capacity(&self, transfer: &Transfer, now_ms: u64) -> bool {
+        let transfer = transfer.as_ref();
+        let member = transfer.get_debtor_member();
+        let remaining_ms = transfer
+            .get_expires_at_ms()
+            .saturating_sub(START_WALL_MS + now_ms);
+        self.quota.has_capacity(member, transfer.get_charged_size())
+            && self.quota.can_meet_deadline(member, remaining_ms)
+    }
+
     /// Returns the first answer to each of `transfers`, and retains those that the core must get.
-    pub fn admit_transfers(&mut self, chain: &Chain, transfers: &mut Vec<Transfer>) -> Vec<Answer> {
+    pub fn admit_transfers(
+        &mut self,
+        chain: &Chain,
+        transfers: &mut Vec<Transfer>,
+        now_ms: u64,
+    ) -> Vec<Answer> {
         let mut answers = Vec::new();
         transfers.retain(|transfer| {
             let (key, member) = (
                 transfer.as_ref().get_key(),
                 transfer.as_ref().get_debtor_member(),
             );
-            let (is_pending, pending_bytes) = (
-                self.pending.contains_key(&key),
-                self.pending_bytes.entry(member).or_default(),
-            );
+            let is_pending = self.pending.contains_key(&key);
             let expires_at_ms = transfer.as_ref().get_expires_at_ms();
             let answer = match chain.find_applied_slot(key, self.published) {
                 Some(slot) => Answer::Finalized(slot),
                 None if expires_at_ms < self.next_start_ms => Answer::Refused,
-                None if is_pending || *pending_bytes < MAX_MEMBER_PENDING_BYTES => Answer::Pending,
+                None if is_pending || self.has_capacity(transfer, now_ms) => Answer::Pending,
                 None => Answer::Overloaded,
             };
             answers.push(answer);
             let is_new = answer == Answer::Pending && !is_pending;
             if is_new {
-                *pending_bytes += transfer.as_ref().get_charged_size();
+                self.quota
+                    .charge_bytes(member, transfer.as_ref().get_charged_size());
                 self.pending.insert(
                     key,
                     (member, transfer.as_ref().get_charged_size(), expires_at_ms),
@@ -131,14 +156,19 @@ impl Api {
             .fold(executed.saturating_sub(window), Slot::max)
     }
 
-    pub fn publish_through(&mut self, chain: &Chain, slot: Slot, next_start_ms: u64) {
+    pub fn publish_through(&mut self, chain: &Chain, slot: Slot, next_start_ms: u64, now_ms: u64) {
+        self.quota
+            .record_block(self.epoch + Duration::from_millis(now_ms));
         (self.published, self.next_start_ms, self.next_deadline_ms) = (slot, next_start_ms, 0);
         self.pending
             .retain(|key, (member, byte_count, expires_at_ms)| {
-                let is_resolved =
-                    *expires_at_ms < next_start_ms || chain.is_applied_through(*key, slot);
+                let is_applied = chain.is_applied_through(*key, slot);
+                if is_applied {
+                    self.quota.record_finalized(*member, *byte_count);
+                }
+                let is_resolved = is_applied || *expires_at_ms < next_start_ms;
                 if is_resolved {
-                    *self.pending_bytes.entry(*member).or_default() -= *byte_count;
+                    self.quota.release_bytes(*member, *byte_count);
                 }
                 !is_resolved
             });
@@ -170,16 +200,18 @@ impl Api {
         });
         let build_response = |condition| match condition {
             Condition::Results {
+                keys,
                 answers,
                 admitted_at_ms,
-                ..
             } => Response::Submit {
+                retry_after: (answers.contains(&Answer::Overloaded)
+                    && self.quota.is_backlogged(keys[0].0.debtor_member))
+                .then_some(RETRY_AFTER),
                 answers,
                 seal_schedule: Some(SealSchedule {
                     admitted_at_ms,
                     seal_times_ms: list_seal_times_ms(),
                 }),
-                retry_after: None,
             },
             Condition::Proof(slot) => Response::Proof((slot <= published).then_some(published)),
         };

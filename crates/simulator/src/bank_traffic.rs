@@ -74,9 +74,19 @@ impl Simulation {
                 let delay_ms = match &request {
                     ApiRequest::Submit(transfers) => {
                         let processor = &mut self.nodes[validator.to_usize()].processor;
-                        processor.run_background(
+                        let api = &self.banks.apis[validator.to_usize()];
+                        let admitted_count = transfers
+                            .iter()
+                            .filter(|transfer| api.has_capacity(transfer, now_ms))
+                            .count();
+                        let cost_us = cost::get_admission_us(
+                            admitted_count,
+                            transfers.len() - admitted_count,
+                        );
+                        processor.run_admission(
                             now_ms,
-                            cost::get_admission_us(transfers.len()) / self.scenario.cpu_cost_factor,
+                            cost_us / self.scenario.cpu_cost_factor,
+                            transfers.len(),
                         )
                     }
                     _ => 0,
@@ -131,7 +141,11 @@ impl Simulation {
             .get_process(validator)
             .is_some_and(|process| process.replica.is_ready());
         if is_ready && !self.is_paused(validator.to_usize()) {
-            self.banks.apis[validator.to_usize()].admit_transfers(&self.chain, &mut transfers);
+            self.banks.apis[validator.to_usize()].admit_transfers(
+                &self.chain,
+                &mut transfers,
+                self.queue.now_ms,
+            );
             if !transfers.is_empty() {
                 self.submit_transfers(validator, transfers);
             }
@@ -211,14 +225,14 @@ impl Simulation {
         }
         let (validator, incarnation) = (self.nodes[node].validator, self.nodes[node].incarnation);
         if self.banks.apis[node].incarnation != incarnation {
-            self.banks.apis[node] = Api::new(incarnation);
+            self.banks.apis[node] = Api::new(incarnation, self.scenario.get_member_count());
         }
         let (now_ms, executed) = (self.queue.now_ms, self.get_running_process(node).executed);
         let proved =
             self.banks.apis[node].take_proved_slot(executed, self.scenario.parameters.window);
         if proved > self.banks.apis[node].published {
             let next_start_ms = self.chain.get_start_ms(&self.keyring, proved.next());
-            self.banks.apis[node].publish_through(&self.chain, proved, next_start_ms);
+            self.banks.apis[node].publish_through(&self.chain, proved, next_start_ms, now_ms);
             self.banks.publications[node].push((now_ms, proved));
         }
         for (caller, request) in mem::take(&mut self.banks.apis[node].unread_requests) {
@@ -257,7 +271,11 @@ impl Simulation {
                     .map(Transfer::as_ref)
                     .map(|transfer| (transfer.get_key(), transfer.get_expires_at_ms()))
                     .collect();
-                let answers = self.banks.apis[node].admit_transfers(&self.chain, &mut transfers);
+                let answers = self.banks.apis[node].admit_transfers(
+                    &self.chain,
+                    &mut transfers,
+                    self.queue.now_ms,
+                );
                 if !transfers.is_empty() {
                     self.submit_transfers(validator, transfers);
                 }

@@ -9,6 +9,7 @@ use delmora_types::{
     Block, Claim, Coin, CoinSecretShare, CoinShare, Configuration, Signature, Signer, TransferRef,
     ValidatorIndex, Verifier, iter_distinct_signatures,
 };
+use strum::EnumCount;
 
 use crate::ValidatorSet;
 use crate::crypto::Keyring;
@@ -31,6 +32,10 @@ const MESSAGE_BYTES_PER_US: u64 = 330;
 const REQUEST_US: u64 = 100;
 /// Admission and the receipt, apart from the signature.
 const ADMISSION_US_PER_TRANSFER: u64 = 20;
+/// Parsing and answering a transfer that the quota refuses.
+const REFUSAL_US_PER_TRANSFER: u64 = 2;
+/// The API's scheduler keeps a larger request from delaying the others.
+const MAX_SMALL_REQUEST_TRANSFERS: usize = 256;
 const EXECUTION_US_PER_TRANSFER: u64 = 1;
 /// Reading and hashing a block for a peer, and deriving its key list.
 const HISTORY_BYTES_PER_US: u64 = 330;
@@ -55,8 +60,9 @@ pub(crate) fn get_message_us(byte_count: u64, frame_count: u64) -> u64 {
     frame_count * FRAME_US + MESSAGE_US + byte_count / MESSAGE_BYTES_PER_US
 }
 
-pub(crate) fn get_admission_us(transfer_count: usize) -> u64 {
+pub(crate) fn get_admission_us(transfer_count: usize, refused_count: usize) -> u64 {
     REQUEST_US
+        + refused_count as u64 * REFUSAL_US_PER_TRANSFER
         + transfer_count as u64 * ADMISSION_US_PER_TRANSFER
         + get_verification_us(transfer_count)
 }
@@ -69,13 +75,22 @@ pub(crate) fn get_index_load_us(key_count: u64) -> u64 {
     key_count / INDEX_LOAD_KEYS_PER_US
 }
 
-/// Two cores, each with a FIFO queue. The foreground core receives, verifies, handles and sends
-/// messages. The background core runs jobs, admission and execution.
+/// The threads that share the background core. Each has a FIFO queue.
+#[derive(Clone, Copy, strum::EnumCount)]
+enum Thread {
+    /// Jobs and execution.
+    Jobs,
+    SmallRequests,
+    LargeRequests,
+}
+
+/// Two cores. The foreground core receives, verifies, handles and sends messages, in order. The
+/// background core runs jobs first, and shares the rest equally between small and large requests.
 pub(crate) struct Processor {
     /// Multiplies every cost. At 0, all work takes no time.
     cost_factor: u64,
     foreground_idle_us: u64,
-    background_idle_us: u64,
+    background_idle_us: [u64; Thread::COUNT],
     history_idle_us: u64,
     /// The peers that have a frame in the current direction of the current step.
     framed_peers: ValidatorSet,
@@ -87,7 +102,7 @@ impl Processor {
         Self {
             cost_factor,
             foreground_idle_us: 0,
-            background_idle_us: 0,
+            background_idle_us: [0; Thread::COUNT],
             history_idle_us: 0,
             framed_peers: ValidatorSet::default(),
             busy_us: 0,
@@ -108,9 +123,38 @@ impl Processor {
 
     /// Returns the milliseconds until the work ends.
     pub fn run_background(&mut self, now_ms: u64, cost_us: u64) -> u64 {
-        self.background_idle_us =
-            self.background_idle_us.max(now_ms * 1_000) + self.charge_time(cost_us);
-        self.background_idle_us / 1_000 - now_ms
+        self.run_thread(Thread::Jobs, now_ms, cost_us)
+    }
+
+    /// Returns the milliseconds until a request with `transfer_count` transfers is admitted.
+    pub fn run_admission(&mut self, now_ms: u64, cost_us: u64, transfer_count: usize) -> u64 {
+        let thread = match transfer_count {
+            ..=MAX_SMALL_REQUEST_TRANSFERS => Thread::SmallRequests,
+            _ => Thread::LargeRequests,
+        };
+        self.run_thread(thread, now_ms, cost_us)
+    }
+
+    /// Jobs preempt requests, and two threads of requests each delay the other by their overlap. Work
+    /// whose end was already returned keeps that end, and its thread's next work bears the delay.
+    fn run_thread(&mut self, thread: Thread, now_ms: u64, cost_us: u64) -> u64 {
+        let (own, cost_us) = (thread as usize, self.charge_time(cost_us));
+        let is_job = matches!(thread, Thread::Jobs);
+        let start_us = (self.background_idle_us[own])
+            .max(self.background_idle_us[Thread::Jobs as usize])
+            .max(now_ms * 1_000);
+        let mut end_us = start_us + cost_us;
+        for idle_us in (self.background_idle_us.iter_mut()).filter(|idle_us| **idle_us > start_us) {
+            if is_job {
+                *idle_us += cost_us;
+            } else {
+                let overlap_us = cost_us.min(*idle_us - start_us);
+                *idle_us += overlap_us;
+                end_us += overlap_us;
+            }
+        }
+        self.background_idle_us[own] = end_us;
+        end_us / 1_000 - now_ms
     }
 
     /// Returns the milliseconds until a sync reply leaves. Its thread has a low priority, so it
@@ -129,9 +173,9 @@ impl Processor {
         (self.history_idle_us / 1_000).saturating_sub(now_ms)
     }
 
-    /// Returns the time until the background core is idle.
+    /// Returns the time until the queued jobs and executions have ended.
     pub fn get_job_delay_ms(&self, now_ms: u64) -> u64 {
-        (self.background_idle_us / 1_000).saturating_sub(now_ms)
+        (self.background_idle_us[Thread::Jobs as usize] / 1_000).saturating_sub(now_ms)
     }
 
     /// Returns the time until the foreground core is idle.
@@ -269,6 +313,15 @@ mod tests {
     fn verification_cost_passes_through_the_measured_points() {
         let costs_us = [0, 1, 38, 375, 3_750, 7_125].map(get_verification_us);
         assert_eq!(costs_us, [0, 43, 232, 1_388, 8_250, 15_112]);
+    }
+
+    #[test]
+    fn a_large_request_delays_no_job_and_no_work_is_lost() {
+        let mut processor = Processor::new(1);
+        assert_eq!(processor.run_admission(0, 1_000_000, 50_000), 1_000);
+        assert_eq!(processor.run_background(0, 10_000), 10);
+        assert_eq!(processor.run_background(0, 10_000), 20);
+        assert_eq!(processor.run_admission(0, 100_000, 5_000), 1_120);
     }
 
     #[test]

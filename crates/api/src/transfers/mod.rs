@@ -7,7 +7,7 @@ pub(crate) mod lookup;
 mod member_queue;
 pub(crate) mod path_search;
 pub(crate) mod pending;
-mod quota;
+pub(crate) mod quota;
 mod receipts;
 mod search;
 pub(crate) mod submission;

@@ -26,8 +26,6 @@ use crate::limits::Limits;
 
 /// Bounds the linear search among pending transfers that have one key and different bodies.
 const MAX_BODIES_PER_KEY: usize = 4;
-/// The expected wait from which a queue does not run empty while its client obeys `Retry-After`.
-const RETRY_AFTER_WAIT_MS: u64 = 2000;
 /// How long a request waits past its timeout for the disk write that `pending` promises.
 pub(super) const PERSISTENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -248,7 +246,7 @@ impl PendingTable {
 
     /// Returns whether `member` has enough pending transfers to stay busy during a `Retry-After`.
     pub fn is_backlogged(&self, member: MemberId) -> bool {
-        self.inner.lock().quota.estimate_wait_ms(member) > RETRY_AFTER_WAIT_MS
+        self.inner.lock().quota.is_backlogged(member)
     }
 
     /// Returns, for each key that is pending, the persistence of its oldest transfer.

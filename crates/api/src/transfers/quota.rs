@@ -11,6 +11,8 @@ use crate::Limits;
 /// A transfer is queued if the time to its deadline is this many times its expected wait, which is
 /// a rough estimate and excludes the slots from its seal to its block.
 const DEADLINE_SAFETY_FACTOR: u64 = 2;
+/// The expected wait from which a queue does not run empty while its client obeys `Retry-After`.
+const RETRY_AFTER_WAIT_MS: u64 = 2000;
 /// The most that one block advances the progress clock.
 const MAX_CLOCK_STEP_MS: u64 = 500;
 
@@ -40,7 +42,7 @@ impl Overload {
 /// A quarter of the total is split equally between the members, so a small member is always
 /// admitted. Beyond its share a member may hold no more than what remains free of the other three
 /// quarters, so `k` saturating members converge on `1 / (k + 1)` each and leave as much unused.
-pub(crate) struct Quota {
+pub struct Quota {
     reserved_bytes: usize,
     member_count: usize,
     max_member_bytes: usize,
@@ -53,6 +55,7 @@ pub(crate) struct Quota {
 }
 
 impl Quota {
+    /// Returns a quota without pending bytes.
     pub fn new(limits: &Limits, member_count: usize) -> Self {
         let reserved_bytes = limits.max_pending_bytes / 4;
         Self {
@@ -67,7 +70,7 @@ impl Quota {
         }
     }
 
-    pub fn set_member_count(&mut self, member_count: usize) {
+    pub(super) fn set_member_count(&mut self, member_count: usize) {
         self.member_count = member_count;
     }
 
@@ -92,16 +95,23 @@ impl Quota {
         queue.map_or(0, |queue| queue.estimate_wait_ms(self.progress_ms))
     }
 
+    /// Returns whether `member` has enough pending transfers to stay busy during a `Retry-After`.
+    pub fn is_backlogged(&self, member: MemberId) -> bool {
+        self.estimate_wait_ms(member) > RETRY_AFTER_WAIT_MS
+    }
+
     /// Returns whether a new transfer of `member` is likely to be final within `remaining_ms`.
     pub fn can_meet_deadline(&self, member: MemberId, remaining_ms: u64) -> bool {
         DEADLINE_SAFETY_FACTOR * self.estimate_wait_ms(member) <= remaining_ms
     }
 
+    /// Adds a pending transfer.
     pub fn charge_bytes(&mut self, member: MemberId, byte_size: usize) {
         (self.queues.entry(member).or_default()).add_bytes(self.progress_ms, byte_size);
         self.total_bytes += byte_size;
     }
 
+    /// Removes a pending transfer.
     pub fn release_bytes(&mut self, member: MemberId, byte_size: usize) {
         self.queues
             .entry(member)
@@ -121,7 +131,7 @@ impl Quota {
         (self.queues.entry(member).or_default()).record_finalized(self.progress_ms, byte_size);
     }
 
-    pub fn get_total_bytes(&self) -> usize {
+    pub(super) fn get_total_bytes(&self) -> usize {
         self.total_bytes
     }
 }

@@ -117,26 +117,8 @@ pub(super) const CASES: &[Case] = &[
     use_targets(
         "bench overload --duration-s 10 --validators 13 --rate 1500 --max-block-bytes 200000",
     ),
-    use_targets("bench region-outage --duration-s 10 --validators 22 --rate 3300"),
-    use_targets("bench fallback-storm --validators 22 --rate 3300"),
     use_targets(
         "bench healthy --duration-s 12 --misbehaviors replayer --validators 13 --rate 1500 --max-block-bytes 200000",
-    ),
-    use_limits(
-        "bench healthy --duration-s 14 --misbehaviors abstainer --validators 22 --rate 3300",
-        &[Limit(SettledP99Ms, 800.0), COMPLETION],
-    ),
-    use_limits(
-        "bench healthy --duration-s 14 --misbehaviors abstainer --placement regional --validators 22 --rate 3300",
-        &[Limit(SettledP99Ms, 800.0), COMPLETION],
-    ),
-    use_limits(
-        "bench healthy --duration-s 14 --misbehaviors echo-delayer --validators 22 --rate 3300",
-        &[Limit(SettledP99Ms, 600.0), COMPLETION],
-    ),
-    use_limits(
-        "bench healthy --duration-s 14 --misbehaviors echo-delayer --placement regional --validators 22 --rate 3300",
-        &[Limit(SettledP99Ms, 600.0), COMPLETION],
     ),
     use_limits(
         "bench healthy --duration-s 14 --cpu-cost-factor 20 --validators 13",

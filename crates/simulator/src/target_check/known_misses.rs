@@ -96,7 +96,7 @@ impl fmt::Display for Comparison {
             Self::NewlyMet(value) => write!(formatter, " (was {value}; run with --update)"),
             Self::KnownMiss(value) => write!(formatter, " (known: {value})"),
             Self::Worse(value) => write!(formatter, " (REGRESSION from {value})"),
-            Self::Lost => write!(formatter, " (REGRESSION: it was met)"),
+            Self::Lost => write!(formatter, " (REGRESSION: not a known miss)"),
         }
     }
 }

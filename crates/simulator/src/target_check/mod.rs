@@ -23,7 +23,7 @@ pub struct TargetCheckOptions {
     /// Run only the cases whose command contains this text.
     #[arg(long, default_value = "", allow_hyphen_values = true)]
     filter: String,
-    /// Record the misses of this run as the known ones.
+    /// Record the misses of each case, as it ends, as the known ones.
     #[arg(long)]
     update: bool,
     #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/known_misses.tsv"))]
@@ -93,7 +93,13 @@ pub fn check_targets(options: &TargetCheckOptions) -> anyhow::Result<()> {
             miss_count += usize::from(!measurement.is_met());
         }
         limit_count += measurements.len();
-        known_misses.replace_misses(case.command, &measurements);
+        if options.update {
+            known_misses.replace_misses(case.command, &measurements);
+            known_misses
+                .retain_commands(|command| CASES.iter().any(|case| case.command == command));
+            fs::write(&options.known_misses, known_misses.to_string())
+                .with_context(|| format!("cannot write {path}"))?;
+        }
     }
     println!(
         "{miss_count} of {limit_count} targets are missed; {regression_count} are regressions"
@@ -102,13 +108,8 @@ pub fn check_targets(options: &TargetCheckOptions) -> anyhow::Result<()> {
         violation_count == 0,
         "{violation_count} cases violate an invariant"
     );
-    if options.update {
-        known_misses.retain_commands(|command| CASES.iter().any(|case| case.command == command));
-        return fs::write(&options.known_misses, known_misses.to_string())
-            .with_context(|| format!("cannot write {path}"));
-    }
     ensure!(
-        regression_count == 0,
+        options.update || regression_count == 0,
         "{regression_count} targets are lost, or clearly worse than in {path}"
     );
     Ok(())

@@ -1,5 +1,5 @@
-//! Repeats, backlogs and Byzantine origins (D3, D4, D10, D11). The latency tests run a tenth of the
-//! reference load in a tenth of the reference block.
+//! Repeats, backlogs and Byzantine origins (D3, D4, D10, D11). `parse_options` runs 13 validators with
+//! a tenth of the reference load and block. `simulate check-targets` has the full scale.
 
 use clap::Parser;
 use delmora_core::{BatchRouting, Event};
@@ -99,7 +99,6 @@ fn blocks_stay_full_of_new_transfers_while_a_retry_storm_clears() -> Verdict {
     Ok(())
 }
 
-/// At full scale, because the client's window and timeouts assume the reference block.
 /// Single signatures would fill the blocks at 4,000 transfers a second.
 #[test]
 fn bundles_carry_more_than_the_capacity_of_single_signatures() -> Verdict {

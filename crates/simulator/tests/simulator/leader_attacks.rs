@@ -95,12 +95,12 @@ fn proposals_that_just_miss_a_quorum_cost_little_latency() {
 
 #[test]
 fn silent_collectors_cause_no_lasting_escalations() {
-    check_attack("abstainer", 1_000);
+    check_attack("abstainer", 800);
 }
 
 #[test]
 fn delayed_echoes_do_not_lengthen_waits() {
-    check_attack("echo-delayer", 650);
+    check_attack("echo-delayer", 600);
 }
 
 #[test]
@@ -129,7 +129,9 @@ fn uniformly_slow_validators_keep_the_fast_path() {
 fn the_onset_of_a_region_outage_is_short() {
     let report = measure_latency("region-outage --duration-s 10");
     assert!(
-        report.max_stall_ms <= 700 && report.overall.max_ms <= 1_300,
+        report.settled.p99_ms <= 660
+            && report.max_stall_ms <= 700
+            && report.overall.max_ms <= 1_300,
         "{report}"
     );
 }
@@ -139,6 +141,10 @@ fn a_fallback_storm_clears_without_coin_views() {
     let report = measure_latency("fallback-storm");
     assert!(
         report.first_block_ms.unwrap() <= 1_500 && report.backlog_cleared_ms.unwrap() <= 5_000,
+        "{report}"
+    );
+    assert!(
+        report.peak_message_rate <= 3 * report.healthy_message_rate,
         "{report}"
     );
     assert_eq!(report.slot_counts[2], 0, "{report}");

@@ -9,10 +9,14 @@ use delmora_types::{Outcome, Slot, ValidatorIndex};
 use crate::support::{Steps, create_scenario, start_network};
 
 const WINDOW_MS: u64 = 4_000;
-/// The attack is random. Every run must hold with all rules, and fail without any one of them.
-const RUN_COUNT: u64 = 2;
+const RUN_COUNT: u64 = 4;
+/// Each restart audits every applied transfer, so a run's cost grows faster than its length.
+const ROUND_COUNT: usize = 4;
+/// Each of these runs must detect each mutation. One ends at its first violation.
+const MUTATED_RUN_COUNT: u64 = 2;
+const MAX_MUTATED_ROUND_COUNT: usize = 8;
 
-fn run_attack(run_index: u64) -> Verdict<Simulation> {
+fn run_attack(run_index: u64, round_count: usize) -> Verdict<Simulation> {
     let mut scenario = create_scenario();
     scenario.seed = scenario.seed.wrapping_add(run_index);
     scenario.parameters.deduplication_window_ms = Some(WINDOW_MS);
@@ -21,7 +25,7 @@ fn run_attack(run_index: u64) -> Verdict<Simulation> {
     scenario.attacks_window = true;
     scenario.misbehaviors = vec![(ValidatorIndex(2), Misbehavior::WindowReplayer)];
     let mut simulation = start_network(scenario, 10 * WINDOW_MS)?;
-    for loss in [DiskLoss::Wipe, DiskLoss::Rollback].repeat(8) {
+    for loss in [DiskLoss::Wipe, DiskLoss::Rollback].repeat(round_count) {
         simulation.create_backup(ValidatorIndex(0));
         simulation.run_for(5 * WINDOW_MS)?;
         simulation.run_with_fault(
@@ -38,8 +42,8 @@ fn run_attack(run_index: u64) -> Verdict<Simulation> {
 
 #[test]
 fn no_answer_is_contradicted_at_the_edges_of_the_window() -> Verdict {
-    (1..RUN_COUNT).try_for_each(|run_index| run_attack(run_index).map(drop))?;
-    let simulation = run_attack(0)?;
+    (1..RUN_COUNT).try_for_each(|run_index| run_attack(run_index, ROUND_COUNT).map(drop))?;
+    let simulation = run_attack(0, ROUND_COUNT)?;
     let blocks = (1..).map_while(|slot| simulation.get_block(Slot(slot)));
     for outcome in [
         Outcome::Duplicate,
@@ -79,8 +83,8 @@ fn removing_any_rule_of_the_window_contradicts_an_answer() {
     ];
     let is_undetected = |mutation: &WindowMutation| {
         ENABLED_MUTATION.set(Some(*mutation));
-        let is_undetected = (0..RUN_COUNT).any(|run_index| {
-            let violation = run_attack(run_index).err();
+        let is_undetected = (0..MUTATED_RUN_COUNT).any(|run_index| {
+            let violation = run_attack(run_index, MAX_MUTATED_ROUND_COUNT).err();
             violation.is_none_or(|violation| violation.invariant != Invariant::ExactlyOnce)
         });
         ENABLED_MUTATION.set(None);
