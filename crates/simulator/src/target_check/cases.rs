@@ -55,6 +55,7 @@ pub(super) const CASES: &[Case] = &[
     use_targets("bench max-faults --machine-costs"),
     use_targets("bench max-faults --machine-costs --uneven"),
     use_targets("bench region-outage --machine-costs"),
+    use_targets("bench reconfiguration --machine-costs"),
     use_targets("bench uneven --machine-costs"),
     use_targets(
         "bench healthy --misbehaviors leader-only-origin,silent-relay,abstainer,premature-timeouts --placement paired --seed 2",
