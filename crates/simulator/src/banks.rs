@@ -19,7 +19,7 @@ use crate::{BankLoad, LatencyLog, Scenario, ValidatorSet};
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(3_600);
 
 pub(crate) enum BankTask {
-    /// Draws the arrivals of one millisecond.
+    /// Samples the arrivals of one millisecond.
     GenerateTransfers,
     FireTimer(usize),
     /// Sends those of a bank's transfers that are unresolved to its validator with this index.
@@ -77,9 +77,9 @@ pub(crate) struct Banks {
     pub log: LatencyLog,
 }
 
-/// Draws two validators in the bank's region and one in the nearest other region with a correct
+/// Samples two validators in the bank's region and one in the nearest other region with a correct
 /// validator. That one stays honest and live.
-fn draw_endpoints(
+fn sample_endpoints(
     scenario: &Scenario,
     delays_ms: &[Vec<u64>],
     bank: usize,
@@ -110,7 +110,7 @@ impl Banks {
     pub fn new(scenario: &Scenario, region_delays_ms: &[Vec<u64>]) -> Self {
         let mut random = SmallRng::seed_from_u64(scenario.seed.rotate_left(32));
         let create_bank = |bank| {
-            let endpoints = draw_endpoints(scenario, region_delays_ms, bank, &mut random);
+            let endpoints = sample_endpoints(scenario, region_delays_ms, bank, &mut random);
             let failover = Failover::new(FailoverConfig {
                 regions: endpoints
                     .iter()
@@ -157,10 +157,10 @@ impl Banks {
             .genesis
             .get_parameters()
             .get_deduplication_window_ms();
-        let (mut transfers, drawn_count) = (Vec::new(), self.random.sample(arrivals) as u64);
-        for index in 0..drawn_count + load.bulk_transfers_per_second / 1_000 {
+        let (mut transfers, sampled_count) = (Vec::new(), self.random.sample(arrivals) as u64);
+        for index in 0..sampled_count + load.bulk_transfers_per_second / 1_000 {
             let [debtor, creditor] = [(); 2].map(|()| self.random.sample(ranks) as usize - 1);
-            let debtor = if index < drawn_count {
+            let debtor = if index < sampled_count {
                 debtor
             } else {
                 load.bank_count - 1

@@ -1,4 +1,4 @@
-//! Runs seeds: each one draws a scenario and faults, then checks progress.
+//! Runs seeds: each one samples a scenario and faults, then checks progress.
 
 use std::ops::Range;
 use std::panic::{self, AssertUnwindSafe};
@@ -15,10 +15,10 @@ use crate::{
     Failure, Fault, Invariant, Scenario, Simulation, Summary, ValidatorSet, Verdict, Violation,
 };
 
-/// Overrides of what a seed draws. A seed replays only with the same options.
+/// Overrides of what a seed samples. A seed replays only with the same options.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct SeedOptions {
-    /// Network size; drawn from 4 to 13 by default.
+    /// Network size; sampled from 4 to 13 by default.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=ValidatorSet::CAPACITY as i64))]
     pub validators: Option<u16>,
     /// Use Ed25519, BLS and the wire encoding instead of a keyed hash.
@@ -57,9 +57,10 @@ fn run_phases(simulation: &mut Simulation, random: &mut SmallRng) -> Verdict {
 /// Runs one seed. A violation or a panic becomes the summary's only failure.
 pub fn run_seed(seed: u64, options: SeedOptions) -> Summary {
     let mut random = SmallRng::seed_from_u64(!seed);
-    let mut scenario = Scenario::draw(seed, options.validators.map(usize::from), &mut random);
+    let mut scenario =
+        Scenario::sample_properties(seed, options.validators.map(usize::from), &mut random);
     if options.changes || seed % 7 == 3 {
-        scenario = scenario.draw_changes(&mut random);
+        scenario = scenario.sample_changes(&mut random);
     }
     (scenario.uses_real_crypto, scenario.is_traced) = (options.real_crypto, options.trace);
     scenario

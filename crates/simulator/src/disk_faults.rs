@@ -7,7 +7,7 @@ use strum::VariantArray;
 
 use crate::disk::Disk;
 use crate::queue::NodeIndex;
-use crate::random::draw_choice;
+use crate::random::sample_choice;
 use crate::violation::require;
 use crate::{Crash, DiskLoss, Simulation, Store, Verdict};
 
@@ -129,19 +129,19 @@ impl Simulation {
 
     /// Injects a fault that cannot lose a block or a signature, so `validator` does not become faulty.
     pub(crate) fn inject_harmless_disk_fault(&mut self, validator: ValidatorIndex) {
-        let store = draw_choice(&mut self.random, Store::VARIANTS);
+        let store = sample_choice(&mut self.random, Store::VARIANTS);
         let faults = if store == Store::Index {
             DiskFault::VARIANTS
         } else {
             &REPORTED_FAULTS
         };
-        let fault = draw_choice(&mut self.random, faults);
+        let fault = sample_choice(&mut self.random, faults);
         self.inject_disk_fault(validator, store, fault);
     }
 
-    pub(crate) fn draw_disk_damage(&mut self) -> DiskLoss {
-        let store = draw_choice(&mut self.random, &[Store::Wal, Store::Archive]);
-        DiskLoss::Damage(store, draw_choice(&mut self.random, &SILENT_FAULTS))
+    pub(crate) fn sample_disk_damage(&mut self) -> DiskLoss {
+        let store = sample_choice(&mut self.random, &[Store::Wal, Store::Archive]);
+        DiskLoss::Damage(store, sample_choice(&mut self.random, &SILENT_FAULTS))
     }
 
     /// Reads a possibly damaged archive up to its first unreadable block. No read may be wrong.

@@ -61,13 +61,14 @@ impl Simulation {
         );
     }
 
-    pub(crate) fn draw_local_delay_ms(&mut self) -> u64 {
+    pub(crate) fn sample_local_delay_ms(&mut self) -> u64 {
         self.random
             .random_range(0..=self.scenario.max_local_delay_ms)
     }
 
-    pub(crate) fn draw_disk_delay_ms(&mut self, node: NodeIndex) -> u64 {
-        let (validator, local_delay_ms) = (self.nodes[node].validator, self.draw_local_delay_ms());
+    pub(crate) fn sample_disk_delay_ms(&mut self, node: NodeIndex) -> u64 {
+        let (validator, local_delay_ms) =
+            (self.nodes[node].validator, self.sample_local_delay_ms());
         self.iter_faults()
             .fold(local_delay_ms, |sum_ms, fault| match fault {
                 Fault::SlowDisk {
@@ -92,7 +93,7 @@ impl Simulation {
     /// Schedules a step. Inputs that arrive before it form one group.
     pub(crate) fn resume_process(&mut self, node: NodeIndex) {
         if !mem::replace(&mut self.get_running_process(node).is_inbox_scheduled, true) {
-            let delay_ms = self.draw_local_delay_ms() / 4;
+            let delay_ms = self.sample_local_delay_ms() / 4;
             self.schedule_work(node, delay_ms, Work::HandleInbox);
         }
     }
@@ -304,7 +305,7 @@ impl Simulation {
                         .processor
                         .run_background(self.queue.now_ms, self.meter.get_total_us() - start_us)
                 } else {
-                    self.draw_local_delay_ms()
+                    self.sample_local_delay_ms()
                 };
                 self.schedule_work(
                     node,
@@ -324,9 +325,9 @@ impl Simulation {
                 self.check_finalization(node, block.clone(), is_logged)?;
                 self.get_running_process(node).delivered = slot;
                 let delay_ms = if is_logged {
-                    self.draw_local_delay_ms()
+                    self.sample_local_delay_ms()
                 } else {
-                    self.draw_disk_delay_ms(node)
+                    self.sample_disk_delay_ms(node)
                 };
                 self.submit_ledger_task(
                     node,
@@ -352,7 +353,8 @@ impl Simulation {
             }
             Action::Speculate(block) => {
                 // The CPU time is charged once, when the block is finalized.
-                let delay_ms = cost::get_execution_us(&block) / 1_000 + self.draw_local_delay_ms();
+                let delay_ms =
+                    cost::get_execution_us(&block) / 1_000 + self.sample_local_delay_ms();
                 self.submit_ledger_task(node, delay_ms, LedgerTask::Speculate(block));
             }
             Action::PublishExecutionCertificate(certificate) => {

@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use strum::VariantArray;
 
-use crate::random::draw_choice;
+use crate::random::sample_choice;
 use crate::{
     Crash, DiskFault, DiskLoss, Fault, LinkEffect, MessageClass, Selector, Simulation, Store,
     ValidatorSet, Verdict,
@@ -38,13 +38,13 @@ impl Simulation {
     pub fn run_random_faults(&mut self, duration_ms: u64) -> Verdict {
         let kind_count = self.random.random_range(1..=8);
         let mut kinds: Vec<_> = (0..kind_count)
-            .map(|_| draw_choice(&mut self.random, FaultKind::VARIANTS))
+            .map(|_| sample_choice(&mut self.random, FaultKind::VARIANTS))
             .collect();
-        kinds.push(draw_choice(
+        kinds.push(sample_choice(
             &mut self.random,
             &[FaultKind::Crash, FaultKind::TargetedFault],
         ));
-        let max_gap_ms = draw_choice(&mut self.random, &[200, 600, 2_000]);
+        let max_gap_ms = sample_choice(&mut self.random, &[200, 600, 2_000]);
         let end_ms = self.queue.now_ms + duration_ms;
         let mut next_start_ms = self.queue.now_ms + self.random.random_range(0..1_500);
         let mut fault_ends = BTreeMap::new();
@@ -58,10 +58,10 @@ impl Simulation {
                 return Ok(());
             } else if next_ms == next_start_ms {
                 next_start_ms += self.random.random_range(1..=max_gap_ms);
-                let kind = draw_choice(&mut self.random, &kinds);
-                if let Some(fault) = self.draw_fault(kind)? {
+                let kind = sample_choice(&mut self.random, &kinds);
+                if let Some(fault) = self.sample_fault(kind)? {
                     let max_duration_ms =
-                        draw_choice(&mut self.random, &[20, 300, 1_000, 3_000, 3_000, 8_000]);
+                        sample_choice(&mut self.random, &[20, 300, 1_000, 3_000, 3_000, 8_000]);
                     let fault_end_ms = next_ms + self.random.random_range(0..=max_duration_ms);
                     fault_ends.insert((fault_end_ms, next_ms), self.start_fault(fault)?);
                 }
@@ -72,29 +72,30 @@ impl Simulation {
     }
 
     /// Returns one validator, up to `f` validators or any number of them.
-    fn draw_affected_validators(&mut self) -> ValidatorSet {
+    fn sample_affected_validators(&mut self) -> ValidatorSet {
         let (validators, max_faults) = (
             self.scenario.get_validators(),
             self.scenario.get_max_faults(),
         );
         match self.random.random_range(0..4) {
-            0 => validators.draw_members(1, &mut self.random),
-            1 => validators.draw_members(max_faults, &mut self.random),
-            2 => validators.draw_members(max_faults + 1, &mut self.random),
-            _ => validators.draw_subset(&mut self.random),
+            0 => validators.sample_members(1, &mut self.random),
+            1 => validators.sample_members(max_faults, &mut self.random),
+            2 => validators.sample_members(max_faults + 1, &mut self.random),
+            _ => validators.sample_subset(&mut self.random),
         }
     }
 
     /// Returns honest validators that may become faulty without exceeding `f`.
-    fn draw_faulty_candidates(&mut self) -> ValidatorSet {
+    fn sample_faulty_candidates(&mut self) -> ValidatorSet {
         let faulty = self.get_faulty_validators();
         let spare_count = self.scenario.get_max_faults().saturating_sub(faulty.len());
         let added =
-            (self.scenario.get_validators() - faulty).draw_members(spare_count, &mut self.random);
-        ((faulty | added) - self.scenario.get_byzantine_validators()).draw_subset(&mut self.random)
+            (self.scenario.get_validators() - faulty).sample_members(spare_count, &mut self.random);
+        ((faulty | added) - self.scenario.get_byzantine_validators())
+            .sample_subset(&mut self.random)
     }
 
-    fn draw_selector(&mut self) -> Selector {
+    fn sample_selector(&mut self) -> Selector {
         let class_count = self.random.random_range(1..=4);
         let classes = MessageClass::VARIANTS
             .choose_multiple(&mut self.random, class_count)
@@ -115,8 +116,8 @@ impl Simulation {
         }
     }
 
-    fn draw_cut(&mut self) -> LinkEffect {
-        draw_choice(
+    fn sample_cut(&mut self) -> LinkEffect {
+        sample_choice(
             &mut self.random,
             &[
                 &LinkEffect::Disconnect,
@@ -128,13 +129,13 @@ impl Simulation {
     }
 
     /// Returns the fault to start, after performing any instantaneous damage.
-    fn draw_fault(&mut self, kind: FaultKind) -> Verdict<Option<Fault>> {
+    fn sample_fault(&mut self, kind: FaultKind) -> Verdict<Option<Fault>> {
         let (validators, all) = (
-            self.draw_affected_validators(),
+            self.sample_affected_validators(),
             self.scenario.get_validators(),
         );
-        let others = self.draw_affected_validators();
-        let (from, to) = draw_choice(
+        let others = self.sample_affected_validators();
+        let (from, to) = sample_choice(
             &mut self.random,
             &[
                 (validators, all),
@@ -146,29 +147,29 @@ impl Simulation {
         Ok(Some(match kind {
             FaultKind::Crash => Fault::Crash(
                 validators,
-                draw_choice(&mut self.random, &[Crash::Kill, Crash::PowerLoss]),
+                sample_choice(&mut self.random, &[Crash::Kill, Crash::PowerLoss]),
             ),
             FaultKind::Pause => Fault::Pause(validators),
-            FaultKind::Partition => Fault::Partition(validators, self.draw_cut()),
+            FaultKind::Partition => Fault::Partition(validators, self.sample_cut()),
             FaultKind::OneWayFault => Fault::Link {
                 from,
                 to,
-                effect: self.draw_cut(),
+                effect: self.sample_cut(),
             },
             FaultKind::TargetedFault => {
-                let create_effect = draw_choice(
+                let create_effect = sample_choice(
                     &mut self.random,
                     &[LinkEffect::DropSelected, LinkEffect::HoldFromSelected],
                 );
                 Fault::Link {
                     from,
                     to,
-                    effect: create_effect(self.draw_selector()),
+                    effect: create_effect(self.sample_selector()),
                 }
             }
             FaultKind::Delay => {
-                let percent = draw_choice(&mut self.random, &[5, 30, 100]);
-                let delay_ms = 0..=draw_choice(&mut self.random, &[100, 500, 2_000]);
+                let percent = sample_choice(&mut self.random, &[5, 30, 100]);
+                let delay_ms = 0..=sample_choice(&mut self.random, &[100, 500, 2_000]);
                 Fault::Link {
                     from,
                     to,
@@ -180,12 +181,12 @@ impl Simulation {
                 bytes_per_second: 5_000 * all.len() as u64,
             },
             FaultKind::ClockStep => {
-                let offset_ms = draw_choice(
+                let offset_ms = sample_choice(
                     &mut self.random,
                     &[-3_600_000, -3_000, -1_000, 1_000, 3_000, 3_600_000],
                 );
                 Fault::ClockStep {
-                    validators: self.draw_faulty_candidates(),
+                    validators: self.sample_faulty_candidates(),
                     offset_ms,
                 }
             }
@@ -211,9 +212,9 @@ impl Simulation {
     }
 
     fn inject_disk_loss(&mut self) -> Verdict {
-        for validator in self.draw_faulty_candidates().iter() {
-            let damage = self.draw_disk_damage();
-            let loss = draw_choice(
+        for validator in self.sample_faulty_candidates().iter() {
+            let damage = self.sample_disk_damage();
+            let loss = sample_choice(
                 &mut self.random,
                 &[
                     DiskLoss::Wipe,
@@ -236,7 +237,7 @@ impl Simulation {
     }
 
     fn inject_archive_damage(&mut self) {
-        for validator in self.draw_faulty_candidates().iter() {
+        for validator in self.sample_faulty_candidates().iter() {
             let archived = self.nodes[validator.to_usize()].disk.archive_synced;
             if self.random.random_ratio(1, 4) {
                 self.inject_disk_fault(validator, Store::ColdStore, DiskFault::DeletedFile);
@@ -251,13 +252,13 @@ impl Simulation {
     pub fn heal_one_quorum(&mut self) -> Verdict<ValidatorSet> {
         let validators = self.scenario.get_validators();
         let quorum = (validators - self.get_faulty_validators())
-            .draw_members(self.scenario.get_quorum(), &mut self.random);
+            .sample_members(self.scenario.get_quorum(), &mut self.random);
         assert_eq!(
             quorum.len(),
             self.scenario.get_quorum(),
             "more than f validators are faulty"
         );
-        let candidates = draw_choice(
+        let candidates = sample_choice(
             &mut self.random,
             &[validators, self.scenario.get_honest_validators()],
         );

@@ -12,12 +12,14 @@ use crate::{Simulation, Verdict};
 
 /// S3 allows 2 s. The rest covers the error of the calibrated clock under asymmetric delays.
 const MAX_TIMESTAMP_LEAD_MS: u64 = 10_000;
-/// D7: a pool accepts four times the credit of five blocks.
-const POOLED_CREDIT_BLOCKS: f64 = 20.0;
+/// D7: a pool accepts three times the credit of five blocks.
+const POOLED_CREDIT_BLOCKS: f64 = 15.0;
 /// R4: what a pool fetches for one proposer.
 const FETCH_QUOTA_BLOCKS: usize = 5;
 /// D1: the blocks that may be certified above the tip.
 const ACTIVE_SLOT_COUNT: u64 = 8;
+/// R4: the finalized blocks that are kept for peers.
+const CACHED_SLOT_COUNT: usize = 6;
 
 impl Simulation {
     /// S4, and R8: nothing is pruned that the archive could still lose.
@@ -207,7 +209,8 @@ impl Simulation {
             .map(|rank| 1.0 / rank as f64)
             .sum();
         let offer_block_count = (POOLED_CREDIT_BLOCKS * share_sum) as usize;
-        (block_count + offer_block_count + byzantine_count * FETCH_QUOTA_BLOCKS) * block_bytes
+        (CACHED_SLOT_COUNT + block_count + offer_block_count + byzantine_count * FETCH_QUOTA_BLOCKS)
+            * block_bytes
             + self.scenario.validator_count * block_bytes.min(MAX_BATCH_BYTES)
     }
 

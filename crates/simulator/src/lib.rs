@@ -1,7 +1,7 @@
 //! A deterministic simulator around the production core and WAL, described in `docs/simulator.md`.
 //!
 //! A [`Scenario`] fixes the network, a [`Simulation`] runs it on a virtual clock and checks the
-//! invariants after every step, and [`Fault`]s disturb it. [`run_seed`] draws all of them from a seed.
+//! invariants after every step, and [`Fault`]s disturb it. [`run_seed`] samples all of them from a seed.
 
 mod absence_audit;
 mod adversary;

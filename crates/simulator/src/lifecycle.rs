@@ -10,7 +10,7 @@ use strum::VariantArray;
 use crate::disk::WalContents;
 use crate::node::{Files, PeerLimits, Process};
 use crate::queue::NodeIndex;
-use crate::random::draw_choice;
+use crate::random::sample_choice;
 use crate::violation::require;
 use crate::{Crash, RetiredBehavior, Simulation, Verdict};
 
@@ -141,7 +141,7 @@ impl Simulation {
         };
         let ingress = Ingress::new(&setup);
         let monotonic_offset_ms =
-            draw_choice(&mut self.random, &[0, 1_000_000]) - self.queue.now_ms as i64;
+            sample_choice(&mut self.random, &[0, 1_000_000]) - self.queue.now_ms as i64;
         let now = self.read_clocks(node, monotonic_offset_ms);
         let Restart {
             replica,
@@ -207,8 +207,8 @@ impl Simulation {
         if let Some(files) = &process.files {
             disk.file_system
                 .fail_after_operations(Some(self.random.random_range(0..=MAX_STEP_OPERATIONS)));
-            let other_task = draw_choice(&mut self.random, BackgroundTask::VARIANTS);
-            let _ = files.ledger.run_step(draw_choice(
+            let other_task = sample_choice(&mut self.random, BackgroundTask::VARIANTS);
+            let _ = files.ledger.run_step(sample_choice(
                 &mut self.random,
                 &[BackgroundTask::ArchiveSync, other_task],
             ));

@@ -45,7 +45,7 @@ pub(crate) struct Network {
 
 impl Network {
     pub fn new(scenario: &Scenario, nodes: &[Node], random: &mut impl Rng) -> Self {
-        let region_delays_ms = scenario.draw_region_delays_ms(random);
+        let region_delays_ms = scenario.sample_region_delays_ms(random);
         let create_link = |from: &Node, to: &Node| {
             let [first, second] = [from, to].map(|node| scenario.get_region(node.validator));
             Link {

@@ -8,7 +8,7 @@ use crate::{Fault, Simulation, ValidatorSet, Verdict};
 pub(crate) const PROGRESS_TIMEOUT_MS: u64 = 180_000;
 /// An extension of the timeout ends after this many slots: twice the age of an overdue batch (D3).
 const EXTENSION_SLOTS: u64 = 32;
-/// No extension reaches beyond the slots that fit in the timeout at the longest drawn slot interval,
+/// No extension reaches beyond the slots that fit in the timeout at the longest sampled slot interval,
 /// so a chain that keeps its schedule gets none.
 const MAX_DRAIN_SLOTS: u64 = PROGRESS_TIMEOUT_MS / 1_000;
 

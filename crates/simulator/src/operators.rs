@@ -14,7 +14,7 @@ use rand::seq::IteratorRandom;
 
 use crate::liveness::PROGRESS_TIMEOUT_MS;
 use crate::queue::NodeIndex;
-use crate::random::draw_choice;
+use crate::random::sample_choice;
 use crate::violation::require;
 use crate::{Crash, Fault, Misbehavior, Simulation, ValidatorSet, Verdict};
 
@@ -61,9 +61,9 @@ pub enum RetiredBehavior {
 }
 
 impl RetiredBehavior {
-    pub(crate) fn draw(random: &mut impl Rng) -> Self {
-        let misbehavior = Self::Misbehave(draw_choice(random, &RETIRED_MISBEHAVIORS));
-        draw_choice(
+    pub(crate) fn sample_variant(random: &mut impl Rng) -> Self {
+        let misbehavior = Self::Misbehave(sample_choice(random, &RETIRED_MISBEHAVIORS));
+        sample_choice(
             random,
             &[Self::KeepRunning, Self::Stop, misbehavior, misbehavior],
         )
@@ -99,11 +99,11 @@ impl Simulation {
         let mut changes = Vec::new();
         let mut joining_count = self.scenario.joining_count;
         while joining_count > 0 {
-            let added_count = draw_choice(
+            let added_count = sample_choice(
                 &mut self.random,
                 &[joining_count.div_ceil(2), joining_count, joining_count],
             );
-            let removed_count = draw_choice(
+            let removed_count = sample_choice(
                 &mut self.random,
                 &[0, added_count, added_count, added_count],
             );
@@ -121,7 +121,7 @@ impl Simulation {
         }
         for _ in 0..self.random.random_range(1..=3) {
             let member = MemberId(self.random.random_range(0..2));
-            let change = draw_choice(
+            let change = sample_choice(
                 &mut self.random,
                 &[
                     PlannedChange::ReplaceMemberKey(member),
@@ -205,7 +205,7 @@ impl Simulation {
             PlannedChange::CancelValidatorChange => Operation::CancelValidatorChange,
             PlannedChange::ShrinkValidators => {
                 let spare_count = validators.len() - (3 * self.scenario.get_max_faults() + 1);
-                let removed = validators.draw_members(spare_count, &mut self.random);
+                let removed = validators.sample_members(spare_count, &mut self.random);
                 return (removed.iter())
                     .map(|index| Operation::RemoveValidator { index })
                     .collect();
@@ -225,7 +225,7 @@ impl Simulation {
                 let first = self.scenario.get_genesis_count() + self.operators.added_count;
                 self.operators.added_count += added_count;
                 let removed = validators
-                    .draw_members(removed_count, &mut self.random)
+                    .sample_members(removed_count, &mut self.random)
                     .iter()
                     .map(|index| Operation::RemoveValidator { index });
                 let added = ValidatorSet::from(first..first + added_count)
@@ -432,7 +432,7 @@ impl Simulation {
     /// removed validators retire, and that the others recover.
     pub fn require_reconfiguration(&mut self) -> Verdict {
         let (validators, faulty) = (self.scenario.get_validators(), self.get_faulty_validators());
-        let down = (validators - faulty).draw_members(
+        let down = (validators - faulty).sample_members(
             self.scenario.get_max_faults().saturating_sub(faulty.len()),
             &mut self.random,
         );

@@ -6,14 +6,14 @@ use delmora_types::{Parameters, ValidatorIndex};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::random::draw_choice;
+use crate::random::sample_choice;
 use crate::{Misbehavior, RetiredBehavior, ValidatorSet};
 
 /// The true wall clock when a simulation starts.
 pub(crate) const START_WALL_MS: u64 = 1_800_000_000_000;
 /// Validators start this long before slot 1.
 const GENESIS_DELAY_MS: u64 = 500;
-/// The network sizes that seeds draw, and their percentages. Cost grows faster than the square of
+/// The network sizes that seeds sample, and their percentages. Cost grows faster than the square of
 /// the size, and at `3f + 1` quorums intersect in exactly one honest validator.
 const VALIDATOR_COUNT_WEIGHTS: [(usize, u32); 10] = [
     (4, 47),
@@ -25,9 +25,9 @@ const VALIDATOR_COUNT_WEIGHTS: [(usize, u32); 10] = [
     (10, 9),
     (11, 2),
     (12, 2),
-    (MAX_DRAWN_VALIDATOR_COUNT, 5),
+    (MAX_SAMPLED_VALIDATOR_COUNT, 5),
 ];
-const MAX_DRAWN_VALIDATOR_COUNT: usize = 13;
+const MAX_SAMPLED_VALIDATOR_COUNT: usize = 13;
 const DEFAULT_MEMBER_COUNT: usize = 4;
 
 /// Round trips between us-east, us-west, eu-west and ap-northeast.
@@ -144,7 +144,7 @@ pub struct Scenario {
     pub slow_validators: ValidatorSet,
     /// The rate of each validator's link in each direction.
     pub link_mbit_s: u64,
-    /// The regions have the delays of the reference setting instead of drawn ones.
+    /// The regions have the delays of the reference setting instead of sampled ones.
     pub uses_reference_delays: bool,
     /// Replaces the random submissions.
     pub bank_load: Option<BankLoad>,
@@ -171,9 +171,9 @@ pub struct Scenario {
     pub attacks_window: bool,
 }
 
-fn draw_config(random: &mut impl Rng) -> Config {
+fn sample_config(random: &mut impl Rng) -> Config {
     Config {
-        vote_routing: draw_choice(
+        vote_routing: sample_choice(
             random,
             &[
                 VoteRouting::Collectors,
@@ -181,7 +181,7 @@ fn draw_config(random: &mut impl Rng) -> Config {
                 VoteRouting::AllToAll,
             ],
         ),
-        batch_routing: draw_choice(
+        batch_routing: sample_choice(
             random,
             &[
                 BatchRouting::Relays,
@@ -189,9 +189,12 @@ fn draw_config(random: &mut impl Rng) -> Config {
                 BatchRouting::Direct,
             ],
         ),
-        max_leader_timeout_ms: draw_choice(random, &[0, 60, 150, 300, 1_000, 1_000, 8_000, 8_000]),
-        seal_margin_ms: draw_choice(random, &[0, 20, 200]),
-        verification_batch_size: draw_choice(random, &[1, 8, 1_024]),
+        max_leader_timeout_ms: sample_choice(
+            random,
+            &[0, 60, 150, 300, 1_000, 1_000, 8_000, 8_000],
+        ),
+        seal_margin_ms: sample_choice(random, &[0, 20, 200]),
+        verification_batch_size: sample_choice(random, &[1, 8, 1_024]),
         ..Config::default()
     }
 }
@@ -216,7 +219,7 @@ impl Scenario {
             enforces_bans: false,
             reports_dropped_messages: true,
             uses_real_crypto: false,
-            shares_verification: validator_count > MAX_DRAWN_VALIDATOR_COUNT,
+            shares_verification: validator_count > MAX_SAMPLED_VALIDATOR_COUNT,
             uses_real_storage: true,
             charges_costs: false,
             cpu_cost_factor: 1,
@@ -254,37 +257,41 @@ impl Scenario {
         }
     }
 
-    /// Draws every property. Without `validator_count` the network has 4 to 13 validators.
-    pub(crate) fn draw(seed: u64, validator_count: Option<usize>, random: &mut impl Rng) -> Self {
-        let (drawn_count, _) = VALIDATOR_COUNT_WEIGHTS
+    /// Samples every property. Without `validator_count` the network has 4 to 13 validators.
+    pub(crate) fn sample_properties(
+        seed: u64,
+        validator_count: Option<usize>,
+        random: &mut impl Rng,
+    ) -> Self {
+        let (sampled_count, _) = VALIDATOR_COUNT_WEIGHTS
             .choose_weighted(random, |(_, weight)| *weight)
             .expect("weights are positive");
-        let validator_count = validator_count.unwrap_or(*drawn_count);
+        let validator_count = validator_count.unwrap_or(*sampled_count);
         let mut scenario = Self::new(seed, validator_count);
         scenario.region_count = random.random_range(1..=scenario.region_count);
-        scenario.parameters.window = draw_choice(random, &[2, 2, 3, 3, 4, 4, 8, 16, 64]);
+        scenario.parameters.window = sample_choice(random, &[2, 2, 3, 3, 4, 4, 8, 16, 64]);
         scenario.parameters.backup_views = random.random_range(0..=3);
-        scenario.parameters.slot_interval_ms = draw_choice(random, &[250, 1_000]);
-        scenario.parameters.max_block_bytes = draw_choice(random, &[1_000, 100_000]);
-        let (shared_config, are_configs_mixed) = (draw_config(random), random.random_ratio(1, 3));
+        scenario.parameters.slot_interval_ms = sample_choice(random, &[250, 1_000]);
+        scenario.parameters.max_block_bytes = sample_choice(random, &[1_000, 100_000]);
+        let (shared_config, are_configs_mixed) = (sample_config(random), random.random_ratio(1, 3));
         for config in &mut scenario.configs {
             *config = if are_configs_mixed {
-                draw_config(random)
+                sample_config(random)
             } else {
                 shared_config.clone()
             };
         }
-        let byzantine_count =
-            draw_choice(random, &[0, 0, 1, usize::MAX, usize::MAX]).min(scenario.get_max_faults());
+        let byzantine_count = sample_choice(random, &[0, 0, 1, usize::MAX, usize::MAX])
+            .min(scenario.get_max_faults());
         for validator in scenario
             .get_validators()
-            .draw_members(byzantine_count, random)
+            .sample_members(byzantine_count, random)
             .iter()
         {
             for _ in 0..random.random_range(1..=3) {
                 scenario
                     .misbehaviors
-                    .push((validator, Misbehavior::draw(random)));
+                    .push((validator, Misbehavior::sample_variant(random)));
             }
         }
         if seed % 4 == 1 {
@@ -316,16 +323,17 @@ impl Scenario {
             config.requests_stalled_state = seed % 5 < 2;
         }
         scenario.enforces_bans = seed % 4 == 3;
-        scenario.max_region_delay_ms = draw_choice(random, &[1, 20, 100, 200]);
-        scenario.max_jitter_ms = draw_choice(random, &[0, 5, 50]);
-        scenario.max_local_delay_ms = draw_choice(random, &[0, 4, 40]);
-        scenario.max_clock_skew_ms = draw_choice(random, &[0, 30, 300]);
-        scenario.submission_interval_ms = draw_choice(random, &[150, 400, 1_000]);
-        scenario.wal_segment_bytes = draw_choice(random, &[1_024, 16_384]);
-        scenario.slots_per_segment = draw_choice(random, &[2, 8, 16, 64]);
+        scenario.max_region_delay_ms = sample_choice(random, &[1, 20, 100, 200]);
+        scenario.max_jitter_ms = sample_choice(random, &[0, 5, 50]);
+        scenario.max_local_delay_ms = sample_choice(random, &[0, 4, 40]);
+        scenario.max_clock_skew_ms = sample_choice(random, &[0, 30, 300]);
+        scenario.submission_interval_ms = sample_choice(random, &[150, 400, 1_000]);
+        scenario.wal_segment_bytes = sample_choice(random, &[1_024, 16_384]);
+        scenario.slots_per_segment = sample_choice(random, &[2, 8, 16, 64]);
         scenario.index_options = IndexOptions::SMALL;
-        scenario.min_staged_bytes = draw_choice(random, &[0, 400]);
-        scenario.local_budget_bytes = draw_choice(random, &[None, Some(0), Some(0), Some(100_000)]);
+        scenario.min_staged_bytes = sample_choice(random, &[0, 400]);
+        scenario.local_budget_bytes =
+            sample_choice(random, &[None, Some(0), Some(0), Some(100_000)]);
         scenario
     }
 
@@ -347,19 +355,19 @@ impl Scenario {
         }
     }
 
-    pub(crate) fn draw_changes(self, random: &mut impl Rng) -> Self {
+    pub(crate) fn sample_changes(self, random: &mut impl Rng) -> Self {
         let count = self.validator_count;
         let mut scenario = self.with_changes(
-            draw_choice(random, &[0, 1, 2, 3, count, count])
+            sample_choice(random, &[0, 1, 2, 3, count, count])
                 .min(count)
                 .min(ValidatorSet::CAPACITY - count),
         );
-        let offset = draw_choice(random, &[0, scenario.joining_count as u16]);
+        let offset = sample_choice(random, &[0, scenario.joining_count as u16]);
         scenario
             .misbehaviors
             .iter_mut()
             .for_each(|(validator, _)| validator.0 += offset);
-        scenario.retired_behavior = RetiredBehavior::draw(random);
+        scenario.retired_behavior = RetiredBehavior::sample_variant(random);
         if random.random_ratio(1, 5) && !scenario.attacks_window {
             scenario.parameters.deduplication_window_ms = None;
         }
@@ -367,9 +375,9 @@ impl Scenario {
     }
 
     /// Returns the one-way delays between regions.
-    pub(crate) fn draw_region_delays_ms(&self, random: &mut impl Rng) -> Vec<Vec<u64>> {
+    pub(crate) fn sample_region_delays_ms(&self, random: &mut impl Rng) -> Vec<Vec<u64>> {
         let (count, max_delay_ms) = (self.region_count, self.max_region_delay_ms);
-        let drawn_ms: Vec<_> = (0..count.pow(2))
+        let sampled_ms: Vec<_> = (0..count.pow(2))
             .map(|_| random.random_range(max_delay_ms / 3..=max_delay_ms))
             .collect();
         let get_delay_ms = |first: usize, second: usize| {
@@ -378,7 +386,7 @@ impl Scenario {
             } else if self.uses_reference_delays {
                 REFERENCE_ROUND_TRIPS_MS[first][second] / 2
             } else {
-                drawn_ms[first.min(second) * count + first.max(second)].max(1)
+                sampled_ms[first.min(second) * count + first.max(second)].max(1)
             }
         };
         (0..count)

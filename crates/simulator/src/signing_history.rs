@@ -215,7 +215,7 @@ impl SigningHistory {
             SigningRule,
             "validator {signer} signed for slot {slot}, whose configuration omits it"
         );
-        let is_excused = !self.has_detected_loss(signer) && !self.is_intact(signer, slot);
+        let is_exempt = !self.has_detected_loss(signer) && !self.is_intact(signer, slot);
         let highest_signed = &mut self.signers[signer.to_usize()].highest_signed;
         *highest_signed = slot.max(*highest_signed);
         let history = self.slots.entry(slot).or_default();
@@ -224,7 +224,7 @@ impl SigningHistory {
             let timed_out_view = history.timed_out_views.entry(signer).or_default();
             *timed_out_view = view.max(*timed_out_view);
         }
-        if is_excused || previous == Some(content) {
+        if is_exempt || previous == Some(content) {
             return Ok(());
         }
         require!(

@@ -71,8 +71,8 @@ fn create_nodes(scenario: &Scenario, random: &mut SmallRng) -> Vec<Node> {
             .filter(|(owner, _)| *owner == validator);
         let others = validators - validator.into();
         let peers = match nodes.get(validator.to_usize()) {
-            Some(sibling) => (others - sibling.peers) | others.draw_subset(random),
-            None if has_twin(&validator) => others.draw_subset(random),
+            Some(sibling) => (others - sibling.peers) | others.sample_subset(random),
+            None if has_twin(&validator) => others.sample_subset(random),
             None => others,
         };
         let is_honest = misbehaviors.clone().next().is_none();

@@ -5,7 +5,7 @@ use std::fmt;
 use delmora_types::{Slot, ValidatorIndex};
 use rand::Rng;
 
-use crate::random::draw_choice;
+use crate::random::sample_choice;
 use crate::violation::require;
 use crate::{Crash, Fault, LinkEffect, Scenario, Simulation, Summary, ValidatorSet, Verdict};
 
@@ -37,16 +37,16 @@ pub struct SoakReport {
 }
 
 impl Simulation {
-    fn draw_rolling_fault(&mut self) -> Fault {
+    fn sample_rolling_fault(&mut self) -> Fault {
         let (validators, max_faults) = (
             self.scenario.get_validators(),
             self.scenario.get_max_faults(),
         );
-        let faulty = validators.draw_members(max_faults, &mut self.random);
+        let faulty = validators.sample_members(max_faults, &mut self.random);
         let probes: ValidatorSet = PROBES.iter().map(|(_, validator)| *validator).collect();
         match self.random.random_range(0..20) {
             0 => Fault::Partition(
-                validators.draw_members(max_faults + 1, &mut self.random),
+                validators.sample_members(max_faults + 1, &mut self.random),
                 LinkEffect::Hold,
             ),
             1 => Fault::Adversary,
@@ -54,7 +54,7 @@ impl Simulation {
             8..12 => Fault::Pause(faulty),
             _ => Fault::Crash(
                 faulty - probes,
-                draw_choice(&mut self.random, &[Crash::Kill, Crash::PowerLoss]),
+                sample_choice(&mut self.random, &[Crash::Kill, Crash::PowerLoss]),
             ),
         }
     }
@@ -88,7 +88,7 @@ pub fn run_soak(scenario: Scenario, slot_count: u64) -> Verdict<SoakReport> {
         let mut period = SoakPeriod::default();
         while simulation.get_tip().0 < slot_count * number / PERIOD_COUNT {
             let (fault, duration_ms) = (
-                simulation.draw_rolling_fault(),
+                simulation.sample_rolling_fault(),
                 simulation.random.random_range(0..MAX_FAULT_MS),
             );
             simulation.run_with_fault(fault, duration_ms)?;

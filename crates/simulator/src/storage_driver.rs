@@ -43,7 +43,7 @@ impl Simulation {
     fn schedule_wal_write(&mut self, node: NodeIndex) {
         let process = self.get_running_process(node);
         if process.wal_group.is_due() && !mem::replace(&mut process.is_wal_write_scheduled, true) {
-            let delay_ms = self.draw_disk_delay_ms(node);
+            let delay_ms = self.sample_disk_delay_ms(node);
             self.schedule_work(node, delay_ms, Work::CompleteWalWrite);
         }
     }
@@ -52,7 +52,7 @@ impl Simulation {
         let is_full = self.is_disk_full(node);
         let process = self.get_running_process(node);
         let Some(group) = process.write_wal_group(is_full) else {
-            let delay_ms = DISK_RETRY_MS + self.draw_disk_delay_ms(node);
+            let delay_ms = DISK_RETRY_MS + self.sample_disk_delay_ms(node);
             self.schedule_work(node, delay_ms, Work::CompleteWalWrite);
             return Ok(());
         };
@@ -188,7 +188,7 @@ impl Simulation {
 
     fn schedule_background_step(&mut self, node: NodeIndex, task: BackgroundTask, is_due: bool) {
         let delay_ms = match is_due {
-            true => self.draw_local_delay_ms(),
+            true => self.sample_local_delay_ms(),
             false => self
                 .random
                 .random_range(0..2 * task.get_interval(MEAN_SYNC_INTERVAL).as_millis() as u64),

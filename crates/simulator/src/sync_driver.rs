@@ -108,7 +108,7 @@ impl Simulation {
             "node {node} installs slot {slot} after slot {delivered}"
         );
         self.nodes[node].has_skipped_blocks = self.scenario.uses_real_storage;
-        let delay_ms = self.draw_disk_delay_ms(node);
+        let delay_ms = self.sample_disk_delay_ms(node);
         self.submit_ledger_task(node, delay_ms, LedgerTask::InstallState(verified));
         Ok(())
     }
@@ -118,7 +118,7 @@ impl Simulation {
         node: NodeIndex,
         restoration: Restoration,
     ) -> Verdict {
-        let mut delay_ms = self.draw_disk_delay_ms(node);
+        let mut delay_ms = self.sample_disk_delay_ms(node);
         match &restoration {
             Restoration::Blocks(blocks) => {
                 for link in blocks.iter().map(|finalized| finalized.link) {

@@ -40,16 +40,16 @@ impl ValidatorSet {
     }
 
     /// Returns `count` random members, or all members if there are fewer.
-    pub fn draw_members(self, count: usize, random: &mut impl Rng) -> Self {
+    pub fn sample_members(self, count: usize, random: &mut impl Rng) -> Self {
         self.iter()
             .choose_multiple(random, count)
             .into_iter()
             .collect()
     }
 
-    /// Returns a random subset of a uniformly drawn size, non-empty unless this set is empty.
-    pub fn draw_subset(self, random: &mut impl Rng) -> Self {
-        self.draw_members(random.random_range(1..=self.len().max(1)), random)
+    /// Returns a random subset of a uniformly sampled size, non-empty unless this set is empty.
+    pub fn sample_subset(self, random: &mut impl Rng) -> Self {
+        self.sample_members(random.random_range(1..=self.len().max(1)), random)
     }
 }
 

@@ -53,7 +53,7 @@ impl Simulation {
         self.keyring.sign_transfer(body)
     }
 
-    fn draw_transfer(&mut self) -> Transfer {
+    fn sample_transfer(&mut self) -> Transfer {
         let recent_body = self
             .workload
             .recent_transfers
@@ -143,7 +143,9 @@ impl Simulation {
             let transfer_count = self
                 .random
                 .random_range(1..=self.scenario.max_submission_transfers);
-            let transfers = (0..transfer_count).map(|_| self.draw_transfer()).collect();
+            let transfers = (0..transfer_count)
+                .map(|_| self.sample_transfer())
+                .collect();
             let transfers = self.bundle_transfers(transfers);
             self.submit_transfers(origin, transfers);
         }

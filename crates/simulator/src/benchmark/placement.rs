@@ -25,7 +25,7 @@ impl Placement {
             Self::Paired => select_pairs(scenario, count),
             Self::Random => scenario
                 .get_validators()
-                .draw_members(count, &mut SmallRng::seed_from_u64(scenario.seed)),
+                .sample_members(count, &mut SmallRng::seed_from_u64(scenario.seed)),
         }
     }
 }

@@ -25,7 +25,7 @@ impl Behavior for BadRelay {
             1 => {
                 offer.envelope.origin = actor
                     .peers
-                    .draw_members(1, actor.random)
+                    .sample_members(1, actor.random)
                     .iter()
                     .next()
                     .unwrap_or(actor.index)

@@ -54,7 +54,7 @@ impl Behavior for DoubleVoter {
             ..statement
         };
         // A recipient counts only the first vote of a kind, so different votes go to different ones.
-        let recipients = actor.peers.draw_subset(actor.random) | sender.into();
+        let recipients = actor.peers.sample_subset(actor.random) | sender.into();
         for statement in [statement, Statement { kind, ..statement }, decision] {
             actor.send(recipients, actor.sign_vote(statement));
         }

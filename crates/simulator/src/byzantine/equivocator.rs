@@ -28,9 +28,9 @@ impl Behavior for Equivocator {
             original.manifest.get_digests().to_vec(),
             original.justification.clone(),
         );
-        let misled = recipients.draw_subset(actor.random);
+        let misled = recipients.sample_subset(actor.random);
         // The last pair reaches validators that already have the other proposal.
-        let late = recipients.draw_subset(actor.random);
+        let late = recipients.sample_subset(actor.random);
         for (recipients, message) in [
             (misled, &variant),
             (recipients - misled, &message),

@@ -4,7 +4,7 @@ use delmora_core::Message;
 use delmora_types::Slot;
 use rand::Rng;
 
-use super::false_status::draw_lie;
+use super::false_status::sample_false_value;
 use super::{Actor, Behavior};
 use crate::ValidatorSet;
 
@@ -24,7 +24,7 @@ impl Behavior for FalseRejoinAnswer {
                 }
                 watermark => *watermark = None,
             }
-            answer.finalized = Slot(draw_lie(actor, answer.finalized.0));
+            answer.finalized = Slot(sample_false_value(actor, answer.finalized.0));
             (answer.highest_certificate, answer.is_active) = (None, true);
         }
         actor.send(recipients, message);

@@ -11,7 +11,7 @@ use crate::ValidatorSet;
 pub(super) struct FalseStatus;
 
 /// Returns the truth, a nearby value or an extreme one.
-pub(super) fn draw_lie(actor: &mut Actor<'_>, truth: u64) -> u64 {
+pub(super) fn sample_false_value(actor: &mut Actor<'_>, truth: u64) -> u64 {
     let lies = [
         truth,
         truth,
@@ -22,7 +22,7 @@ pub(super) fn draw_lie(actor: &mut Actor<'_>, truth: u64) -> u64 {
         1 << 62,
         u64::MAX,
     ];
-    crate::random::draw_choice(actor.random, &lies)
+    crate::random::sample_choice(actor.random, &lies)
 }
 
 impl Behavior for FalseStatus {
@@ -34,18 +34,19 @@ impl Behavior for FalseStatus {
     ) {
         match &mut message {
             Message::Status(status) => {
-                status.finalized = Slot(draw_lie(actor, status.finalized.0));
+                status.finalized = Slot(sample_false_value(actor, status.finalized.0));
                 status.certified = actor.random.random();
-                status.signs_above = Some(Slot(draw_lie(actor, 0)));
-                status.monotonic_ms = draw_lie(actor, status.monotonic_ms);
-                status.wall_ms = draw_lie(actor, status.wall_ms);
+                status.signs_above = Some(Slot(sample_false_value(actor, 0)));
+                status.monotonic_ms = sample_false_value(actor, status.monotonic_ms);
+                status.wall_ms = sample_false_value(actor, status.wall_ms);
                 status.echo = status.echo.map(|echo| Echo {
-                    monotonic_ms: draw_lie(actor, echo.monotonic_ms),
-                    held_ms: draw_lie(actor, echo.held_ms),
+                    monotonic_ms: sample_false_value(actor, echo.monotonic_ms),
+                    held_ms: sample_false_value(actor, echo.held_ms),
                 });
             }
             Message::CheckpointVote(vote) => {
-                (vote.slot, vote.chain_hash) = (Slot(draw_lie(actor, vote.slot.0)), Hash([7; 32]));
+                (vote.slot, vote.chain_hash) =
+                    (Slot(sample_false_value(actor, vote.slot.0)), Hash([7; 32]));
                 vote.signature = actor.signer.sign(&build_checkpoint_message(
                     &actor.get_network_id(),
                     vote.slot,

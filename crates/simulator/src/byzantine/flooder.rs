@@ -6,7 +6,7 @@ use delmora_types::{Hash, Slot, View};
 use rand::Rng;
 
 use super::{Actor, Behavior};
-use crate::random::draw_choice;
+use crate::random::sample_choice;
 
 const FLOOD_INTERVAL_MS: u64 = 50;
 const MESSAGES_PER_INTERVAL: usize = 4;
@@ -16,13 +16,13 @@ pub(super) struct Flooder {
     next_flood_ms: u64,
 }
 
-fn draw_message(actor: &mut Actor<'_>) -> Option<Message> {
-    let slot_range = draw_choice(actor.random, &[4, 80, 1 << 40]);
+fn sample_message(actor: &mut Actor<'_>) -> Option<Message> {
+    let slot_range = sample_choice(actor.random, &[4, 80, 1 << 40]);
     let slot = actor.tip + actor.random.random_range(1..slot_range);
-    let view_range = draw_choice(actor.random, &[6, u32::MAX]);
+    let view_range = sample_choice(actor.random, &[6, u32::MAX]);
     let view = View(actor.random.random_range(0..view_range));
     let block_hash = Hash(actor.random.random());
-    let route = draw_choice(actor.random, &[Route::Final, Route::Relay, Route::Standby]);
+    let route = sample_choice(actor.random, &[Route::Final, Route::Relay, Route::Standby]);
     Some(match actor.random.random_range(0..9) {
         0 => {
             let leader = *actor
@@ -30,7 +30,7 @@ fn draw_message(actor: &mut Actor<'_>) -> Option<Message> {
                 .get_leaders(slot)
                 .get(view.0 as usize)
                 .unwrap_or(&actor.index);
-            let proposer = draw_choice(actor.random, &[leader, actor.index]);
+            let proposer = sample_choice(actor.random, &[leader, actor.index]);
             actor.sign_vote(Statement {
                 slot,
                 view,
@@ -48,7 +48,7 @@ fn draw_message(actor: &mut Actor<'_>) -> Option<Message> {
             actor.sign_offer(route, slot, batch)
         }
         3 => {
-            let batch = actor.draw_batch(4)?;
+            let batch = actor.sample_batch(4)?;
             actor.sign_offer(route, slot, batch)
         }
         4 => {
@@ -71,7 +71,7 @@ fn draw_message(actor: &mut Actor<'_>) -> Option<Message> {
         },
         7 => Message::SyncRequest(SyncRequest {
             id: 0,
-            content: draw_choice(
+            content: sample_choice(
                 actor.random,
                 &[
                     SyncContent::FinalizedBlocks,
@@ -91,7 +91,7 @@ impl Behavior for Flooder {
         if actor.now_ms >= self.next_flood_ms {
             self.next_flood_ms = actor.now_ms + FLOOD_INTERVAL_MS;
             for _ in 0..MESSAGES_PER_INTERVAL {
-                if let Some(message) = draw_message(actor) {
+                if let Some(message) = sample_message(actor) {
                     actor.broadcast(message);
                 }
             }

@@ -5,7 +5,7 @@ use rand::Rng;
 
 use super::{Actor, Behavior};
 use crate::ValidatorSet;
-use crate::random::draw_choice;
+use crate::random::sample_choice;
 
 /// Slots, views, indexes and lengths are at the front of a message.
 const PREFIX_BYTES: usize = 64;
@@ -20,9 +20,9 @@ impl Behavior for Garbler {
         message: Message,
     ) {
         let mut bytes = borsh::to_vec(&message).expect("messages are encodable");
-        let end = draw_choice(actor.random, &[bytes.len(), bytes.len().min(PREFIX_BYTES)]);
+        let end = sample_choice(actor.random, &[bytes.len(), bytes.len().min(PREFIX_BYTES)]);
         let (offset, random_value) = (actor.random.random_range(0..end), actor.random.random());
-        let (value, byte_count) = draw_choice(
+        let (value, byte_count) = sample_choice(
             actor.random,
             &[(0, 1), (0, 8), (0xff, 4), (0xff, 8), (random_value, 1)],
         );

@@ -43,7 +43,7 @@ impl Behavior for InvalidBlock {
                 let max_block_bytes = actor.committee.get_parameters().max_block_bytes;
                 let transfer_count = max_block_bytes.min(MAX_BATCH_BYTES)
                     / (Transfer::MIN_BYTE_SIZE + MAX_TEXT_BYTES);
-                batches.extend((0..3).filter_map(|_| actor.draw_batch(transfer_count)));
+                batches.extend((0..3).filter_map(|_| actor.sample_batch(transfer_count)));
             }
         }
         for batch in batches {

@@ -10,7 +10,7 @@ use super::{Actor, Behavior};
 const BATCHES_PER_SLOT: usize = 8;
 /// Each batch has this fraction of a block.
 const BATCHES_PER_BLOCK: usize = 128;
-/// Replays are drawn from this many observed batches, the oldest.
+/// Replays are sampled from this many observed batches, the oldest.
 const MAX_OBSERVED_BATCH_COUNT: usize = 4_096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,7 +38,7 @@ impl JunkOrigin {
         }
     }
 
-    fn draw_replays(&self, actor: &mut Actor<'_>, batch_bytes: usize) -> Batch {
+    fn sample_replays(&self, actor: &mut Actor<'_>, batch_bytes: usize) -> Batch {
         let (mut transfers, mut byte_count) = (Vec::<Transfer>::new(), 0);
         while byte_count <= batch_bytes {
             let batch = &self.observed[actor.random.random_range(0..self.observed.len())];
@@ -76,7 +76,7 @@ impl Behavior for JunkOrigin {
         for _ in 0..BATCHES_PER_SLOT {
             let batch = match self.junk {
                 Junk::Forgeries => actor.forge_batch(),
-                Junk::Replays | Junk::RelayRepeats => self.draw_replays(actor, batch_bytes),
+                Junk::Replays | Junk::RelayRepeats => self.sample_replays(actor, batch_bytes),
             };
             if self.junk == Junk::RelayRepeats {
                 let relay = actor.honest_validators.iter().take(1).collect();

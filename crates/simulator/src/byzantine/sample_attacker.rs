@@ -27,7 +27,7 @@ impl Behavior for SampleAttacker {
             && matches!(statement.kind, VoteKind::Lock(_))
             && (actor.committee.draw_sample(statement.slot, statement.view)).is_some()
         {
-            recipients = recipients.draw_members(1, actor.random);
+            recipients = recipients.sample_members(1, actor.random);
         }
         actor.send(recipients, message);
     }

@@ -32,7 +32,7 @@ impl Behavior for Withholder {
         message: Message,
     ) {
         if actor.now_ms >= self.next_change_ms {
-            self.excluded = actor.peers.draw_subset(actor.random);
+            self.excluded = actor.peers.sample_subset(actor.random);
             self.next_change_ms =
                 actor.now_ms + actor.random.random_range(0..MAX_SUBSET_LIFETIME_MS);
         }

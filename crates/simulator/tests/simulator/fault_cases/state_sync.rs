@@ -27,7 +27,7 @@ fn wait_until_ready(simulation: &mut Simulation) -> Verdict<u64> {
     })
 }
 
-/// The only peer in the laggard's region lies, and so is asked first. Each wipe draws other lies.
+/// The only peer in the laggard's region lies, and so is asked first. Each wipe samples other lies.
 pub fn restore_from_a_lying_neighbour(scenario: Scenario) -> Verdict {
     let mut scenario = shorten_windows(scenario);
     scenario.region_count = 2;
