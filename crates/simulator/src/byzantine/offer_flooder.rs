@@ -74,7 +74,7 @@ impl OfferFlooder {
     fn get_slot_bytes(&self, actor: &Actor<'_>) -> usize {
         let block_bytes = actor.committee.get_parameters().max_block_bytes;
         let flooders =
-            actor.scenario.get_validators() - actor.honest_validators | actor.index.into();
+            (actor.scenario.get_validators() - actor.honest_validators) | actor.index.into();
         let has_turn = flooders
             .iter()
             .nth(actor.tip.0 as usize / 4 % flooders.len())
