@@ -33,11 +33,10 @@ fn build_error(reason: impl Display) -> StorageError {
 /// The requests behind [`ColdStore`], which documents them.
 trait Backend: Send + Sync {
     fn read_range(&self, name: &str, offset: u64, length: usize) -> Result<Bytes>;
-    fn read_ranges(&self, name: &str, offsets: &[u64], length: usize) -> Vec<Result<Bytes>> {
-        (offsets
-            .iter()
-            .map(|offset| self.read_range(name, *offset, length)))
-        .collect()
+    fn read_ranges(&self, starts: &[(String, u64)], length: usize) -> Result<Vec<Bytes>> {
+        (starts.iter())
+            .map(|(name, offset)| self.read_range(name, *offset, length))
+            .collect()
     }
     fn write_object(
         &self,
@@ -122,14 +121,9 @@ impl ColdStore {
         self.record_result(self.backend.read_range(name, offset, length))
     }
 
-    /// Performs [`Self::read_range`] at each of `offsets`, in parallel.
-    pub fn read_ranges(&self, name: &str, offsets: &[u64], length: usize) -> Result<Vec<Bytes>> {
-        self.record_result(
-            self.backend
-                .read_ranges(name, offsets, length)
-                .into_iter()
-                .collect(),
-        )
+    /// Performs [`Self::read_range`] for each name and offset of `starts`, all at once.
+    pub fn read_ranges(&self, starts: &[(String, u64)], length: usize) -> Result<Vec<Bytes>> {
+        self.record_result(self.backend.read_ranges(starts, length))
     }
 
     /// Atomically and durably creates or replaces the object `name` with the content of `file`.

@@ -1,11 +1,13 @@
 //! Requests to a directory or an S3 bucket, on a runtime of their own so that they can be cancelled.
 
 use std::fmt::Display;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use object_store::path::Path as ObjectPath;
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt};
 use tokio::runtime::{Builder, Runtime};
@@ -110,35 +112,38 @@ impl ObjectBackend {
     }
 }
 
+/// Returns no bytes if the object is missing or ends before `range`.
+async fn get_range(
+    client: Arc<dyn ObjectStore>,
+    path: ObjectPath,
+    range: Range<u64>,
+) -> object_store::Result<Bytes> {
+    match client.get_range(&path, range.clone()).await {
+        Err(object_store::Error::NotFound { .. }) => Ok(Bytes::new()),
+        // A range after the end of a truncated object has no error kind of its own.
+        Err(_) if (client.head(&path).await).is_ok_and(|head| head.size <= range.start) => {
+            Ok(Bytes::new())
+        }
+        result => result,
+    }
+}
+
 impl Backend for ObjectBackend {
     fn read_range(&self, name: &str, offset: u64, length: usize) -> Result<Bytes> {
-        let (client, path) = (self.client.clone(), self.get_object_path(name));
-        let bytes = self.run_request(async move {
-            match client
-                .get_range(&path, offset..offset + length as u64)
-                .await
-            {
-                Err(object_store::Error::NotFound { .. }) => Ok(Bytes::new()),
-                // A range after the end of a truncated object has no error kind of its own.
-                Err(_)
-                    if client
-                        .head(&path)
-                        .await
-                        .is_ok_and(|head| head.size <= offset) =>
-                {
-                    Ok(Bytes::new())
-                }
-                result => result,
-            }
-        })?;
-        if bytes.is_empty() {
-            self.check_access()?;
-        }
-        Ok(bytes)
+        let mut ranges = self.read_ranges(&[(name.into(), offset)], length)?;
+        Ok(ranges.pop().unwrap_or_default())
     }
 
-    fn read_ranges(&self, name: &str, offsets: &[u64], length: usize) -> Vec<Result<Bytes>> {
-        crate::parallel::run_in_threads(offsets, |offset| self.read_range(name, *offset, length))
+    fn read_ranges(&self, starts: &[(String, u64)], length: usize) -> Result<Vec<Bytes>> {
+        let requests = starts.iter().map(|(name, offset)| {
+            let range = *offset..offset + length as u64;
+            get_range(self.client.clone(), self.get_object_path(name), range)
+        });
+        let ranges = self.run_request(try_join_all(Vec::from_iter(requests)))?;
+        if ranges.iter().any(Bytes::is_empty) {
+            self.check_access()?;
+        }
+        Ok(ranges)
     }
 
     fn write_object(

@@ -62,8 +62,8 @@ fn create_policy<'a>(context: &'a Context, manifest: &'a Manifest) -> Policy<'a,
     }
 }
 
-/// Keeps the filters that save the most reads a byte, up to `memory_bytes`.
-fn assign_filters(manifest: &mut Manifest, mut memory_bytes: u64) {
+/// Keeps the filters that save the most reads a byte, up to `memory_bytes`. Returns the unused bytes.
+fn assign_filters(manifest: &mut Manifest, mut memory_bytes: u64) -> u64 {
     let mut tables: Vec<_> = manifest.tree.iter_groups_mut().flatten().collect();
     tables.sort_by_cached_key(|table| {
         (table.descriptor.bounds.positions)
@@ -79,6 +79,7 @@ fn assign_filters(manifest: &mut Manifest, mut memory_bytes: u64) {
         }
         memory_bytes = memory_bytes.saturating_sub(filter_bytes);
     }
+    memory_bytes
 }
 
 impl Maintenance<'_> {
@@ -89,10 +90,11 @@ impl Maintenance<'_> {
         let mut manifest = Manifest::clone(&previous);
         let result = change(&mut manifest);
         manifest.sequence += 1;
-        assign_filters(
+        let unused_bytes = assign_filters(
             &mut manifest,
             self.index.context.options.filter_memory_bytes,
         );
+        (self.index.filter_pages.lock()).set_memory_bytes(unused_bytes);
         (self.index.state.lock()).publish_manifest(&self.index.context, manifest);
         result
     }

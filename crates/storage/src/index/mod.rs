@@ -34,8 +34,8 @@ use buffer::{EntryBuffer, Memtable};
 use context::Context;
 use delmora_types::{ChainLink, ChainState, IndexUpdate, Slot, TransferKey};
 use entry::{Entry, HashKey, KeyHash};
+use history::{FilterPageCache, HistoryItem, UploadState};
 pub use history::{HistoryAnswer, HistoryQuery};
-use history::{HistoryItem, UploadState};
 use interval::Interval;
 pub use load::KeyListSource;
 use load::PartialLoad;
@@ -129,6 +129,7 @@ pub struct DiskIndex {
     loads: Mutex<Vec<PartialLoad>>,
     maintenance: Mutex<MaintenanceState>,
     state: Mutex<State>,
+    filter_pages: Mutex<FilterPageCache>,
 }
 
 impl DiskIndex {
@@ -163,6 +164,7 @@ impl DiskIndex {
             read_lock: FairMutex::default(),
             uploads: Mutex::default(),
             loads: Mutex::default(),
+            filter_pages: Mutex::default(),
             maintenance: Mutex::new(MaintenanceState::new(files)),
             state: Mutex::new(State {
                 active: Memtable::new(&context, manifest.tip),

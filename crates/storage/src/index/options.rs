@@ -69,8 +69,9 @@ impl IndexOptions {
     pub fn get_max_memory_bytes(&self) -> usize {
         // The active memtable can reach twice its size beside the frozen one, whose flush sorts a copy.
         let memtable_bytes = 4 * self.flush_entry_count as usize * (ENTRY_BYTES + 16);
-        // A large merge holds the filter of one output, at 10 bits an entry.
-        let merge_bytes = self.table_entry_count as usize * 10 / 8 + MERGE_BUFFER_BYTES;
+        // A large merge holds the filters of one output and of its history, at 10 bits an entry.
+        let entry_count = self.table_entry_count + self.get_history_filter_density();
+        let merge_bytes = entry_count as usize * 10 / 8 + MERGE_BUFFER_BYTES;
         self.filter_memory_bytes as usize + memtable_bytes + MAX_CACHE_BYTES + merge_bytes
     }
 
@@ -86,6 +87,12 @@ impl IndexOptions {
         self.flush_entry_count -= self.flush_entry_count * (flush_seed % 1_024) * 3 / 8_192;
         self.table_entry_count -= self.table_entry_count * (table_seed % 1_024) / 8_192;
         self
+    }
+
+    /// Returns the entries for all positions from which a history table has no filter. The filters of
+    /// such a history would not stay in memory, and so would save no read.
+    pub(super) fn get_history_filter_density(&self) -> u64 {
+        self.table_entry_count / 3
     }
 
     /// Returns how many entries one step adds to a merge.

@@ -21,6 +21,10 @@ pub(super) const PAYLOAD_BYTES: usize = PAGE_BYTES - size_of::<u64>();
 /// The size of a sequential read or write, and of the longest damage that parity always repairs.
 pub(super) const MAX_ROW_PAGE_COUNT: u64 = 64;
 const ROWS_PER_STRIPE: u64 = 32;
+/// More reads overflow a device's queue, which delays the WAL and moves reads to kernel threads.
+const MAX_PARALLEL_LOCAL_READ_COUNT: usize = 64;
+/// Each takes a connection. At 30 ms a request, they stay below the 5,500 a second of an S3 prefix.
+const MAX_PARALLEL_COLD_READ_COUNT: usize = 128;
 
 pub(super) const TABLE_SUFFIX: &str = ".table";
 /// A history file gets this suffix once the saved manifest lists it, and may then be uploaded.
@@ -131,20 +135,34 @@ impl PagedFile {
 
     /// Returns whether a read has found damage in an object, which cannot be repaired in place.
     pub fn is_damaged_object(&self) -> bool {
-        matches!(self.location, Location::Cold(_)) && self.is_damaged.load(Ordering::Relaxed)
+        self.is_cold() && self.is_damaged.load(Ordering::Relaxed)
     }
 
-    /// Reads the payloads of numbered pages in parallel. They are all local, or all of one file.
-    pub fn read_pages(pages: &[(&Self, u64)]) -> Result<Vec<Bytes>> {
-        let requests = pages
-            .iter()
-            .map(|(file, number)| (*file, file.layout.get_offset(*number)));
-        (pages.iter().zip(Self::read_unverified(
-            &requests.collect::<Vec<_>>(),
-            PAGE_BYTES,
-        )?))
-        .map(|((file, number), page)| file.verify_page(*number, page))
-        .collect()
+    fn is_cold(&self) -> bool {
+        matches!(self.location, Location::Cold(_))
+    }
+
+    /// Reads numbered pages in parallel. Calls `visit_page` with each index in `pages` and its payload.
+    pub fn read_pages(
+        pages: &[(&Self, u64)],
+        mut visit_page: impl FnMut(usize, &[u8]),
+    ) -> Result<()> {
+        let group_length = match pages.iter().any(|(file, _)| file.is_cold()) {
+            true => MAX_PARALLEL_COLD_READ_COUNT,
+            false => MAX_PARALLEL_LOCAL_READ_COUNT,
+        };
+        let mut index = 0;
+        for group in pages.chunks(group_length) {
+            let requests: Vec<_> = (group.iter())
+                .map(|(file, number)| (*file, file.layout.get_offset(*number)))
+                .collect();
+            let results = Self::read_unverified(&requests, PAGE_BYTES)?;
+            for ((file, number), page) in group.iter().zip(results) {
+                visit_page(index, &file.verify_page(*number, page)?);
+                index += 1;
+            }
+        }
+        Ok(())
     }
 
     /// Reads the payloads of a non-empty prefix of the pages `numbers`, with one request.
@@ -205,25 +223,30 @@ impl PagedFile {
         let Some((first, _)) = requests.first() else {
             return Ok(Vec::new());
         };
-        match &first.location {
-            Location::Local(_) => {
-                let requests = requests.iter().map(|(file, offset)| match &file.location {
-                    Location::Local(file) => Ok(ReadRequest {
-                        file,
-                        offset: *offset,
-                        length,
-                    }),
-                    _ => Err(StorageError::IndexUnavailable),
-                });
-                (first.context.directory).read_ranges(&requests.collect::<Result<Vec<_>>>()?)
+        let (mut local_requests, mut cold_starts, mut cold_store) = (Vec::new(), Vec::new(), None);
+        for &(file, offset) in requests {
+            match &file.location {
+                Location::Local(file) => local_requests.push(ReadRequest {
+                    file,
+                    offset,
+                    length,
+                }),
+                Location::Cold(store) => {
+                    cold_store = Some(store);
+                    cold_starts.push((format_file_name(file.layout.id, HISTORY_SUFFIX), offset));
+                }
+                Location::Missing => return Err(StorageError::IndexUnavailable),
             }
-            Location::Cold(store) => {
-                let offsets: Vec<_> = requests.iter().map(|(_, offset)| *offset).collect();
-                let name = format_file_name(first.layout.id, HISTORY_SUFFIX);
-                store.read_ranges(&name, &offsets, length)
-            }
-            Location::Missing => Err(StorageError::IndexUnavailable),
         }
+        let local_pages = first.context.directory.read_ranges(&local_requests)?;
+        let Some(store) = cold_store else {
+            return Ok(local_pages);
+        };
+        let cold_pages = store.read_ranges(&cold_starts, length)?;
+        let mut pages = [local_pages.into_iter(), cold_pages.into_iter()];
+        Ok((requests.iter())
+            .filter_map(|(file, _)| pages[usize::from(file.is_cold())].next())
+            .collect())
     }
 
     fn verify_page(&self, number: u64, mut page: Bytes) -> Result<Bytes> {

@@ -18,8 +18,6 @@ pub(super) const MAX_PAGE_ENTRY_COUNT: usize = (PAYLOAD_BYTES - 1) / ENTRY_BYTES
 pub(super) const ENTRY_COUNT_OFFSET: usize = MAX_PAGE_ENTRY_COUNT * ENTRY_BYTES;
 /// At this load, 3% of lookups need a second page.
 const MEAN_PAGE_ENTRY_COUNT: u64 = 94;
-/// More reads overflow a device's queue, which delays the WAL and moves reads to kernel threads.
-const MAX_PARALLEL_READ_COUNT: usize = 64;
 
 /// What a set of entries has in common, apart from their retention.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -58,7 +56,8 @@ impl Descriptor {
     pub fn plan_table(context: &Context, bounds: Bounds, entry_count: u64, is_live: bool) -> Self {
         // Every table's false positives cost alike, and a small table's are the cheapest to avoid.
         let bits_per_entry = match bounds.positions.scale_count(entry_count, Interval::FULL) {
-            _ if !is_live => 0,
+            density if !is_live && density >= context.options.get_history_filter_density() => 0,
+            _ if !is_live => 10,
             // Under a quarter of the filters of such tables would fit in memory.
             density if density / 3 > context.options.filter_memory_bytes => 0,
             density if density < context.options.table_entry_count / 24 => 18,
@@ -163,37 +162,51 @@ pub(super) struct Probe<'a> {
     hash: KeyHash,
 }
 
-/// Calls `visit_entry` with each matching entry and its `key_index`. Returns the number of reads.
+/// Calls `visit_entry` with each matching entry and its `key_index`. Adjacent probes of one page
+/// share its read. Returns the number of reads.
 pub(super) fn run_probes(
     probes: &[Probe<'_>],
     visit_entry: &mut impl FnMut(usize, Entry),
 ) -> Result<u64> {
     let (mut probes, mut read_count) = (probes.to_vec(), 0);
     while !probes.is_empty() {
-        let group = probes.split_off(probes.len().saturating_sub(MAX_PARALLEL_READ_COUNT));
-        read_count += group.len() as u64;
-        let pages: Vec<_> = (group
-            .iter()
-            .map(|probe| (&*probe.table.file, probe.page_number)))
-        .collect();
-        for (probe, payload) in group.iter().zip(PagedFile::read_pages(&pages)?) {
-            let entries = get_page_entries(&payload);
-            let mut index =
-                entries.partition_point(|entry| KeyHash::from_entry_bytes(entry) < probe.hash);
-            while entries.get(index).map(KeyHash::from_entry_bytes) == Some(probe.hash) {
-                visit_entry(probe.key_index, Entry(entries[index]));
-                index += 1;
+        let groups = Vec::from_iter(probes.chunk_by(|left, right| {
+            std::ptr::eq(left.table, right.table) && left.page_number == right.page_number
+        }));
+        let pages: Vec<_> = (groups.iter())
+            .map(|group| (&*group[0].table.file, group[0].page_number))
+            .collect();
+        read_count += pages.len() as u64;
+        let mut next_probes = Vec::new();
+        PagedFile::read_pages(&pages, |index, payload| {
+            for probe in groups[index] {
+                next_probes.extend(probe.search_page(payload, visit_entry));
             }
-            let page_number = probe.page_number + 1;
-            if index == MAX_PAGE_ENTRY_COUNT
-                && page_number < probe.table.descriptor.get_entry_page_count()
-            {
-                probes.push(Probe {
-                    page_number,
-                    ..*probe
-                });
-            }
-        }
+        })?;
+        probes = next_probes;
     }
     Ok(read_count)
+}
+
+impl Probe<'_> {
+    /// Returns the probe of the next page, if the key's entries can have overflowed into it.
+    fn search_page(
+        &self,
+        payload: &[u8],
+        visit_entry: &mut impl FnMut(usize, Entry),
+    ) -> Option<Self> {
+        let entries = get_page_entries(payload);
+        let mut index =
+            entries.partition_point(|entry| KeyHash::from_entry_bytes(entry) < self.hash);
+        while entries.get(index).map(KeyHash::from_entry_bytes) == Some(self.hash) {
+            visit_entry(self.key_index, Entry(entries[index]));
+            index += 1;
+        }
+        let page_number = self.page_number + 1;
+        let page_count = self.table.descriptor.get_entry_page_count();
+        (index == MAX_PAGE_ENTRY_COUNT && page_number < page_count).then_some(Self {
+            page_number,
+            ..*self
+        })
+    }
 }

@@ -1,8 +1,10 @@
 //! Entries that have left the window.
 
-use delmora_storage::{HistoryAnswer, HistoryQuery, MemoryFileSystem};
+use std::ops::Range;
 
-use crate::model::{Disks, build_key, build_tip, get_time_ms, list_files};
+use delmora_storage::{DiskIndex, HistoryAnswer, HistoryQuery, IndexOptions, MemoryFileSystem};
+
+use crate::model::{Chain, Disks, WINDOW_MS, build_key, build_tip, get_time_ms, list_files};
 use crate::recovery::load_missing_slots;
 
 #[test]
@@ -103,4 +105,81 @@ fn empty_disk_adopts_the_history_in_its_cold_store() {
         cold.get_root().remove_file(name).unwrap();
     }
     chain.wait_until_complete(&disks.open_index());
+}
+
+/// Returns an index whose history has most of 60,000 ids, from slots 1 to 200.
+fn build_large_history(disks: &mut Disks, table_entry_count: u64) -> (Chain, DiskIndex) {
+    disks.options = IndexOptions {
+        flush_entry_count: 2000,
+        table_entry_count,
+        ..disks.options
+    };
+    let (mut chain, index) = (Chain::default(), disks.open_index());
+    for slot in 0..200 {
+        chain.push_slot((0..300).map(|number| build_key(1, slot * 300 + number, None)));
+    }
+    chain.catch_up(&index).unwrap();
+    assert!(index.get_statistics().history_entry_count > 35_000);
+    (chain, index)
+}
+
+/// Asks about the unused ids `numbers` for each of `deadlines_ms`. Returns the number of reads.
+fn count_absence_reads(index: &DiskIndex, numbers: Range<u64>, deadlines_ms: &[u64]) -> u64 {
+    let build_queries = |number| {
+        deadlines_ms.iter().map(move |deadline_ms| HistoryQuery {
+            key: build_key(9, number, None),
+            deadline_ms: Some(*deadline_ms),
+        })
+    };
+    let queries = Vec::from_iter(numbers.flat_map(build_queries));
+    let previous_count = index.get_statistics().history_read_count;
+    let answers = index.look_up_history(&queries, index.get_tip().link.slot);
+    assert_eq!(answers.unwrap(), vec![HistoryAnswer::Absent; queries.len()]);
+    index.get_statistics().history_read_count - previous_count
+}
+
+#[test]
+fn unused_ids_of_a_large_file_are_cleared_by_the_cached_filters() {
+    for has_cold_store in [false, true] {
+        let mut disks = Disks::new(1, has_cold_store);
+        disks.options.filter_memory_bytes = 1 << 20;
+        let (chain, index) = build_large_history(&mut disks, 100_000);
+        let deadlines_ms = [get_time_ms(80), get_time_ms(80) + WINDOW_MS];
+        let first_count = count_absence_reads(&index, 0..1, &deadlines_ms);
+        assert!(first_count >= 5, "{first_count}");
+        assert!(count_absence_reads(&index, 0..1, &deadlines_ms) <= 1);
+        // Without filters, each id would read as many pages as the first.
+        let read_count: u64 = (0..100)
+            .map(|part| count_absence_reads(&index, part * 50..part * 50 + 50, &deadlines_ms))
+            .sum();
+        assert!(read_count < 5000 * first_count / 50, "{read_count}");
+        chain.check_complete(&index);
+    }
+}
+
+#[test]
+fn filter_pages_take_only_the_memory_that_live_filters_leave() {
+    let mut disks = Disks::new(1, false);
+    disks.options.filter_memory_bytes = 4096;
+    let (chain, index) = build_large_history(&mut disks, 100_000);
+    let [first_count, second_count] =
+        [(); 2].map(|()| count_absence_reads(&index, 0..1, &[get_time_ms(80)]));
+    assert!(first_count >= 5, "{first_count}");
+    assert_eq!(second_count, first_count);
+    chain.check_complete(&index);
+}
+
+#[test]
+fn queries_of_one_call_read_each_page_once() {
+    // These tables are too dense for filters.
+    let (_, index) = build_large_history(&mut Disks::new(1, true), 3000);
+    let deadline_ms = get_time_ms(80);
+    let single_count = count_absence_reads(&index, 0..100, &[deadline_ms]);
+    let double_count = count_absence_reads(&index, 0..100, &[deadline_ms, deadline_ms + 1]);
+    assert!(single_count >= 100, "{single_count}");
+    assert_eq!(double_count, single_count);
+    // A page holds 94 entries on average. An overflow can read it once more.
+    let page_count = index.get_statistics().history_entry_count / 94;
+    let read_count = count_absence_reads(&index, 0..20_000, &[deadline_ms]);
+    assert!(read_count < 2 * page_count, "{read_count} of {page_count}");
 }

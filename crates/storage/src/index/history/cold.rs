@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{History, read_catalog};
+use super::{History, read_catalogs};
 use crate::checksum::{decode_checked, encode_checked};
 use crate::file_system::OpenMode;
 use crate::index::DiskIndex;
@@ -143,10 +143,10 @@ impl DiskIndex {
             return Ok(());
         };
         let (directory, layout) = (&self.context.directory, item.descriptor.layout);
-        self.read_history_item(&item, |table| {
+        self.read_history_items(&[&item], |tables| {
             let copy_id = directory.generate_salt();
             let mut writer = PageWriter::create(&self.context, copy_id, layout)?;
-            (table.file).scan_pages(0..layout.page_count, |_, payload| {
+            (tables[0].file).scan_pages(0..layout.page_count, |_, payload| {
                 writer.append_page(payload)
             })?;
             let _unlisted = writer.finish_file()?;
@@ -170,9 +170,12 @@ impl DiskIndex {
             let Some((item, page_number)) = self.context.select_random_page(intact_items) else {
                 return Ok(());
             };
-            let listed_items = self.read_history_item(item, |table| match item.level {
-                0 => table.file.scrub_stripe(page_number).map(|()| Vec::new()),
-                _ => read_catalog(table),
+            let listed_items = self.read_history_items(&[item], |tables| match item.level {
+                0 => tables[0]
+                    .file
+                    .scrub_stripe(page_number)
+                    .map(|()| Vec::new()),
+                _ => read_catalogs(tables),
             })?;
             items = listed_items.unwrap_or_default();
         }

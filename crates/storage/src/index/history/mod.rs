@@ -1,14 +1,16 @@
-//! History: the entries that have left the window, in immutable tables without filters.
+//! History: the entries that have left the window, in immutable tables.
 //!
 //! The manifest lists the newest tables. Older ones are listed by catalogs, which are files like the
 //! tables and are in turn listed by catalogs, so the manifest does not grow with the chain's age.
 
 mod cold;
+mod filter_pages;
 mod search;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(super) use cold::UploadState;
 pub use delmora_types::{HistoryAnswer, HistoryQuery};
+pub(super) use filter_pages::FilterPageCache;
 
 use super::DiskIndex;
 use super::entry::HashKey;
@@ -16,7 +18,7 @@ use super::gap::Gap;
 use super::interval::Interval;
 use super::maintenance::Maintenance;
 use super::page_writer::PageWriter;
-use super::paged_file::{Layout, PAYLOAD_BYTES};
+use super::paged_file::{Layout, PAYLOAD_BYTES, PagedFile};
 use super::table::{Descriptor, Table};
 use crate::checksum::{decode_checked, encode_checked};
 use crate::{Result, StorageError};
@@ -53,13 +55,23 @@ impl History {
     }
 }
 
-fn read_catalog(catalog: &Table) -> Result<Vec<HistoryItem>> {
-    let mut bytes = Vec::new();
-    (catalog.file).scan_pages(0..catalog.descriptor.layout.page_count, |_, payload| {
-        bytes.extend_from_slice(payload);
-        Ok(())
+/// Returns the items that `catalogs` list.
+fn read_catalogs(catalogs: &[Table]) -> Result<Vec<HistoryItem>> {
+    let (mut pages, mut catalog_indexes) = (Vec::new(), Vec::new());
+    for (index, catalog) in catalogs.iter().enumerate() {
+        let numbers = 0..catalog.descriptor.layout.page_count;
+        pages.extend(numbers.map(|number| (&*catalog.file, number)));
+        catalog_indexes.resize(pages.len(), index);
+    }
+    let mut encodings = vec![Vec::new(); catalogs.len()];
+    PagedFile::read_pages(&pages, |index, payload| {
+        encodings[catalog_indexes[index]].extend_from_slice(payload)
     })?;
-    decode_checked(&bytes).ok_or(StorageError::IndexUnavailable)
+    let mut items = Vec::new();
+    for bytes in encodings {
+        items.append(&mut decode_checked(&bytes).ok_or(StorageError::IndexUnavailable)?);
+    }
+    Ok(items)
 }
 
 impl DiskIndex {
@@ -109,27 +121,27 @@ impl DiskIndex {
         maintenance.save_manifest()
     }
 
-    /// Opens `item` for `read`. If its file is lost, replaces it by a gap and returns `None`.
-    fn read_history_item<T>(
+    /// Opens `items` for `read`. If files are lost, replaces them by gaps and returns `None`.
+    fn read_history_items<T>(
         &self,
-        item: &HistoryItem,
-        read: impl FnOnce(&Table) -> Result<T>,
+        items: &[&HistoryItem],
+        read: impl FnOnce(&[Table]) -> Result<T>,
     ) -> Result<Option<T>> {
-        let context = &self.context;
-        let table = Table::open(
-            context,
-            item.descriptor.clone(),
-            context.cold_store.as_ref(),
-        )?;
-        let result = read(&table);
-        if table.file.is_lost() {
-            self.discard_history_item(item);
-            return Ok(None);
+        let (context, cold_store) = (&self.context, self.context.cold_store.as_ref());
+        let tables = (items.iter())
+            .map(|item| Table::open(context, item.descriptor.clone(), cold_store))
+            .collect::<Result<Vec<_>>>()?;
+        let result = read(&tables);
+        let mut has_lost_file = false;
+        for (&item, table) in items.iter().zip(&tables) {
+            if table.file.is_lost() {
+                self.discard_history_item(item);
+                has_lost_file = true;
+            } else if table.file.is_damaged_object() {
+                self.state.lock().damaged_object = Some(item.clone());
+            }
         }
-        if table.file.is_damaged_object() {
-            self.state.lock().damaged_object = Some(item.clone());
-        }
-        result.map(Some)
+        (!has_lost_file).then_some(result).transpose()
     }
 
     fn discard_history_item(&self, item: &HistoryItem) {

@@ -2,13 +2,20 @@
 
 use delmora_types::{HistoryAnswer, HistoryQuery, IndexEntry, Slot};
 
-use super::{HistoryItem, read_catalog};
+use super::filter_pages::SearchedHash;
+use super::{HistoryItem, read_catalogs};
 use crate::Result;
 use crate::index::DiskIndex;
-use crate::index::entry::{Entry, KeyHash};
+use crate::index::entry::{Entry, HashKey, KeyHash};
 use crate::index::interval::Interval;
 use crate::index::manifest::Manifest;
 use crate::index::table::run_probes;
+
+/// The tables or catalogs whose pages are read together. Each can take a file descriptor.
+const MAX_OPEN_ITEM_COUNT: usize = 64;
+
+/// An item, and the sorted hashes of the searches that it can answer.
+type ItemSearch<'a> = (&'a HistoryItem, Vec<SearchedHash>);
 
 struct Search {
     query: HistoryQuery,
@@ -69,6 +76,90 @@ impl Search {
     }
 }
 
+/// The searches of one call, which share their reads.
+struct SearchBatch<'a> {
+    index: &'a DiskIndex,
+    lost_ids: &'a [u64],
+    searches: &'a mut [Search],
+    /// For each key that an item has had, the hashes of the searches that read history.
+    sorted_hashes: Vec<(HashKey, Vec<SearchedHash>)>,
+}
+
+impl SearchBatch<'_> {
+    fn search_items(&mut self, items: &[HistoryItem]) -> Result<()> {
+        for is_catalog in [false, true] {
+            let mut group = Vec::new();
+            for item in items.iter().filter(|item| (item.level > 0) == is_catalog) {
+                let hashes = self.select_hashes(item);
+                if !hashes.is_empty() && !self.lost_ids.contains(&item.descriptor.layout.id) {
+                    group.push((item, hashes));
+                }
+                if group.len() == MAX_OPEN_ITEM_COUNT {
+                    self.search_group(&std::mem::take(&mut group))?;
+                }
+            }
+            self.search_group(&group)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the sorted hashes of the searches whose position and retention `item` covers.
+    fn select_hashes(&mut self, item: &HistoryItem) -> Vec<SearchedHash> {
+        let (searches, sorted_hashes) = (&*self.searches, &mut self.sorted_hashes);
+        let key_index = (sorted_hashes.iter()).position(|(key, _)| *key == item.hash_key);
+        let key_index = key_index.unwrap_or_else(|| {
+            let mut hashes: Vec<_> = (searches.iter().zip(0..))
+                .filter(|(search, _)| search.retention.is_some())
+                .map(|(search, index)| (item.hash_key.compute_hash(&search.query.key), index))
+                .collect();
+            hashes.sort_unstable();
+            sorted_hashes.push((item.hash_key, hashes));
+            sorted_hashes.len() - 1
+        });
+        let (hashes, descriptor) = (&sorted_hashes[key_index].1, &item.descriptor);
+        let positions = descriptor.bounds.positions;
+        let start = hashes.partition_point(|(hash, _)| hash.get_position() < positions.first);
+        (hashes[start..].iter().copied())
+            .take_while(|(hash, _)| hash.get_position() <= positions.last)
+            .filter(|(_, index)| {
+                (searches[*index].retention)
+                    .is_some_and(|times| descriptor.retention.overlaps(times))
+            })
+            .collect()
+    }
+
+    /// The items of `group` are all tables or all catalogs.
+    fn search_group(&mut self, group: &[ItemSearch<'_>]) -> Result<()> {
+        let (items, hashes): (Vec<_>, Vec<_>) = (group.iter())
+            .map(|(item, hashes)| (*item, &hashes[..]))
+            .unzip();
+        let Some(first) = items.first() else {
+            return Ok(());
+        };
+        let listed_items = self.index.read_history_items(&items, |tables| {
+            if first.level > 0 {
+                return read_catalogs(tables);
+            }
+            let probes = self.index.plan_history_probes(tables, &hashes)?;
+            let read_count = run_probes(&probes, &mut |index, entry| {
+                self.searches[index].entries.push(entry.to_index_entry())
+            })?;
+            (self.index.context.counters.history_read_count).add(read_count);
+            Ok(Vec::new())
+        })?;
+        match (listed_items, group) {
+            (Some(items), _) => self.search_items(&items),
+            (None, [(_, hashes)]) => {
+                (hashes.iter())
+                    .for_each(|(_, index)| self.searches[*index].has_met_lost_file = true);
+                Ok(())
+            }
+            // A lost file ends the reads of all. An entry that is found twice is harmless.
+            (None, _) => group.chunks(1).try_for_each(|item| self.search_group(item)),
+        }
+    }
+}
+
 impl DiskIndex {
     /// Answers each query from the live entries and from history, as of `last_slot`, which is at
     /// most the tip. It can wait for the cold store.
@@ -123,7 +214,13 @@ impl DiskIndex {
                 )),
             };
         }
-        self.search_items(&manifest, &manifest.history.items, &mut searches)?;
+        let mut batch = SearchBatch {
+            index: self,
+            lost_ids: &manifest.history.lost_ids,
+            searches: &mut searches,
+            sorted_hashes: Vec::new(),
+        };
+        batch.search_items(&manifest.history.items)?;
         let finish_search = |(mut search, (_, hash)): (Search, (usize, KeyHash))| {
             // Adopted history can be ahead of the ledger.
             search.entries.retain(|entry| entry.slot <= last_slot);
@@ -137,48 +234,5 @@ impl DiskIndex {
             .zip(hashes)
             .map(finish_search)
             .collect())
-    }
-
-    fn search_items(
-        &self,
-        manifest: &Manifest,
-        items: &[HistoryItem],
-        searches: &mut [Search],
-    ) -> Result<()> {
-        for item in items {
-            let descriptor = &item.descriptor;
-            let hashes: Vec<_> = (searches.iter().enumerate())
-                .filter(|(_, search)| {
-                    search
-                        .retention
-                        .is_some_and(|times| descriptor.retention.overlaps(times))
-                })
-                .map(|(index, search)| (index, item.hash_key.compute_hash(&search.query.key)))
-                .filter(|(_, hash)| descriptor.bounds.positions.contains(hash.get_position()))
-                .collect();
-            if hashes.is_empty() || manifest.history.lost_ids.contains(&descriptor.layout.id) {
-                continue;
-            }
-            let listed_items = self.read_history_item(item, |table| {
-                if item.level > 0 {
-                    return read_catalog(table);
-                }
-                let probes: Vec<_> = (hashes.iter())
-                    .map(|(index, hash)| table.create_probe(*index, *hash))
-                    .collect();
-                let read_count = run_probes(&probes, &mut |index, entry| {
-                    searches[index].entries.push(entry.to_index_entry())
-                })?;
-                self.context.counters.history_read_count.add(read_count);
-                Ok(Vec::new())
-            })?;
-            match listed_items {
-                Some(items) => self.search_items(manifest, &items, searches)?,
-                None => hashes
-                    .iter()
-                    .for_each(|(index, _)| searches[*index].has_met_lost_file = true),
-            }
-        }
-        Ok(())
     }
 }
