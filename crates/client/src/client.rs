@@ -119,7 +119,7 @@ impl Client {
         transfer: Transfer,
         callback: impl FnOnce(Result<Resolution, Error>) + Send + 'static,
     ) {
-        self.queue_transfer(transfer, None, Box::new(callback));
+        self.queue_transfer(transfer, None, Box::new(|_, result| callback(result)));
     }
 
     /// Like [`Self::submit_transfer`], but signs `body` when it is first sent, in one bundle with the
@@ -142,11 +142,28 @@ impl Client {
         secret_key: &SecretKey,
         callback: impl FnOnce(Result<Resolution, Error>) + Send + 'static,
     ) {
+        self.queue_body(body, secret_key, Box::new(|_, result| callback(result)));
+    }
+
+    /// Like [`Self::submit_body`], and also returns the signed transfer that was sent, whatever the
+    /// outcome. It is `None` if the body was never signed, or with [`Error::Closed`].
+    ///
+    /// If an earlier submission of the body took effect, the receipt has that one's signature.
+    pub fn sign_and_submit_body(
+        &self,
+        body: &TransferBody,
+        secret_key: &SecretKey,
+    ) -> impl Future<Output = (Option<Transfer>, Result<Resolution, Error>)> + Send + use<> {
+        let (sender, receiver) = oneshot::channel();
+        let callback = move |transfer, result| drop(sender.send((transfer, result)));
+        self.queue_body(body, secret_key, Box::new(callback));
+        async move { receiver.await.unwrap_or((None, Err(Error::Closed))) }
+    }
+
+    fn queue_body(&self, body: &TransferBody, secret_key: &SecretKey, callback: Callback) {
         match encode_unsigned(body) {
-            Ok(unsigned) => {
-                self.queue_transfer(unsigned, Some(secret_key.clone()), Box::new(callback))
-            }
-            Err(error) => callback(Err(error)),
+            Ok(unsigned) => self.queue_transfer(unsigned, Some(secret_key.clone()), callback),
+            Err(error) => callback(None, Err(error)),
         }
     }
 
@@ -157,7 +174,7 @@ impl Client {
         callback: Callback,
     ) {
         if let Err(error) = check_transfer(&transfer, &self.get_configuration()) {
-            return callback(Err(error));
+            return callback(None, Err(error));
         }
         let byte_size = transfer.as_ref().get_charged_size();
         let Ok(permit) = self
@@ -165,9 +182,12 @@ impl Client {
             .clone()
             .try_acquire_many_owned(byte_size as u32)
         else {
-            return callback(Err(Error::QueueFull {
-                max_pending_bytes: self.max_pending_bytes,
-            }));
+            return callback(
+                None,
+                Err(Error::QueueFull {
+                    max_pending_bytes: self.max_pending_bytes,
+                }),
+            );
         };
         let entry = Entry {
             transfer,
@@ -177,7 +197,7 @@ impl Client {
             permit,
         };
         if let Err(mpsc::error::SendError(entry)) = self.submissions.send(entry) {
-            return (entry.callback)(Err(Error::Closed));
+            return (entry.callback)(None, Err(Error::Closed));
         }
         self.shared.add_unsent_bytes(byte_size);
     }

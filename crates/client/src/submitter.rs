@@ -23,7 +23,8 @@ use crate::slots::request_proof;
 use crate::submit_request::{VerifiedResult, send_transfers};
 use crate::{ClientConfig, Error, Resolution};
 
-pub(crate) type Callback = Box<dyn FnOnce(Result<Resolution, Error>) + Send>;
+/// It also gets the transfer, unless that was never signed.
+pub(crate) type Callback = Box<dyn FnOnce(Option<Transfer>, Result<Resolution, Error>) + Send>;
 
 /// One unresolved transfer.
 pub(crate) struct Entry {
@@ -153,7 +154,7 @@ impl Submitter {
         let entry = self.entries.remove(&id).expect("each transfer ends once");
         self.decline_reasons.remove(&id);
         drop(entry.permit);
-        (entry.callback)(result);
+        (entry.callback)(entry.secret_key.is_none().then_some(entry.transfer), result);
     }
 
     fn perform_action(&mut self, action: Action) {

@@ -59,6 +59,30 @@ async fn the_bodies_of_a_request_get_one_signature_for_each_debtor() {
 }
 
 #[tokio::test]
+async fn the_caller_gets_the_signed_transfer_that_took_effect() {
+    let network = MockNetwork::start(4).await;
+    let (client, mut bodies) = (start_client(&network), build_alternating_bodies(5));
+    bodies[4].currency = "ZZZ".into();
+    let submit_body = |body: &TransferBody| {
+        let member_key = &network.keys.member_keys[body.debtor_member.0 as usize];
+        client.sign_and_submit_body(body, &member_key.secret_key)
+    };
+    let mut outcomes = join_all(bodies.iter().map(submit_body)).await;
+    assert!(matches!(
+        outcomes.pop(),
+        Some((None, Err(Error::InvalidTransfer(_))))
+    ));
+    for (body, (signed, result)) in bodies.iter().zip(outcomes) {
+        let lookup = client.look_up_transfer(body).await.unwrap();
+        let Lookup::Finalized { transfer, finality } = lookup else {
+            panic!("expected a finalized transfer, found {lookup:?}");
+        };
+        assert_eq!(signed, Some(transfer));
+        assert_eq!(expect_finality(result).slot, finality.slot);
+    }
+}
+
+#[tokio::test]
 async fn an_invalid_body_is_left_out_of_its_bundle() {
     let (network, mut bodies) = (MockNetwork::start(4).await, build_alternating_bodies(300));
     bodies[3].currency = "ZZZ".into();
