@@ -167,11 +167,12 @@ pub fn verify_statement(
         let paid_slot = paid_slots[&row.get_key()];
         let status = match (paid_slot, deadline_ms) {
             (Some(_), _) => PaymentStatus::Paid,
-            (None, Some(deadline_ms)) if times.start.0 <= deadline_ms.saturating_sub(window_ms) => {
-                PaymentStatus::NotPaid
-            }
-            (None, Some(_)) if has_first_version_2_slot => PaymentStatus::NotPaidSinceUpgrade,
-            (None, _) => PaymentStatus::NotCovered,
+            (None, Some(deadline_ms)) => classify_unpaid_row(
+                deadline_ms.saturating_sub(window_ms),
+                times.start,
+                has_first_version_2_slot,
+            ),
+            (None, None) => PaymentStatus::NotCovered,
         };
         (row, status, paid_slot)
     };
@@ -180,4 +181,33 @@ pub fn verify_statement(
         rows: rows.into_iter().map(classify_row).collect(),
         times,
     })
+}
+
+/// Returns the status of a row that is valid from `valid_from_ms`, and that a statement lacks from
+/// `start` until after its deadline.
+fn classify_unpaid_row(valid_from_ms: u64, start: TimeMs, is_from_upgrade: bool) -> PaymentStatus {
+    match (start.0 <= valid_from_ms, is_from_upgrade) {
+        (true, _) => PaymentStatus::NotPaid,
+        (false, true) => PaymentStatus::NotPaidSinceUpgrade,
+        (false, false) => PaymentStatus::NotCovered,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::PaymentStatus::*;
+    use super::*;
+
+    #[test]
+    fn a_row_that_became_valid_after_the_upgrade_is_proved_unpaid() {
+        for (valid_from_ms, is_from_upgrade, expected) in [
+            (1000, true, NotPaid),
+            (1000, false, NotPaid),
+            (999, true, NotPaidSinceUpgrade),
+            (999, false, NotCovered),
+        ] {
+            let status = classify_unpaid_row(valid_from_ms, TimeMs(1000), is_from_upgrade);
+            assert_eq!(status, expected, "{valid_from_ms} {is_from_upgrade}");
+        }
+    }
 }

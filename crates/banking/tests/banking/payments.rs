@@ -27,6 +27,21 @@ async fn submit_text(
 }
 
 #[tokio::test]
+async fn a_killed_run_leaves_no_temporary_file_beside_its_output() {
+    let (_mock, network) = start_network().await;
+    let directory = tempfile::tempdir().unwrap();
+    let mut paths = ResultPaths {
+        results: Some(directory.path().join("results.csv")),
+        receipts: None,
+    };
+    // A killed process runs no destructor.
+    std::mem::forget(ResultWriter::create(&network, &paths, 1).unwrap());
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+    paths.results = Some(directory.path().join("missing/results.csv"));
+    assert!(ResultWriter::create(&network, &paths, 1).is_err());
+}
+
+#[tokio::test]
 async fn a_reordered_and_extended_file_pays_only_its_new_rows() {
     let (mock, network) = start_network().await;
     mock.set_behavior(0, Behavior::ShortCertificates);

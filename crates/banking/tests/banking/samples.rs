@@ -119,7 +119,14 @@ fn a_receipt_without_its_configuration_proofs_needs_the_stored_ones() {
         .unwrap();
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, line.to_string()).unwrap();
-    assert!(verify_receipts(&create_verifier(&genesis), file.path(), None).is_err());
+    let result = verify_receipts(&create_verifier(&genesis), file.path(), None);
+    let message = format!("{:#}", result.err().unwrap());
+    for expected in [
+        "configuration proofs are missing",
+        "`delmora configuration show`",
+    ] {
+        assert!(message.contains(expected), "{message}");
+    }
     let verifier = ProofVerifier::open(genesis, &directory.join("state")).unwrap();
     assert_eq!(
         verify_receipts(&verifier, file.path(), None)

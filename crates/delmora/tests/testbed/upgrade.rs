@@ -2,9 +2,12 @@
 //! steps of `docs/configuration.md`.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
+use nix::sys::signal::Signal;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, SanType};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -12,7 +15,7 @@ use crate::operators::*;
 use crate::support::*;
 
 struct SampleNetwork {
-    _validators: Vec<BackgroundProcess>,
+    validators: Vec<BackgroundProcess>,
     api_addresses: [String; 4],
     directory: TempDir,
 }
@@ -63,7 +66,7 @@ impl SampleNetwork {
             &Vec::from_iter(api_addresses.iter().map(String::as_str).enumerate()),
         );
         Self {
-            _validators: validators,
+            validators,
             api_addresses,
             directory,
         }
@@ -101,6 +104,45 @@ impl SampleNetwork {
         for address in &self.api_addresses {
             wait_for_response_text(address, "/v1/configuration", "\"protocol_version\":3");
         }
+    }
+
+    /// Restarts validator 3 with TLS, and writes `bank.toml`, whose certificate has only the role of member 0.
+    fn restart_with_member_certificate(&mut self) {
+        let path = self.directory.path();
+        let mut parameters = CertificateParams::default();
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        (parameters.distinguished_name).push(DnType::CommonName, "authority");
+        let authority =
+            CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap();
+        let mut parameters = CertificateParams::new(["127.0.0.1".into()]).unwrap();
+        let role = "urn:delmora:member:0".try_into().unwrap();
+        parameters.subject_alt_names.push(SanType::URI(role));
+        let key = KeyPair::generate().unwrap();
+        let certificate = parameters.signed_by(&key, &authority).unwrap();
+        for (name, pem) in [
+            ("ca.pem", authority.pem()),
+            ("leaf.pem", certificate.pem()),
+            ("leaf-key.pem", key.serialize_pem()),
+        ] {
+            fs::write(path.join(name), pem).unwrap();
+            fs::set_permissions(path.join(name), fs::Permissions::from_mode(0o600)).unwrap();
+        }
+
+        let files = "certificate_file = 'leaf.pem', key_file = 'leaf-key.pem'";
+        let config = fs::read_to_string(path.join("validator-3.toml")).unwrap();
+        let config = format!("{config}api.tls = {{ client_ca_file = 'ca.pem', {files} }}");
+        fs::write(path.join("validator-3.toml"), config).unwrap();
+        assert!(self.validators.pop().unwrap().stop_with(Signal::SIGTERM));
+        let mut command = build_command(
+            path,
+            "validator --config validator-3.toml --log-filter warn",
+        );
+        (self.validators).push(BackgroundProcess::spawn_command(&mut command));
+        let config = format!(
+            "genesis_file = 'genesis.json'\nstate_directory = 'bank-state'\ntls = {{ ca_file = 'ca.pem', {files} }}\nendpoints = [{{ validator = 3, url = 'https://{}' }}]",
+            self.api_addresses[3]
+        );
+        fs::write(path.join("bank.toml"), config).unwrap();
     }
 
     fn assert_applied_count(&self, expected_count: usize) {
@@ -224,6 +266,37 @@ fn statements_start_at_the_upgrade_and_reconcile_reads_earlier_blocks() {
         let stdout = String::from_utf8_lossy(&output.stdout);
         assert_eq!(stdout.matches(expected).count(), 2, "{output:?}");
     }
+}
+
+#[test]
+fn a_member_certificate_reconciles_from_the_upgrade() {
+    let mut network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
+    network.switch_to_version_2();
+    network.restart_with_member_certificate();
+    let path = network.directory.path();
+    let submit = "transfer submit --to 1 --amount 5 --currency EUR --config member.toml";
+    run_successfully(path, submit);
+    let end = jiff::Timestamp::now();
+    run_successfully(
+        path,
+        &format!("statement --member 0 --follow --to-time {end} --config bank.toml"),
+    );
+
+    let output = run_with_status(path, "reconcile --member 0 --config bank.toml", true);
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    for expected in ["0,EUR,1,500,0,0", "cannot read earlier transfers"] {
+        assert!(text.contains(expected), "{text}");
+    }
+    assert_fails_with(
+        path,
+        "reconcile --member 0 --from 1 --config bank.toml",
+        "403",
+    );
+    assert_fails_with(
+        path,
+        "verify --config bank.toml",
+        "requires the role auditor",
+    );
 }
 
 #[test]
