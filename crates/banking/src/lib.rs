@@ -1,5 +1,8 @@
 //! The work behind `delmora transfer`, `blocks`, `reconcile` and `verify`.
 
+// These macros panic if the stream fails; see `delmora_types::console`.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 pub mod amount;
 mod batch_record;
 mod batch_search;

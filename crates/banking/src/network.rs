@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use delmora_client::{Client, ClientConfig, Devnet, Endpoint, ProofVerifier, TlsConfig};
 use delmora_types::file::check_secret_mode;
 use delmora_types::governance::TrustedConfiguration;
-use delmora_types::{Configuration, Genesis, MemberId, MemberKey};
+use delmora_types::{Configuration, Genesis, MemberId, MemberKey, print_diagnostic};
 use serde::Deserialize;
 
 /// The state directory of a devnet, and of a user without a home directory.
@@ -83,7 +83,7 @@ impl Network {
             let path = resolve_path("key_file", relative)?;
             let key = MemberKey::load(&path).context("key_file")?;
             if let Err(error) = check_secret_mode(&path) {
-                eprintln!("warning: key_file: {error}");
+                print_diagnostic!("warning: key_file: {error}");
             }
             anyhow::Ok(key)
         };

@@ -6,6 +6,7 @@ use std::io::{self, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use delmora_types::print_diagnostic;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tempfile::NamedTempFile;
 
@@ -67,7 +68,7 @@ impl OutputFile {
                     .find(|backup| !backup.exists())
                     .expect("the range is unbounded");
                 fs::rename(&self.path, &backup)?;
-                eprintln!("the previous file is now {}", backup.display());
+                print_diagnostic!("the previous file is now {}", backup.display());
             }
             file.persist(&self.path)?;
             sync_parent_directory(&self.path)

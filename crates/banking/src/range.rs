@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use anyhow::{Result, ensure};
 use delmora_client::{BlockFollower, ChainEvidence, Client, Error};
-use delmora_types::{FinalizedBlock, Slot};
+use delmora_types::{FinalizedBlock, Slot, print_diagnostic};
 use indicatif::ProgressBar;
 use jiff::Timestamp;
 use jiff::civil::Date;
@@ -207,7 +207,7 @@ pub(crate) async fn retry_while_following<T>(
     loop {
         match read().await {
             Err(error @ Error::Unavailable { .. }) if range.follow => {
-                eprintln!("still waiting for slot {next_slot}: {error}")
+                print_diagnostic!("still waiting for slot {next_slot}: {error}")
             }
             result => return result,
         }

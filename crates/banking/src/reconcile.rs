@@ -6,7 +6,7 @@ use std::io::Write;
 use anyhow::{Context, Result};
 use delmora_client::Error;
 use delmora_types::currency::get_decimal_count;
-use delmora_types::{MemberId, Outcome, Slot, Transfer, TransferRef};
+use delmora_types::{MemberId, Outcome, Slot, Transfer, TransferRef, print_diagnostic};
 
 use crate::amount::{describe_amount, format_amount};
 pub use crate::comparison::{Comparison, ComparisonCounts};
@@ -200,7 +200,7 @@ pub async fn reconcile_member(
     if let Some(slot) = find_default_first_slot(&network.get_configuration(), range)
         && let Err(Error::Unauthorized { .. }) = client.get_certified_block(Slot(1)).await
     {
-        eprintln!(
+        print_diagnostic!(
             "the range starts at slot {slot}, the first of protocol version 2; this certificate cannot read earlier transfers, which `delmora transfer status` looks up"
         );
         range.from_slot = Some(slot);

@@ -6,7 +6,7 @@ use anyhow::Context;
 use delmora_ceremony::{
     CeremonyKey, Exchange, Roster, confirm_genesis, create_dealing, create_roster, finish_ceremony,
 };
-use delmora_types::Parameters;
+use delmora_types::{Parameters, print_line};
 
 pub const DEFAULT_KEY_FILE: &str = "ceremony-key.json";
 /// A shorter window would expire transfers during an ordinary failover.
@@ -70,9 +70,9 @@ struct KeyArgument {
 }
 
 fn print_roster(roster: &Roster) {
-    println!("roster_id {}", roster.get_id());
-    println!("validators {}", roster.validator_count());
-    println!("members {}", roster.member_count());
+    print_line!("roster_id {}", roster.get_id());
+    print_line!("validators {}", roster.validator_count());
+    print_line!("members {}", roster.member_count());
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -106,11 +106,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             );
             let index = create_dealing(&exchange, &roster, &key)?;
             print_roster(&roster);
-            println!("validator_index {index}");
+            print_line!("validator_index {index}");
         }
         Step::Confirm(argument) => {
             let network_id = confirm_genesis(&exchange, &CeremonyKey::load(&argument.key_file)?)?;
-            println!("network_id {network_id}");
+            print_line!("network_id {network_id}");
         }
         Step::Finish {
             key,
@@ -121,7 +121,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 .then(|| CeremonyKey::load(&key.key_file))
                 .transpose()?;
             let genesis = finish_ceremony(&exchange, key.as_ref(), &output_dir)?;
-            println!("network_id {}", genesis.get_network_id());
+            print_line!("network_id {}", genesis.get_network_id());
         }
     }
     Ok(())

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use delmora_ceremony::{Exchange, register_member, register_validator};
-use delmora_types::MemberId;
+use delmora_types::{MemberId, print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -49,6 +49,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         } => register_validator(&exchange, &key_file, &region, &address)?,
         Role::Member { id, key_file } => register_member(&exchange, &key_file, MemberId(id))?,
     };
-    println!("public_key {public_key}");
+    print_line!("public_key {public_key}");
     Ok(())
 }

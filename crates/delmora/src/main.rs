@@ -1,5 +1,8 @@
 //! The `delmora` binary: argument parsing and dispatch.
 
+// These macros panic if the stream fails; see `delmora_types::console`.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod allocator;
 mod banking;
 mod bench;
@@ -17,6 +20,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use delmora_banking::results::OutcomeOpen;
+use delmora_types::console::get_output_error;
+use delmora_types::print_diagnostic;
 
 /// Byzantine fault tolerant agreement for the Delmora Settlement Network.
 #[derive(Parser)]
@@ -68,10 +73,18 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let is_validator = matches!(arguments.command, Command::Validator(_));
     let result = logging::start_logging(arguments.log, is_validator);
-    match result.and_then(|()| run_command(arguments.command)) {
+    // The exit status of `transfer` describes its rows, so that no job pays them in another way.
+    let requires_output = !matches!(arguments.command, Command::Transfer(_));
+    let result = result.and_then(|()| run_command(arguments.command));
+    let output_error = get_output_error();
+    if let Some(error) = output_error {
+        print_diagnostic!("cannot write to standard output: {error}; the lines are above");
+    }
+    match result {
+        Ok(()) if requires_output && output_error.is_some() => ExitCode::FAILURE,
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            print_diagnostic!("error: {error:#}");
             if error.is::<OutcomeOpen>() {
                 OutcomeOpen::EXIT_STATUS.into()
             } else {

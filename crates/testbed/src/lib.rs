@@ -5,6 +5,9 @@
 //! them in one process around a local network; on real machines each is its own command, and a
 //! [`deployment`] directory connects them. `docs/testbed.md` is the manual.
 
+// These macros panic if the stream fails; see `delmora_types::console`.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 pub mod bench;
 mod clock;
 pub mod deployment;

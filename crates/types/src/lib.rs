@@ -16,6 +16,7 @@ pub mod clock;
 mod codec;
 pub mod coin;
 mod configuration;
+pub mod console;
 pub mod currency;
 pub mod dealer;
 mod deduplication;

@@ -9,6 +9,7 @@ use clap::{Args, ValueEnum};
 use delmora_banking::export::{Coverage, ExportFormat};
 use delmora_banking::output::{OutputFile, OutputKind};
 use delmora_banking::range::Range;
+use delmora_types::print_diagnostic;
 
 use super::{RangeArguments, run_until_interrupt};
 
@@ -91,7 +92,7 @@ impl ExportArguments {
             // The reader, such as `head`, has all that it needs.
             Err(error)
                 if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::BrokenPipe) => {}
-            result => eprintln!("verified {}", result?),
+            result => print_diagnostic!("verified {}", result?),
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use delmora_banking::output::OutputFile;
 use delmora_banking::reconcile::{
     Comparison, ComparisonCounts, POSITIONS_OUTPUT, reconcile_member, reconcile_range,
 };
-use delmora_types::MemberId;
+use delmora_types::{MemberId, print_diagnostic};
 
 use super::{InputArguments, NetworkArguments, RangeArguments, run_until_interrupt};
 
@@ -88,12 +88,12 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     } else if file.is_none() {
         result.positions.write_csv(only_member, stdout())?;
     }
-    eprintln!("verified {}", result.coverage);
+    print_diagnostic!("verified {}", result.coverage);
     result
         .positions
         .describe_gross_totals()
         .iter()
-        .for_each(|line| eprintln!("{line}"));
+        .for_each(|line| print_diagnostic!("{line}"));
     if let Some(ComparisonCounts {
         matched,
         missing,
@@ -101,7 +101,9 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         different,
     }) = result.comparison
     {
-        eprintln!("matched: {matched}, missing: {missing}, extra: {extra}, different: {different}");
+        print_diagnostic!(
+            "matched: {matched}, missing: {missing}, extra: {extra}, different: {different}"
+        );
         ensure!(
             missing + extra + different == 0,
             "the file differs from the ledger"

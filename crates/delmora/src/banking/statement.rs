@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use clap::Args;
 use delmora_banking::statement::{STATEMENT_OUTPUT, export_statement, find_default_first_slot};
-use delmora_types::MemberId;
+use delmora_types::{MemberId, print_diagnostic};
 
 use super::NetworkArguments;
 use super::export::{ExportArguments, wait_for_stop};
@@ -30,7 +30,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         .export
         .run_export(STATEMENT_OUTPUT, async |mut range, format, writer| {
             if let Some(slot) = find_default_first_slot(&network.get_configuration(), range) {
-                eprintln!("the statement starts at slot {slot}, the first of protocol version 2; earlier transfers are only in `delmora blocks`");
+                print_diagnostic!("the statement starts at slot {slot}, the first of protocol version 2; earlier transfers are only in `delmora blocks`");
                 range.from_slot = Some(slot);
             }
             export_statement(

@@ -1,6 +1,6 @@
 //! `delmora transfer submit` and `delmora transfer status`.
 
-use std::io::{BufWriter, ErrorKind, Write, stdout};
+use std::io::{BufWriter, stdout};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use delmora_banking::results::{OutcomeOpen, ResultPaths, ResultWriter, RowStatus
 use delmora_banking::submit::SubmitOptions;
 use delmora_banking::{status, submit};
 use delmora_client::{LookupKey, compute_horizon_ms};
-use delmora_types::{Configuration, TransferKey};
+use delmora_types::{Configuration, TransferKey, print_diagnostic, print_line};
 
 use super::{InputArguments, NetworkArguments, run_until_interrupt, update_configuration};
 
@@ -179,12 +179,7 @@ pub fn run_command(command: Command) -> Result<()> {
     let Some(summary) = summary else {
         return Ok(());
     };
-    // The exit status describes the rows, also if their summary cannot be printed.
-    if let Err(error) = writeln!(stdout(), "{summary}")
-        && error.kind() != ErrorKind::BrokenPipe
-    {
-        eprintln!("cannot write to standard output: {error}\n{summary}");
-    }
+    print_line!("{summary}");
     let message = format!("transfers not finalized: {}", summary.count_unfinalized());
     ensure!(!summary.has_open_rows(), OutcomeOpen(message));
     ensure!(summary.count_unfinalized() == 0, message);
@@ -205,7 +200,7 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
         network.set_timeout(Duration::ZERO);
     }
     match update_configuration(&network) {
-        Err(error) if dry_run => eprintln!("using the stored configuration: {error}"),
+        Err(error) if dry_run => print_diagnostic!("using the stored configuration: {error}"),
         result => result.with_context(OutcomeOpen::before_sending)?,
     }
     let options = InputOptions {
@@ -229,7 +224,7 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
     );
     if dry_run {
         submit::write_rows(&file.rows, BufWriter::new(stdout()))?;
-        eprintln!("{description}; nothing was sent");
+        print_diagnostic!("{description}; nothing was sent");
         return Ok(None);
     }
     let writer = ResultWriter::create(
@@ -240,7 +235,7 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
         },
         file.rows.len(),
     )?;
-    eprintln!("{description}; to retry safely, {retry_hint}");
+    print_diagnostic!("{description}; to retry safely, {retry_hint}");
     let options = SubmitOptions {
         batch_id: options.batch_id,
         previous_date_ms: options.previous_date_ms,
@@ -255,7 +250,7 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
         OutcomeOpen("interrupted".into()),
     )?;
     if path.is_some() && summary.counts.contains_key(&RowStatus::AlreadyFinalized) {
-        eprintln!(
+        print_diagnostic!(
             "already_finalized rows were not paid again; to pay equal rows anew, give them new ids or a new --batch-id"
         );
     }
@@ -272,7 +267,7 @@ fn print_horizon(rows: &[Row], configuration: &Configuration) {
     };
     if let Some(deadline_ms) = rows.iter().filter_map(get_deadline_ms).max() {
         let horizon = TimeMs(compute_horizon_ms(deadline_ms, parameters));
-        eprintln!("checking for earlier uses of each id back to the horizon {horizon}");
+        print_diagnostic!("checking for earlier uses of each id back to the horizon {horizon}");
     }
 }
 

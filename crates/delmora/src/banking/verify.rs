@@ -14,6 +14,7 @@ use delmora_banking::verify::{
     confirm_chain_hashes, is_statement_file, verify_receipts, verify_statement,
 };
 use delmora_client::ProofVerifier;
+use delmora_types::{print_diagnostic, print_line};
 
 use super::{InputArguments, NetworkArguments, OfflineArguments, run_until_interrupt};
 
@@ -109,11 +110,11 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let reports = audit_chains(&files.verifier, &paths, &options)?;
     files.confirm_ended_sets()?;
     for (path, report) in paths.iter().zip(reports) {
-        println!("{}: verified {}", path.display(), report.coverage);
+        print_line!("{}: verified {}", path.display(), report.coverage);
         if let Some(((_, last_slot), chain_hash)) = report.coverage.slots.zip(report.chain_hash) {
-            println!("  chain hash of slot {last_slot}: {chain_hash}");
+            print_line!("  chain hash of slot {last_slot}: {chain_hash}");
             if report.proved_slot < last_slot {
-                println!(
+                print_line!(
                     "  no anchor proves the outcomes after slot {} yet; --replay recomputes them",
                     report.proved_slot
                 );
@@ -121,7 +122,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         }
     }
     if paths.len() > 1 {
-        println!("all {} agree in the slots that they share", paths.len());
+        print_line!("all {} agree in the slots that they share", paths.len());
     }
     Ok(())
 }
@@ -154,10 +155,10 @@ fn print_statement_report(
     };
     let description = format!("{name}: verified {}{times}", report.coverage);
     if !has_rows {
-        println!("{description}");
+        print_line!("{description}");
         return Ok(());
     }
-    eprintln!("{description}");
+    print_diagnostic!("{description}");
     report.write_csv(std::io::stdout())?;
     let unproved_count = report
         .rows
@@ -180,19 +181,19 @@ fn print_receipt_report(files: &FileVerifier, path: &Path, output: Option<&Path>
         .and_then(|report| files.confirm_ended_sets().map(|()| report))
         .with_context(|| path.display().to_string())?;
     output.map(OutputFile::commit).transpose()?;
-    report.details.iter().for_each(|line| println!("{line}"));
+    report.details.iter().for_each(|line| print_line!("{line}"));
     let unlisted_count = report.transfer_count - report.details.len() as u64;
     if unlisted_count > 0 {
-        println!("and {unlisted_count} more; --output FILE lists all");
+        print_line!("and {unlisted_count} more; --output FILE lists all");
     }
     if report.repeat_count > 0 {
-        println!("repeated lines, not counted: {}", report.repeat_count);
+        print_line!("repeated lines, not counted: {}", report.repeat_count);
     }
     if report.transfer_count > 0 {
-        println!("total: {}", report.totals);
+        print_line!("total: {}", report.totals);
     }
     let (name, count) = (path.display(), report.inclusion_only_count);
-    println!("{name}: valid receipts: {}", report.transfer_count);
+    print_line!("{name}: valid receipts: {}", report.transfer_count);
     ensure!(
         count == 0,
         "{name}: {count} transfers have version 1 receipts, which prove inclusion only, not that they took effect; replace them with `delmora transfer status {name} --receipts {name}`"
@@ -208,16 +209,16 @@ fn print_validator_checks(arguments: &NetworkArguments) -> Result<()> {
     for (validator, check) in &checks {
         match check {
             ValidatorCheck::Agrees(slot) => {
-                println!("validator {validator}: agrees with the proved chain at slot {slot}")
+                print_line!("validator {validator}: agrees with the proved chain at slot {slot}")
             }
             ValidatorCheck::Disagrees(slot) => {
-                println!("validator {validator}: CONTRADICTS the proved chain at slot {slot}")
+                print_line!("validator {validator}: CONTRADICTS the proved chain at slot {slot}")
             }
             ValidatorCheck::Unproved(slot) => {
-                println!("validator {validator}: states slot {slot}, which nothing proves")
+                print_line!("validator {validator}: states slot {slot}, which nothing proves")
             }
             ValidatorCheck::Unreachable(reason) => {
-                println!("validator {validator}: unreachable: {reason}")
+                print_line!("validator {validator}: unreachable: {reason}")
             }
         }
     }

@@ -1,12 +1,12 @@
 //! `delmora configuration approve`.
 
-use std::io::{IsTerminal, stdin};
+use std::io::{IsTerminal, Write, stderr, stdin};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use delmora_ceremony::{Proposal, describe_change};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Configuration, SecretKey};
+use delmora_types::{Configuration, SecretKey, print_line};
 
 use crate::banking::OfflineArguments;
 
@@ -42,7 +42,7 @@ pub(super) fn print_proposal(
     (verifier.add_proofs(&proposal.configuration_proofs))
         .with_context(|| format!("{}: configuration_proofs", path.display()))?;
     let configuration = verifier.get_configuration();
-    println!("{}", describe_change(&proposal.change, &configuration));
+    print_line!("{}", describe_change(&proposal.change, &configuration));
     Ok((proposal, configuration))
 }
 
@@ -70,7 +70,10 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             stdin().is_terminal(),
             "nothing was signed: without a terminal to confirm it, pass the --change-hash that the operators agreed on"
         );
-        eprint!("An approval cannot be withdrawn. Sign this change as validator {index}? [y/N] ");
+        write!(
+            stderr(),
+            "An approval cannot be withdrawn. Sign this change as validator {index}? [y/N] "
+        )?;
         let answer = stdin().lines().next().transpose()?.unwrap_or_default();
         ensure!(
             ["y", "yes"].contains(&&*answer.trim().to_lowercase()),
@@ -83,6 +86,6 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             .with_extension(format!("approval-{index}.json"))
     });
     proposal.create_approval(&secret_key, &path)?;
-    println!("validator {index} approved it in {}", path.display());
+    print_line!("validator {index} approved it in {}", path.display());
     Ok(())
 }

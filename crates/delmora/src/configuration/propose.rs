@@ -7,7 +7,7 @@ use delmora_ceremony::{Proposal, describe_change};
 use delmora_types::api::ChangeStatus;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{Change, Operation};
-use delmora_types::{MemberId, ValidatorIndex};
+use delmora_types::{MemberId, ValidatorIndex, print_line};
 
 use super::approve::{HOUR_MS, MAX_VALIDITY_HOURS};
 use crate::banking::{NetworkArguments, run_until_interrupt};
@@ -131,7 +131,7 @@ fn print_added_indexes(proposal: &Proposal, status: &ChangeStatus) {
             let known = participants.find(|participant| participant.public_key == *public_key);
             let index = known.map_or(next_index, |participant| participant.index.0.into());
             next_index += u32::from(known.is_none());
-            println!("validator_index {index} for key {public_key}");
+            print_line!("validator_index {index} for key {public_key}");
         }
     }
 }
@@ -157,9 +157,9 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let path = (arguments.output)
         .unwrap_or_else(|| format!("change-{}.json", proposal.change.number).into());
     proposal.save(&path)?;
-    println!("{}", describe_change(&proposal.change, &configuration));
+    print_line!("{}", describe_change(&proposal.change, &configuration));
     print_added_indexes(&proposal, &status);
-    println!(
+    print_line!(
         "wrote {}; it needs the approvals of {} of the {} validators",
         path.display(),
         configuration.get_quorum(),

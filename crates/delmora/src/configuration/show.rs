@@ -1,12 +1,11 @@
 //! `delmora configuration show`.
 
-use std::io::{Write, stdout};
 use std::path::PathBuf;
 
 use anyhow::Result;
 use delmora_ceremony::describe_location;
-use delmora_types::Configuration;
 use delmora_types::api::ChangeStatus;
+use delmora_types::{Configuration, print_line};
 
 use super::approve::print_proposal;
 use crate::banking::{OfflineArguments, run_until_interrupt};
@@ -61,7 +60,8 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             lines.join("\n")
         }
     };
-    Ok(writeln!(stdout(), "{text}")?)
+    print_line!("{text}");
+    Ok(())
 }
 
 fn describe_configuration(configuration: &Configuration) -> Vec<String> {

@@ -8,7 +8,7 @@ use delmora_banking::network::Network;
 use delmora_ceremony::{Proposal, check_address, describe_change};
 use delmora_client::{Activation, Client};
 use delmora_types::api::ChangeStatus;
-use delmora_types::{MemberId, SecretKey, Slot};
+use delmora_types::{MemberId, SecretKey, Slot, print_diagnostic, print_line};
 
 use super::show::describe_progress;
 use crate::banking::{NetworkArguments, run_until_interrupt};
@@ -51,13 +51,13 @@ pub fn run_submit(arguments: SubmitArguments) -> Result<()> {
     let network = arguments.network.load_current_network()?;
     let configuration = network.get_configuration();
     let proposal = Proposal::load(&arguments.proposal, configuration.get_network_id())?;
-    println!("{}", describe_change(&proposal.change, &configuration));
+    print_line!("{}", describe_change(&proposal.change, &configuration));
     print_activations(&network, async |client| {
         let status = client.fetch_change_status().await?;
         if status.next_change_number <= proposal.change.number {
             let latest = status.apply_amendments(client.fetch_configuration().await?);
             let approvals = proposal.collect_approvals(&latest, &arguments.approvals, |error| {
-                eprintln!("ignored {error}")
+                print_diagnostic!("ignored {error}")
             })?;
             client.submit_change(&proposal.change, &approvals).await?;
         }
@@ -65,7 +65,7 @@ pub fn run_submit(arguments: SubmitArguments) -> Result<()> {
         let print_progress = |status: &ChangeStatus| {
             for line in describe_progress(status) {
                 if printed_lines.insert(line.clone()) {
-                    eprintln!("slot {}: {line}", status.finalized_slot);
+                    print_diagnostic!("slot {}: {line}", status.finalized_slot);
                 }
             }
         };
@@ -85,11 +85,11 @@ async fn print_fault_margin(network: &Network, first_slot: Slot) -> Result<()> {
     let margin = (network.get_configuration().get_max_faults()).saturating_sub(unresponsive.len());
     let indexes = Vec::from_iter(unresponsive.iter().map(|index| index.0));
     match (indexes.is_empty(), margin) {
-        (true, _) => println!("all validators of the new set respond"),
-        (false, 0) => eprintln!(
+        (true, _) => print_line!("all validators of the new set respond"),
+        (false, 0) => print_diagnostic!(
             "warning: the validators {indexes:?} of the new set do not respond, and ONE MORE FAILURE HALTS THE CHAIN; start them now"
         ),
-        (false, _) => eprintln!(
+        (false, _) => print_diagnostic!(
             "warning: the validators {indexes:?} of the new set do not respond; it tolerates {margin} more failures"
         ),
     }
@@ -143,7 +143,7 @@ fn print_activations(
             (false, 1) => "the change",
             (false, _) => "the change, apart from the validator set,",
         };
-        println!(
+        print_line!(
             "verified: {subject} is in force from slot {first_slot} (configuration {configuration_number})"
         );
     }
@@ -153,10 +153,10 @@ fn print_activations(
         && let Err(error) =
             run_until_interrupt(print_fault_margin(network, set.first_slot), "interrupted")
     {
-        eprintln!("warning: no validator told which of the new set respond: {error:#}");
+        print_diagnostic!("warning: no validator told which of the new set respond: {error:#}");
     }
     if activations.is_empty() {
-        println!(
+        print_line!(
             "the validators state that its number is used; it changes no configuration, so `show` tells its result"
         );
     }

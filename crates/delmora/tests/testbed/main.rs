@@ -15,6 +15,7 @@ mod operators;
 mod payments;
 mod procedures;
 mod rolling_upgrade;
+mod standard_streams;
 mod state_sync;
 mod support;
 mod upgrade;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use delmora_types::{print_diagnostic, print_line};
 use nix::sys::signal::Signal;
 
 use super::injector::FaultInjector;
@@ -72,7 +73,7 @@ pub async fn run_host(options: HostOptions, stop: StopSignal) -> Result<()> {
         let end = fault.end_ms.map_or("the end".into(), |end_ms| {
             (start_time_ms + end_ms).to_string()
         });
-        eprintln!(
+        print_diagnostic!(
             "this command does not inject the {} of validators {:?} from {} to {end}",
             fault.effect,
             fault.validators,
@@ -99,7 +100,7 @@ pub async fn run_host(options: HostOptions, stop: StopSignal) -> Result<()> {
         .await;
     recorder.finish_file()?;
     result?.context("interrupted by a signal")?;
-    println!("completed {}", record_file.display());
+    print_line!("completed {}", record_file.display());
     stop.wait_for_signal().await;
     processes.stop_all(Signal::SIGTERM).await
 }

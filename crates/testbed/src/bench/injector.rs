@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use delmora_types::print_diagnostic;
 use nix::sys::signal::Signal;
 
 use crate::clock::{get_unix_time_ms, sleep_until_unix_time};
@@ -118,7 +119,7 @@ impl<'a> FaultInjector<'a> {
 
     async fn start_fault(&mut self, index: usize) -> Result<()> {
         let fault = &self.schedule[index];
-        eprintln!(
+        print_diagnostic!(
             "injecting {} of {} validators",
             fault.effect,
             fault.validators.len()
@@ -149,7 +150,7 @@ impl<'a> FaultInjector<'a> {
 
     fn end_fault(&mut self, index: usize, end_ms: Option<u64>) -> Result<()> {
         let fault = &self.schedule[index];
-        eprintln!(
+        print_diagnostic!(
             "removing {} of {} validators",
             fault.effect,
             fault.validators.len()

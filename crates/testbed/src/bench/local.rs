@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use delmora_types::print_diagnostic;
 use nix::sys::signal::Signal;
 use rayon::prelude::*;
 
@@ -73,9 +74,10 @@ async fn run_scenario(
         LoadGenerator::connect_banks(&network.deployment, scenario, schedule, &banks).await?;
     supervisor.wait_for_slot_clock().await;
 
-    eprintln!(
+    print_diagnostic!(
         "running {} s of warm-up and {} s of measurement",
-        scenario.warmup_s, scenario.duration_s
+        scenario.warmup_s,
+        scenario.duration_s
     );
     let plan = scenario.build_load_plan(
         genesis,
@@ -125,7 +127,7 @@ pub async fn run_bench(options: BenchOptions, stop: StopSignal) -> Result<Report
         .with_context(|| format!("cannot create {}", output_directory.display()))?;
 
     if scenario.prefilled_ids > 0 {
-        eprintln!("prefilling each index with {} ids", scenario.prefilled_ids);
+        print_diagnostic!("prefilling each index with {} ids", scenario.prefilled_ids);
         (0..scenario.validators)
             .into_par_iter()
             .try_for_each(|index| {
@@ -133,7 +135,7 @@ pub async fn run_bench(options: BenchOptions, stop: StopSignal) -> Result<Report
                 prefill_index(scenario, &directory.join(DATA_DIRECTORY))
             })?;
     }
-    eprintln!(
+    print_diagnostic!(
         "starting {} validators in {}, seed {}",
         scenario.validators,
         work_directory.get_path().display(),

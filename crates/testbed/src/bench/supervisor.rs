@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use delmora_types::print_diagnostic;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -73,7 +74,9 @@ impl<'a> Supervisor<'a> {
             .await
             .is_err()
         {
-            eprintln!("the chain is still behind the slot clock after {PROGRESS_TIMEOUT:?}");
+            print_diagnostic!(
+                "the chain is still behind the slot clock after {PROGRESS_TIMEOUT:?}"
+            );
         }
     }
 
@@ -123,7 +126,9 @@ impl<'a> Supervisor<'a> {
         samplers.join_all().await;
 
         injector.remove_faults()?;
-        eprintln!("waiting for every validator to finalize a new slot, then reading the chain");
+        print_diagnostic!(
+            "waiting for every validator to finalize a new slot, then reading the chain"
+        );
         let min_timestamp_ms = get_unix_time_ms() + CLOCK_MARGIN_MS;
         let audit = Arc::new(Audit {
             auditor: Auditor::new(&self.deployment.genesis),

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use delmora_types::print_diagnostic;
 use nix::sys::statvfs::statvfs;
 use tempfile::TempDir;
 
@@ -45,7 +46,7 @@ fn remove_abandoned_directories(parent: &Path) -> Result<()> {
             && lock.try_lock().is_ok()
             && std::fs::remove_dir_all(&path).is_ok()
         {
-            eprintln!(
+            print_diagnostic!(
                 "removed {}, which an earlier benchmark left",
                 path.display()
             );

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use delmora_types::file::{FileMode, FormatVersion, create_json};
-use delmora_types::{Genesis, MemberKey};
+use delmora_types::{Genesis, MemberKey, print_diagnostic};
 use nix::sys::signal::Signal;
 use serde::Serialize;
 
@@ -144,7 +144,7 @@ async fn supervise_network(
 ) -> Result<()> {
     network.wait_until_ready().await?;
     write_devnet_file(network, directory)?;
-    eprintln!(
+    print_diagnostic!(
         "{} validators are ready; validator 0 serves {}\n{} lists all of them. Press Ctrl-C to stop.",
         network.processes.0.len(),
         network.deployment.get_api_url(0)?,
@@ -154,7 +154,7 @@ async fn supervise_network(
     let report_exits = async {
         loop {
             for (validator, description) in network.processes.poll_exits() {
-                eprintln!("validator {validator} {description}");
+                print_diagnostic!("validator {validator} {description}");
             }
             tokio::time::sleep(EXIT_POLL_INTERVAL).await;
         }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::io::Write;
 
 use anyhow::{Context, Result, bail};
+use delmora_types::print_line;
 use serde::Serialize;
 
 use super::chain::{ChainFigures, Timeline};
@@ -139,11 +139,12 @@ pub struct Report {
 /// Prints `figures` to standard output, as text or as one line of JSON.
 pub fn print_figures(figures: &(impl Display + Serialize), is_json: bool) -> Result<()> {
     let text = if is_json {
-        serde_json::to_string(figures)? + "\n"
+        serde_json::to_string(figures)?
     } else {
         figures.to_string()
     };
-    Ok(std::io::stdout().write_all(text.as_bytes())?)
+    print_line!("{}", text.trim_end());
+    Ok(())
 }
 
 fn get_first_plan(history: &History) -> Result<&LoadPlan> {
