@@ -140,6 +140,13 @@ class RecordingClient:
             self._write("results", validator, **request, results=results)
         return list(results)
 
+    async def submit_with_old_media_type(self, validator: int, transfer: Json) -> None:
+        """The validator must refuse the request. `transfer` must be sent in no other request."""
+        path, body = "/v1/transfers?timeout_ms=0", aiohttp.JsonPayload({"transfers": [transfer]})
+        with self._record_failure(validator, path):
+            async with self._open(validator, path, body, accept=BINARY_MEDIA_TYPE) as response:
+                self._write("old_media_type", validator, transfer=transfer, http_status=response.status)
+
     async def look_up_transfer(
         self, validator: int, transfer: Json, *, has_deadline: bool = True
     ) -> str | None:
@@ -175,6 +182,16 @@ class RecordingClient:
         path = f"/v1/checkpoints/{slot}"
         with self._record_failure(validator, path):
             self._write("proof", validator, requested_slot=slot, body=await self._read_json(validator, path))
+
+    async def fetch_slot_proof(self, validator: int, slot: int) -> None:
+        path, request = f"/v1/slots/{slot}/proof", {"sent_ms": get_time_ms(), "requested_slot": slot}
+        with self._record_failure(validator, path):
+            async with self._open(validator, path) as response:
+                if response.status == 404:
+                    self._write("absent_block", validator, **request)
+                    return
+                response.raise_for_status()
+                self._write("slot_proof", validator, **request, body=json.loads(await response.read()))
 
     async def fetch_configuration(self, validator: int) -> None:
         """Requests the configuration in force, and then the proofs that lead to it."""

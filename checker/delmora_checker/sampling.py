@@ -52,6 +52,7 @@ async def sample_history(client: RecordingClient, validator: int) -> None:
     await asyncio.gather(
         client.fetch_block(validator, slot),
         client.fetch_chain_proof(validator, slot),
+        client.fetch_slot_proof(validator, slot),
         sample_statement(client, validator, slot),
         client.fetch_configuration(validator),
         look_up_chain_keys(client, validator),

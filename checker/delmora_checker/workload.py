@@ -91,6 +91,7 @@ class Workload:
             self._submit_old_conflict: 10,
             self._submit_chain_repeat: 20,
             self._submit_forged: 4,
+            self._submit_with_old_media_type: 4,
             self._submit_to_all_validators: 1,
             self._look_up_earlier_transfer: 30,
         }
@@ -186,6 +187,10 @@ class Workload:
         bundled = {name: value for name, value in self._create_bundle()[0].items() if name != "signature"}
         transfer = random.choice([self.create_transfer(), bundled])
         await self._submit([[transfer | {"amount_minor": str(10**15)}]], forged=True)
+
+    async def _submit_with_old_media_type(self) -> None:
+        validator = random.randrange(len(self.client.urls))
+        await self.client.submit_with_old_media_type(validator, self.create_transfer())
 
     async def _look_up_earlier_transfer(self) -> None:
         validator = random.randrange(len(self.client.urls))

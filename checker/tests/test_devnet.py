@@ -107,6 +107,8 @@ def test_promises_hold_under_faults(devnet: Devnet, tmp_path: Path) -> None:
         "slot lookups finalized",
         "slot lookups unknown",
         "time searches",
+        "slot proof responses",
+        "submissions for the old media type: HTTP 406",
         "statement transfers",
         "configuration responses",
         "repeat receipts",

@@ -161,3 +161,48 @@ def test_lookup_of_an_applied_id_without_its_deadline(
     network.add_status(3100, 3)
     network.add_result(time_ms, network.create_transfer(1), status).update(kind="lookup", has_deadline=False)
     assert list(network.find_violations()) == labels
+
+
+@pytest.mark.parametrize(("proved_slot", "labels"), [(2, []), (3, ["api"])])
+def test_slot_proof_is_for_the_requested_slot(
+    network: FakeNetwork, proved_slot: int, labels: list[str]
+) -> None:
+    network.add_event("slot_proof", 3100, requested_slot=2, body=network.create_slot_proof(proved_slot))
+    assert list(network.find_violations()) == labels
+
+
+def test_slot_proof_with_another_commitment(network: FakeNetwork) -> None:
+    proof = network.create_slot_proof(2)
+    proof["execution"]["commitment"]["window_start_ms"] += 1
+    network.add_event("slot_proof", 3100, requested_slot=2, body=proof)
+    assert_only_violation(network.find_violations(), "P6", "contradicts the commitment of slot 2")
+
+
+@pytest.mark.parametrize(
+    ("id_number", "http_status", "labels"), [(9, 406, []), (9, 200, ["api"]), (1, 406, ["P6"])]
+)
+def test_request_for_the_old_media_type_admits_nothing(
+    network: FakeNetwork, id_number: int, http_status: int, labels: list[str]
+) -> None:
+    network.add_event(
+        "old_media_type", 500, transfer=network.create_transfer(id_number), http_status=http_status
+    )
+    assert list(network.find_violations()) == labels
+
+
+@pytest.mark.parametrize(
+    ("validator", "time_ms", "reason", "labels"),
+    [
+        (0, 3200, "the member's pending transfers need over 2 s", ["api"]),
+        (1, 3200, "the member's pending transfers need over 2 s", []),
+        (0, 4200, "the member's pending transfers need over 2 s", []),
+        (0, 3200, "the index is unavailable", []),
+    ],
+)
+def test_copy_of_a_pending_transfer_is_not_refused(
+    network: FakeNetwork, validator: int, time_ms: int, reason: str, labels: list[str]
+) -> None:
+    network.append_block(transfer := network.create_transfer(9))
+    network.add_result(3100, transfer, "pending")
+    network.add_result(time_ms, transfer, "overloaded", validator, reason=reason)
+    assert list(network.find_violations()) == labels

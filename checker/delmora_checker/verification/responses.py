@@ -39,6 +39,10 @@ class ResponseChecker:
                     self._check_summary(event)
                 case "proof":
                     self._check_proof(event)
+                case "slot_proof":
+                    self._check_slot_proof(event)
+                case "old_media_type":
+                    self.results.check_old_media_type(event)
                 case "results" | "lookup":
                     self.results.check_results(event)
                 case "slot_lookup":
@@ -107,6 +111,11 @@ class ResponseChecker:
         self.report.check_condition(
             slot >= event["requested_slot"], "api", f"proves slot {slot}, below the requested one"
         )
+
+    def _check_slot_proof(self, event: Json) -> None:
+        self.report.counts["slot proof responses"] += 1
+        slot, expected = self.proofs.check_slot_proof(event["body"]), event["requested_slot"]
+        self.report.check_condition(slot == expected, "api", f"proves slot {slot}, expected {expected}")
 
     def _check_time_search(self, event: Json) -> None:
         self.report.counts["time searches"] += 1

@@ -10,6 +10,9 @@ from .proofs import ProofChecker
 from .report import Report
 from .timeline import Timeline
 
+# Every `reason` that blames the member's queue contains this.
+MEMBER_OVERLOAD_TEXT = "pending transfers"
+
 
 class BodyHistory:
     """A body, and every application of its id in the chain."""
@@ -49,6 +52,16 @@ class ResultChecker:
         self.timeline = timeline
         self.proofs = proofs
         self.report = report
+        # When a validator first answered `pending` to a submission, by validator and signature.
+        self.acceptance_times_ms: dict[tuple[int, str], int] = {}
+
+    def check_old_media_type(self, event: Json) -> None:
+        http_status, slots = event["http_status"], BodyHistory(self.chain, event["transfer"]).applied_slots
+        self.report.counts[f"submissions for the old media type: HTTP {http_status}"] += 1
+        self.report.check_condition(
+            http_status in (406, 429, 503), "api", f"HTTP status {http_status}, expected 406"
+        )
+        self.report.check_condition(not slots, "P6", f"the refused transfer took effect in {slots}")
 
     def check_slot_lookup(self, event: Json) -> None:
         for key, result in zip(event["keys"], event["results"], strict=True):
@@ -92,8 +105,29 @@ class ResultChecker:
                 self._check_rejection(event, history, SignedBody.from_json(transfer))
             elif status in ("pending", "unknown", "indeterminate"):
                 self._check_unresolved(event, history, status)
+            elif status == "overloaded":
+                self._check_overload(event, history, transfer, result.get("reason") or "")
             else:
-                self.report.check_condition(status == "overloaded", "api", "the status is undocumented")
+                self.report.check_condition(False, "api", "the status is undocumented")
+            if status == "pending" and not is_lookup:
+                key = (event["validator"], transfer["signature"])
+                self.acceptance_times_ms.setdefault(key, event["time_ms"])
+
+    def _check_overload(self, event: Json, history: BodyHistory, transfer: Json, reason: str) -> None:
+        """A validator never refuses a copy of a transfer that it still holds."""
+        if MEMBER_OVERLOAD_TEXT not in reason:
+            return
+        self.report.counts["submissions refused for their member's overload"] += 1
+        validator, latest_ms = event["validator"], event["time_ms"] + CLOCK_TOLERANCE_MS
+        accepted_ms = self.acceptance_times_ms.get((validator, transfer["signature"]))
+        is_held = (
+            accepted_ms is not None
+            and accepted_ms < event["sent_ms"]
+            and latest_ms < history.deadline_ms
+            and all(self.chain.get_timestamp_ms(item.slot) > latest_ms for item in history.applications)
+            and not self.timeline.loses_state_after(validator, accepted_ms)
+        )
+        self.report.check_condition(not is_held, "api", f"it is pending there since {accepted_ms}")
 
     def _is_in_index(self, event: Json, slot: int) -> bool:
         """Whether the validator's index must hold the entries of `slot` when it answers `event`."""
