@@ -193,9 +193,9 @@ def test_request_for_the_old_media_type_admits_nothing(
 @pytest.mark.parametrize(
     ("validator", "time_ms", "reason", "labels"),
     [
-        (0, 3200, "the member's pending transfers need over 2 s", ["api"]),
-        (1, 3200, "the member's pending transfers need over 2 s", []),
-        (0, 4200, "the member's pending transfers need over 2 s", []),
+        (0, 3200, "the member's quota of pending transfers is full", ["api"]),
+        (1, 3200, "the member's quota of pending transfers is full", []),
+        (0, 4200, "the member's quota of pending transfers is full", []),
         (0, 3200, "the index is unavailable", []),
     ],
 )
