@@ -53,3 +53,4 @@ four validators, and from 303 to 6 at 100 with three listed (both calculated). O
 
 What remains appears to be the validator's history: by its code, a probe reads one page of every table in three windows, with no filter, on one thread for each connection. After 1.6 million ids in four windows of 30 s, `transfer status` took
 0.18 s for one new row and 0.9 s for 1,000, and had not finished 200,000 after 60 s, with no failed request. Filters for history tables, or one query over a range of windows, would reduce that. A cold store was not measured.
+`history-search.md` continues this.
