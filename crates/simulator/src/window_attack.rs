@@ -36,7 +36,8 @@ impl Simulation {
         };
         let transfer = self.keyring.sign_transfer(&body);
         known.insert(0, transfer.clone());
-        if random.random_ratio(1, 3) {
+        // Without an expiry, the time in a UUIDv7 is all that keeps its entry long enough.
+        if transfer.as_ref().get_key().get_time_ms().is_some() || random.random_ratio(1, 3) {
             known.insert(
                 0,
                 self.keyring.sign_transfer(&TransferBody {
