@@ -54,6 +54,18 @@ These are from reading the code. None was confirmed by removing it.
    count as waste. `BoundedState` therefore has that sum in its bound.
 4. **Banks stay too long on a Byzantine origin,** whose batches are penalized or withheld. That is the gap between the two p99 figures.
 
+## After members took turns in a block
+
+| Case | Before | After |
+|---|---|---|
+| `transfer-flooder`, default costs | Infinite (6,545) | 4,144 (662); 14 transfers unfinished. With `--machine-costs` the p99 is still infinite |
+| `repeat-flooder,silent-relay` +A | 6,350 | 3,337; 23 unfinished |
+| `stalling-leader,commit-abstainer,silent-relay,leader-only-origin` | 2,376 | 1,531 |
+| `front-runner,silent-relay` +A | 1,809 | 1,115 |
+| A halt with `silent-relay,leader-only-origin,late-leader` | 29.4 s | 28.3 s |
+
+The client, the relays and the model of the API changed meanwhile too, so no row shows one change by itself.
+
 ## Wrong guesses
 
 - False demands should have starved the largest origin. The floor of its recent throughput holds, also after a halt.

@@ -39,7 +39,7 @@ It also uses the API's own `Quota`, which refuses before the cost of verificatio
 |---|---|---|
 | State sync from a lying neighbour | It repeated wipes until 8 states were installed. In about one wipe of 20, range sync replayed the chain first: the chain hash query went to a peer that was not connected yet. A chain four times as long did not help, and a pause until all links were up failed once a state needed a quorum | 12 wipes over links of 100 ms, each with exactly one installed state and at least two rejected replies. It held for 12 of 12 seeds |
 | Recovery time against the chain's age | One recovery takes 150 to 330 ms at any age, so one pair cannot show a factor of 1.5 | The mean and the maximum of 8 old recoveries against 16 on chains that do not age |
-| Mutations of the deduplication window | `IgnoreUuidTime` was detected in 6 of 8 runs. With six absence claims in each attack, two mutations were detected in 15 of 16 and the others in all | Each of two runs must detect every mutation, within twice the length. The unmutated runs keep their length: at twice that, the audit of absences took over 7 minutes |
+| Mutations of the deduplication window | `IgnoreUuidTime` was detected in 6 of 8 runs. With six absence claims in each attack, two mutations were detected in 15 of 16 and the others in all | Each of two runs must detect every mutation, within twice the length. One still missed `IgnoreUuidTime`, so every UUIDv7 is now also signed without an expiry. The unmutated runs keep their length: at twice that, the audit of absences took over 7 minutes |
 | A seed in which retired validators forged a checkpoint | Nothing showed that it still reached that branch | A mock and a schedule. With the fix removed, it violates `ExactlyOnce` |
 | Floods of real validators | Three slots in 120 s passed | The chain must be within four slots of its schedule during the flood |
 | `BoundedState` | Every 257th step under load, and no bound on the pool | Every step, with the pool. A run at 31 validators took 10.8 instead of 8.3 s |
