@@ -3,7 +3,6 @@
 use std::collections::HashSet;
 
 use delmora_types::coin::PublicPolynomial;
-use delmora_types::file::FormatVersion;
 use delmora_types::{
     Genesis, Hash, MemberInfo, Parameters, ValidatorIndex, ValidatorInfo, validate_participants,
 };
@@ -13,11 +12,14 @@ use crate::entry::{MemberEntry, ValidatorEntry};
 use crate::signed::{Signed, compute_hash};
 use crate::{CeremonyKey, Error, Result};
 
+/// The `version` of a new `roster.json`.
+pub(crate) const ROSTER_VERSION: u32 = 2;
+
 /// The content of `roster.json`.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct RosterFile {
-    pub(crate) version: FormatVersion<1>,
+    pub(crate) version: u32,
     pub(crate) parameters: Parameters,
     pub(crate) validators: Vec<Signed<ValidatorEntry>>,
     pub(crate) members: Vec<Signed<MemberEntry>>,
@@ -27,6 +29,8 @@ pub(crate) struct RosterFile {
 #[derive(Debug)]
 pub struct Roster {
     id: Hash,
+    /// That of the genesis. It follows from the file, so that every release builds the same one.
+    protocol_version: u32,
     parameters: Parameters,
     validators: Vec<ValidatorEntry>,
     members: Vec<MemberInfo>,
@@ -36,6 +40,15 @@ impl Roster {
     pub(crate) fn from_file(file: &RosterFile) -> Result<Self> {
         let parameters = file.parameters.clone();
         parameters.validate_ranges()?;
+        let protocol_version = match (file.version, parameters.deduplication_window_ms) {
+            (1 | ROSTER_VERSION, None) => 1,
+            (1, Some(_)) => 2,
+            (ROSTER_VERSION, Some(_)) => 3,
+            (version, _) => {
+                let reason = format!("expected 1 or {ROSTER_VERSION}, found {version}");
+                return Err(Error::reject_field("version", reason));
+            }
+        };
         file.validators
             .iter()
             .try_for_each(|entry| entry.validate_entry())?;
@@ -80,6 +93,7 @@ impl Roster {
         let id = compute_hash("delmora/v1/ceremony/roster", &content);
         Ok(Self {
             id,
+            protocol_version,
             parameters,
             validators,
             members,
@@ -137,11 +151,12 @@ impl Roster {
             coin_public_share: coin.compute_public_share(index),
         });
         let (parameters, members) = (self.parameters.clone(), self.members.clone());
-        Ok(Genesis::new(
+        let genesis = Genesis::new(
             parameters,
             coin.get_public_key(),
             validators.collect(),
             members,
-        )?)
+        )?;
+        Ok(genesis.with_protocol_version(self.protocol_version)?)
     }
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use borsh::BorshSerialize;
-use delmora_types::file::{FileMode, FormatVersion, create_json};
+use delmora_types::file::{FileMode, create_json};
 use delmora_types::{
     CoinSecretShare, Genesis, Hash, MemberId, MemberKey, Parameters, PublicKey, SecretKey,
     ValidatorIndex, ValidatorKeys,
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::dealing::{CheckedDealing, Complaint, Dealing};
 use crate::entry::{MemberEntry, ValidatorEntry};
 use crate::exchange::{COMPLAINTS, CONFIRMATIONS, DEALINGS, MEMBERS, VALIDATORS, write_once};
-use crate::roster::RosterFile;
+use crate::roster::{ROSTER_VERSION, RosterFile};
 use crate::signed::{Signable, Signed};
 use crate::{CeremonyKey, Error, Exchange, Result, Roster};
 
@@ -81,7 +81,7 @@ pub fn create_roster(exchange: &Exchange, parameters: Parameters) -> Result<Rost
     validators.sort_by_key(|entry| (entry.content.region.clone(), entry.content.address.clone()));
     members.sort_by_key(|entry| entry.content.id);
     let file = RosterFile {
-        version: FormatVersion,
+        version: ROSTER_VERSION,
         parameters,
         validators,
         members,
