@@ -8,7 +8,7 @@ In 0.2.0 the API's 384 MiB, the filters' 384 MiB and the pool's 448 MB exceeded 
 |---|---|---|
 | 384 / 256 | 1,120 | Too much |
 | 384 / 160 | 1,009 | 540 written bytes a transfer at 1.3 billion ids (calculated), near the target of 600 |
-| 256 / 256 (chosen) | 992 | 420 written bytes instead of 360 (calculated), and about 2,200 idle connections instead of 3,072 for one client |
+| 256 / 256 (chosen) | 992; 999 with the final credit | 420 written bytes instead of 360 (calculated), and 1,920 connections instead of 3,072 for one client. At first `max_connections` stayed 4,096: the memory limit then closed a health probe, which was larger than the idle connections |
 
 With the lower limit, the test of 400,000 small requests at once failed at 521 MiB. The limit was not the cause. Reading was meant to yield after 4 KiB, but the HTTP/2 library reads again after each request that it
 accepts, so one poll decoded a whole socket buffer, and all connections did so before a closed one was dropped.

@@ -21,7 +21,8 @@ pub struct Limits {
     pub max_member_pending_bytes: usize,
     /// Wire bytes of all pending transfers. A quarter is reserved in equal shares for the members.
     pub max_pending_bytes: usize,
-    /// Open connections. One client can have three quarters of them.
+    /// Open connections. One client can have three quarters of them, whose 80 KiB each must fit
+    /// into its share of `max_memory_bytes`.
     pub max_connections: usize,
     /// Storage reads and large computations that one connection may have waiting, per work class.
     pub max_queued_jobs_per_connection: usize,
@@ -36,7 +37,7 @@ impl Default for Limits {
             max_timeout_ms: MAX_TIMEOUT_MS,
             max_member_pending_bytes: 12_000_000,
             max_pending_bytes: 32_000_000,
-            max_connections: 4096,
+            max_connections: 2560,
             max_queued_jobs_per_connection: 1024,
         }
     }
