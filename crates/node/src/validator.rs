@@ -42,6 +42,14 @@ impl Validator {
     /// Checks the keys, locks and recovers the data directory, binds both listeners and starts
     /// the threads. Recovery blocks the calling thread.
     pub async fn start(config: &Config) -> Result<Self, Error> {
+        Self::start_with_defaults(config, LedgerOptions::default()).await
+    }
+
+    /// Like [`Self::start`], with `defaults` for the ledger options that `config` does not set.
+    pub async fn start_with_defaults(
+        config: &Config,
+        defaults: LedgerOptions,
+    ) -> Result<Self, Error> {
         let (setup, keys) = load_setup(config)?;
         let genesis = Genesis::clone(&setup.genesis);
         let directory = DataDirectory::open(
@@ -51,7 +59,6 @@ impl Validator {
         )?;
         let server = Server::bind(&config.api).await?;
 
-        let defaults = LedgerOptions::default();
         let options = LedgerOptions {
             cold_store: config.cold_store.clone(),
             index: config.index.into(),

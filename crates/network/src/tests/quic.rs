@@ -71,9 +71,9 @@ fn one_way_cut_times_out_and_reconnects_after_the_heal() {
     let cluster = Cluster::with_transport(Transport::Quic);
     let (relay, [mut sender, mut receiver]) = start_relayed_pair(&cluster);
     relay.set_loss_periods([1, 0]);
-    let payload = build_payload(0, 3_000_000);
+    let payload = build_payload(0, 2_000_000);
     for lane in Lane::ALL {
-        sender.send_messages(receiver.index, lane, [payload.clone(), payload.clone()]);
+        sender.send_messages(receiver.index, lane, vec![payload.clone(); 3]);
     }
     sender.wait_for_event(|event| matches!(event, Event::Disconnected { .. }));
     assert!(payload.is_unique());

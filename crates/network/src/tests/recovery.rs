@@ -86,9 +86,9 @@ fn peer_that_never_reads_is_disconnected_and_its_queue_released() {
     let cluster = Cluster::new();
     let [mut sender, mut frozen] = cluster.start_connected();
     cluster.proxy.partition(&[0], &[1]).unwrap();
-    let payload = build_payload(0, 3_000_000);
+    let payload = build_payload(0, 2_000_000);
     for lane in Lane::ALL {
-        sender.send_messages(frozen.index, lane, [payload.clone(), payload.clone()]);
+        sender.send_messages(frozen.index, lane, vec![payload.clone(); 3]);
     }
     assert!(matches!(
         sender.receive_event(TIMEOUT),
@@ -104,12 +104,8 @@ fn timed_out_lane_retains_nothing_while_the_consensus_lane_stays_up() {
     let cluster = Cluster::new();
     let [mut sender, mut frozen] = cluster.start_connected();
     cluster.proxy.partition(&[0], &[1]).unwrap();
-    let payload = build_payload(0, 3_000_000);
-    sender.send_messages(
-        frozen.index,
-        Lane::Batch,
-        [payload.clone(), payload.clone()],
-    );
+    let payload = build_payload(0, 2_000_000);
+    sender.send_messages(frozen.index, Lane::Batch, vec![payload.clone(); 3]);
     wait_until("the queue is released", || payload.is_unique());
     sender.send_messages(frozen.index, Lane::Batch, [payload.clone()]);
     assert!(payload.is_unique());

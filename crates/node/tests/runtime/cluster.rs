@@ -11,6 +11,7 @@ use delmora_client::{
     Client, ClientConfig, Endpoint, ProofVerifier, Resolution, generate_transfer_id,
 };
 use delmora_node::{Config, Validator};
+use delmora_storage::LedgerOptions;
 use delmora_types::api::Status;
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::{MemberId, Parameters, Slot, Transfer, TransferBody, ValidatorIndex};
@@ -113,7 +114,14 @@ impl Cluster {
                 .build()
                 .unwrap();
             runtime.block_on(async {
-                let validator = Validator::start(&config).await.unwrap();
+                // A halted origin seals one batch, which is below the default threshold of staging.
+                let defaults = LedgerOptions {
+                    min_staged_bytes: 16 << 10,
+                    ..LedgerOptions::default()
+                };
+                let validator = Validator::start_with_defaults(&config, defaults)
+                    .await
+                    .unwrap();
                 started.send(validator.get_api_address()).unwrap();
                 validator
                     .serve_until(async { stopped.await.unwrap() })

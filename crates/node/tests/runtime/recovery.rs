@@ -45,7 +45,7 @@ fn corrupt_transfer(cluster: &Cluster, index: usize, transfer: &Transfer) {
     fs::write(path, segment).unwrap();
 }
 
-/// Stops validators 2 and 3, and returns transfers that validator 0 has staged.
+/// Stops validators 2 and 3, and returns transfers of which validator 0 has staged the first.
 pub async fn stage_in_halt(cluster: &mut Cluster) -> [Transfer; 100] {
     cluster.stop_validators([2, 3]);
     cluster.wait_for_text(0, "/readyz", "halted").await;
