@@ -107,7 +107,8 @@ fn get_stall(state: &SharedState) -> Duration {
 /// Returns every reason why the validator is not healthy, or `None`.
 pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
     let stall = get_stall(state);
-    let missing_count = state.reader.get_index_statistics().missing_slot_count;
+    let index = state.reader.get_index_statistics();
+    let missing_count = index.missing_slot_count;
     let report = &state.core.lock().report;
     let reasons = [
         describe_hung_disk(state),
@@ -117,6 +118,11 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
         has_duplicate_key(state)
             .then(|| "duplicate key: more than f peers see two processes with this key".to_owned()),
         (missing_count > 0).then(|| format!("restoring index: {missing_count} slots are missing")),
+        // A rolling upgrade must wait here, or no validator could answer the search before a submission.
+        index.is_rechecking_recent_history.then(|| {
+            "rechecking id history: the last three windows of release 0.2.0 are not loaded again yet"
+                .to_owned()
+        }),
         describe_signing_floor(report),
         report
             .retirement

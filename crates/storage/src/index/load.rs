@@ -120,24 +120,24 @@ impl DiskIndex {
 
     /// Loads the first key list that a gap needs and `source` has, and returns its length.
     fn refill_slot(&self, source: &dyn KeyListSource) -> Result<Option<u64>> {
-        for (gap, missing, _) in self.list_gaps() {
+        let gaps = self.list_gaps();
+        for (_, missing, _) in &gaps {
             let slot = Slot(missing.last);
             let (link, updates) = match source.read_key_list(slot) {
                 Err(StorageError::Corrupt { .. }) => continue,
                 result => result?,
             };
             // No block through `slot` is stamped after `window_start_ms`.
-            if link
-                .window_start_ms
-                .saturating_add(2 * self.context.get_window_ms())
-                < gap.retention.first
+            let max_retention_ms =
+                (link.window_start_ms).saturating_add(2 * self.context.get_window_ms());
+            for (gap, _, _) in (gaps.iter()).filter(|gap| max_retention_ms < gap.0.retention.first)
             {
                 let last_needed = match gap.retention.contains(PERMANENT_MS) {
                     true => source.find_last_permanent_slot(slot),
                     false => Slot(0),
                 };
                 if let Some(skipped) = Interval::new(last_needed.0 + 1, slot.0) {
-                    self.fill_gaps(|other| *other == gap, skipped, &[])?;
+                    self.fill_gaps(|other| other == gap, skipped, &[])?;
                 }
             }
             self.fill_gaps(|_| true, Interval::from_value(slot.0), &updates)?;

@@ -11,17 +11,18 @@ use super::entry::HashKey;
 use super::gap::Gap;
 use super::history::History;
 use super::paged_file::{HISTORY_SUFFIX, TABLE_SUFFIX, format_file_name};
+use super::recheck::Recheck;
 use super::table::{Descriptor, Table};
 use super::table_writer::NewTable;
+use super::trailer::{decode_with_trailer, encode_with_trailer};
 use super::tree::Tree;
 use crate::Result;
-use crate::checksum::{decode_checked, encode_checked};
 use crate::file_system::{Directory, OpenMode};
 
 const COPY_NAMES: [&str; 2] = ["v2-0.manifest", "v2-1.manifest"];
 
 /// Every update through `tip` is in `tree`, in `history` or in one of `gaps`, unless an earlier and a
-/// later update of the same transfer are.
+/// later update of the same transfer are, or `recheck` covers it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Manifest<T = Table> {
     pub network_id: Hash,
@@ -32,6 +33,9 @@ pub(super) struct Manifest<T = Table> {
     pub tree: Tree<T>,
     pub history: History,
     pub gaps: Vec<Gap>,
+    /// It is stored in the trailer.
+    #[borsh(skip)]
+    pub recheck: Option<Recheck>,
 }
 
 impl<T: AsRef<Descriptor>> Manifest<T> {
@@ -46,6 +50,7 @@ impl<T: AsRef<Descriptor>> Manifest<T> {
             tree: Tree::default(),
             history: History::default(),
             gaps: Vec::new(),
+            recheck: None,
         }
     }
 
@@ -75,6 +80,7 @@ impl<T: AsRef<Descriptor>> Manifest<T> {
             tree: self.tree.convert_tables(convert)?,
             history: self.history.clone(),
             gaps: self.gaps.clone(),
+            recheck: self.recheck,
         })
     }
 }
@@ -102,14 +108,18 @@ impl ManifestFiles {
         let mut copies = [None, None];
         for (copy, name) in copies.iter_mut().zip(COPY_NAMES) {
             if let Some(file) = directory.find_file(name, OpenMode::Read)? {
-                *copy = decode_checked::<Manifest<Descriptor>>(&file.read_all()?);
+                *copy = decode_with_trailer::<Manifest<Descriptor>, _>(&file.read_all()?);
             }
         }
-        let sequences = copies
-            .each_ref()
-            .map(|copy| copy.as_ref().map(|copy| copy.sequence));
-        let weaker_index = usize::from(sequences[1] < sequences[0]);
-        let manifest = copies[1 - weaker_index].take();
+        // Beside a copy with a trailer, one without is damaged or belongs to an incomplete save.
+        let ranks = copies.each_ref().map(|copy| {
+            (copy.as_ref()).map(|(manifest, trailer)| (trailer.is_some(), manifest.sequence))
+        });
+        let weaker_index = usize::from(ranks[1] < ranks[0]);
+        let manifest = (copies[1 - weaker_index].take()).map(|(manifest, trailer)| Manifest {
+            recheck: trailer.unwrap_or(Some(Recheck::UNLIMITED)),
+            ..manifest
+        });
         let mut retired_names = directory.list_files()?;
         retired_names.retain(|name| name.ends_with(TABLE_SUFFIX));
         for table in manifest
@@ -139,7 +149,7 @@ impl ManifestFiles {
         if self.saved_sequence != Some(manifest.sequence) {
             let Ok(stored) =
                 manifest.convert_tables(|table| Ok::<_, Infallible>(table.descriptor.clone()));
-            let bytes = encode_checked(&stored);
+            let bytes = encode_with_trailer(&stored, &stored.recheck);
             for _ in COPY_NAMES {
                 let file = self.directory.create_file(COPY_NAMES[self.weaker_index])?;
                 // Covers the entries of the new tables, and that of this copy.

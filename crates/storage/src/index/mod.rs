@@ -22,9 +22,11 @@ mod page_writer;
 mod paged_file;
 mod policy;
 mod prefill;
+mod recheck;
 mod statistics;
 mod table;
 mod table_writer;
+mod trailer;
 mod tree;
 mod version_1;
 
@@ -97,7 +99,8 @@ impl State {
     }
 
     fn freeze_full_memtable(&mut self, context: &Context) {
-        if self.frozen.is_none() && self.active.exceeds_limit(1) {
+        let is_due = self.active.exceeds_limit(1) || self.manifest.is_recheck_due(&self.active.tip);
+        if self.frozen.is_none() && is_due {
             let empty = Memtable::new(context, self.active.tip);
             self.frozen = Some(Arc::new(std::mem::replace(&mut self.active, empty)));
         }

@@ -63,6 +63,8 @@ pub struct IndexStatistics {
     pub missing_slot_count: u64,
     /// Slots in the longest gap of history.
     pub missing_history_slot_count: u64,
+    /// The last three windows of the history that release 0.2.0 wrote are not loaded again yet.
+    pub is_rechecking_recent_history: bool,
 }
 
 impl DiskIndex {
@@ -110,6 +112,7 @@ impl DiskIndex {
                 .sum(),
             missing_slot_count: count_missing_slots(true),
             missing_history_slot_count: count_missing_slots(false),
+            is_rechecking_recent_history: manifest.is_rechecking_recent_history(),
         }
     }
 }

@@ -44,6 +44,12 @@ impl Shared {
     /// Brings a newly opened index to `state`, the archive's last. What it cannot replay becomes a gap.
     pub fn align_index(&self, state: &ChainState) {
         let (tip, link) = (IndexTip::from(state), self.index.get_tip().link);
+        // An entry lives for at least one window, and for ever in protocol version 1. The window's
+        // start also covers the blocks that a power loss has removed from the archive.
+        let window_ms = (state.get_configuration().get_parameters()).deduplication_window_ms;
+        let first_ms = (self.genesis.get_parameters().genesis_time_ms)
+            .saturating_add(window_ms.unwrap_or(u64::MAX));
+        (self.index).limit_recheck(first_ms..=link.window_start_ms.max(tip.link.window_start_ms));
         if link.slot > tip.link.slot {
             self.index.rewind_to(tip);
         } else if self

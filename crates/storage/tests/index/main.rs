@@ -4,6 +4,7 @@ mod damage;
 mod history;
 mod lookups;
 mod model;
+mod recheck;
 mod recovery;
 mod samples;
 #[path = "../storage/tarball.rs"]

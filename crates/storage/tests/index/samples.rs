@@ -1,11 +1,14 @@
 //! The index opens the files of each format version (`docs/storage.md`).
 
 use std::fs;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use delmora_storage::{
-    ColdStore, DiskFileSystem, DiskIndex, IndexOptions, MemoryFileSystem, OpenMode,
+    ColdStore, DiskFileSystem, DiskIndex, HistoryAnswer, HistoryQuery, IndexOptions,
+    MemoryFileSystem, OpenMode,
 };
+use delmora_types::IndexEntry;
 
 use crate::model::{Chain, Disks, build_tip, open_index};
 use crate::recovery::load_missing_slots;
@@ -43,7 +46,20 @@ fn assert_undamaged(index: &DiskIndex) {
     );
 }
 
-fn check_sample(directory: &Path) {
+/// Requires each entry, by a deadline that no earlier entry of its key can decide.
+fn assert_entries_found(chain: &Chain, index: &DiskIndex) {
+    for (&key, entries) in &chain.entries {
+        for entry in entries {
+            let deadline_ms =
+                Some(entry.retain_until_ms).filter(|time_ms| *time_ms != IndexEntry::PERMANENT);
+            let query = HistoryQuery { key, deadline_ms };
+            let answers = index.look_up_history(&[query], index.get_tip().link.slot);
+            assert_eq!(answers.unwrap(), [HistoryAnswer::Applied(*entry)]);
+        }
+    }
+}
+
+fn check_sample(directory: &Path, version: u32) {
     let mut chain = Chain {
         last_permanent_slot: 10,
         ..Chain::default()
@@ -58,6 +74,13 @@ fn check_sample(directory: &Path) {
     index.skip_to(build_tip(SLOT_COUNT));
     while load_missing_slots(&chain, &index, 50) {}
     chain.first_stored_slot = 200;
+    if version == 2 {
+        // The adopted history has every entry, but confirms no absence without the blocks.
+        (0..200).for_each(|_| chain.run_steps(&index).unwrap());
+        assert_entries_found(&chain, &index);
+        assert!(chain.check_history(&index).unwrap() > 0);
+        chain.first_stored_slot = 1;
+    }
     chain.wait_until_complete(&index);
     assert_undamaged(&index);
 
@@ -65,6 +88,9 @@ fn check_sample(directory: &Path) {
     let local = DiskFileSystem::get_directory(&directory.join("index")).unwrap();
     let index = open_index(local, IndexOptions::SMALL, Some(cold_store)).unwrap();
     assert!(index.get_flushed_slot().0 > SLOT_COUNT - 10);
+    // A recheck would hide unreadable history.
+    index.limit_recheck(RangeInclusive::new(1, 0));
+    chain.first_stored_slot = 200;
     chain.catch_up(&index).unwrap();
     chain.check_complete(&index);
     // The scrub compares the parity.
@@ -79,7 +105,14 @@ fn check_sample(directory: &Path) {
 fn version_2_sample_opens_and_grows() {
     let directory = tempfile::tempdir().unwrap();
     extract_sample("index-v2", directory.path());
-    check_sample(directory.path());
+    check_sample(directory.path(), 2);
+}
+
+#[test]
+fn version_3_sample_opens_and_grows() {
+    let directory = tempfile::tempdir().unwrap();
+    extract_sample("index-v3", directory.path());
+    check_sample(directory.path(), 3);
 }
 
 #[test]
@@ -89,5 +122,5 @@ fn new_sample_opens_and_grows() {
     save_files(&disks.local, &directory.path().join("index"));
     save_files(&disks.cold.unwrap(), &directory.path().join("cold"));
     export_sample("index", directory.path());
-    check_sample(directory.path());
+    check_sample(directory.path(), 3);
 }

@@ -3,13 +3,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{History, read_catalogs};
-use crate::checksum::{decode_checked, encode_checked};
+use crate::checksum::encode_checked;
 use crate::file_system::OpenMode;
 use crate::index::DiskIndex;
 use crate::index::gap::Gap;
 use crate::index::manifest::Manifest;
 use crate::index::page_writer::PageWriter;
 use crate::index::paged_file::{HISTORY_SUFFIX, TABLE_SUFFIX, format_file_name};
+use crate::index::trailer::{decode_with_trailer, encode_with_trailer};
 use crate::{ColdStore, Result};
 
 const SUMMARY_NAME: &str = "v2-history.summary";
@@ -23,6 +24,28 @@ struct Summary {
     /// `history` has every entry with a lower `retain_until_ms`.
     complete_below_ms: u64,
     history: History,
+    /// It has version 2, so `history` may lack entries below `complete_below_ms`.
+    #[borsh(skip)]
+    is_unchecked: bool,
+}
+
+impl Summary {
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (summary, trailer) = decode_with_trailer::<Self, ()>(bytes)?;
+        Some(Self {
+            is_unchecked: trailer.is_none(),
+            ..summary
+        })
+    }
+
+    /// Returns the lowest `retain_until_ms` that a gap keeps after the adoption. It is never 0,
+    /// which marks a gap that can adopt.
+    fn get_missing_from_ms(&self) -> u64 {
+        match self.is_unchecked {
+            true => 1,
+            false => self.complete_below_ms,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -39,6 +62,7 @@ fn get_complete_below_ms(manifest: &Manifest) -> u64 {
         .iter_tables()
         .map(|table| table.descriptor.retention.get_bounds());
     (live.chain(manifest.gaps.iter().map(|gap| gap.retention)))
+        .chain(manifest.get_unchecked_retention())
         .fold(manifest.tip.next_start_ms, |lowest_ms, retention| {
             lowest_ms.min(retention.first)
         })
@@ -53,7 +77,7 @@ impl DiskIndex {
                 Some(summary) => summary,
                 unread => {
                     let bytes = store.read_range(SUMMARY_NAME, 0, MAX_SUMMARY_BYTES)?;
-                    unread.insert(decode_checked(&bytes).unwrap_or_default())
+                    unread.insert(Summary::decode(&bytes).unwrap_or_default())
                 }
             };
             self.adopt_history(summary);
@@ -87,7 +111,7 @@ impl DiskIndex {
                 .partition(|gap| is_covered(manifest, gap));
             manifest.gaps = others;
             manifest.add_gaps(covered.into_iter().filter_map(|gap| {
-                let [_, retention] = gap.retention.split_at(summary.complete_below_ms);
+                let [_, retention] = gap.retention.split_at(summary.get_missing_from_ms());
                 Some(Gap {
                     retention: retention?,
                     ..gap
@@ -101,7 +125,7 @@ impl DiskIndex {
             lost_ids.sort_unstable();
             lost_ids.dedup();
         });
-        let complete_below_ms = summary.complete_below_ms;
+        let complete_below_ms = summary.get_missing_from_ms();
         tracing::info!(
             complete_below_ms,
             "adopted the transfer history in the cold store"
@@ -118,6 +142,7 @@ impl DiskIndex {
             Summary {
                 complete_below_ms: get_complete_below_ms(&manifest),
                 history: manifest.history.clone(),
+                is_unchecked: false,
             }
         };
         for name in directory.list_files()? {
@@ -129,7 +154,7 @@ impl DiskIndex {
         let has_changed = encode_checked(&next_summary.history) != encode_checked(&summary.history);
         if has_changed && next_summary.complete_below_ms >= summary.complete_below_ms {
             let file = directory.create_file(SUMMARY_NAME)?;
-            file.write_at(0, &encode_checked(&next_summary))?;
+            file.write_at(0, &encode_with_trailer(&next_summary, &()))?;
             store.upload_file(SUMMARY_NAME, &file)?;
             directory.remove_file(SUMMARY_NAME)?;
             *summary = next_summary;

@@ -1,0 +1,34 @@
+# Id history that release 0.2.0 may have damaged
+
+## Problem
+
+Release 0.2.0 split a lost table's gap at the time of its last flush, `F`, and fetched key lists that were complete only from the ledger's time, `L`. It then closed the gap without the entries
+retained until `F..L`. Two such validators of four proved the expiry of a paid transfer. New repairs are right, but an upgraded index kept its hole, and the only remedy was to delete it by hand.
+
+The hole can be one slot of one shard. It never holds a live entry, so execution is not affected. It lies between one window after the genesis and the time at which 0.2.0 stopped.
+
+## Options
+
+Times are calculated for 72 hours and 15,000 transfers a second, not measured.
+
+| Option | Result |
+|---|---|
+| Detect an earlier repair in the manifest | Impossible. A loaded table looks like a flushed one, and merges keep only the hull of the slots |
+| Compare entry counts with the blocks | Unsound. Refills repeat entries and merges drop extended ones, so a surplus can hide a hole |
+| Look up one key for each slot and shard | Reads every block anyway, and adds 82 history reads a slot |
+| Count the entries of each slot in the history tables | Reads 45 bytes a transfer instead of 200, but has the problem of the counts, and needs a repair path too |
+| Rebuild the whole index at the first start | Execution would wait for two windows of key lists: 140 GB or more |
+| Refuse attestations, but keep answering statuses | The search before a submission trusts statuses, so a re-dated row could still be paid twice |
+| One gap over all dead entries | Closes only at slot 1, so the wait grows with the chain's age |
+| Two history gaps: the last three windows, and the rest (chosen) | Uses the existing refill. The first closes after five windows of blocks |
+
+## Details
+
+- The range includes `F..L`, which is live at the manifest's tip, and a live gap stops execution. So the range is first only refused, and becomes gaps at a forced flush once it is dead.
+- A refill step reads 256 blocks or 65,000 to 104,000 entries, and pauses for 0.5 s. Five windows therefore take at least 2.8 hours on an idle chain, and 26 to 42 hours at the full load.
+  Steps without pauses were not tried: they would compete with consensus for the processor, and overdue merges leave the I/O budget.
+- A rolling restart of a few minutes would leave no validator that can answer the search of `transfer submit`. So the recent part fails readiness, for which the documented procedure waits.
+  A warning would not stop a script. The cost is that an upgrade of all validators at once takes all of them out of their load balancers.
+- A rollback must open the directory, and may damage it again. New file names would make 0.2.0 rebuild its live entries. A trailer is padding to it, and disappears when it saves.
+- The old history tables stay, so that paid transfers are still found during the recheck. The history before the upgrade is therefore stored twice.
+- The summary in the cold store can list damaged history too. Without a trailer, its tables are adopted but close no gap.
