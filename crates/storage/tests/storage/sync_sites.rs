@@ -5,11 +5,14 @@ use std::fs;
 use std::panic::catch_unwind;
 use std::path::Path;
 
-use delmora_storage::{DataDirectory, DiskFileSystem, MemoryFileSystem, OpenMode, SyncSite};
-use delmora_types::{Hash, PublicKey};
+use delmora_storage::{
+    DataDirectory, DiskFileSystem, IndexOptions, MemoryFileSystem, OpenMode, SyncSite, open_index,
+};
+use delmora_types::{Hash, PublicKey, Slot};
 
 use crate::archive::{run_interrupted_commits, run_interrupted_restoration};
 use crate::ledger_faults::run_ledger_crashes;
+use crate::simulated::Machine;
 use crate::wal::{
     run_wal_burst, run_wal_crashes, run_wal_damage, run_wal_kill, run_wal_torn_tails,
 };
@@ -21,8 +24,9 @@ const UNSCANNED_FILES: [&str; 2] = ["file_system/disk.rs", "cold_store/memory_ba
 type CrashTest = fn(MemoryFileSystem, u64);
 
 /// Each test with its number of seeds.
-const CRASH_TESTS: [(CrashTest, u64); 9] = [
+const CRASH_TESTS: [(CrashTest, u64); 10] = [
     (run_identity_crash, 20),
+    (run_index_crash, 20),
     (run_wal_burst, 4),
     (run_wal_damage, 400),
     (run_wal_kill, 320),
@@ -40,6 +44,21 @@ fn run_identity_crash(disk: MemoryFileSystem, _: u64) {
     disk.lose_power();
     open_directory(3).unwrap_err();
     open_directory(2).unwrap();
+}
+
+/// The ledger replays a short chain into an empty index, which would hide the loss of the manifest.
+fn run_index_crash(disk: MemoryFileSystem, _: u64) {
+    let machine = Machine::new(disk, false);
+    let read_flushed_slot = || {
+        let (directory, genesis) = (machine.open_directory().unwrap(), &machine.chain.genesis);
+        let index = open_index(&directory, genesis, IndexOptions::SMALL, None);
+        index.unwrap().get_flushed_slot()
+    };
+    drop(machine.fill_ledger(20));
+    let flushed_slot = read_flushed_slot();
+    assert!(flushed_slot > Slot(0));
+    machine.disk.lose_power();
+    assert_eq!(read_flushed_slot(), flushed_slot);
 }
 
 /// Adds the file and line of each fsync below `path`, which is relative to the workspace.
