@@ -32,3 +32,14 @@ Times are calculated for 72 hours and 15,000 transfers a second, not measured.
 - A rollback must open the directory, and may damage it again. New file names would make 0.2.0 rebuild its live entries. A trailer is padding to it, and disappears when it saves.
 - The old history tables stay, so that paid transfers are still found during the recheck. The history before the upgrade is therefore stored twice.
 - The summary in the cold store can list damaged history too. Without a trailer, its tables are adopted but close no gap.
+
+## Runs
+
+Four validators with a window of 20 s, debug builds on a busy machine, one run each.
+
+| Run | Result |
+|---|---|
+| Release 0.2.0 repairs a table on two validators, and reports a paid row as `expired`. Both are upgraded, and the other two stopped | `finalized`, in its slot |
+| A rolling upgrade that waits for `/readyz`, with `transfer submit` in a loop | Each validator was ready after 19 to 20 s, of which 16 s are the margin of one slot window. All 102 commands succeeded. A rollback started without a repair |
+
+The damage did not occur in the second run, although its steps were the same. The sample `index-hole-v2` is from the first.
