@@ -97,3 +97,15 @@ Removing the allowance for slow verification cost 12 backup slots of 83 with uni
 
 With exactly a quorum alive, two slots of a run on two-core machines reached coin views (p99 3,111 ms), each after one voter's deadline. No other view can do without
 that voter, so its deadline now has the larger allowance. Drawing a slot's leaders from all regions lowers the chance that all four are down from about 0.2% to 0.12% a slot (calculated).
+
+### Which transfers are bulk
+
+A member's quota at one validator (12 MB) is as large as the credit, so a bulk bank's whole backlog can be sealed, and its queue stays short. A class by queued bytes
+then mixed it into the other members' batches. This showed only once the simulator had the real quota. `bench overload --duration-s 10 --validators 13`, the other banks' p99 in ms:
+
+| A member is bulk by its | Seeds 1, 2 and 3 |
+|---|---|
+| Queued bytes, over a quarter of a block | 2,258 |
+| Also those past their target | 1,177, 1,074 |
+| The same, and bulk batches do not age | 1,177, 1,074, 934. The expired bytes of `expiring-backlog` rose from 3.8% to 7.8%, so they age |
+| Also those sealed since the last block, over half a block (chosen) | 575, 549, 548, measured without ageing |

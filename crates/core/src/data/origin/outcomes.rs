@@ -91,6 +91,9 @@ impl Origin {
             true
         });
         self.sealed.shrink_to_fit();
+        let overdue =
+            (self.sealed.iter()).filter(|sealed| sealed.offer.envelope.target <= header.slot);
+        (self.backlog).reset_sealed_transfers(overdue.flat_map(|sealed| &sealed.transfers));
         let next = context.chain.get_schedule(header.slot.next());
         let next_start_ms = next.map_or(0, |schedule| schedule.start_ms);
         transfers.retain(|queued| *queued.valid_ms.end() >= next_start_ms);

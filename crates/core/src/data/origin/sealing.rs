@@ -195,6 +195,7 @@ impl Origin {
         let Some(oldest_ms) = transfers.iter().map(|queued| queued.submitted_ms).min() else {
             return;
         };
+        self.backlog.count_sealed_transfers(transfers.iter());
         let contents = Vec::from_iter(transfers.iter().map(|queued| queued.transfer.clone()));
         let batch = Batch::from_transfers(&contents).expect("the batch has a transfer");
         let now_ms = context.now.monotonic_ms;
