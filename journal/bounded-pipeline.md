@@ -69,6 +69,9 @@ With link delays of 0 to 500 ms some earlier block is always unknown, so a misse
 | The same | 6 | 123 | 4.3% |
 | The same | 8 | 104 | 5.3% |
 
+Those are single seeds, and a later change moved the test's seed to 5.4%. Over six seeds the rule gave 2.8 to 6.4%, with a mean of 4.9. The first undecided slot
+took the oldest batches, and so did each later slot among those of its turn. Now a proposer that is behind takes last the batches whose turn comes next: 2.0 to 3.9%, with a mean of 2.8, in the same time.
+
 The credit is the limit there: the chain carries one credit in the time from sealing to a certificate. A larger credit lengthens the queue past saturation, so it is six blocks.
 On 100 four-core machines, a credit of five blocks cleared the 20 s halt in 10.0 s and one of eight in 8.1 s (one run each).
 
