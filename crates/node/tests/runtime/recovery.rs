@@ -45,11 +45,12 @@ fn corrupt_transfer(cluster: &Cluster, index: usize, transfer: &Transfer) {
     fs::write(path, segment).unwrap();
 }
 
-/// Stops validators 2 and 3, and returns transfers of which validator 0 has staged the first.
-pub async fn stage_in_halt(cluster: &mut Cluster) -> [Transfer; 100] {
+/// Stops validators 2 and 3, and returns transfers that validator 0 has staged. They fit into the one batch
+/// that it seals in a halt.
+pub async fn stage_in_halt(cluster: &mut Cluster) -> [Transfer; 6] {
     cluster.stop_validators([2, 3]);
     cluster.wait_for_text(0, "/readyz", "halted").await;
-    let transfers = [(); 100].map(|()| cluster.sign_padded_transfer(4_000));
+    let transfers = [(); 6].map(|()| cluster.sign_padded_transfer(4_000));
     cluster.post_transfers(0, &transfers).await;
     // No block holds the transfers, so only staging puts them into the archive.
     wait_until(async || {
