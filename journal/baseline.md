@@ -11,4 +11,4 @@ The tag `baseline` is commit `9f76fc1`, the first version that ran the main job 
 | `laggards` | p99 13.1 s |
 | `fallback-storm` | Filled the disk before it finished |
 
-[docs/performance.md](../docs/performance.md) compares it with the current version on 100 real machines.
+`docs/performance.md` of commit `35d67db` compares it with that version on 100 real machines.

@@ -1,5 +1,7 @@
 # Flow control at the origins
 
+This is the design of release 0.2.0. [bounded-pipeline.md](bounded-pipeline.md) replaces it.
+
 ## Problem
 
 The promise check on 100 one-core machines broke no promise, but after its first halt the chain never regained its speed. Stalls of 27 to 148 s followed, also with all validators up.

@@ -31,7 +31,7 @@ The figures are the whole CPU seconds of the five honest processes. The load ave
 | Valid offers of replayed transfers | 20 |
 
 A second run, at a load average of 58 to 88, had a p99 of 650 ms without a flood, 0.9 s with coins, 5.3 s with valid offers and 5.8 s with attestation requests. Flooders that were banned at once gave up to 2.5 s,
-so it is inconclusive too. `docs/performance.md` has the figures from idle machines, where attestation requests cost no latency.
+so it is inconclusive too. `docs/performance.md` of commit `5109e75` has the figures from idle machines, where attestation requests cost no latency.
 
 ## Replayed offers
 

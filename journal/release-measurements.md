@@ -1,6 +1,6 @@
 # Release measurements
 
-Every run behind [docs/performance.md](../docs/performance.md), which has the method. Scenarios were shortened to fit the time for which the machines were available.
+Every run behind `docs/performance.md` of release 0.2.0 (commit `5109e75`), which has the method. Later runs are in [bounded-pipeline.md](bounded-pipeline.md#on-100-machines). Scenarios were shortened to fit the time for which the machines were available.
 Runs of `35d67db` with 60,000-byte packets and on one machine are in that commit's `docs/performance.md`.
 
 ## All runs

@@ -1,5 +1,7 @@
 # Repeats and block space
 
+This is the design of release 0.2.0. [bounded-pipeline.md](bounded-pipeline.md) replaces it.
+
 ## Problem
 
 Banks resend to other validators during a halt, and each origin sealed its copy. In `simulate bench retry-storm --outage-s 20` with 31 validators, 56% of all transfers in blocks
