@@ -14,6 +14,7 @@ use delmora_testbed::observer::{run_audit, run_observer};
 use delmora_testbed::report::{Report, print_figures};
 use delmora_testbed::scenario::Scenario;
 use delmora_testbed::{Shard, run_until_signal};
+use delmora_types::print_line;
 
 use crate::scenario_arguments::{NetworkOverrides, TimingOverrides};
 
@@ -28,6 +29,19 @@ pub enum Command {
         /// A built-in name or a file.
         #[arg(long, default_value = "aged-chain")]
         scenario: String,
+        #[command(flatten)]
+        network: NetworkOverrides,
+    },
+    /// Prints a scenario's resolved times and faults of links, one a line, for scripts.
+    Plan {
+        /// A built-in name or a file.
+        #[arg(long, default_value = "healthy")]
+        scenario: String,
+        /// Number of validators [default: the scenario's].
+        #[arg(long, value_name = "COUNT")]
+        validators: Option<usize>,
+        #[command(flatten)]
+        timing: TimingOverrides,
         #[command(flatten)]
         network: NetworkOverrides,
     },
@@ -114,6 +128,9 @@ pub struct RunArguments {
     /// The record file to create. Name it *.records.
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+    /// The binary that runs the validators [default: this one].
+    #[arg(long, value_name = "FILE")]
+    executable: Option<PathBuf>,
     #[command(flatten)]
     timing: TimingOverrides,
 }
@@ -199,11 +216,26 @@ pub fn run_command(command: Command) -> Result<()> {
             network.apply_overrides(&mut scenario)?;
             prefill_index(&scenario, &data_dir)
         }
+        Command::Plan {
+            scenario,
+            validators,
+            timing,
+            network,
+        } => {
+            let mut scenario = Scenario::load_by_name(&scenario)?;
+            scenario.validators = validators.unwrap_or(scenario.validators);
+            timing.apply_overrides(&mut scenario);
+            network.apply_overrides(&mut scenario)?;
+            print_line!("{}", scenario.format_plan()?);
+            Ok(())
+        }
         Command::Run(arguments) => {
             let mut scenario = Scenario::load_by_name(&arguments.scenario)?;
             arguments.timing.apply_overrides(&mut scenario);
             let options = HostOptions {
-                executable: std::env::current_exe()?,
+                executable: arguments
+                    .executable
+                    .map_or_else(std::env::current_exe, Ok)?,
                 directory: arguments.dir,
                 validators: arguments.validators.into_iter().collect(),
                 scenario,

@@ -32,6 +32,7 @@ const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "gray-failure",
     "region-return",
     "retry-storm",
+    "single-halt",
     "repeated-halts",
     "saturation",
     "expiring-backlog",
@@ -275,7 +276,7 @@ mod tests {
                     .any(|fault| count_outages(fault.start_ms) > max_faults);
                 assert_eq!(
                     loses_quorum,
-                    name.ends_with("-storm") || *name == "repeated-halts",
+                    name.ends_with("-storm") || name.contains("-halt"),
                     "{name} at {validator_count}"
                 );
                 assert!(

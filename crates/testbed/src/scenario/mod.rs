@@ -3,6 +3,7 @@
 mod change;
 mod definition;
 mod fault;
+mod plan;
 mod selector;
 mod surge;
 
