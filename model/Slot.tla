@@ -21,7 +21,7 @@ CONSTANTS
 VARIABLES
     \* What honest validators have sent. Only the number of distinct signers matters.
     prepareVotes,    \* The count of each <<view, proposer, block>>, up to HonestQuorum.
-    secondVotes,     \* The same, for commit votes in leader views and lock votes in coin views.
+    secondVotes,     \* The same, for commit votes, and for lock votes in full views.
     timeouts,        \* For each view, the lowest two lock views that its timeouts signed.
     wal,             \* What each validator has logged. It logs before it sends (V1).
     memory           \* What its rules read, and a restart rebuilds from the WAL.

@@ -8,8 +8,6 @@ const RATE_PERIOD_MS = 5000;
 // The validator keeps the finalization times of this many slots.
 const MAX_FETCHED_SLOT_COUNT = 256;
 const LAG_THRESHOLD_MS = 2000;
-// The view of a commit certificate that follows a coin-view decision (C6).
-const DECISION_VIEW = 0xffffffff;
 const PATH_NAMES = { fast: "fast path", backup: "backup leader", coin: "coin view" };
 
 const getElement = (id) => document.getElementById(id);
@@ -74,7 +72,7 @@ async function fetchSummaries(known, { finalized_slot }) {
 
 function getPath({ view }) {
   if (view === 0) return "fast";
-  return view === DECISION_VIEW ? "coin" : "backup";
+  return view > configuration.parameters.backup_views ? "coin" : "backup";
 }
 
 // Undefined for slots that this process did not finalize recently.

@@ -75,11 +75,21 @@ impl Committee {
         if is_sampled { SAMPLED_VIEW_COUNT } else { 0 }
     }
 
+    /// Returns whether `view` is one of the sampled views (C7).
+    pub fn is_sampled_view(&self, view: View) -> bool {
+        (view.0.checked_sub(self.get_parameters().backup_views + 1))
+            .is_some_and(|coin_view_index| coin_view_index < self.get_sampled_view_count())
+    }
+
+    /// Returns whether `view` is a coin view in which every validator proposes (C1).
+    pub fn is_full_view(&self, view: View) -> bool {
+        !self.is_leader_view(view) && !self.is_sampled_view(view) && view != View::DECISION
+    }
+
     /// C7: returns the proposers of `view` if it is a sampled view. The validators, ordered by region,
     /// are cut into equal ranges, and a hash draws one from each.
     pub fn draw_sample(&self, slot: Slot, view: View) -> Option<[ValidatorIndex; SAMPLE_SIZE]> {
-        let coin_view_index = view.0.checked_sub(self.get_parameters().backup_views + 1)?;
-        if coin_view_index >= self.get_sampled_view_count() {
+        if !self.is_sampled_view(view) {
             return None;
         }
         let Hash(digest) = Hash::compute(&[

@@ -24,8 +24,8 @@ pub(crate) struct Adversary {
 impl Adversary {
     /// Returns the extra delay of `message`. Every leader's proposal misses its deadline. In a coin
     /// view, `f` proposers are delayed so that only `q` finish, and once the coin is revealed so is
-    /// every vote and certificate that would help its winner. In even slots, every proposal of a
-    /// sampled view misses its deadline too.
+    /// every vote and certificate that would help the winner of a full view. In even slots, every
+    /// proposal of a sampled view misses its deadline too. In odd slots, its revealed winner is silenced.
     pub fn choose_delay_ms(
         &mut self,
         keyring: &Keyring,
@@ -46,11 +46,16 @@ impl Adversary {
         let is_delayed = match message {
             Message::Proposal(_)
                 if committee.is_leader_view(view)
-                    || (slot.0.is_multiple_of(2)
-                        && committee.draw_sample(slot, view).is_some()) =>
+                    || (slot.0.is_multiple_of(2) && committee.is_sampled_view(view)) =>
             {
                 return LEADER_DELAY_MS;
             }
+            _ if committee.is_sampled_view(view)
+                && self.known_winners.get(&(slot, view)) == Some(&sender) =>
+            {
+                true
+            }
+            Message::Vote(_) | Message::Certificate(_) if committee.is_sampled_view(view) => false,
             Message::Proposal(_) => {
                 let rank = (slot.0.wrapping_add(u64::from(sender.0) + u64::from(view.0))) as usize
                     % keyring.genesis.get_validator_count();

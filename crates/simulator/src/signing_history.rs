@@ -32,7 +32,7 @@ struct SlotHistory {
     timed_out_views: BTreeMap<ValidatorIndex, View>,
     voters: BTreeMap<(View, VoteKind, Hash), ValidatorSet>,
     prepared_blocks: BTreeSet<(View, Hash)>,
-    /// The voters of each commit vote in a leader view, and of each lock vote for a coin's winner.
+    /// The voters of each commit vote in a leader or sampled view, and of each lock vote for a coin's winner.
     lock_holders: BTreeMap<(View, Hash), ValidatorSet>,
     /// Decisions and commit certificates that exist.
     decisions: BTreeSet<(View, Hash)>,
@@ -398,7 +398,7 @@ impl SigningHistory {
         view: View,
     ) -> Verdict {
         let history = self.slots.entry(slot).or_default();
-        let is_full_view = chain.get_committee(slot).draw_sample(slot, view).is_none();
+        let is_full_view = chain.get_committee(slot).is_full_view(view);
         if is_full_view && history.revealed_views.insert(view) {
             let finished_count = (history.voters.iter())
                 .filter(|((vote_view, kind, _), _)| {

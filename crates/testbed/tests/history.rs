@@ -23,6 +23,7 @@ fn build_network() -> NetworkSummary {
         network_id: build_hash(0),
         validator_regions: ["a", "b", "c", "d"].map(String::from).to_vec(),
         max_faults: 1,
+        backup_views: 2,
         slot_interval_ms: SLOT_MS,
         max_block_bytes: 10_000,
     }

@@ -1,4 +1,4 @@
-//! Rules of the coin views (C1-C6). Only a sampled view (C7) has a timer.
+//! Rules of a full coin view (C1-C6), which has no timer. A sampled view shares its coin and timeout.
 
 use delmora_types::{Coin, ValidatorIndex, View};
 
@@ -14,46 +14,26 @@ use crate::{Committee, Event, Message, Mutation, Record};
 const LAST_VALIDATOR: ValidatorIndex = ValidatorIndex(u16::MAX);
 
 impl Instance {
-    pub(super) fn apply_coin_view_rules(
+    pub(super) fn apply_full_view_rules(
         &mut self,
         context: &Context,
         store: &mut DataStore,
         outbox: &mut Outbox,
         schedule: Schedule,
     ) {
-        let committee = context.get_committee(self.slot);
-        let sample = committee.draw_sample(self.slot, self.view);
-        if sample.is_some() {
-            self.poll_sample_deadline(context, outbox);
-        }
-        let winner = self.get_winner(committee);
-        if let Some(winner) = winner
-            && !(sample.is_some() && self.is_awaiting_winner(context, winner))
-        {
+        if let Some(winner) = self.get_winner(context.get_committee(self.slot)) {
             self.time_out_by_coin(context, outbox, winner);
         }
         // C1.
-        if sample.is_none_or(|sample| sample.contains(&context.own_index))
-            && winner.is_none_or(|winner| winner == context.own_index)
-        {
-            self.propose_block(context, store, outbox, schedule);
-        }
+        self.propose_block(context, store, outbox, schedule);
         self.prepare_candidates(context, store, outbox);
-        let has_new_certificate = self.current.handled_certificate_count < self.certificates.len();
-        if has_new_certificate {
-            self.current.handled_certificate_count = self.certificates.len();
-            self.vote_for_locks(context, outbox);
+        if self.current.handled_certificate_count == self.certificates.len() {
+            return;
         }
+        self.current.handled_certificate_count = self.certificates.len();
+        self.vote_for_locks(context, outbox);
         // C3.
-        let is_share_due = match sample {
-            Some(sample) => self.is_sample_share_due(context, &sample),
-            None => {
-                has_new_certificate
-                    && self.iter_certificates(VoteKind::Lock).count()
-                        >= context.get_quorum(self.slot)
-            }
-        };
-        if is_share_due {
+        if self.iter_certificates(VoteKind::Lock).count() >= context.get_quorum(self.slot) {
             self.release_coin_share(context, outbox);
         }
     }
@@ -114,7 +94,7 @@ impl Instance {
     }
 
     /// C3. A share is the same however often it is signed, so it is not logged.
-    fn release_coin_share(&mut self, context: &Context, outbox: &mut Outbox) {
+    pub(super) fn release_coin_share(&mut self, context: &Context, outbox: &mut Outbox) {
         if self.current.own_share.is_some() || !self.is_open(context) {
             return;
         }
@@ -183,7 +163,12 @@ impl Instance {
     }
 
     /// C4. A validator that has decided does not get here: it forwards its decision instead.
-    fn time_out_by_coin(&mut self, context: &Context, outbox: &mut Outbox, winner: ValidatorIndex) {
+    pub(super) fn time_out_by_coin(
+        &mut self,
+        context: &Context,
+        outbox: &mut Outbox,
+        winner: ValidatorIndex,
+    ) {
         if !self.own_timeouts.is_empty() {
             return;
         }
@@ -197,11 +182,12 @@ impl Instance {
             && (context.config).is_mutated(Mutation::SkipLockAtSampleDeadline)
         {
             certificate = None;
+            self.lock.take_if(|lock| lock.get_view() == self.view);
         }
         if let Some(certificate) = certificate {
             self.lock = Some(Lock {
                 certificate: certificate.clone(),
-                coin: self.get_coin(context.get_committee(self.slot), self.view),
+                coin: None,
             });
         }
         self.time_out_through(context, outbox, self.view, Event::TimedOutByCoin);

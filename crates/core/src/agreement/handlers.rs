@@ -79,9 +79,14 @@ impl Instance {
         {
             self.enter_view(context, store, outbox, justification.clone());
         }
-        let is_first =
-            proposal.get_view() == self.view && !self.current.candidates.contains_key(&sender);
-        let Some(schedule) = context.chain.get_schedule(self.slot).filter(|_| is_first) else {
+        let is_candidate = proposal.get_view() == self.view
+            && !self.current.candidates.contains_key(&sender)
+            && (self.get_sole_proposer(context)).is_none_or(|proposer| proposer == sender);
+        let Some(schedule) = context
+            .chain
+            .get_schedule(self.slot)
+            .filter(|_| is_candidate)
+        else {
             return;
         };
         let header = proposal.manifest.get_header();

@@ -63,10 +63,7 @@ impl Instance {
                 .is_none_or(|proposer| proposer == peer && is_resent)
         });
         messages.extend(votes.copied().map(Message::Vote));
-        let proposer = context
-            .chain
-            .get_leader(self.slot, self.view)
-            .unwrap_or(context.own_index);
+        let proposer = self.get_sole_proposer(context).unwrap_or(context.own_index);
         for kind in [VoteKind::Prepare(proposer), VoteKind::Lock(proposer)] {
             messages.extend(
                 self.certificates
@@ -116,8 +113,8 @@ impl Instance {
         {
             messages.extend(self.entry.clone().map(Message::TimeoutCertificate));
         }
-        if let Some(leader) = context.chain.get_leader(self.slot, self.view) {
-            let kind = VoteKind::Prepare(leader);
+        if let Some(proposer) = self.get_sole_proposer(context) {
+            let kind = VoteKind::Prepare(proposer);
             match self.certificates.get(&(self.view, kind)) {
                 Some(certificate) => messages.push(Message::Certificate(certificate.clone())),
                 // Without a quorum this vote completes nothing, and a timeout will follow it.

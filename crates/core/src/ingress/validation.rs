@@ -281,7 +281,8 @@ impl<'a, 'b> Validator<'a, 'b> {
     /// later set. An index never changes its key, so an invalid signature is misbehavior there too.
     fn check_commit_certificate(&mut self, certificate: &CommitCertificate) -> Outcome {
         let selection = self.select_committee(certificate.slot);
-        self.check_certificate(&certificate.clone().into())
+        // Any view is accepted, because an unknown later version may have sampled views (C7).
+        self.check_certificate_signers(&certificate.clone().into())
             .or_else(|rejection| selection.and(Err(rejection)))
     }
 
@@ -369,17 +370,20 @@ impl<'a, 'b> Validator<'a, 'b> {
     }
 
     fn check_statement(&self, statement: &Statement) -> Outcome {
-        let is_leader_view = self.committee.is_leader_view(statement.view);
+        let is_full_view = self.committee.is_full_view(statement.view);
         match statement.kind {
-            VoteKind::Prepare(proposer) if is_leader_view => self.check_index(proposer),
-            VoteKind::Prepare(proposer) | VoteKind::Lock(proposer) => {
-                self.check_coin_view(statement.view)?;
+            VoteKind::Prepare(proposer) => {
+                require_condition(
+                    statement.view != View::DECISION,
+                    "prepare vote for View::DECISION",
+                )?;
                 self.check_index(proposer)
             }
-            VoteKind::Commit => require_condition(
-                is_leader_view || statement.view == View::DECISION,
-                "commit vote in a coin view",
-            ),
+            VoteKind::Lock(proposer) => {
+                require_condition(is_full_view, "lock vote outside a full view")?;
+                self.check_index(proposer)
+            }
+            VoteKind::Commit => require_condition(!is_full_view, "commit vote in a full view"),
         }
     }
 
@@ -392,6 +396,10 @@ impl<'a, 'b> Validator<'a, 'b> {
 
     fn check_certificate(&mut self, certificate: &Certificate) -> Outcome {
         self.check_statement(&certificate.statement)?;
+        self.check_certificate_signers(certificate)
+    }
+
+    fn check_certificate_signers(&mut self, certificate: &Certificate) -> Outcome {
         self.check_quorum(certificate.signatures.len())?;
         let message = certificate.statement.build_message(&self.network_id);
         self.require_signatures(message, certificate.signatures.iter())

@@ -31,8 +31,8 @@ impl Replica {
         }
         self.outbox.count_event(match certificate.view {
             View(0) => Event::CertifiedInFastPath,
-            View::DECISION => Event::CertifiedInCoinView,
-            _ => Event::CertifiedInBackupView,
+            view if context.committee.is_leader_view(view) => Event::CertifiedInBackupView,
+            _ => Event::CertifiedInCoinView,
         });
         if self
             .store

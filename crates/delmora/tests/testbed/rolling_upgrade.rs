@@ -141,8 +141,10 @@ fn the_upgrade_and_the_switch_work_while_every_slot_falls_back() {
         let config = fs::read_to_string(&path).unwrap();
         fs::write(path, config + "consensus.max_leader_timeout_ms = 0\n").unwrap();
     }
-    let views = upgrade_network(&network);
-    assert_eq!(views, [u64::from(View::DECISION.0)].into());
+    let mut views = upgrade_network(&network);
+    // Full views decide before the switch, and afterwards the sampled views 1 to 3.
+    views.retain(|view| !(2..=3).contains(view));
+    assert_eq!(views, [1, u64::from(View::DECISION.0)].into());
 }
 
 /// Returns the views of all commit certificates.

@@ -35,8 +35,8 @@ impl BlockTotals {
         for finalized in slots.filter_map(|slot| simulation.get_block(Slot(slot))) {
             totals.slot_counts[match finalized.certificate.view {
                 View(0) => 0,
-                View::DECISION => 2,
-                _ => 1,
+                View(view) if view <= simulation.scenario.parameters.backup_views => 1,
+                _ => 2,
             }] += 1;
             for outcome in &finalized.outcomes {
                 *match outcome {

@@ -43,10 +43,10 @@ impl Behavior for DoubleVoter {
         if statement.slot <= actor.tip || !self.supported.insert(statement) {
             return;
         }
-        let kind = if actor.committee.is_leader_view(statement.view) {
-            VoteKind::Commit
-        } else {
+        let kind = if actor.committee.is_full_view(statement.view) {
             VoteKind::Lock(proposer)
+        } else {
+            VoteKind::Commit
         };
         let decision = Statement {
             view: View::DECISION,

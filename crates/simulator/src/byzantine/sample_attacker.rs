@@ -1,10 +1,10 @@
 //! In a sampled view, sends its coin share at the first proposal, proposes although it is not in the
-//! sample, and as a member shows its lock certificate to one peer.
+//! sample, and shows each proposal and certificate to a random subset of its recipients.
 
 use std::collections::BTreeSet;
 
 use delmora_core::Message;
-use delmora_core::message::{VoteKind, build_coin_message};
+use delmora_core::message::build_coin_message;
 use delmora_types::{Slot, ValidatorIndex, View};
 
 use super::{Actor, Behavior};
@@ -22,12 +22,11 @@ impl Behavior for SampleAttacker {
         mut recipients: ValidatorSet,
         message: Message,
     ) {
-        if let Message::Certificate(certificate) = &message
-            && let statement = certificate.statement
-            && matches!(statement.kind, VoteKind::Lock(_))
-            && (actor.committee.draw_sample(statement.slot, statement.view)).is_some()
+        if matches!(message, Message::Proposal(_) | Message::Certificate(_))
+            && let Some((_, view)) = message.get_slot_and_view()
+            && actor.committee.is_sampled_view(view)
         {
-            recipients = recipients.sample_members(1, actor.random);
+            recipients = recipients.sample_subset(actor.random);
         }
         actor.send(recipients, message);
     }

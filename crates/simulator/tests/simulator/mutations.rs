@@ -94,7 +94,7 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
             Invariant::Liveness,
         ),
         Mutation::SkipLockAtSampleDeadline => (
-            Detector::Schedule(sampled_views::drop_first_lock_votes),
+            Detector::Schedule(sampled_views::drop_first_commit_votes),
             Invariant::Agreement,
         ),
         Mutation::SkipStateRequest => (

@@ -1,8 +1,10 @@
 //! Sampled views (C7): their cost, their deadline, and the full views behind them.
 
 use delmora_core::Event;
-use delmora_simulator::MessageClass::{LockVote, Proposal, Timeout};
-use delmora_simulator::{Crash, Fault, PlannedChange, Scenario, Selector, Verdict, run_adversary};
+use delmora_simulator::MessageClass::{CommitVote, Proposal, Timeout};
+use delmora_simulator::{
+    Crash, Fault, PlannedChange, Scenario, Selector, Simulation, Verdict, run_adversary,
+};
 use delmora_types::{Slot, ValidatorIndex, View};
 
 use crate::support::{
@@ -46,16 +48,54 @@ pub fn drop_sampled_proposals(mutated: Scenario) -> Verdict {
     Ok(())
 }
 
-/// The lock votes of the first sampled view exist, so its winner's block may have been decided.
-pub fn drop_first_lock_votes(mutated: Scenario) -> Verdict {
-    let mut simulation = start_network(create_mutated_scenario(&mutated), BOOT_MS)?;
+/// The commit votes of the first sampled view exist, so its winner's block may have been decided.
+fn start_without_first_commit_votes(scenario: Scenario) -> Verdict<Simulation> {
+    let mut simulation = start_network(scenario, BOOT_MS)?;
     let all = simulation.get_all();
     let selector = Selector {
         views: 1..=1,
-        ..Selector::new(&[LockVote])
+        ..Selector::new(&[CommitVote])
     };
     simulation.start_fault(drop_selected(all, all, selector))?;
-    simulation.require_progress(all)
+    Ok(simulation)
+}
+
+pub fn drop_first_commit_votes(mutated: Scenario) -> Verdict {
+    let mut simulation = start_without_first_commit_votes(create_mutated_scenario(&mutated))?;
+    simulation.require_progress(simulation.get_all())
+}
+
+/// The WAL has the prepare certificate, but not the coin that makes it a lock.
+#[test]
+fn the_lock_of_a_commit_vote_in_a_sampled_view_survives_a_restart() -> Verdict {
+    let mut simulation = start_without_first_commit_votes(create_scenario(7))?;
+    let all = simulation.get_all();
+    simulation.run_until("all coin shares are released", 5_000, |simulation| {
+        simulation.get_event_count(Event::CoinShareReleased) >= 7
+    })?;
+    simulation.run_for(300)?;
+    assert_eq!(simulation.get_event_count(Event::TimedOutByCoin), 0);
+    simulation.run_with_fault(Fault::Crash(all, Crash::PowerLoss), 100)?;
+    simulation.require_progress(all)?;
+    assert!(simulation.get_event_count(Event::TimedOutAfterCommitVote) >= 7);
+    Ok(())
+}
+
+/// The coin comes after the deadline, since fewer than four proposals arrive.
+#[test]
+fn a_sampled_view_decides_although_most_of_its_sample_is_silent() -> Verdict {
+    let mut simulation = start_network(create_scenario(7), BOOT_MS)?;
+    let all = simulation.get_all();
+    let selector = Selector {
+        views: 1..=1,
+        ..Selector::new(&[Proposal])
+    };
+    simulation.start_fault(drop_selected((0..5).into(), all, selector))?;
+    simulation.run_for(20_000)?;
+    simulation.require_progress(all)?;
+    let summary = simulation.get_summary();
+    assert!(summary.slots_by_sampled_view_count.contains_key(&1));
+    Ok(())
 }
 
 #[test]
@@ -121,6 +161,12 @@ fn full_views_decide_at_the_expected_rate_when_the_adversary_defeats_the_samples
     assert!(
         (2.0 / 3.0..0.85).contains(&success_rate),
         "success rate {success_rate}"
+    );
+    // In the 300 odd slots the bound is 4/6, and 175 is three standard deviations below it.
+    let first_view_count = summary.slots_by_sampled_view_count[&1];
+    assert!(
+        (175..255).contains(&first_view_count),
+        "{first_view_count} slots"
     );
     Ok(())
 }

@@ -41,6 +41,9 @@ pub struct NetworkSummary {
     pub slot_interval_ms: u64,
     /// Size limit of a block.
     pub max_block_bytes: usize,
+    /// Higher views are coin views. It follows the other fields from version 5 of a record file on.
+    #[serde(skip)]
+    pub backup_views: u32,
 }
 
 impl From<&Genesis> for NetworkSummary {
@@ -53,6 +56,7 @@ impl From<&Genesis> for NetworkSummary {
                 .map(|info| info.region.clone())
                 .collect(),
             max_faults: genesis.get_max_faults(),
+            backup_views: genesis.get_parameters().backup_views,
             slot_interval_ms: genesis.get_parameters().slot_interval_ms,
             max_block_bytes: genesis.get_parameters().max_block_bytes,
         }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use delmora_types::View;
 use serde::Serialize;
 
 use crate::history::{AuditedBlock, History};
@@ -134,7 +133,7 @@ pub struct SlotsByPath {
 pub struct SlotPoint {
     /// The slot.
     pub slot: u64,
-    /// The view of its commit certificate; 4294967295 means a coin view.
+    /// The view of its commit certificate; any view above `backup_views` is a coin view.
     pub view: u32,
     /// The size of its block.
     pub byte_size: usize,
@@ -176,10 +175,10 @@ impl ChainFigures {
             .sum();
         let mut slots_by_path = SlotsByPath::default();
         for block in &blocks {
-            match View(block.view) {
-                View(0) => slots_by_path.fast += 1,
-                View::DECISION => slots_by_path.coin += 1,
-                _ => slots_by_path.backup += 1,
+            match block.view {
+                0 => slots_by_path.fast += 1,
+                view if view <= history.network.backup_views => slots_by_path.backup += 1,
+                _ => slots_by_path.coin += 1,
             }
         }
         let capacity_bytes = blocks.len() as f64 * history.network.max_block_bytes as f64;

@@ -88,7 +88,7 @@ pub struct BlockSummary {
     pub timestamp_ms: u64,
     /// The validator that built the block.
     pub proposer: ValidatorIndex,
-    /// The view of this validator's commit certificate; 4294967295 means a coin view.
+    /// The view of this validator's commit certificate; any view above `backup_views` is a coin view.
     pub view: View,
     /// The size of the header and the batches.
     pub byte_size: usize,
