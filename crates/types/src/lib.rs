@@ -29,6 +29,7 @@ mod genesis;
 pub mod governance;
 mod keys;
 mod leaders;
+mod memoization;
 mod memory_ledger;
 mod merkle;
 mod multiproof;

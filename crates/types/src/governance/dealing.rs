@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::Participant;
 use crate::coin::{PublicPolynomial, SecretPolynomial};
+use crate::memoization::memoize_result;
 use crate::{
     CoinPublicKey, CoinSecretShare, Hash, PublicKey, Result, SecretKey, ValidatorIndex, codec,
 };
@@ -105,7 +106,10 @@ impl DealerSecrets {
 
 impl Dealing {
     pub(super) fn decode_polynomial(&self) -> Result<PublicPolynomial> {
-        PublicPolynomial::from_commitments(&self.commitments, self.commitments.len())
+        let key = Hash::compute(&[&codec::encode_value(&self.commitments)]);
+        memoize_result(key, &(), || {
+            PublicPolynomial::from_commitments(&self.commitments, self.commitments.len())
+        })
     }
 }
 

@@ -13,6 +13,7 @@ use super::{
     Participant, ValidatorChange,
 };
 use crate::error::ensure;
+use crate::memoization::memoize_result;
 use crate::{
     Batch, Block, ChainLink, CoinSecretShare, CommitCertificate, Configuration,
     ConfigurationContents, FinalizedBlock, Genesis, Hash, Header, Result, SecretKey, Slot,
@@ -299,12 +300,16 @@ impl Governance {
         if records.peek().is_none() {
             return;
         }
-        let mut executor = Executor::new(self, slot, block.get_header().timestamp_ms, version);
-        for record in records.flat_map(GovernanceRecord::decode) {
-            // G2: a record that fails is skipped.
-            let _ = executor.execute_record(record);
-        }
-        if let Some(governance) = executor.finish_slot() {
+        let execute_records = || {
+            let mut executor = Executor::new(self, slot, block.get_header().timestamp_ms, version);
+            for record in records.flat_map(GovernanceRecord::decode) {
+                // G2: a record that fails is skipped.
+                let _ = executor.execute_record(record);
+            }
+            executor.finish_slot()
+        };
+        let input = (self.clone(), slot, version);
+        if let Some(governance) = memoize_result(block.get_block_hash(), &input, execute_records) {
             *self = governance;
         }
     }
