@@ -7,7 +7,7 @@
 (* once two honest validators have signed it. Every message that exists    *)
 (* may reach any validator at any time, or never. Every proposer may be    *)
 (* Byzantine, so every justified block counts as proposed. A coin may be   *)
-(* known at any time, so a coin view stands for a full and a sampled one.  *)
+(* known at any time.                                                      *)
 (***************************************************************************)
 EXTENDS Integers, FiniteSets, TLC
 
@@ -15,6 +15,7 @@ CONSTANTS
     Honest,          \* The three honest validators.
     Blocks,
     LeaderViewCount, \* The views below it are leader views, and the others coin views.
+    SampledViewCount, \* This many coin views, from the first, are sampled.
     ViewCount,
     RemovedRule      \* "none", or the rule that this run leaves out.
 
@@ -33,6 +34,7 @@ Views == 0..(ViewCount - 1)
 
 HasRule(rule) == RemovedRule # rule
 IsLeaderView(v) == v < LeaderViewCount
+IsSampledView(v) == v - LeaderViewCount \in 0..(SampledViewCount - 1)
 Max(a, b) == IF a > b THEN a ELSE b
 Min(a, b) == IF a < b THEN a ELSE b
 
@@ -96,10 +98,10 @@ SendPrepareVote(i) == LET v == wal[i].view IN
         /\ memory' = [memory EXCEPT ![i].prepared = @ \union {p}]
     /\ UNCHANGED <<secondVotes, timeouts>>
 
-(* L2 and C2. *)
+(* L2, C2 and C7. After a restart in a sampled view, only C4 restores the lock of a commit vote. *)
 SendSecondVote(i) ==
     LET v == wal[i].view
-        isLocking == IsLeaderView(v) /\ HasRule("L2-lock-on-commit-vote")
+        isLocking == (IsLeaderView(v) \/ IsSampledView(v)) /\ HasRule("L2-lock-on-commit-vote")
     IN
     /\ IsOpen(i)
     /\ \E p \in DecisionProposers(v) \ memory[i].held : \E b \in Blocks :
@@ -107,7 +109,7 @@ SendSecondVote(i) ==
         /\ <<p, b>> \notin wal[i].secondVotes
         /\ secondVotes' = [secondVotes EXCEPT ![<<v, p, b>>] = Min(@ + 1, HonestQuorum)]
         /\ wal' = [wal EXCEPT ![i].secondVotes = @ \union {<<p, b>>},
-                              ![i].commitLock = IF isLocking THEN v ELSE @]
+                              ![i].commitLock = IF isLocking /\ IsLeaderView(v) THEN v ELSE @]
         /\ memory' = [memory EXCEPT ![i].held = @ \union {p},
                                     ![i].lock = IF isLocking THEN v ELSE @]
     /\ UNCHANGED <<prepareVotes, timeouts>>

@@ -14,7 +14,7 @@ from pathlib import Path
 MODEL_PATH = Path(__file__).resolve().parent.parent / "model" / "Slot.tla"
 NO_REMOVED_RULE = "none"
 
-# Each rule, with the fewest views (L: leader view, C: coin view) in which its removal shows.
+# Each rule, with the fewest views (L: leader, S: sampled, C: full coin view) in which its removal shows.
 RULE_VIEWS = {
     "V1-log-vote": "LC",
     "V1-log-timeout": "LC",
@@ -32,6 +32,8 @@ RULE_VIEWS = {
     "C4-lock-only-winner": "CC",
     "C5-decide-only-winner": "C",
 }
+# These must also fail in a sampled view.
+SAMPLED_VIEW_RULES = ["V1-log-lock-vote-certificate", "C4-lock-on-timeout"]
 
 
 def find_packaged_jar() -> Path | None:
@@ -43,9 +45,9 @@ def find_packaged_jar() -> Path | None:
 
 
 def parse_views(text: str) -> str:
-    if not re.fullmatch("L*C*", text) or not text:
+    if not re.fullmatch("L*S*C*", text) or not text:
         raise argparse.ArgumentTypeError(
-            f"{text!r} is not a number of L followed by a number of C"
+            f"{text!r} is not a number of L, then of S, then of C"
         )
     return text
 
@@ -57,6 +59,7 @@ def run_tlc(jar_path: Path, worker_count: int, views: str, removed_rule: str) ->
         Path(directory, "Slot.cfg").write_text(
             "CONSTANTS Honest = {v1, v2, v3} Blocks = {b1, b2}\n"
             f"LeaderViewCount = {views.count('L')} ViewCount = {len(views)}\n"
+            f"SampledViewCount = {views.count('S')}\n"
             f'RemovedRule = "{removed_rule}"\n'
             "INIT Init NEXT Next INVARIANT Agreement SYMMETRY Symmetry\n"
             + (
@@ -120,7 +123,8 @@ def main() -> int:
             RULE_VIEWS
         ):
             parser.error("RULE_VIEWS does not list exactly the rules of the model")
-        runs = [("LLC", NO_REMOVED_RULE), ("LCC", NO_REMOVED_RULE)]
+        runs = [(views, NO_REMOVED_RULE) for views in ["LLC", "LSC", "LCC"]]
+        runs += [("SC", rule) for rule in SAMPLED_VIEW_RULES]
         runs += [(views, rule) for rule, views in RULE_VIEWS.items()]
 
     failure_count = 0
