@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use delmora_api::Api;
 use delmora_core::{
-    Action, Input, Membership, Message, Now, Output, Replica, Restoration, Retirement, Role,
+    Action, Input, Membership, Now, Output, Replica, Restoration, Role,
 };
 use delmora_network::{Outgoing, Peer, Topology};
 use delmora_persistence::LedgerTask;
@@ -16,10 +16,11 @@ use delmora_types::{Assertion, Hash, SignatureSet, ValidatorIndex};
 use tokio::sync::oneshot;
 
 use crate::clock::Clock;
+use crate::health::describe_retirement;
 use crate::history::HistoryServer;
 use crate::inbox::Command;
-use crate::ingress::convert_lane;
 use crate::jobs::JobPool;
+use crate::outgoing::encode_message;
 use crate::state::{CoreSnapshot, SharedState};
 use crate::wal::WalWriter;
 
@@ -279,17 +280,6 @@ impl ConsensusLoop {
     }
 }
 
-pub(crate) fn describe_retirement(retirement: Retirement) -> &'static str {
-    match retirement {
-        Retirement::HandingOver => {
-            "retiring: keep this validator running until a quorum of the new set stores the whole chain"
-        }
-        Retirement::Complete => {
-            "retired: a quorum of the new set stores the whole chain, so this validator may be stopped"
-        }
-    }
-}
-
 pub(crate) fn build_topology(membership: &Membership, own_index: ValidatorIndex) -> Topology {
     let peers = membership.iter_peers().map(|(identity, role)| Peer {
         identity: identity.clone(),
@@ -302,18 +292,5 @@ pub(crate) fn build_topology(membership: &Membership, own_index: ValidatorIndex)
         peers: peers.collect(),
         max_block_bytes: membership.get_max_block_bytes(),
         message_limits: membership.get_message_limits(),
-    }
-}
-
-/// Encodes `message` once, whatever the number of recipients.
-pub(crate) fn encode_message(recipients: Vec<ValidatorIndex>, message: &Message) -> Outgoing {
-    let encode = || {
-        let mut payload = Vec::with_capacity(borsh::object_length(message)?);
-        borsh::to_writer(&mut payload, message).map(|()| payload)
-    };
-    Outgoing {
-        recipients,
-        lane: convert_lane(message.get_lane()),
-        payload: encode().expect("messages are encodable").into(),
     }
 }

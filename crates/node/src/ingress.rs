@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use crate::Error;
 use crate::clock::Clock;
 use crate::inbox::{Command, Inbox};
+use crate::outgoing::convert_lane;
 use crate::state::SharedState;
 use crate::threads::Threads;
 use crate::watchdog::TaskTimer;
@@ -36,15 +37,6 @@ fn get_max_inline_bytes(lane: Lane) -> usize {
         Lane::Consensus => 12 << 10,
         Lane::Batch => 256 << 10,
         Lane::Sync => 0,
-    }
-}
-
-/// Returns the network's name for a lane of the core.
-pub fn convert_lane(lane: Lane) -> delmora_network::Lane {
-    match lane {
-        Lane::Consensus => delmora_network::Lane::Consensus,
-        Lane::Batch => delmora_network::Lane::Batch,
-        Lane::Sync => delmora_network::Lane::Sync,
     }
 }
 

@@ -13,7 +13,7 @@ use delmora_storage::{Ledger, StorageError};
 use delmora_types::clock::get_unix_time;
 
 use crate::Error;
-use crate::health::Stopped;
+use crate::disk_health::Stopped;
 use crate::inbox::{Command, Inbox};
 use crate::state::{SharedState, Tip};
 use crate::threads::Threads;

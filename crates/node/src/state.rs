@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use strum::IntoEnumIterator;
 use tokio::sync::SetOnce;
 
-use crate::health::DiskHealth;
-use crate::metrics::Metrics;
+use crate::disk_health::DiskHealth;
+use crate::recorded_metrics::Metrics;
 use crate::watchdog::Watchdog;
 
 /// The seals that a response announces: 2 s of slots, which covers a small bank's gaps.

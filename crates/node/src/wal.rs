@@ -10,7 +10,7 @@ use parking_lot::{Condvar, Mutex};
 use prometheus_client::metrics::gauge::Gauge;
 
 use crate::Error;
-use crate::health::{DiskHealth, Stopped};
+use crate::disk_health::{DiskHealth, Stopped};
 use crate::inbox::Inbox;
 use crate::threads::Threads;
 

@@ -5,77 +5,19 @@
 
 use std::time::Duration;
 
-use delmora_core::Report;
 use delmora_network::PeerCounters;
 use delmora_storage::{ColdStoreStatus, get_async_read_error};
+use delmora_types::ValidatorIndex;
 use delmora_types::api::Health;
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Configuration, ValidatorIndex};
 
-use super::{describe_unknown_set, get_network_slot, get_stall};
+use super::progress::{
+    NonVoters, describe_unknown_set, describe_validators, get_network_slot, get_stall,
+};
 use crate::state::SharedState;
 
 /// The cold store counts as hung when a request takes this long.
 const HUNG_COLD_STORE_THRESHOLD: Duration = Duration::from_secs(20);
-
-/// The validators of a configuration that do not vote.
-pub(super) struct Absentees {
-    pub silent: Vec<ValidatorIndex>,
-    /// They respond, but are rejoining or below their signing floor.
-    pub unable_to_sign: Vec<ValidatorIndex>,
-}
-
-impl Absentees {
-    pub fn from_report(
-        configuration: &Configuration,
-        report: &Report,
-        own_index: ValidatorIndex,
-    ) -> Self {
-        let (mut silent, mut unable_to_sign) = (Vec::new(), Vec::new());
-        let can_sign = report.is_ready && report.finalized >= report.signing_floor;
-        for index in configuration
-            .get_validators()
-            .iter()
-            .map(|validator| validator.index)
-        {
-            match report
-                .peers
-                .iter()
-                .find(|peer| peer.validator == index && peer.is_responsive)
-            {
-                None => silent.push(index),
-                Some(peer) if peer.cannot_sign || index == own_index && !can_sign => {
-                    unable_to_sign.push(index)
-                }
-                Some(_) => {}
-            }
-        }
-        Self {
-            silent,
-            unable_to_sign,
-        }
-    }
-
-    pub fn get_count(&self) -> usize {
-        self.silent.len() + self.unable_to_sign.len()
-    }
-
-    pub fn iter_descriptions(&self) -> impl Iterator<Item = String> {
-        let silent = describe_validators("not responding", &self.silent);
-        silent
-            .into_iter()
-            .chain(describe_validators("unable to sign", &self.unable_to_sign))
-    }
-}
-
-fn describe_validators(condition: &str, validators: &[ValidatorIndex]) -> Option<String> {
-    let indexes: Vec<_> = validators.iter().map(ValidatorIndex::to_string).collect();
-    match &indexes[..] {
-        [] => None,
-        [index] => Some(format!("{condition}: validator {index}")),
-        _ => Some(format!("{condition}: validators {}", indexes.join(", "))),
-    }
-}
 
 fn list_peers(state: &SharedState, is_listed: fn(&PeerCounters) -> bool) -> Vec<ValidatorIndex> {
     let peers = state
@@ -110,7 +52,7 @@ pub(crate) fn describe_cold_store_failure(status: &ColdStoreStatus) -> Option<St
 
 pub(crate) fn get_health(state: &SharedState) -> Health {
     let (configuration, report) = (&state.get_committee(), state.core.lock().report.clone());
-    let absentees = Absentees::from_report(configuration, &report, state.own_index);
+    let non_voters = NonVoters::from_report(configuration, &report, state.own_index);
     let banned = list_peers(state, |peer| peer.is_banned);
     let duplicate_key = list_peers(state, |peer| peer.has_duplicate_key);
     let (storage, index) = (
@@ -133,13 +75,13 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
                     committee.get_protocol_version()
                 )
             }),
-        match absentees.get_count() {
+        match non_voters.get_count() {
             0 => None,
             count if count > configuration.get_max_faults() => Some("no quorum".to_owned()),
             count => (count == configuration.get_max_faults())
                 .then(|| "one more failure halts the chain".to_owned()),
         },
-        (absentees.iter_descriptions()).reduce(|first, second| format!("{first}; {second}")),
+        (non_voters.iter_descriptions()).reduce(|first, second| format!("{first}; {second}")),
         describe_validators("banned", &banned),
         describe_validators("duplicate key", &duplicate_key),
         storage
@@ -158,7 +100,7 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
         describe_gap("the archive", storage.missing_slot_count),
         describe_gap("the id history", index.missing_history_slot_count),
     ];
-    let mut unresponsive = [absentees.silent, absentees.unable_to_sign].concat();
+    let mut unresponsive = [non_voters.silent, non_voters.unable_to_sign].concat();
     unresponsive.sort_unstable();
     Health {
         max_finality_ms: None,

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 
 use self::pacer::Pacer;
 use self::queue::RequestQueue;
-use crate::consensus::encode_message;
 use crate::log_throttle::LogThrottle;
+use crate::outgoing::encode_message;
 use crate::state::SharedState;
 use crate::threads::{Threads, lower_thread_priority};
 use crate::{Config, Error};

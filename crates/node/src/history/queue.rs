@@ -25,7 +25,7 @@ pub(super) struct RequestQueue {
 impl RequestQueue {
     /// Queues a request. Returns false if that displaced another.
     pub fn push_request(&self, peer: ValidatorIndex, request: SyncRequest) -> bool {
-        let mut has_room = true;
+        let mut has_capacity = true;
         let mut requests = self.requests.lock();
         match requests
             .peers
@@ -33,8 +33,8 @@ impl RequestQueue {
             .find(|(queued_peer, _)| *queued_peer == peer)
         {
             Some((_, queue)) => {
-                has_room = queue.len() < MAX_REQUESTS_PER_PEER;
-                if !has_room {
+                has_capacity = queue.len() < MAX_REQUESTS_PER_PEER;
+                if !has_capacity {
                     queue.pop_front();
                 }
                 queue.push_back(request);
@@ -43,7 +43,7 @@ impl RequestQueue {
         }
         drop(requests);
         self.changed.notify_one();
-        has_room
+        has_capacity
     }
 
     /// Waits for a request. Returns `None` once the queue is closed.

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use delmora_core::{Footprint, Report};
 use delmora_network::{Counters, PeerCounters};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelSet, EncodeMetric};
-use prometheus_client::metrics::TypedMetric;
+use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 
+use super::encoding::{encode_family, encode_gauges, encode_metric};
 use super::process;
 use super::storage::encode_storage;
 use crate::health::{describe_hung_disk, get_network_slot, get_unready_reason, has_duplicate_key};
@@ -334,32 +334,4 @@ fn encode_peer_traffic(encoder: &mut DescriptorEncoder, peers: &[PeerCounters]) 
             .map(|(labels, peer)| (labels, ConstGauge::new(get_value(peer))));
         encode_family(encoder, name, help, series)
     })
-}
-
-pub(super) fn encode_gauges(
-    encoder: &mut DescriptorEncoder,
-    gauges: &[(&str, &str, f64)],
-) -> fmt::Result {
-    gauges.iter().try_for_each(|(name, help, value)| {
-        encode_metric(encoder, name, help, ConstGauge::new(*value))
-    })
-}
-
-pub(super) fn encode_metric(
-    encoder: &mut DescriptorEncoder,
-    name: &str,
-    help: &str,
-    metric: impl EncodeMetric,
-) -> fmt::Result {
-    metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
-}
-
-fn encode_family<L: EncodeLabelSet, M: EncodeMetric + TypedMetric>(
-    encoder: &mut DescriptorEncoder,
-    name: &str,
-    help: &str,
-    mut series: impl Iterator<Item = (L, M)>,
-) -> fmt::Result {
-    let mut family_encoder = encoder.encode_descriptor(name, help, None, M::TYPE)?;
-    series.try_for_each(|(labels, metric)| metric.encode(family_encoder.encode_family(&labels)?))
 }

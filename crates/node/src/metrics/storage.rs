@@ -6,7 +6,7 @@ use delmora_storage::LedgerReader;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::counter::ConstCounter;
 
-use super::snapshot::{encode_gauges, encode_metric};
+use super::encoding::{encode_gauges, encode_metric};
 use crate::health::describe_cold_store_failure;
 
 #[rustfmt::skip]

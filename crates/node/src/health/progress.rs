@@ -1,0 +1,204 @@
+//! Whether the chain advances, and which validators do not vote.
+
+use std::time::Duration;
+
+use delmora_core::Report;
+use delmora_types::clock::get_unix_time;
+use delmora_types::{Configuration, Slot, ValidatorIndex};
+
+use crate::state::SharedState;
+
+/// The chain counts as halted when a block is overdue by this much.
+const HALT_THRESHOLD: Duration = Duration::from_secs(5);
+
+/// The validators of a configuration that do not vote.
+pub(super) struct NonVoters {
+    pub silent: Vec<ValidatorIndex>,
+    /// They respond, but are rejoining or below their signing floor.
+    pub unable_to_sign: Vec<ValidatorIndex>,
+}
+
+impl NonVoters {
+    pub fn from_report(
+        configuration: &Configuration,
+        report: &Report,
+        own_index: ValidatorIndex,
+    ) -> Self {
+        let (mut silent, mut unable_to_sign) = (Vec::new(), Vec::new());
+        let can_sign = report.is_ready && report.finalized >= report.signing_floor;
+        for index in configuration
+            .get_validators()
+            .iter()
+            .map(|validator| validator.index)
+        {
+            match report
+                .peers
+                .iter()
+                .find(|peer| peer.validator == index && peer.is_responsive)
+            {
+                None => silent.push(index),
+                Some(peer) if peer.cannot_sign || index == own_index && !can_sign => {
+                    unable_to_sign.push(index)
+                }
+                Some(_) => {}
+            }
+        }
+        Self {
+            silent,
+            unable_to_sign,
+        }
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.silent.len() + self.unable_to_sign.len()
+    }
+
+    pub fn iter_descriptions(&self) -> impl Iterator<Item = String> {
+        let silent = describe_validators("not responding", &self.silent);
+        silent
+            .into_iter()
+            .chain(describe_validators("unable to sign", &self.unable_to_sign))
+    }
+}
+
+pub(super) fn describe_validators(
+    condition: &str,
+    validators: &[ValidatorIndex],
+) -> Option<String> {
+    let indexes: Vec<_> = validators.iter().map(ValidatorIndex::to_string).collect();
+    match &indexes[..] {
+        [] => None,
+        [index] => Some(format!("{condition}: validator {index}")),
+        _ => Some(format!("{condition}: validators {}", indexes.join(", "))),
+    }
+}
+
+/// Returns the time since the last block, the start or the genesis time.
+pub(super) fn get_stall(state: &SharedState) -> Duration {
+    let genesis_time = Duration::from_millis(state.genesis.get_parameters().genesis_time_ms);
+    let chain_age = get_unix_time().saturating_sub(genesis_time);
+    state.tip.lock().published_at.elapsed().min(chain_age)
+}
+
+/// Returns the highest slot that `f + 1` validators report, so an honest one has finalized it.
+pub(crate) fn get_network_slot(configuration: &Configuration, report: &Report) -> Slot {
+    let mut slots: Vec<_> = report.peers.iter().map(|peer| peer.finalized).collect();
+    slots.sort_unstable();
+    slots
+        .into_iter()
+        .nth_back(configuration.get_max_faults())
+        .unwrap_or_default()
+}
+
+/// Returns why the validator may not know the current validator set.
+/// `stall` is the time since the last block.
+pub(super) fn describe_unknown_set(
+    configuration: &Configuration,
+    report: &Report,
+    stall: Duration,
+) -> Option<String> {
+    let responsive_count = report
+        .peers
+        .iter()
+        .filter(|peer| peer.is_responsive)
+        .count();
+    let cause = match report.awaited_configuration {
+        Some(number) => format!("no peer has proved trusted_configuration {number}"),
+        None if stall > HALT_THRESHOLD
+            && responsive_count <= 1
+            && configuration.get_validator_count() > 1 =>
+        {
+            format!(
+                "the other validators of configuration {} are unreachable",
+                configuration.get_number()
+            )
+        }
+        None => return None,
+    };
+    Some(format!(
+        "{cause}; if the validator set has changed, list current validators in bootstrap_peers"
+    ))
+}
+
+pub(super) fn describe_progress(
+    configuration: &Configuration,
+    report: &Report,
+    own_index: ValidatorIndex,
+    stall: Duration,
+) -> Option<String> {
+    let parameters = configuration.get_parameters();
+    let (finalized, network_slot) = (report.finalized, get_network_slot(configuration, report));
+    if network_slot > finalized + parameters.window {
+        return Some(format!(
+            "behind: finalized_slot is {finalized}, peers are at slot {network_slot}"
+        ));
+    }
+    (stall > HALT_THRESHOLD + Duration::from_millis(parameters.slot_interval_ms)).then(|| {
+        let non_voters = NonVoters::from_report(configuration, report, own_index);
+        let (validator_count, quorum) = (configuration.get_validator_count(), configuration.get_quorum());
+        let summary = format!(
+            "halted: no block after slot {finalized} for {} s; {} of {validator_count} validators respond and can sign, the quorum is {quorum}",
+            stall.as_secs(),
+            validator_count - non_voters.get_count(),
+        );
+        (non_voters.iter_descriptions()).fold(summary, |text, description| format!("{text}; {description}"))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use delmora_core::PeerReport;
+    use delmora_types::Parameters;
+    use delmora_types::dealer::deal_network;
+
+    use super::*;
+
+    fn describe_peers(peer_slots: [u64; 4]) -> Option<String> {
+        let genesis = deal_network(1, Parameters::new(0), &[("region", "host:1"); 4], 2)
+            .unwrap()
+            .genesis;
+        let peers = peer_slots.map(|slot| PeerReport {
+            finalized: Slot(slot),
+            ..PeerReport::default()
+        });
+        let report = Report {
+            finalized: Slot(10),
+            peers: peers.into(),
+            ..Report::default()
+        };
+        describe_progress(&genesis, &report, ValidatorIndex(0), Duration::ZERO)
+    }
+
+    #[test]
+    fn a_halt_counts_only_the_validators_that_can_sign() {
+        let network = deal_network(1, Parameters::new(0), &[("region", "host:1"); 7], 2).unwrap();
+        let build_peer = |index| PeerReport {
+            validator: ValidatorIndex(index),
+            is_responsive: index != 5,
+            cannot_sign: index == 4,
+            ..PeerReport::default()
+        };
+        let report = Report {
+            peers: (0..7).map(build_peer).collect(),
+            ..Report::default()
+        };
+        let reason = describe_progress(
+            &network.genesis,
+            &report,
+            ValidatorIndex(0),
+            Duration::from_secs(9),
+        );
+        assert_eq!(
+            reason.unwrap(),
+            "halted: no block after slot 0 for 9 s; 4 of 7 validators respond and can sign, the quorum is 5; \
+             not responding: validator 5; unable to sign: validators 0, 4"
+        );
+    }
+
+    #[test]
+    fn only_more_than_f_peers_make_validator_behind() {
+        assert_eq!(describe_peers([10, 10, 74, u64::MAX]), None);
+        let reason = describe_peers([10, 10, 75, u64::MAX]).unwrap();
+        assert_eq!(reason, "behind: finalized_slot is 10, peers are at slot 75");
+    }
+}
