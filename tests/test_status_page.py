@@ -197,3 +197,19 @@ def test_fetched_slots_do_not_count_towards_the_rate(validators, page):
     page.goto(validators[0]["api_url"])
     expect(page.locator("#transfer-rate")).to_have_text("2,000")
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_every_view_after_the_backups_is_a_coin_view(validators, page):
+    def send_views(route):
+        summary = {"timestamp_ms": 0, "applied_count": 0, "proposer": 0}
+        lines = [
+            summary | {"slot": 10**6 + index, "view": view}
+            for index, view in enumerate([0, 1, 3, 4, 6, 0xFFFFFFFF])
+        ]
+        route.fulfill(body="\n".join(map(json.dumps, lines)))
+
+    page.route(re.compile("/v1/block-summaries"), send_views)
+    page.goto(validators[0]["api_url"])
+    for path, slot_count in {"fast": 1, "backup": 2, "coin": 3}.items():
+        expect(page.locator(f"#{path}-count")).to_have_text(str(slot_count))
+    page.unroute_all(behavior="ignoreErrors")
