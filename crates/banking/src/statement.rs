@@ -169,7 +169,7 @@ pub async fn export_statement(
         buffer.clear();
         last_frame = part.frames.pop();
     }
-    let last_frame = last_frame.context("the range holds no slot")?;
+    let last_frame = last_frame.context("the range holds no finalized slot")?;
     if let (ExportFormat::JsonLines, StatementFrame::Proof(proof)) = (format, last_frame) {
         encoder.append_line(
             &StatementFrame::End(proof.slot_proof),

@@ -96,8 +96,7 @@ impl Config {
                 .any(|part| name.to_lowercase().contains(part))
         };
         if option_names.any(is_secret) {
-            delmora_types::file::check_secret_mode(path)
-                .map_err(|error| build_error(error.to_string()))?;
+            delmora_types::file::check_secret_mode(path).map_err(Error::ConfigMode)?;
         }
         config.resolve_paths(path.parent().unwrap_or(Path::new("")));
         Ok(config)

@@ -7,9 +7,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 
 use delmora_api::Api;
-use delmora_core::{
-    Action, Input, Membership, Now, Output, Replica, Restoration, Role,
-};
+use delmora_core::{Action, Input, Membership, Now, Output, Replica, Restoration, Role};
 use delmora_network::{Outgoing, Peer, Topology};
 use delmora_persistence::LedgerTask;
 use delmora_types::{Assertion, Hash, SignatureSet, ValidatorIndex};

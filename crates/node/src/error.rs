@@ -9,6 +9,9 @@ pub enum Error {
     /// The configuration file is unreadable or invalid.
     #[error("config file {}: {reason}", path.display())]
     Config { path: PathBuf, reason: String },
+    /// The configuration file holds a secret and every user can read it.
+    #[error("config file {0}")]
+    ConfigMode(delmora_types::Error),
     /// `genesis_file` is unreadable or invalid.
     #[error("cannot load genesis_file: {0}")]
     Genesis(delmora_types::Error),
