@@ -136,3 +136,9 @@ def test_client_follows_an_upgrade_a_new_key_and_a_new_validator(version_1_netwo
         write_receipts(file, [result.get_proof() for result in results[:2]])
     for source in ("--genesis genesis.json", "--config bank.toml"):
         assert "valid receipts: 2" in run_command(f"verify --receipts receipts.jsonl {source}")
+
+
+def test_stored_proofs_lead_across_the_switch_to_version_3():
+    sample = SAMPLE.with_name("upgraded-v3")
+    genesis = load_configurations(Genesis.load(sample / "genesis.json"), sample / "state")
+    assert genesis.configuration.number == 2

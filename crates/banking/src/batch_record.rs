@@ -170,3 +170,53 @@ fn read_version_1(path: &Path) -> Result<HashMap<[u8; ID_BYTES], RecordedDate>> 
 fn describe_failure(path: &Path) -> String {
     format!("cannot update {} in state_directory", path.display())
 }
+
+#[cfg(test)]
+mod tests {
+    use delmora_client::{ClientConfig, ProofVerifier};
+    use delmora_types::{Genesis, MemberId};
+
+    use super::*;
+    use crate::input::{InputOptions, TransferFile};
+
+    /// Release 0.2.0 paid the sample's file as `payroll`, and release 0.3.0 as `bonus`.
+    #[test]
+    fn stored_records_of_both_versions_list_their_rows() {
+        let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/upgraded-v3");
+        let state_directory = tempfile::tempdir().unwrap();
+        let record_directory = state_directory.path().join("batches");
+        fs::create_dir(&record_directory).unwrap();
+        for entry in sample.join("state/batches").read_dir().unwrap() {
+            let entry = entry.unwrap();
+            fs::copy(entry.path(), record_directory.join(entry.file_name())).unwrap();
+        }
+        let genesis = Genesis::load(sample.join("genesis.json")).unwrap();
+        let network = Network {
+            verifier: ProofVerifier::new(genesis.clone()).into(),
+            client_config: ClientConfig::new(Vec::new()),
+            member_keys: Vec::new(),
+            state_directory: state_directory.path().into(),
+        };
+        let read_dates = |batch_id: &str| {
+            let options = InputOptions {
+                member: Some(MemberId(1)),
+                batch_id: Some(batch_id.into()),
+                is_lookup: true,
+                ..InputOptions::default()
+            };
+            let file = TransferFile::read(&sample.join("payroll.csv"), &genesis, &options).unwrap();
+            let record = BatchRecord::open(&network, batch_id, &file.rows).unwrap();
+            Vec::from_iter(
+                file.rows
+                    .iter()
+                    .map(|row| match record.dates[&row.get_key().id] {
+                        RecordedDate::Exactly(date_ms) => Some(TimeMs(date_ms)),
+                        RecordedDate::AtMost(_) => None,
+                    }),
+            )
+        };
+        assert_eq!(read_dates("payroll"), [None; 2]);
+        let date = "2027-01-08T11:44:33Z".parse().unwrap();
+        assert_eq!(read_dates("bonus"), [Some(date); 2]);
+    }
+}

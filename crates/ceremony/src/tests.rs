@@ -242,6 +242,26 @@ fn stored_ceremony_files_yield_their_genesis_and_keys() {
 }
 
 #[test]
+fn stored_complaint_names_its_accuser() {
+    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("samples/v2");
+    let roster = Exchange::new(sample.join("exchange"))
+        .load_roster()
+        .unwrap();
+    let complaint: Complaint = load_json(&sample.join("complaint.json")).unwrap();
+    let fault = complaint.attribute_fault(&roster).unwrap();
+    assert!(
+        matches!(
+            fault,
+            Error::FalseComplaint {
+                accuser: RECIPIENT,
+                ..
+            }
+        ),
+        "{fault}"
+    );
+}
+
+#[test]
 fn malformed_dealing_names_its_dealer() {
     let copied = |ceremony: &Ceremony, dealing: &mut Dealing| {
         *dealing = ceremony.load_dealing(ValidatorIndex(0));

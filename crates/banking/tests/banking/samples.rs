@@ -161,3 +161,38 @@ fn a_version_3_receipts_file_verifies_and_no_amount_can_change() {
         assert!(verify_receipts(&create_verifier(&genesis), file.path(), None).is_err());
     }
 }
+
+/// The first two cover the same time range, which release 0.2.0 began one window early.
+#[test]
+fn statements_of_a_time_range_verify_before_and_after_the_switch_to_version_3() {
+    let (directory, genesis) = load_sample("upgraded-v3");
+    for (name, expected_count) in [("0.2.0", 5), ("0.3.0", 2), ("salted", 5)] {
+        let path = directory.join(format!("statement-{name}.jsonl"));
+        let report = verify_statement(&create_verifier(&genesis), &path, |_| Ok(Vec::new()));
+        assert_eq!(
+            report.unwrap().coverage.applied_count,
+            expected_count,
+            "{name}"
+        );
+    }
+}
+
+#[test]
+fn stored_proofs_lead_across_the_switch_to_version_3() {
+    let (directory, genesis) = load_sample("upgraded-v3");
+    let verifier = ProofVerifier::open(genesis, &directory.join("state")).unwrap();
+    let configuration = verifier.get_configuration();
+    assert_eq!(configuration.get_protocol_version(), 3);
+    assert_eq!(configuration.get_parameters().max_block_bytes, 3_000_000);
+}
+
+#[test]
+fn a_version_3_export_verifies_with_its_omitted_block() {
+    let (directory, genesis) = load_sample("export-v3");
+    let paths = [directory.join("export.jsonl")];
+    let reports = audit_chains(&create_verifier(&genesis), &paths, &AuditOptions::default());
+    let coverage = reports.unwrap()[0].coverage;
+    let (first_slot, last_slot) = coverage.slots.unwrap();
+    assert_eq!(coverage.block_count, last_slot.0 - first_slot.0);
+    assert_eq!(coverage.applied_count, 2);
+}

@@ -123,3 +123,15 @@ fn stored_proposal_and_approval_yield_a_quorum() {
         (3, 1)
     );
 }
+
+#[test]
+fn stored_proposal_with_an_expiry_keeps_its_approvals() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("samples/v3/change");
+    let genesis = delmora_types::Genesis::load(directory.join("genesis.json")).unwrap();
+    let proposal =
+        Proposal::load(&directory.join("change-2.json"), genesis.get_network_id()).unwrap();
+    assert!(proposal.change.expires_at_ms.is_some());
+    let paths = [0, 1, 2].map(|index| directory.join(format!("change-2.approval-{index}.json")));
+    let approvals = proposal.collect_approvals(&genesis, &paths, |error| panic!("{error}"));
+    assert_eq!(approvals.unwrap().len(), 3);
+}

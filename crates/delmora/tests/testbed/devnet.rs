@@ -101,3 +101,12 @@ fn listed_command_restarts_a_validator_and_children_end_with_a_killed_devnet() {
         (!pids.iter().copied().any(is_running)).then_some(())
     });
 }
+
+#[test]
+fn the_files_of_an_earlier_devnet_load() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/devnet-v1");
+    let devnet = delmora_client::Devnet::load(&directory).unwrap();
+    let deployment = delmora_testbed::deployment::Deployment::load_directory(&directory).unwrap();
+    assert_eq!(devnet.endpoints.len(), 1);
+    assert_eq!([devnet.members.len(), deployment.members.len()], [2; 2]);
+}
