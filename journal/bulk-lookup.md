@@ -35,7 +35,7 @@ Wall time for a million rows. The machine was shared, so only the first line is 
 In Python I first trimmed the decoder and cached the upper part of Merkle paths. That took 100,000 lookups
 only from 5.8 to 5.3 s of CPU: the profile was flat, at about 80 function calls per receipt.
 
-The current figures are in `docs/banks.md`.
+The current figures are in `docs/client-speed.md`.
 
 ## Without block downloads
 
