@@ -3,37 +3,40 @@
 
 use std::collections::HashMap;
 use std::net::IpAddr;
+use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 
-/// An address regains one handshake per interval.
-const REFILL_INTERVAL: Duration = Duration::from_millis(100);
+use crate::token_bucket::TokenBucket;
+
+const HANDSHAKES_PER_SECOND: NonZeroU64 = NonZeroU64::new(10).unwrap();
+const REFILL_INTERVAL: Duration = Duration::from_millis(1_000 / HANDSHAKES_PER_SECOND.get());
 
 /// One token bucket per address.
 pub(crate) struct HandshakeLimit {
-    burst: Duration,
-    /// When each bucket is full again.
-    full_at: HashMap<IpAddr, Instant>,
+    burst_duration: Duration,
+    buckets: HashMap<IpAddr, TokenBucket>,
 }
 
 impl HandshakeLimit {
     pub fn new(burst_count: usize) -> Self {
         Self {
-            burst: REFILL_INTERVAL * burst_count as u32,
-            full_at: HashMap::new(),
+            burst_duration: REFILL_INTERVAL * burst_count as u32,
+            buckets: HashMap::new(),
         }
     }
 
     pub fn is_allowed(&self, ip: IpAddr, now: Instant) -> bool {
-        (self.full_at.get(&ip)).is_none_or(|full_at| *full_at < now + self.burst)
+        (self.buckets.get(&ip)).is_none_or(|bucket| bucket.has_tokens(now))
     }
 
     pub fn charge_handshake(&mut self, ip: IpAddr, now: Instant) {
-        let full_at = self.full_at.entry(ip).or_insert(now);
-        *full_at = now.max(*full_at) + REFILL_INTERVAL;
+        let full_bucket = TokenBucket::new(HANDSHAKES_PER_SECOND, self.burst_duration, now);
+        let bucket = self.buckets.entry(ip).or_insert(full_bucket);
+        bucket.charge_tokens(1, now);
     }
 
     pub fn remove_full_buckets(&mut self, now: Instant) {
-        self.full_at.retain(|_, full_at| *full_at > now);
+        self.buckets.retain(|_, bucket| !bucket.is_full(now));
     }
 }
 

@@ -27,6 +27,7 @@ mod tcp;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod token_bucket;
 mod topology;
 
 pub use config::{Config, StartError, Transport};
@@ -36,4 +37,5 @@ pub use message::{Event, Lane, Outgoing};
 pub use network::Network;
 pub use peer_state::PeerCounters;
 pub use permit::Permit;
+pub use token_bucket::TokenBucket;
 pub use topology::{Peer, Topology};

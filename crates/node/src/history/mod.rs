@@ -1,6 +1,5 @@
 //! Serves finalized history to peers (R10).
 
-mod pacer;
 mod queue;
 
 use std::sync::Arc;
@@ -9,11 +8,11 @@ use std::time::{Duration, Instant};
 
 use delmora_core::message::{SyncPayload, SyncRequest};
 use delmora_core::{Message, build_sync_reply};
+use delmora_network::TokenBucket;
 use delmora_persistence::LedgerHistory;
 use delmora_types::ValidatorIndex;
 use parking_lot::Mutex;
 
-use self::pacer::Pacer;
 use self::queue::RequestQueue;
 use crate::log_throttle::LogThrottle;
 use crate::outgoing::encode_message;
@@ -21,6 +20,8 @@ use crate::state::SharedState;
 use crate::threads::{Threads, lower_thread_priority};
 use crate::{Config, Error};
 
+/// Unused budget accumulates for this long.
+const BURST_DURATION: Duration = Duration::from_millis(125);
 /// The least that a reply is charged, so that the budget also bounds reads of empty blocks.
 const MIN_CHARGED_BYTES: usize = 8 << 10;
 /// A reply is sent incomplete when its reads have taken this long, well within the peer's timeout.
@@ -32,7 +33,7 @@ struct Shared {
     local_requests: RequestQueue,
     /// Served by a thread of their own, so that a slow cold store delays no local read.
     cold_requests: Option<RequestQueue>,
-    pacer: Mutex<Pacer>,
+    byte_budget: Mutex<TokenBucket>,
     throttle: Mutex<LogThrottle>,
     network: delmora_network::Handle,
     state: Arc<SharedState>,
@@ -51,8 +52,9 @@ impl HistoryServer {
         let server = Self(Arc::new(Shared {
             local_requests: RequestQueue::default(),
             cold_requests: config.cold_store.is_some().then(RequestQueue::default),
-            pacer: Mutex::new(Pacer::new(
+            byte_budget: Mutex::new(TokenBucket::new(
                 config.history.max_bytes_per_second,
+                BURST_DURATION,
                 Instant::now(),
             )),
             throttle: Mutex::default(),
@@ -141,7 +143,11 @@ impl Shared {
         {
             tracing::warn!(%peer, %error, suppressed_count, "cannot serve history");
         }
-        let deadline = started_at + self.pacer.lock().charge_bytes(charged_bytes, started_at);
+        let deadline = started_at
+            + self
+                .byte_budget
+                .lock()
+                .charge_tokens(charged_bytes, started_at);
         while !self.state.is_stopping()
             && let Some(delay) = deadline.checked_duration_since(Instant::now())
         {
