@@ -71,7 +71,7 @@ pub(crate) struct CheckedDealing {
 }
 
 impl CheckedDealing {
-    /// `signed` must carry `dealer`'s verified signature, since errors blame the dealer.
+    /// `signed` must carry `dealer`'s verified signature, since errors name the dealer.
     pub(crate) fn new(
         roster: &Roster,
         dealer: ValidatorIndex,
@@ -79,20 +79,20 @@ impl CheckedDealing {
     ) -> Result<Self> {
         let dealing = &signed.content;
         let dealer_address = roster.get_validator(dealer)?.address.clone();
-        let blame_dealer = |reason| Error::InvalidDealing {
+        let build_dealing_error = |reason| Error::InvalidDealing {
             dealer,
             address: dealer_address.clone(),
             reason,
         };
         let (count, expected_count) = (dealing.shares.len(), roster.validator_count());
         if count != expected_count {
-            return Err(blame_dealer(format!(
+            return Err(build_dealing_error(format!(
                 "expected {expected_count} shares, found {count}"
             )));
         }
         let polynomial =
             PublicPolynomial::from_commitments(&dealing.commitments, roster.get_threshold())
-                .map_err(|error| blame_dealer(error.to_string()))?;
+                .map_err(|error| build_dealing_error(error.to_string()))?;
         Ok(Self {
             dealer,
             dealer_address,

@@ -350,7 +350,7 @@ fn false_complaint_names_its_accuser_only_if_authentic() {
 }
 
 #[test]
-fn file_altered_in_transit_blames_no_validator() {
+fn file_altered_in_transit_names_no_validator() {
     let ceremony = Ceremony::deal_all(4);
     let path = ceremony.exchange.get_path(DEALINGS, DEALER);
     edit_file(&path, "/content/shares/0", json!("00"));

@@ -28,7 +28,7 @@ use crate::{Endpoint, Error};
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 const MAX_RESPONSE_BYTES: usize = delmora_types::size_limits::MAX_FRAME_BYTES;
-/// A timeout runs in steps, so that a pause of this process uses up one step and is not blamed on the validator.
+/// A timeout runs in steps, so that a pause of this process uses up one step and does not count as the validator's failure.
 const TIMEOUT_STEP_COUNT: u32 = 4;
 const JSON_CONTENT_TYPE: &str = "application/json";
 

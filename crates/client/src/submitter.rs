@@ -118,7 +118,7 @@ impl Submitter {
                 Some(joined) = self.tasks.join_next() => self.handle_result(joined.ok()),
                 () = sleep(timeout) => {}
             }
-            // Responses come before timers, so that a pause of this process is not blamed on a validator.
+            // Responses come before timers, so that a pause of this process does not count as a timeout.
             while let Some(joined) = self.tasks.try_join_next() {
                 self.handle_result(joined.ok());
             }

@@ -27,7 +27,7 @@ T = TypeVar("T")
 # Given a response's chunks, its credit and its first slot, yields each proved item with its last slot.
 StreamReader = Callable[[Iterator[bytes], float, int], Iterator[tuple[int, T]]]
 
-# The waiting time that a proved slot earns, in slot intervals, and that a received byte earns.
+# The credit added for each proved slot, in slot intervals, and for each received byte.
 CREDIT_PER_SLOT = 1.5
 CREDIT_PER_BYTE_S = 1e-7
 # Exceeds what the bytes of a proof earn, so that repeating one cannot hold the follower.

@@ -38,7 +38,7 @@ async fn export_text(network: &Network, range: Range, format: ExportFormat) -> S
 }
 
 #[tokio::test]
-async fn positions_are_exact_and_count_each_transfer_once_despite_a_liar() {
+async fn positions_are_exact_and_count_each_transfer_once_despite_a_byzantine_validator() {
     let (mock, network) = start_network().await;
     let largest = [
         "A,0,1,18446744073709551615,EUR,",

@@ -84,15 +84,15 @@ fn one_way_cut_times_out_and_reconnects_after_the_heal() {
 #[test]
 fn peer_that_vanishes_and_restarts_replaces_all_lanes() {
     let cluster = Cluster::with_transport(Transport::Quic);
-    let (relay, [mut survivor, mut restarted]) = start_relayed_pair(&cluster);
+    let (relay, [mut live_peer, mut restarted]) = start_relayed_pair(&cluster);
     for (index, state) in [(1, "high index restarted"), (0, "low index restarted")] {
         relay.set_loss_periods([1, 1]);
         drop(restarted);
-        while survivor.receive_event(SILENCE).is_some() {}
+        while live_peer.receive_event(SILENCE).is_some() {}
         relay.set_loss_periods([0, 0]);
         restarted = relay.start_validator(&cluster, index);
-        exchange_on_all_lanes(&mut survivor, &mut restarted, state.as_bytes());
-        std::mem::swap(&mut survivor, &mut restarted);
+        exchange_on_all_lanes(&mut live_peer, &mut restarted, state.as_bytes());
+        std::mem::swap(&mut live_peer, &mut restarted);
     }
 }
 

@@ -9,22 +9,22 @@ use crate::{Event, Lane};
 #[test]
 fn messages_for_a_stopped_peer_are_dropped() {
     for cluster in Cluster::iter_transports() {
-        let [mut survivor, stopped] = cluster.start_connected();
+        let [mut live_peer, stopped] = cluster.start_connected();
         let peer_index = stopped.index;
         drop(stopped);
-        survivor.wait_for_event(
+        live_peer.wait_for_event(
             |event| matches!(event, Event::Disconnected { peer } if *peer == peer_index),
         );
-        assert_eq!(survivor.handle.get_connected_peer_count(), 0);
-        survivor.send_messages(peer_index, Lane::Consensus, ["stale".into()]);
+        assert_eq!(live_peer.handle.get_connected_peer_count(), 0);
+        live_peer.send_messages(peer_index, Lane::Consensus, ["stale".into()]);
 
         let mut restarted = cluster.start_validator(1);
-        for validator in [&mut survivor, &mut restarted] {
+        for validator in [&mut live_peer, &mut restarted] {
             validator.wait_for_event(|event| matches!(event, Event::Reset { .. }));
         }
-        survivor.send_messages(peer_index, Lane::Consensus, ["fresh".into()]);
-        restarted.expect_message(survivor.index, Lane::Consensus, b"fresh");
-        assert_eq!(survivor.handle.get_connected_peer_count(), 1);
+        live_peer.send_messages(peer_index, Lane::Consensus, ["fresh".into()]);
+        restarted.expect_message(live_peer.index, Lane::Consensus, b"fresh");
+        assert_eq!(live_peer.handle.get_connected_peer_count(), 1);
     }
 }
 
@@ -33,7 +33,7 @@ fn peer_that_vanishes_and_restarts_replaces_all_lanes() {
     let cluster = Cluster::new();
     let [mut low, mut high] = [0, 1].map(|index| cluster.start_validator(index));
     exchange_on_all_lanes(&mut low, &mut high, b"initial");
-    // The proxy acknowledges what it discards, so the survivor never detects the loss itself.
+    // The proxy acknowledges what it discards, so `live_peer` never detects the loss itself.
     cluster.proxy.blackhole_connections(&[0], &[1]).unwrap();
     drop(high);
     high = cluster.start_validator(1);

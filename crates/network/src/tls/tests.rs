@@ -62,14 +62,14 @@ fn both_ends_identify_the_peer_and_lane() {
 fn key_outside_genesis_and_own_key_are_rejected() {
     let dealt = deal_keys(1);
     let validator = create_context(&dealt, 0);
-    let outsider = TlsContext::new(
+    let unknown_peer = TlsContext::new(
         &Topology::from_genesis(&dealt.genesis, ValidatorIndex(4)),
         &SecretKey::from_seed([9; 32]),
     )
     .unwrap();
     let expected = Err(CertificateError::UnknownIssuer.into());
-    assert_eq!(connect_contexts(&outsider, &validator), expected);
-    assert_eq!(connect_contexts(&validator, &outsider), expected);
+    assert_eq!(connect_contexts(&unknown_peer, &validator), expected);
+    assert_eq!(connect_contexts(&validator, &unknown_peer), expected);
     assert_eq!(connect_contexts(&validator, &validator), expected);
 }
 

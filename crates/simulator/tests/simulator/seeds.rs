@@ -14,7 +14,7 @@ fn random_seeds_hold_every_invariant_and_reach_every_branch() {
     assert_eq!(summary.failures, []);
     // A reply budget holds 1 MiB, more than these small blocks can use up.
     // L5 needs a rare network, which `regressions.rs` replays.
-    // False history needs a liar next to a validator with a gap, as in `state_sync.rs`.
+    // False history needs a Byzantine peer next to a validator with a gap, as in `state_sync.rs`.
     let directed_events = [
         Event::SyncReplyRejected,
         Event::RequestRefused,

@@ -202,7 +202,7 @@ impl DiskIndex {
 
     fn copy_version_1_entries(&self) -> Result<()> {
         let (context, mut maintenance) = (&self.context, self.lock_maintenance());
-        // No entry of version 1 ever dies, so the start of the next slot does not matter.
+        // Entries of version 1 never expire, so the start of the next slot does not matter.
         let build_tip = |link| IndexTip {
             link,
             ..self.get_tip()
