@@ -31,6 +31,7 @@ pub struct Cluster {
     pub directory: TempDir,
     pub configs: Vec<Config>,
     pub network: DealtNetwork,
+    ledger_defaults: LedgerOptions,
     validators: [Option<RunningValidator>; VALIDATOR_COUNT],
     http: reqwest::Client,
 }
@@ -89,9 +90,16 @@ impl Cluster {
             directory,
             configs,
             network,
+            ledger_defaults: LedgerOptions::default(),
             validators: Default::default(),
             http,
         }
+    }
+
+    /// Lowers `min_staged_bytes`, whose default exceeds the one batch that an origin seals in a halt.
+    pub fn with_staging_in_halts(mut self) -> Self {
+        self.ledger_defaults.min_staged_bytes = 16 << 10;
+        self
     }
 
     /// Starts the validators and waits until they are ready.
@@ -106,7 +114,7 @@ impl Cluster {
     }
 
     pub async fn spawn_validator(&mut self, index: usize) {
-        let config = self.configs[index].clone();
+        let (config, defaults) = (self.configs[index].clone(), self.ledger_defaults.clone());
         let ((shutdown, stopped), (started, address)) = (oneshot::channel(), oneshot::channel());
         let thread = thread::spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread()
@@ -114,11 +122,6 @@ impl Cluster {
                 .build()
                 .unwrap();
             runtime.block_on(async {
-                // A halted origin seals one batch, which is below the default threshold of staging.
-                let defaults = LedgerOptions {
-                    min_staged_bytes: 16 << 10,
-                    ..LedgerOptions::default()
-                };
                 let validator = Validator::start_with_defaults(&config, defaults)
                     .await
                     .unwrap();

@@ -202,7 +202,8 @@ async fn corrupt_block_is_repaired_from_peers() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn staged_batch_survives_restart_and_its_damage_is_lost_state() {
-    let mut cluster = start_cluster().await;
+    let mut cluster = Cluster::new().with_staging_in_halts();
+    cluster.start_validators(0..VALIDATOR_COUNT).await;
     cluster.finalize_transfer(0, &cluster.sign_transfer()).await;
     let transfers = stage_in_halt(&mut cluster).await;
 

@@ -63,7 +63,7 @@ async fn version_2_sample_starts() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn new_sample_starts() {
-    let mut cluster = Cluster::new();
+    let mut cluster = Cluster::new().with_staging_in_halts();
     cluster.start_validators(0..VALIDATOR_COUNT).await;
     let finalized = cluster.sign_transfer();
     cluster.finalize_transfer(0, &finalized).await;
