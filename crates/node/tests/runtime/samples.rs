@@ -52,13 +52,15 @@ async fn version_1_sample_starts() {
     check_sample(&mut load_sample("network-v1")).await;
 }
 
-/// This sample's pending transfer has a deadline, after which it cannot be finalized.
+/// These samples' pending transfer has a deadline, after which it cannot be finalized.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn version_2_sample_starts() {
-    let mut cluster = load_sample("network-v2");
-    start_sample(&mut cluster).await;
-    let slot = cluster.fetch_status(0).await.finalized_slot;
-    cluster.wait_for_slot(0, slot.next()).await;
+async fn version_2_and_3_samples_start() {
+    for name in ["network-v2", "network-v3"] {
+        let mut cluster = load_sample(name);
+        start_sample(&mut cluster).await;
+        let slot = cluster.fetch_status(0).await.finalized_slot;
+        cluster.wait_for_slot(0, slot.next()).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use delmora_storage::{ArchiveReader, ColdStoreConfig, Ledger, LedgerOptions, LedgerReader};
-use delmora_types::{Genesis, MemberId, Slot, StatementHead, TransferBody};
+use delmora_types::{Configuration, Genesis, MemberId, Slot, StatementHead, TransferBody};
 
 use crate::chain::{GENESIS_TIME_MS, build_ascending_id, build_body, deal_genesis};
 use crate::cold_store::{build_directory_config, get_object_path};
@@ -46,16 +46,11 @@ fn push_sample_block(fixture: &mut Fixture) {
     fixture.push_block(bodies.collect());
 }
 
-/// The samples run protocol version 1 or 2.
-fn deal_sample_genesis(deduplication_window_ms: Option<u64>) -> Genesis {
-    let version = 1 + u32::from(deduplication_window_ms.is_some());
-    let genesis = deal_genesis(deduplication_window_ms);
-    genesis.with_protocol_version(version).unwrap()
-}
-
 /// Unpacks the sample `name`, whose genesis has `deduplication_window_ms`, and builds its model.
 pub fn load_sample(name: &str, deduplication_window_ms: Option<u64>) -> (Fixture, ColdStoreConfig) {
-    let mut fixture = Fixture::from_genesis(deal_sample_genesis(deduplication_window_ms));
+    let protocol_version = name.strip_prefix("ledger-v").unwrap().parse().unwrap();
+    let genesis = deal_genesis(deduplication_window_ms).with_protocol_version(protocol_version);
+    let mut fixture = Fixture::from_genesis(genesis.unwrap());
     let config = build_directory_config(&fixture, 0);
     extract_sample(name, fixture.directory.path());
     assert_eq!(
@@ -110,7 +105,7 @@ fn check_sample(fixture: &mut Fixture, config: ColdStoreConfig) {
     // A replay from slot 1 would hide an unreadable index. It would leave no table.
     assert!(ledger.get_reader().get_index_statistics().table_count > 0);
     fixture.check_reader(&ledger.get_reader());
-    if fixture.genesis.get_protocol_version() == 2 {
+    if fixture.genesis.get_protocol_version() >= 2 {
         check_statement_index(fixture, &ledger.get_reader());
     }
     (0..800).for_each(|_| push_sample_block(fixture));
@@ -178,6 +173,12 @@ fn lost_version_1_segment_stops_the_migration_but_later_hides_no_older_one() {
 }
 
 #[test]
+fn version_3_sample_opens_and_grows() {
+    let (mut fixture, config) = load_sample("ledger-v3", Some(WINDOW_MS));
+    check_sample(&mut fixture, config);
+}
+
+#[test]
 fn version_2_sample_opens_and_grows() {
     let (mut fixture, config) = load_sample("ledger-v2", Some(WINDOW_MS));
     check_sample(&mut fixture, config);
@@ -199,7 +200,14 @@ fn version_1_sample_opens_and_grows() {
 
 #[test]
 fn new_sample_opens_and_grows() {
-    let mut fixture = Fixture::from_genesis(deal_sample_genesis(Some(WINDOW_MS)));
+    for protocol_version in 2..=Configuration::MAX_PROTOCOL_VERSION {
+        check_new_sample(protocol_version);
+    }
+}
+
+fn check_new_sample(protocol_version: u32) {
+    let genesis = deal_genesis(Some(WINDOW_MS)).with_protocol_version(protocol_version);
+    let mut fixture = Fixture::from_genesis(genesis.unwrap());
     let config = build_directory_config(&fixture, 0);
     let mut ledger = fixture.open_ledger(Some(config.clone()));
     for slot in 1..=SLOT_COUNT {
@@ -221,6 +229,9 @@ fn new_sample_opens_and_grows() {
     drop(ledger);
     let genesis_path = fixture.directory.path().join("genesis.json");
     fixture.genesis.save(genesis_path).unwrap();
-    export_sample("ledger", fixture.directory.path());
+    export_sample(
+        &format!("ledger-v{protocol_version}"),
+        fixture.directory.path(),
+    );
     check_sample(&mut fixture, config);
 }
