@@ -618,3 +618,14 @@ fn a_sample_of_format_version_4_yields_its_surge_and_expired_bytes() {
     assert_eq!(report.chain.expired_bytes_percent.round(), 45.0);
     assert_eq!(report.load.surges[0].last_expiry_ms, Some(2042.0));
 }
+
+#[test]
+fn a_sample_of_format_version_5_yields_its_report() {
+    let path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/samples/version-5.records"
+    );
+    let report = Report::from_history(&History::read_files(&[path.into()]).unwrap()).unwrap();
+    assert_eq!((report.violations, report.load.offered_transfers), (0, 371));
+    assert_eq!(report.load.latency_p99_ms.round(), 515.0);
+}
