@@ -20,7 +20,7 @@ These were compared by reasoning.
 A set takes over with a quorum, because it must not wait for `f` silent participants. So a joiner that is down leaves no margin. Refusing such a change was rejected: a joiner cannot connect before the approval,
 and one faulty participant could veto every change. `submit` reports the validators that do not respond instead.
 
-A proof that every validator has lost is reported, and not rebuilt. A rebuild reads the whole archive, and one backup of any validator repairs all.
+A proof that every validator has lost is reported, and an operator rebuilds it with a command. An automatic rebuild was rejected: each validator would read its whole archive, where one is enough.
 
 ## The stall of 2.8 s on 100 machines
 

@@ -1,6 +1,7 @@
 //! Audits: data directories, exports, statements and receipts offline, and running validators against the proved chain.
 
 mod live;
+mod proof_rebuild;
 mod receipts;
 mod source;
 mod statement;
@@ -18,6 +19,7 @@ use delmora_types::{
 use url::Url;
 
 pub use self::live::{ValidatorCheck, compare_validators, confirm_chain_hashes};
+pub use self::proof_rebuild::rebuild_proofs;
 pub use self::receipts::{ReceiptReport, verify_receipts};
 use self::source::{Item, Source};
 pub use self::statement::{PaymentStatus, StatementReport, is_statement_file, verify_statement};
@@ -80,6 +82,14 @@ impl Replay {
         );
 
         Ok(())
+    }
+}
+
+fn build_cold_store_config(url: &Url) -> ColdStoreConfig {
+    ColdStoreConfig {
+        url: url.clone(),
+        local_budget_bytes: u64::MAX,
+        options: Default::default(),
     }
 }
 
@@ -201,11 +211,7 @@ pub fn audit_chains(
         "--cold-store is given {} times; expected once, or once for each of the {directory_count} directories",
         urls.len()
     );
-    let mut cold_stores = urls.iter().cycle().map(|url| ColdStoreConfig {
-        url: url.clone(),
-        local_budget_bytes: u64::MAX,
-        options: Default::default(),
-    });
+    let mut cold_stores = urls.iter().cycle().map(build_cold_store_config);
     let audits = paths.iter().map(|path| {
         let cold_store = path.is_dir().then(|| cold_stores.next()).flatten();
         Audit::open(path, verifier, cold_store.as_ref()).with_context(|| path.display().to_string())

@@ -2,8 +2,11 @@
 
 mod approve;
 mod propose;
+mod rebuild;
 mod show;
 mod submit;
+
+pub use self::submit::FaultMarginUnconfirmed;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -22,6 +25,8 @@ pub enum Command {
     Suspend(submit::SuspendArguments),
     /// Changes a validator's peer address with its own key, without approvals, at most once a day.
     SetAddress(submit::AddressArguments),
+    /// Rebuilds configuration proofs that every validator has lost, from all blocks of one data directory.
+    RebuildProofs(rebuild::Arguments),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
@@ -32,5 +37,6 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Submit(arguments) => submit::run_submit(arguments),
         Command::Suspend(arguments) => submit::run_suspend(arguments),
         Command::SetAddress(arguments) => submit::run_set_address(arguments),
+        Command::RebuildProofs(arguments) => rebuild::run_command(arguments),
     }
 }

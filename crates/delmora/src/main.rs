@@ -85,7 +85,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             print_diagnostic!("error: {error:#}");
-            if error.is::<OutcomeOpen>() {
+            if error.is::<OutcomeOpen>() || error.is::<configuration::FaultMarginUnconfirmed>() {
                 OutcomeOpen::EXIT_STATUS.into()
             } else {
                 ExitCode::FAILURE

@@ -32,5 +32,6 @@ pub use index::{
 };
 pub use ledger::{
     BackgroundTask, BatchStager, INDEX_DIRECTORY, Ledger, LedgerOptions, LedgerReader, open_index,
+    store_configuration_proof,
 };
 pub use wal::{Wal, WalError, WalOptions, WalRecovery};

@@ -3,18 +3,29 @@
 use std::collections::HashSet;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use delmora_banking::network::Network;
 use delmora_ceremony::{Proposal, check_address, describe_change};
 use delmora_client::{Activation, Client};
 use delmora_types::api::ChangeStatus;
-use delmora_types::{MemberId, SecretKey, Slot, print_diagnostic, print_line};
+use delmora_types::governance::{Change, Operation};
+use delmora_types::{CoinPublicKey, MemberId, SecretKey, Slot, print_diagnostic, print_line};
 
 use super::show::describe_progress;
 use crate::banking::{NetworkArguments, run_until_interrupt};
 
 const RETRY_HINT: &str =
     "the change may still come into force; run the same command again to wait for it";
+
+/// The context of an error after a new validator set came into force. Its exit status is 3.
+#[derive(Debug)]
+pub struct FaultMarginUnconfirmed;
+
+impl std::fmt::Display for FaultMarginUnconfirmed {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the new validator set is in force; run the same command again to check its fault margin")
+    }
+}
 
 #[derive(clap::Args)]
 pub struct SubmitArguments {
@@ -54,8 +65,15 @@ pub fn run_submit(arguments: SubmitArguments) -> Result<()> {
     print_line!("{}", describe_change(&proposal.change, &configuration));
     print_activations(&network, async |client| {
         let status = client.fetch_change_status().await?;
+        let mut sets = (proposal.configuration_proofs.iter())
+            .filter_map(|proof| proof.amendment.validator_set.as_ref());
+        let mut previous_key = (sets.next_back())
+            .map_or(client.get_genesis().get_coin_public_key(), |set| {
+                set.coin_public_key
+            });
         if status.next_change_number <= proposal.change.number {
             let latest = status.apply_amendments(client.fetch_configuration().await?);
+            previous_key = latest.get_coin_public_key();
             let approvals = proposal.collect_approvals(&latest, &arguments.approvals, |error| {
                 print_diagnostic!("ignored {error}")
             })?;
@@ -69,25 +87,56 @@ pub fn run_submit(arguments: SubmitArguments) -> Result<()> {
                 }
             }
         };
-        Ok(client
+        let activations = client
             .wait_for_change(&proposal.change, print_progress)
-            .await?)
+            .await?;
+        check_cancellation(&client, &proposal.change, previous_key).await?;
+        Ok(activations)
     })
 }
 
+/// A cancellation leaves no configuration. It had its effect if the key generation has ended, and the
+/// validator set is still the one with `previous_key`.
+async fn check_cancellation(
+    client: &Client,
+    change: &Change,
+    previous_key: CoinPublicKey,
+) -> Result<()> {
+    let operations = &change.operations;
+    if !operations.contains(&Operation::CancelValidatorChange)
+        || operations.iter().any(Operation::changes_validator_set)
+    {
+        return Ok(());
+    }
+    let status = client.fetch_change_status().await?;
+    ensure!(
+        (status.key_generation.as_ref())
+            .is_none_or(|generation| generation.change_number > change.number),
+        "nothing was cancelled: another change took the number {}; propose the cancellation again",
+        change.number
+    );
+    let latest = status.apply_amendments(client.fetch_configuration().await?);
+    ensure!(
+        latest.get_coin_public_key() == previous_key,
+        "the validator set has changed since the cancellation was proposed; `show` prints it"
+    );
+    Ok(())
+}
+
 /// A set takes over once a quorum of it runs, so it may start without any margin.
-async fn print_fault_margin(network: &Network, first_slot: Slot) -> Result<()> {
+async fn check_fault_margin(network: &Network, first_slot: Slot) -> Result<()> {
     let client = network.start_client()?;
     // A validator's status reflects the new set within a slot.
     let unresponsive = client
         .list_unresponsive_validators(first_slot.next())
-        .await?;
+        .await
+        .context("no validator told which of the new set respond")?;
     let margin = (network.get_configuration().get_max_faults()).saturating_sub(unresponsive.len());
     let indexes = Vec::from_iter(unresponsive.iter().map(|index| index.0));
     match (indexes.is_empty(), margin) {
         (true, _) => print_line!("all validators of the new set respond"),
-        (false, 0) => print_diagnostic!(
-            "warning: the validators {indexes:?} of the new set do not respond, and ONE MORE FAILURE HALTS THE CHAIN; start them now"
+        (false, 0) => bail!(
+            "the validators {indexes:?} of the new set do not respond, and ONE MORE FAILURE HALTS THE CHAIN; start them now"
         ),
         (false, _) => print_diagnostic!(
             "warning: the validators {indexes:?} of the new set do not respond; it tolerates {margin} more failures"
@@ -150,10 +199,9 @@ fn print_activations(
     if let Some(set) = activations
         .iter()
         .find(|activation| activation.is_validator_set)
-        && let Err(error) =
-            run_until_interrupt(print_fault_margin(network, set.first_slot), "interrupted")
     {
-        print_diagnostic!("warning: no validator told which of the new set respond: {error:#}");
+        run_until_interrupt(check_fault_margin(network, set.first_slot), "interrupted")
+            .context(FaultMarginUnconfirmed)?;
     }
     if activations.is_empty() {
         print_line!(

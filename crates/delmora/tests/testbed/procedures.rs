@@ -1,4 +1,4 @@
-//! Changes that stall or are cancelled, and configuration proofs that are damaged or lost.
+//! Changes that stall or are cancelled, moves, and configuration proofs that are damaged or lost.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -27,6 +27,15 @@ fn read_stderr(path: &Path, arguments: &str) -> String {
     String::from_utf8(build_command(path, arguments).output().unwrap().stderr).unwrap()
 }
 
+#[track_caller]
+fn assert_no_fault_margin(path: &Path, submit: &str, stopped_index: u16) {
+    let output = build_command(path, submit).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(3), "{stderr}");
+    let expected = format!("[{stopped_index}] of the new set do not respond, and ONE MORE FAILURE");
+    assert!(stderr.contains(&expected), "{stderr}");
+}
+
 #[test]
 fn a_stalled_key_generation_is_cancelled_and_its_keys_join_later() {
     let (network, _validators, directory) = start_network();
@@ -39,13 +48,22 @@ fn a_stalled_key_generation_is_cancelled_and_its_keys_join_later() {
     wait_until("only the joining validators are missing", || {
         run_successfully(path, "configuration show --config member.toml").find("missing: [4, 5]")
     });
-    run_successfully(path, &approve_change(path, "cancel", CANCEL, 0..3));
+    let overtaken = approve_change(path, "overtaken", CANCEL, 0..3);
+    run_successfully(
+        path,
+        &approve_change(path, "other", "--suspend-member 1", 0..3),
+    );
+    assert_fails_with(path, &overtaken, "nothing was cancelled");
+    let cancel = approve_change(path, "cancel", CANCEL, 0..3);
+    for _ in 0..2 {
+        run_successfully(path, &cancel);
+    }
     assert_fails_with(path, &stalled, "does not have its effect");
 
     // The same keys get new indexes. The cancellation is approved in time, and submitted too late.
     let repeated = approve_change(path, "repeated", &operations, 0..3);
     read_stderr(path, &format!("{repeated} --timeout 1"));
-    network.hosts[0].wait_for_text("/v1/configuration/changes", "\"change_number\":3");
+    network.hosts[0].wait_for_text("/v1/configuration/changes", "\"change_number\":4");
     let late = approve_change(path, "late", CANCEL, 0..2);
     let config = fs::read_to_string(path.join("validator-4.toml")).unwrap();
     fs::write(
@@ -54,12 +72,9 @@ fn a_stalled_key_generation_is_cancelled_and_its_keys_join_later() {
     )
     .unwrap();
     let _joiner = spawn_joining_validator(path, 6);
-    let stderr = String::from_utf8(run_with_status(path, &repeated, true).stderr).unwrap();
-    assert!(
-        stderr.contains("[7] of the new set do not respond, and ONE MORE FAILURE"),
-        "{stderr}"
-    );
+    assert_no_fault_margin(path, &repeated, 7);
     wait_for_response_text(&api_address, "/readyz", "200 OK");
+    assert_fails_with(path, &cancel, "the validator set has changed");
 
     let description = run_successfully(path, "configuration show late.json --config member.toml");
     let (_, hash) = description.rsplit_once("change_hash ").unwrap();
@@ -88,7 +103,8 @@ fn a_validator_that_missed_the_replacement_of_its_peers_asks_for_bootstrap_peers
         .map(|(entry, _)| entry.as_str())
         .join(" ");
     let operations = format!("--remove-validator 0 1 2 --add-validator {entries}");
-    run_successfully(path, &approve_change(path, "replace", &operations, 0..3));
+    let submit = approve_change(path, "replace", &operations, 0..3);
+    assert_no_fault_margin(path, &submit, 3);
     network.hosts[0].wait_for_text("/readyz", "may be stopped");
     write_client_config(path, "member", &[(4, &joiners[0].1)]);
     let shown = run_successfully(path, "configuration show --json --config member.toml");
@@ -110,12 +126,34 @@ fn a_validator_that_missed_the_replacement_of_its_peers_asks_for_bootstrap_peers
     absent.wait_until_ready();
 }
 
+/// With validator 0 stopped, every quorum needs the validator that has moved.
+#[test]
+fn a_validator_votes_after_it_moves_to_another_port() {
+    let (network, mut validators, directory) = start_network();
+    let (path, hosts) = (directory.path(), &network.hosts);
+    let old_address = &network.keys.genesis.get_validators()[2].address;
+    let new_address = format!("127.0.0.1:{}", find_free_ports());
+    let set_address = format!(
+        "configuration set-address {new_address} --key-file key-2.json --config member.toml"
+    );
+    assert_prints(path, &set_address, "(configuration 1)");
+    assert!(validators.remove(2).stop_with(Signal::SIGTERM));
+    let config_path = hosts[2].directory.join("validator.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    assert!(config.contains(old_address), "{config}");
+    fs::write(config_path, config.replace(old_address, &new_address)).unwrap();
+    validators.push(hosts[2].spawn_validator());
+    hosts[2].wait_until_ready();
+    assert!(validators.remove(0).stop_with(Signal::SIGTERM));
+    hosts[1..].iter().for_each(Host::wait_for_new_blocks);
+}
+
 fn get_proof_path(host: &Host, number: u64) -> PathBuf {
     (host.directory).join(format!("data/configurations/v1-{number:010}.proof"))
 }
 
 #[test]
-fn a_damaged_proof_is_repaired_and_a_lost_one_is_reported() {
+fn a_damaged_proof_is_repaired_and_a_lost_one_is_rebuilt() {
     let (network, mut validators, directory) = start_network();
     let (path, hosts) = (directory.path(), &network.hosts);
     for (name, operations) in [
@@ -158,8 +196,14 @@ fn a_damaged_proof_is_repaired_and_a_lost_one_is_reported() {
         "/readyz",
         "warning: 2 configuration proofs cannot be served",
     );
+    let data_directory = hosts[3].directory.join("data");
+    let rebuild = format!(
+        "configuration rebuild-proofs {} --genesis genesis.json",
+        data_directory.display()
+    );
+    assert_prints(path, &rebuild, "configurations [1]; restart");
+    assert_prints(path, &rebuild, "no configuration proof is missing");
     assert!(validators.pop().unwrap().stop_with(Signal::SIGTERM));
-    fs::write(&proof_path, first).unwrap();
     validators.push(hosts[3].spawn_validator());
     hosts[0].wait_for_text("/v1/configuration/proofs", "\"is_suspended\":true");
 

@@ -1,17 +1,31 @@
 //! The proof of each configuration after the genesis (G6), one file each, kept for ever.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use delmora_types::governance::ConfigurationProof;
 use parking_lot::RwLock;
 
 use crate::checksum::{decode_seeded, encode_seeded};
-use crate::{Directory, OpenMode, Result};
+use crate::{Directory, DiskFileSystem, OpenMode, Result};
 
 const DIRECTORY_NAME: &str = "configurations";
 /// It names the format's version.
 const FILE_PREFIX: &str = "v1-";
 const FILE_SUFFIX: &str = ".proof";
+
+/// Stores the verified proof of configuration `number`, and returns whether it was missing or damaged.
+/// A validator that runs on `data_directory` reads it at its next start.
+pub fn store_configuration_proof(
+    data_directory: &Path,
+    number: u64,
+    proof: &ConfigurationProof,
+) -> Result<bool> {
+    let store = ProofStore::open(&DiskFileSystem::get_directory(data_directory)?);
+    let is_missing = !store.proofs.read().contains_key(&number);
+    store.store_proof(number, proof)?;
+    Ok(is_missing)
+}
 
 pub(super) struct ProofStore {
     directory: Directory,

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 pub use background::BackgroundTask;
 use configuration_proofs::ProofStore;
+pub use configuration_proofs::store_configuration_proof;
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, ExecutedBlock, FinalizedBlock, Genesis, Slot,

@@ -1,0 +1,37 @@
+//! Rebuilds the configuration proofs of a data directory from its blocks (G6).
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use delmora_client::ProofVerifier;
+use delmora_storage::store_configuration_proof;
+use delmora_types::Genesis;
+use url::Url;
+
+use super::source::Source;
+use crate::output::create_progress_bar;
+
+/// Verifies each proof from `genesis` and stores it at once, unless `data_directory` has it.
+/// Returns the configuration numbers of the stored proofs.
+pub fn rebuild_proofs(
+    genesis: &Genesis,
+    data_directory: &Path,
+    cold_store_url: Option<Url>,
+) -> Result<Vec<u64>> {
+    ensure!(data_directory.is_dir(), "it is not a data directory");
+    let cold_store = cold_store_url.as_ref().map(super::build_cold_store_config);
+    let mut source = Source::open(data_directory, genesis, cold_store.as_ref())?;
+    let verifier = ProofVerifier::new(genesis.clone());
+    let progress_bar = create_progress_bar(source.estimate_slot_count(), "slots");
+    let (mut number, mut stored_numbers) = (0, Vec::new());
+    while source.read_item(&verifier)?.is_some() {
+        for proof in verifier.list_proofs(number) {
+            number += 1;
+            if store_configuration_proof(data_directory, number, &proof)? {
+                stored_numbers.push(number);
+            }
+        }
+        progress_bar.inc(1);
+    }
+    Ok(stored_numbers)
+}
