@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::message::CheckpointVote;
 use crate::outbox::Outbox;
 use crate::validator_table::ValidatorTable;
-use crate::{Action, Message};
+use crate::{Action, Message, Mutation};
 
 #[derive(Default)]
 pub(crate) struct Checkpoints {
@@ -95,7 +95,10 @@ impl Checkpoints {
             == context.membership.get_current().get_coin_public_key();
         let tip = context.chain.get_tip();
         let is_own_tip = (checkpoint.slot, checkpoint.chain_hash) == (tip.slot, tip.chain_hash);
-        if self.is_new(checkpoint.slot) && (is_from_current_set || is_own_tip) {
+        let is_trusted = is_from_current_set
+            || is_own_tip
+            || context.config.is_mutated(Mutation::AcceptRetiredCheckpoint);
+        if self.is_new(checkpoint.slot) && is_trusted {
             outbox.emit_action(Action::PublishCheckpoint(checkpoint.clone()));
             self.highest = Some(checkpoint);
         }

@@ -87,6 +87,16 @@ pub enum Mutation {
     RetireAtOnce,
     /// G5: retired validators count towards the finalized slot that `f + 1` report.
     CountRetiredStatuses,
+    /// G3: a validator signs for slots of a protocol version that it does not implement.
+    SignUnsupportedVersion,
+    /// G3, C7: a view follows the protocol version in force, instead of that of its slot.
+    SampleByVersionInForce,
+    /// G7: a checkpoint of a retired set is served although the own chain does not confirm it.
+    AcceptRetiredCheckpoint,
+    /// G7: `f + 1` equal chain hashes confirm a state.
+    ConfirmStateWithoutQuorum,
+    /// G7: a validator follows the chain before proofs lead to its `trusted_configuration`.
+    SkipTrustedConfiguration,
 }
 
 /// The `[consensus]` section of a validator's configuration.

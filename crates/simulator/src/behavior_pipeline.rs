@@ -48,6 +48,7 @@ impl Simulation {
                 honest_validators: self.scenario.get_honest_validators(),
                 scenario: &self.scenario,
                 keyring: &self.keyring,
+                chain: &self.chain,
                 accepted_transfers: &self.workload.accepted,
                 committee: self.chain.get_committee(self.chain.get_tip().next()),
                 signer: &*self.keyring.signers[index.to_usize()],

@@ -120,7 +120,7 @@ impl Simulation {
         Ok(())
     }
 
-    /// P1, P2, P3 and R1.
+    /// P1, P2, P3, R1 and G7.
     pub(crate) fn check_finalization(
         &mut self,
         node: NodeIndex,
@@ -137,6 +137,15 @@ impl Simulation {
             slot == delivered.next(),
             Order,
             "node {node} finalizes slot {slot} after slot {delivered}"
+        );
+        let trusted =
+            (self.nodes[node].process.as_ref()).and_then(|process| process.trusted_configuration);
+        let mut committees = self.chain.committees.iter();
+        require!(
+            trusted
+                .is_none_or(|trusted| committees.any(|committee| trusted == (&**committee).into())),
+            Validity,
+            "node {node} finalizes slot {slot} of a chain without {trusted:?}"
         );
         let is_new = slot > self.chain.get_tip();
         self.chain.check_block(

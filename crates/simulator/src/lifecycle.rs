@@ -189,6 +189,7 @@ impl Simulation {
             executed: tip,
             restored_through,
             published_before_start: self.nodes[node].published,
+            trusted_configuration: self.operators.trusted_configuration,
             is_ledger_retry_scheduled: false,
         });
         self.report_gaps(node);

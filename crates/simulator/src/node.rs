@@ -6,6 +6,7 @@ use std::rc::Rc;
 use delmora_core::{FairQueue, Ingress, Input, Lane, Membership, Replica, ReplyCredits};
 use delmora_persistence::{Finalizer, GroupWriter, WalGroup};
 use delmora_storage::{Ledger, MemoryFileSystem};
+use delmora_types::governance::TrustedConfiguration;
 use delmora_types::{Slot, ValidatorIndex};
 
 use crate::ValidatorSet;
@@ -82,6 +83,7 @@ pub(crate) struct Process {
     pub restored_through: Slot,
     /// The highest slot that earlier processes on this disk showed to clients.
     pub published_before_start: Slot,
+    pub trusted_configuration: Option<TrustedConfiguration>,
     pub is_ledger_retry_scheduled: bool,
 }
 

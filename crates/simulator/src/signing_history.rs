@@ -215,6 +215,11 @@ impl SigningHistory {
             SigningRule,
             "validator {signer} signed for slot {slot}, whose configuration omits it"
         );
+        require!(
+            chain.get_committee(slot).is_supported(),
+            SigningRule,
+            "validator {signer} signed for slot {slot}, whose protocol version it does not implement"
+        );
         let is_exempt = !self.has_detected_loss(signer) && !self.is_intact(signer, slot);
         let highest_signed = &mut self.signers[signer.to_usize()].highest_signed;
         *highest_signed = slot.max(*highest_signed);

@@ -113,7 +113,9 @@ impl Replica {
     /// See [`crate::Report::awaited_configuration`].
     pub(super) fn get_awaited_configuration(&self) -> Option<u64> {
         let number = self.trusted_configuration?.number;
-        (self.context.committee.get_number() < number).then_some(number)
+        (self.context.committee.get_number() < number
+            && !(self.context.config).is_mutated(Mutation::SkipTrustedConfiguration))
+        .then_some(number)
     }
 
     /// G5, G7: returns whether the role of `sender` permits `message`.

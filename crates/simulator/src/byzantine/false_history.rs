@@ -2,7 +2,7 @@
 
 use delmora_core::Message;
 use delmora_core::message::{KeyList, SyncPayload};
-use delmora_types::{ChainSnapshot, ChainStep, FinalizedBlock, Hash, IndexUpdate};
+use delmora_types::{ChainSnapshot, ChainStep, FinalizedBlock, Hash, IndexUpdate, Slot};
 use rand::Rng;
 
 use super::{Actor, Behavior};
@@ -18,6 +18,16 @@ fn forge_block(finalized: &mut FinalizedBlock) {
     finalized.parent_chain_hash.0[0] ^= 1;
     finalized.link.chain_hash =
         ChainStep::from(&*finalized).compute_chain_hash(&finalized.parent_chain_hash);
+}
+
+/// Returns the hash that every such mock forges for the slot of `chain_hash`, so that they confirm each other.
+fn forge_chain_hash(actor: &Actor<'_>, chain_hash: Hash) -> Hash {
+    let mut blocks = (1..=actor.tip.0).filter_map(|slot| actor.chain.get_block(Slot(slot)));
+    let block = blocks.rfind(|block| block.link.chain_hash == chain_hash);
+    block.cloned().map_or(Hash([0; 32]), |mut block| {
+        forge_block(&mut block);
+        block.link.chain_hash
+    })
 }
 
 /// Returns `snapshot` with one of its links' chain hashes replaced.
@@ -63,10 +73,14 @@ impl Behavior for FalseHistory {
                     *snapshot = replace_chain_hash(snapshot, replaced, tip.link.chain_hash);
                     self.state_chain_hash = Some(tip.link.chain_hash);
                 }
-                SyncPayload::ChainHash(chain_hash) => {
-                    *chain_hash = self.state_chain_hash.unwrap_or(Hash([0; 32]))
+                SyncPayload::ChainHash(chain_hash)
+                    if self.state_chain_hash != Some(*chain_hash) =>
+                {
+                    *chain_hash = forge_chain_hash(actor, *chain_hash)
                 }
-                SyncPayload::CertifiedBlocks(_) | SyncPayload::Unavailable => {}
+                SyncPayload::ChainHash(_)
+                | SyncPayload::CertifiedBlocks(_)
+                | SyncPayload::Unavailable => {}
             }
         }
         actor.send(recipients, message);

@@ -14,7 +14,9 @@ use strum::IntoEnumIterator;
 
 use crate::fault_cases::index_repair::lose_index_tables_in_turn;
 use crate::fault_cases::rejoin::restart_all_on_slow_disks;
-use crate::fault_cases::state_sync::restore_from_a_lying_neighbour;
+use crate::fault_cases::state_sync::{
+    restore_among_f_plus_1_liars, restore_from_a_lying_neighbour,
+};
 use crate::support::{
     BOOT_MS, Steps, configure_validators, drop_selected, start_network, use_all_to_all_votes,
 };
@@ -49,6 +51,26 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
         Mutation::CountRetiredStatuses => (
             Detector::Schedule(reconfiguration::replace_all_validators),
             Invariant::Liveness,
+        ),
+        Mutation::SignUnsupportedVersion => (
+            Detector::Schedule(reconfiguration::delay_the_last_supported_slot),
+            Invariant::SigningRule,
+        ),
+        Mutation::SampleByVersionInForce => (
+            Detector::Schedule(reconfiguration::delay_the_last_slot_of_version_2),
+            Invariant::WellFormedMessage,
+        ),
+        Mutation::AcceptRetiredCheckpoint => (
+            Detector::Schedule(reconfiguration::forge_a_checkpoint_with_the_retired_set),
+            Invariant::ExactlyOnce,
+        ),
+        Mutation::ConfirmStateWithoutQuorum => (
+            Detector::Schedule(restore_among_f_plus_1_liars),
+            Invariant::Agreement,
+        ),
+        Mutation::SkipTrustedConfiguration => (
+            Detector::Schedule(reconfiguration::trust_an_unproved_configuration),
+            Invariant::Validity,
         ),
         Mutation::SendBeforeSync => (Detector::Seeds, Invariant::PersistBeforeSend),
         Mutation::IgnoreHighestLock | Mutation::LockNonWinner | Mutation::RankNoLockAsViewZero => {

@@ -1,4 +1,4 @@
-//! Changes of the configuration (G1-G6).
+//! Changes of the configuration (G1-G7).
 
 use delmora_core::Event;
 use delmora_simulator::{
@@ -116,12 +116,8 @@ pub fn suspend_a_member_with_sealed_transfers(scenario: Scenario) -> Verdict {
 
 /// One new validator hears nobody from the first slot of its set, and then only the retired set, so
 /// that no later checkpoint hides the forged one. The `ExactlyOnce` invariant fails if it is served.
-#[test]
-fn a_checkpoint_that_the_retired_set_forges_is_not_served() -> Verdict {
-    let scenario = Scenario {
-        retired_behavior: RetiredBehavior::Misbehave(Misbehavior::CheckpointForger),
-        ..Scenario::new(1, 4)
-    };
+pub fn forge_a_checkpoint_with_the_retired_set(mut scenario: Scenario) -> Verdict {
+    scenario.retired_behavior = RetiredBehavior::Misbehave(Misbehavior::CheckpointForger);
     let mut simulation = start_with_changes(scenario, 4, &[REPLACE_ALL])?;
     simulation.run_until("the key is generated", 60_000, |simulation| {
         simulation.get_governance().get_latest().get_number() == 1
@@ -262,6 +258,49 @@ fn no_slot_of_an_unknown_protocol_version_is_signed() -> Verdict {
             .all(|validator| simulation.get_highest_signed(validator) < first_slot)
     );
     Ok(())
+}
+
+/// The last slot of the known version stays open while the first slots of the unknown one start.
+pub fn delay_the_last_supported_slot(scenario: Scenario) -> Verdict {
+    let mut simulation = start_with_changes(scenario, 0, &[PlannedChange::RaiseProtocolVersion])?;
+    hold_last_slot_open(&mut simulation, 0)
+}
+
+/// Slots with and without sampled views (C7) share the window.
+pub fn delay_the_last_slot_of_version_2(mutated: Scenario) -> Verdict {
+    let mut scenario = configure_validators(Scenario::new(1, 7), |config| {
+        (config.mutation, config.max_leader_timeout_ms) = (mutated.configs[0].mutation, 0)
+    });
+    scenario.parameters.backup_views = 0;
+    scenario.parameters.deduplication_window_ms = None;
+    let mut simulation =
+        start_with_changes(scenario, 0, &[PlannedChange::RaiseProtocolVersion; 2])?;
+    hold_last_slot_open(&mut simulation, 1)?;
+    simulation.require_full_recovery()
+}
+
+/// Drops the commit votes of the last slot of configuration `number` for 10 s.
+fn hold_last_slot_open(simulation: &mut Simulation, number: u64) -> Verdict {
+    simulation.run_until("the change is executed", 60_000, |simulation| {
+        simulation.get_governance().get_latest().get_number() > number
+    })?;
+    let last_slot = simulation.get_governance().get_latest().get_first_slot().0 - 1;
+    let selector = Selector {
+        slots: last_slot..=last_slot,
+        ..Selector::new(&[MessageClass::CommitVote])
+    };
+    let all = simulation.get_all();
+    simulation.run_with_fault(drop_selected(all, all, selector), 10_000)
+}
+
+pub fn trust_an_unproved_configuration(scenario: Scenario) -> Verdict {
+    let mut simulation = start_with_changes(scenario, 0, &[])?;
+    simulation.set_trusted_configuration(TrustedConfiguration {
+        number: 1,
+        hash: Hash([1; 32]),
+    });
+    simulation.lose_disk(ValidatorIndex(3), DiskLoss::Wipe)?;
+    simulation.run_for(10_000)
 }
 
 #[test]

@@ -63,6 +63,9 @@ impl StateConfirmation {
     fn has_quorum(&self, context: &Context) -> bool {
         self.query.count_replies(context, self.link.chain_hash) >= context.committee.get_quorum()
             || context.config.is_mutated(Mutation::TrustOneChainHash)
+            || context
+                .config
+                .is_mutated(Mutation::ConfirmStateWithoutQuorum)
     }
 
     /// The peers that have finalized the header's slot take turns.

@@ -57,6 +57,29 @@ pub fn restore_from_a_lying_neighbour(scenario: Scenario) -> Verdict {
     Ok(())
 }
 
+/// `f + 1` validators lie about the history, as they may once their set has ended. Only safety is required.
+pub fn restore_among_f_plus_1_liars(scenario: Scenario) -> Verdict {
+    let mut scenario = shorten_windows(scenario);
+    scenario.misbehaviors = [2, 3]
+        .map(|index| (ValidatorIndex(index), Misbehavior::FalseHistory))
+        .into();
+    let mut simulation = start_network(scenario, 8 * WINDOW_MS)?;
+    simulation.start_fault(Fault::Link {
+        from: simulation.get_all(),
+        to: LAGGARD.into(),
+        effect: LinkEffect::Delay {
+            percent: 100,
+            delay_ms: 100..=100,
+        },
+    })?;
+    for _ in 0..12 {
+        simulation.lose_disk(LAGGARD, DiskLoss::Wipe)?;
+        simulation.run_for(3_000)?;
+    }
+    assert!(simulation.get_event_count(Event::SyncReplyRejected) > 0);
+    Ok(())
+}
+
 fn start_aged_network(age_ms: u64) -> Verdict<Simulation> {
     let mut simulation = start_network(shorten_windows(create_scenario()), 3_000)?;
     simulation.create_backup(LAGGARD);
