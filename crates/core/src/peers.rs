@@ -302,7 +302,7 @@ impl Peers {
         offset: u64,
     ) -> [Option<ValidatorIndex>; 2] {
         let find_from = |offset: u64, excluded| {
-            let (head, tail) = members.split_at((offset % members.len() as u64) as usize);
+            let (head, tail) = members.split_at(offset as usize % members.len().max(1));
             let mut candidates = tail.iter().chain(head).copied();
             candidates.find(|peer| {
                 Some(*peer) != excluded && self.is_usable(*peer) && !self.is_far_behind(*peer)

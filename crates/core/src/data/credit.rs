@@ -35,6 +35,13 @@ pub(super) struct Account {
     pub surplus_bytes: usize,
 }
 
+impl Account {
+    /// Returns the bytes that a recent block applied for it, on average.
+    pub fn get_throughput_bytes(&self) -> usize {
+        self.applied_bytes / MAX_ACTIVE_SLOTS as usize
+    }
+}
+
 #[derive(Clone, Default)]
 pub(super) struct Accounts {
     accounts: ValidatorTable<Account>,
@@ -74,7 +81,7 @@ impl Accounts {
             .filter(|account| self.exceeds_waste_limit(account) == is_penalized)
             .map(|account| account.pooled_bytes + account.announced_bytes);
         let fraction = if is_penalized { PENALTY_FRACTION } else { 1 };
-        byte_count < self[origin].applied_bytes * CREDIT_BLOCKS / MAX_ACTIVE_SLOTS as usize
+        byte_count < self[origin].get_throughput_bytes() * CREDIT_BLOCKS
             || is_below_share(
                 byte_count,
                 demands,

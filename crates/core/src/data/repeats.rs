@@ -87,19 +87,19 @@ impl Repeats {
     }
 
     /// Forgets the co-holders that have sealed nothing since `missed_ms`. Removes the transfers that were
-    /// deferred before `expired_ms`, and if a block `has_spare_bytes` those from before `missed_ms`
+    /// deferred before `expired_ms`, and if a copy `is_overdue` by now those from before `missed_ms`
     /// that have no co-holder.
     pub fn take_due_transfers(
         &mut self,
         missed_ms: u64,
         expired_ms: u64,
-        has_spare_bytes: bool,
+        is_overdue: bool,
     ) -> Vec<Queued> {
         let mut ids = Vec::new();
         self.members.retain(|_, member| {
             member.co_holders.retain(|_, seen_ms| *seen_ms > missed_ms);
             let is_shared = !member.co_holders.is_empty();
-            let is_missed = has_spare_bytes && !is_shared;
+            let is_missed = is_overdue && !is_shared;
             let due_ms = if is_missed { missed_ms } else { expired_ms };
             while let Some((_, id)) = member.deferred.pop_front_if(|(at_ms, _)| *at_ms <= due_ms) {
                 ids.push(id);

@@ -46,12 +46,14 @@ impl Verification {
         let start_ms = context.get_start_ms(target).unwrap_or(0);
         let proposal_ms = start_ms + context.peers.get_round_trip_ms(leader) / 2;
         let now_ms = context.now.monotonic_ms;
-        proposal_ms.saturating_sub(lead_ms).clamp(
-            now_ms + timing::MIN_VERIFICATION_DELAY_MS,
-            now_ms
-                + timing::MIN_VERIFICATION_DELAY_MS
-                + 2 * context.get_parameters().slot_interval_ms,
-        )
+        proposal_ms
+            .saturating_sub(lead_ms + context.get_timing().allowance_ms)
+            .clamp(
+                now_ms + timing::MIN_VERIFICATION_DELAY_MS,
+                now_ms
+                    + timing::MIN_VERIFICATION_DELAY_MS
+                    + 2 * context.get_parameters().slot_interval_ms,
+            )
     }
 
     pub fn start_jobs(&mut self, context: &Context, store: &mut DataStore, outbox: &mut Outbox) {
@@ -89,11 +91,12 @@ impl Verification {
             .any(|time_ms| *time_ms == 0);
         let mut queue = Vec::from_iter(pool.verification_queue.iter());
         queue.retain(|(_, deadline_ms)| !is_urgent || **deadline_ms <= due_ms);
-        // The earliest block goes first. Then origins take turns by bytes, as they will in a block.
+        // The earliest block goes first, and then the oldest offer. All validators have about the same
+        // order, so saturated voters have verified what a proposer has.
         queue.sort_by_cached_key(|(digest, deadline_ms)| {
             let slot = pool.iter_pinning_slots(digest).next();
             let offer = pool.iter_offers(digest).next();
-            let rank = offer.map(|offer| (offer.envelope.is_bulk, offer.position_bytes));
+            let rank = offer.map(|offer| (offer.envelope.is_bulk, offer.expires));
             (**deadline_ms > due_ms, slot.is_none(), slot, rank)
         });
         let digests = Vec::from_iter(queue.into_iter().map(|(digest, _)| *digest));

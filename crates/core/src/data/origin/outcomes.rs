@@ -64,7 +64,7 @@ impl Origin {
         let mut transfers = self.repeats.take_due_transfers(
             proposed_ms.saturating_sub(delay_ms),
             expired_ms,
-            has_spare_bytes(context, finalized),
+            has_spare_bytes(context, finalized) || !context.is_behind(),
         );
         self.sealed.retain_mut(|sealed| {
             let (digest, target) = (

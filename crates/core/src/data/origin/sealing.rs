@@ -85,32 +85,34 @@ impl Origin {
         let relay_offset = self.resent_at.map_or(0, |slot| slot.0);
         for sealed in (self.sealed.iter_mut()).filter(|sealed| sealed.sent_ms.is_none()) {
             sealed.sent_ms = Some(context.now.monotonic_ms);
-            disseminate_offer(context, outbox, &sealed.offer, proposer, relay_offset);
+            disseminate_offer(context, pool, outbox, &sealed.offer, proposer, relay_offset);
         }
         self.announce_demand(context, pool, outbox);
     }
 
-    /// D7. Bulk batches do not use up the credit of the other members' batches. An isolated origin has
-    /// credit for one batch.
+    /// D7. Bulk batches use up none of the other batches' credit, and those at most half of theirs. An
+    /// isolated origin has credit for one batch.
     fn has_credit(&self, context: &Context, pool: &Pool, is_bulk: bool) -> bool {
         if is_isolated(context) {
             return self.sealed.is_empty();
         }
         let origin = context.own_index;
-        if is_bulk {
-            // More than a block for one slot would only queue on the link, ahead of the other batches.
-            let offers = self.sealed.iter().map(|sealed| &sealed.offer);
-            let current = offers.filter(|offer| offer.envelope.target == self.clock.target);
-            let target_bytes: usize = current.map(|offer| offer.batch.get_byte_size()).sum();
-            return target_bytes < context.get_parameters().max_block_bytes
-                && (pool.accounts).has_credit(origin, pool.accounts[origin].pooled_bytes);
-        }
         let charges = (self.sealed.iter())
             .filter(|sealed| !sealed.offer.envelope.is_bulk)
             .flat_map(|sealed| pool.iter_offers(&sealed.offer.batch.get_digest()))
             .filter(|offer| offer.envelope.origin == origin)
             .map(|offer| offer.charge_bytes);
-        pool.accounts.has_credit(origin, charges.sum())
+        let other_bytes: usize = charges.sum();
+        if !is_bulk {
+            return pool.accounts.has_credit(origin, other_bytes);
+        }
+        let bulk_bytes = (pool.accounts[origin].pooled_bytes).saturating_sub(other_bytes);
+        // More than a block for one slot would only queue on the link, ahead of the other batches.
+        let offers = self.sealed.iter().map(|sealed| &sealed.offer);
+        let current = offers.filter(|offer| offer.envelope.target == self.clock.target);
+        let target_bytes: usize = current.map(|offer| offer.batch.get_byte_size()).sum();
+        target_bytes < context.get_parameters().max_block_bytes
+            && (pool.accounts).has_credit(origin, bulk_bytes + other_bytes.min(bulk_bytes))
     }
 
     /// D7: tells all peers the unsealed bytes once they exceed twice what the peers assume, by a batch.

@@ -97,37 +97,38 @@ impl Pool {
         }
     }
 
-    /// Retires the batches that missed `slot` and of which other batches have decided too much, or
-    /// whose keys are revoked from the next slot on (S2).
+    /// Retires the batches that missed `slot` and of which too much is decided or expired, or whose keys
+    /// are revoked from the next slot on (S2).
     /// Their origins see the same blocks, and seal the remaining transfers again.
     pub fn retire_superseded_batches(&mut self, context: &Context, slot: Slot) {
+        let next = slot.next();
+        let start_ms = (context.chain.get_schedule(next)).map_or(0, |schedule| schedule.start_ms);
         let is_decided = |id: &&_| self.copies.get_outcome(id).is_some();
+        let is_expired = |transfer: &TransferRef<'_>| transfer.is_expired_at(start_ms);
         let mut superseded = Vec::new();
-        for entry in self.entries.values_mut() {
-            if entry.has_missed_slot(slot)
-                && let Some(batch) = entry.content.get_batch()
-                && (matches!(&entry.content, Content::Valid(_, verified) if !context.is_batch_valid(batch, verified, slot.next()))
-                    || (entry.pins.is_empty()
-                        && is_repetitive(
-                            batch,
-                            self.copies
-                                .get_repeats(entry.holder)
-                                .iter()
-                                .filter(is_decided)
-                                .count(),
-                        )))
+        for entry in (self.entries.values_mut()).filter(|entry| entry.has_missed_slot(slot)) {
+            let Some(batch) = entry.content.get_batch() else {
+                continue;
+            };
+            let is_revoked = matches!(&entry.content, Content::Valid(_, verified) if !context.is_batch_valid(batch, verified, next));
+            let repeats = self.copies.get_repeats(entry.holder).iter();
+            let decided_count = repeats.filter(is_decided).count();
+            let expired_count = batch.iter().filter(is_expired).count();
+            if is_revoked
+                || (entry.pins.is_empty() && is_repetitive(batch, decided_count + expired_count))
             {
-                superseded.push(entry);
+                let has_expired = is_repetitive(batch, expired_count);
+                superseded.push((entry, has_expired));
             }
         }
-        for entry in superseded {
+        for (entry, has_expired) in superseded {
             entry.retired_until = Some(slot + OFFER_LIFETIME_SLOTS / 2);
             entry.remove_from_index(&mut self.copies);
             for offer in &mut entry.offers {
                 let Envelope { origin, target, .. } = offer.envelope;
                 // Honest origins seal copies too: many while the chain is behind, and later fewer
                 // than their applied bytes make up for.
-                if offer.is_copy && target > context.pipeline.last_delayed {
+                if (offer.is_copy || has_expired) && target > context.pipeline.last_delayed {
                     self.accounts
                         .record_bytes(origin, 0, offer.charge_bytes / 8);
                 }
