@@ -8,6 +8,7 @@ use delmora_types::Slot;
 use super::backoff::Backoff;
 use super::message::{AbandonReason, Action, EndpointIndex, Request, RequestId, Time, TransferId};
 use super::outbox::Outbox;
+use super::ranking::EndpointSet;
 use super::retry_budget::RetryBudget;
 use super::timing::{MAX_STALL_TIMEOUT, POLL_TIMEOUT, REPOLL_DELAY, REQUEST_TIMEOUT, Timing};
 
@@ -29,6 +30,8 @@ struct Entry {
     /// How often it was sent to a further validator.
     resubmission_count: u32,
     was_overloaded: bool,
+    /// The endpoints that it was sent to.
+    holders: EndpointSet,
 }
 
 /// What becomes of the transfers that a request does not resolve.
@@ -40,8 +43,8 @@ pub(super) enum Role {
     Draining { resend_at: Time },
     /// Like `Draining`, for one new transfer that measures the latency of another validator.
     Trial { resend_at: Time, queued_at: Time },
-    /// Nothing: the active validator has held them since `original_since`, and still does.
-    Copy { original_since: Time },
+    /// Nothing: the active validator, which was the first to get them, still holds them.
+    Copy,
     /// They go to the first of `remaining`.
     Referred {
         declined_by: EndpointIndex,
@@ -122,6 +125,7 @@ impl Backlog {
                 ends_request: false,
                 resubmission_count: 0,
                 was_overloaded: false,
+                holders: EndpointSet::default(),
             },
         );
         self.queue_transfers(&[id]);
@@ -199,6 +203,11 @@ impl Backlog {
             .min()
     }
 
+    /// Returns the endpoints that the oldest transfer was sent to.
+    pub fn get_oldest_holders(&self) -> EndpointSet {
+        (self.entries.values().next()).map_or_else(EndpointSet::default, |entry| entry.holders)
+    }
+
     /// Returns when the first queued transfer was submitted, if flow control permits a request.
     pub fn find_sendable_time(&self) -> Option<Time> {
         let has_capacity =
@@ -274,7 +283,16 @@ impl Backlog {
         transfers
     }
 
-    pub fn get_transfer_waiting_since(&self, id: TransferId) -> Option<Time> {
+    /// Returns since when transfer `id` waits, unless it was resubmitted. An origin defers what another
+    /// has sealed, and either may finalize it, so only this wait measures a validator.
+    pub fn get_first_attempt_time(&self, id: TransferId) -> Option<Time> {
+        let entry = self.entries.get(&id)?;
+        entry
+            .waiting_since
+            .filter(|_| entry.resubmission_count == 0)
+    }
+
+    fn get_transfer_waiting_since(&self, id: TransferId) -> Option<Time> {
         self.entries.get(&id)?.waiting_since
     }
 
@@ -287,7 +305,11 @@ impl Backlog {
         outbox: &mut Outbox,
     ) {
         let (mut byte_count, mut waiting_since) = (0, outbox.now);
-        for entry in transfers.iter().filter_map(|id| self.entries.get(id)) {
+        for id in &transfers {
+            let Some(entry) = self.entries.get_mut(id) else {
+                continue;
+            };
+            entry.holders.insert(endpoint);
             byte_count += entry.byte_size;
             waiting_since = entry
                 .waiting_since
@@ -370,7 +392,7 @@ impl Backlog {
                     let resend_at = get_resend_time(submission.waiting_since);
                     submission.role = Role::Draining { resend_at };
                 }
-                Role::Copy { .. } => submission.role = Role::Redundant,
+                Role::Copy => submission.role = Role::Redundant,
                 _ => {}
             }
         }
@@ -418,13 +440,13 @@ impl Backlog {
         expired.map(|(&id, _)| id).collect()
     }
 
-    /// Copies the oldest request that the active validator has skipped to one of `standbys`, if the
-    /// budget permits. It counts as skipped once a request that is `margin` newer is finalized.
-    /// Each further copy goes to the next standby, after twice the margin. Returns whether to call it again.
+    /// Copies the oldest request that the active validator has skipped to the first of `rank_standbys`,
+    /// if the budget permits. It counts as skipped once a request that is `margin` newer is finalized.
+    /// Each further copy goes to another standby, after twice the margin. Returns whether to call it again.
     pub fn copy_skipped_request(
         &mut self,
         margin: Duration,
-        list_standbys: impl FnOnce() -> Vec<EndpointIndex>,
+        rank_standbys: impl FnOnce(EndpointSet) -> Vec<EndpointIndex>,
         outbox: &mut Outbox,
     ) -> bool {
         let (now, backoff) = (outbox.now, Backoff::new(margin, margin.max(POLL_TIMEOUT)));
@@ -432,32 +454,36 @@ impl Backlog {
             let age = self.finalized_since.checked_sub(submission.waiting_since)?;
             let is_late = matches!(submission.role, Role::Active { .. }) && age > margin;
             let mut entries = submission.transfers.iter().filter(|_| is_late);
-            let copy_count = entries
-                .find_map(|id| self.entries.get(id))?
-                .resubmission_count;
-            (age > backoff.get_delay(copy_count)).then_some((submission, copy_count as usize))
+            let entry = entries.find_map(|id| self.entries.get(id))?;
+            let copy_count = entry.resubmission_count;
+            (age > backoff.get_delay(copy_count)).then_some((submission, copy_count, entry.holders))
         });
-        let Some((submission, copy_count)) = skipped else {
+        let Some((submission, copy_count, holders)) = skipped else {
             return false;
         };
-        let standbys = list_standbys();
+        let standbys = rank_standbys(holders);
         if standbys.is_empty() || !outbox.poll_timer(self.budget.get_available_time()) {
             return false;
         }
         submission.role = Role::Active { is_copied: true };
-        let original_since = std::mem::replace(&mut submission.waiting_since, now);
+        submission.waiting_since = now;
         let mut transfers = submission.transfers.clone();
-        // A repoll shares its request with newer transfers.
-        let is_skipped = |since: Time| since + margin < self.finalized_since;
+        // A request has the transfers of up to a slot, and a repoll shares it with newer ones.
+        let is_skipped =
+            |since: Time| since + margin < self.finalized_since + self.timing.slot_interval;
         transfers.retain(|&id| self.get_transfer_waiting_since(id).is_some_and(is_skipped));
         if transfers.is_empty() {
             return true;
         }
         self.record_resubmission(&transfers, outbox);
-        let (endpoint, role) = (
-            standbys[copy_count % standbys.len()],
-            Role::Copy { original_since },
-        );
+        let endpoint = match holders.contains(standbys[0]) {
+            true => standbys[copy_count as usize % standbys.len()],
+            false => standbys[0],
+        };
+        let role = match copy_count {
+            0 => Role::Copy,
+            _ => Role::Redundant,
+        };
         self.send_submission(endpoint, transfers, role, now, outbox);
         true
     }

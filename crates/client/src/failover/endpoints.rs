@@ -10,8 +10,9 @@ use super::message::{Action, EndpointIndex, Failure, Request, RequestId, Respons
 use super::outbox::Outbox;
 use super::ranking::Ranking;
 use super::timing::{
-    COLD_RESPONSE_TIME, FAILURE_PENALTY, PROOF_POLL_TIMEOUT, REGION_PENALTY, REQUEST_TIMEOUT,
-    RETRY_BACKOFF, SLOT_TOLERANCE, TRIAL_BACKOFF, estimate_response_time,
+    COLD_RESPONSE_TIME, FAILURE_PENALTY, FAULT_WEIGHT, IDLE_DRAIN_DIVISOR, MAX_FAULT_SCORE,
+    PROOF_POLL_TIMEOUT, REGION_PENALTY, REQUEST_TIMEOUT, RETRY_BACKOFF, SLOT_TOLERANCE,
+    TRIAL_BACKOFF, estimate_response_time,
 };
 
 /// The validators besides the active one to which a connection is kept open.
@@ -36,6 +37,8 @@ pub(super) struct EndpointState {
     /// It answered without resolving transfers, so only a receipt shows that it has recovered.
     pub needs_trial: bool,
     pub trial_backoff: Backoff,
+    /// A leaky bucket of the faults that delayed transfers.
+    pub fault_score: Duration,
     /// Delays the next probe after one that failed.
     probe_backoff: Backoff,
     is_unauthorized: bool,
@@ -61,6 +64,8 @@ pub(super) struct Endpoints {
     /// The highest slot of any receipt or chain proof.
     pub proved_slot: Slot,
     probes: BTreeMap<RequestId, Probe>,
+    /// The time through which the fault scores have drained.
+    drained_at: Time,
 }
 
 impl Endpoints {
@@ -76,6 +81,7 @@ impl Endpoints {
             response_time: None,
             needs_trial: false,
             trial_backoff: TRIAL_BACKOFF,
+            fault_score: Duration::ZERO,
             probe_backoff: RETRY_BACKOFF,
             is_unauthorized: false,
         };
@@ -84,6 +90,7 @@ impl Endpoints {
             ranking: Ranking::new(regions),
             proved_slot: Slot(0),
             probes: BTreeMap::new(),
+            drained_at: Time::ZERO,
         }
     }
 
@@ -112,6 +119,29 @@ impl Endpoints {
         self.ranking.avoid_endpoint(now, endpoint);
     }
 
+    /// Avoids `endpoint`, which answers but has not finalized a transfer in time.
+    pub fn suspect_endpoint(&mut self, now: Time, endpoint: EndpointIndex) {
+        self.states[endpoint].needs_trial = true;
+        self.avoid_endpoint(now, endpoint);
+    }
+
+    pub fn raise_fault_score(&mut self, endpoint: EndpointIndex) {
+        let score = &mut self.states[endpoint].fault_score;
+        *score = MAX_FAULT_SCORE.min(*score + FAULT_WEIGHT);
+    }
+
+    pub fn drain_fault_scores(&mut self, now: Time, active: EndpointIndex) {
+        let elapsed = now - std::mem::replace(&mut self.drained_at, now);
+        for (endpoint, state) in self.states.iter_mut().enumerate() {
+            let divisor = if endpoint == active {
+                1
+            } else {
+                IDLE_DRAIN_DIVISOR
+            };
+            state.fault_score = state.fault_score.saturating_sub(elapsed / divisor);
+        }
+    }
+
     /// Returns the standbys of `active`. Failed ones rotate through the other endpoints.
     pub fn select_standbys(&self, active: EndpointIndex) -> Vec<EndpointIndex> {
         let mut standbys = self.ranking.list_alternatives(active);
@@ -119,20 +149,13 @@ impl Endpoints {
         standbys
     }
 
-    /// Returns how much later than others `candidate` is chosen as a replacement. Whatever keeps a
-    /// validator from its peers, such as `stalled`, probably affects its whole region.
-    pub fn get_penalty(
-        &self,
-        now: Time,
-        candidate: EndpointIndex,
-        stalled: Option<EndpointIndex>,
-    ) -> Duration {
+    /// Returns how much later than others `candidate` replaces an unresponsive validator. Whatever
+    /// keeps a validator from its peers probably affects its whole region.
+    pub fn get_penalty(&self, now: Time, candidate: EndpointIndex) -> Duration {
         let (state, regions) = (&self.states[candidate], &self.ranking.regions);
-        let is_behind = stalled.is_none() && !state.is_current;
-        let is_region_suspected = self.states.iter().enumerate().any(|(index, other)| {
-            (other.needs_trial || stalled == Some(index)) && regions[index] == regions[candidate]
-        });
-        if state.needs_trial || self.ranking.is_avoided(now, candidate) || is_behind {
+        let is_region_suspected = (self.states.iter().zip(regions))
+            .any(|(other, region)| other.needs_trial && *region == regions[candidate]);
+        if state.needs_trial || self.ranking.is_avoided(now, candidate) || !state.is_current {
             FAILURE_PENALTY
         } else if is_region_suspected {
             REGION_PENALTY

@@ -164,7 +164,7 @@ impl Failover {
         let (now, endpoint) = (self.outbox.now, submission.endpoint);
         let (mut resolved, mut unresolved, mut declined) = (Vec::new(), Vec::new(), Vec::new());
         let (mut receipt_slot, mut overloaded_count) = (None, 0);
-        let (mut waiting_since, longest_wait) = (now, self.get_longest_wait());
+        let (mut first_attempt_at, longest_wait) = (None, self.get_longest_wait());
         for (index, &id) in submission.transfers.iter().enumerate() {
             let answer = answers.get(index).copied().unwrap_or(Answer::Pending);
             if let Answer::Finalized(slot) = answer {
@@ -174,8 +174,8 @@ impl Failover {
             match answer {
                 _ if !self.backlog.is_unresolved(&submission, id) => {}
                 Answer::Finalized(_) | Answer::Refused => {
-                    waiting_since = waiting_since
-                        .min(self.backlog.get_transfer_waiting_since(id).unwrap_or(now));
+                    first_attempt_at =
+                        first_attempt_at.or_else(|| self.backlog.get_first_attempt_time(id));
                     self.backlog.resolve_transfer(now, id, longest_wait);
                     resolved.push((index, id));
                 }
@@ -198,11 +198,14 @@ impl Failover {
         match submission.role {
             Role::Active { is_copied } => {
                 if !resolved.is_empty() && !is_copied {
-                    self.selector
-                        .record_resolution(now, now.saturating_sub(waiting_since));
-                    if has_new_receipt {
-                        self.backlog.finalized_since =
-                            waiting_since.max(self.backlog.finalized_since);
+                    self.selector.record_resolution(now, receipt_slot);
+                }
+                if let Some(since) = first_attempt_at.filter(|_| has_new_receipt && !is_copied) {
+                    self.backlog.finalized_since = since.max(self.backlog.finalized_since);
+                    if let Some(faster) =
+                        (self.selector).record_latency(now, self.backlog.finalized_since)
+                    {
+                        self.leave_slow_route(faster);
                     }
                 }
                 self.backlog.schedule_retry(now, unresolved);
@@ -215,14 +218,19 @@ impl Failover {
                 );
             }
             Role::Trial { queued_at, .. } if has_new_receipt => {
-                self.compare_latencies(endpoint, queued_at, self.selector.get_current_latency(now));
+                if self
+                    .selector
+                    .record_trial(now, endpoint, queued_at, longest_wait)
+                {
+                    self.leave_working_route(HOME);
+                }
             }
             // The slot after `known_slot` was proposed before the copy arrived.
-            Role::Copy { original_since } if receipt_slot > Some(submission.known_slot.next()) => {
-                self.compare_latencies(endpoint, submission.due_at, now - original_since);
+            Role::Copy if receipt_slot > Some(submission.known_slot.next()) => {
+                self.leave_slow_route(endpoint);
             }
             Role::Trial { .. } if !unresolved.is_empty() => {
-                self.selector.endpoints.avoid_endpoint(now, endpoint);
+                self.selector.endpoints.suspect_endpoint(now, endpoint);
                 self.backlog
                     .resubmit_transfers(&unresolved, &mut self.outbox);
             }
@@ -254,7 +262,7 @@ impl Failover {
                 self.backlog
                     .refer_transfers(unresolved, declined_by, &remaining, &mut self.outbox);
             }
-            Role::Trial { .. } | Role::Copy { .. } | Role::Redundant => {}
+            Role::Trial { .. } | Role::Copy | Role::Redundant => {}
         }
         resolved
     }
@@ -289,15 +297,17 @@ impl Failover {
         self.backlog.proved_slot = self.selector.endpoints.proved_slot;
         loop {
             for endpoint in self.backlog.requeue_due_transfers(&mut self.outbox) {
-                self.selector.endpoints.avoid_endpoint(now, endpoint);
+                self.selector.endpoints.suspect_endpoint(now, endpoint);
             }
             self.send_queued(planned_wake_at);
             let (waiting_since, open_bytes) =
                 (self.backlog.get_waiting_since(), self.backlog.open_bytes);
-            if !self
-                .selector
-                .poll_route(waiting_since, open_bytes, &mut self.outbox)
-            {
+            if !self.selector.poll_route(
+                waiting_since,
+                self.backlog.get_oldest_holders(),
+                open_bytes,
+                &mut self.outbox,
+            ) {
                 break;
             }
             self.backlog.is_previous_working = false;
@@ -305,11 +315,11 @@ impl Failover {
         }
         let margin = self.selector.latency.max(2 * self.timing.slot_interval)
             + self.timing.get_queueing_delay(self.backlog.open_bytes);
-        let list_standbys = || self.selector.rank_standbys(now);
+        let rank_standbys = |holders| self.selector.rank_standbys(holders);
         while !self.selector.is_chain_backlogged(now)
             && self
                 .backlog
-                .copy_skipped_request(margin, list_standbys, &mut self.outbox)
+                .copy_skipped_request(margin, rank_standbys, &mut self.outbox)
         {}
         std::mem::take(&mut self.outbox.actions)
     }
@@ -319,24 +329,21 @@ impl Failover {
         now.saturating_sub(self.backlog.get_waiting_since().unwrap_or(now))
     }
 
-    /// Moves new transfers to `endpoint` if it was faster with a transfer of `queued_at`. The open
-    /// ones stay with the previous validator for as long as it usually needs.
-    fn compare_latencies(
-        &mut self,
-        endpoint: EndpointIndex,
-        queued_at: Time,
-        active_latency: Duration,
-    ) {
-        let latency = self.outbox.now.saturating_sub(queued_at);
+    /// Fails over to `endpoint`, which has finalized a transfer sooner than the active validator.
+    fn leave_slow_route(&mut self, endpoint: EndpointIndex) {
+        self.outbox.counters.failover_count += 1;
+        self.selector.record_fault(self.outbox.now);
+        self.leave_working_route(endpoint);
+    }
+
+    /// Moves new transfers to `endpoint`. The open ones stay with the previous validator for as long
+    /// as it usually needs.
+    fn leave_working_route(&mut self, endpoint: EndpointIndex) {
         let timeout = self.selector.get_stall_timeout()
             + self.timing.get_queueing_delay(self.backlog.open_bytes);
-        if self
-            .selector
-            .compare_latencies(endpoint, latency, active_latency, &mut self.outbox)
-        {
-            self.backlog.is_previous_working = true;
-            self.drain_route(|waiting_since| waiting_since + timeout);
-        }
+        self.selector.start_route(self.outbox.now, endpoint);
+        self.backlog.is_previous_working = true;
+        self.drain_route(|waiting_since| waiting_since + timeout);
     }
 
     fn drain_route(&mut self, get_resend_time: impl Fn(Time) -> Time) {
@@ -367,8 +374,11 @@ impl Failover {
         while let Some(send_at) = self.find_send_time()
             && self.outbox.poll_timer(send_at)
         {
+            let wait =
+                (self.get_longest_wait()).min(now.saturating_sub(self.backlog.finalized_since));
             if self.backlog.is_next_transfer_new()
-                && let Some(endpoint) = self.selector.start_trial(now, self.backlog.open_bytes)
+                && let Some(endpoint) =
+                    (self.selector).start_trial(now, wait, self.backlog.open_bytes)
             {
                 // The active validator is not responsible for this transfer before `resend_at`.
                 let queued_at = self.backlog.find_sendable_time().unwrap_or(now);

@@ -6,6 +6,20 @@ use super::backoff::Backoff;
 use super::message::{EndpointIndex, Time};
 use super::timing::AVOIDANCE_BACKOFF;
 
+/// A bit set. Endpoints 64 apart share a bit, which affects only the order in which they are tried.
+#[derive(Clone, Copy, Default)]
+pub(super) struct EndpointSet(u64);
+
+impl EndpointSet {
+    pub fn insert(&mut self, endpoint: EndpointIndex) {
+        self.0 |= 1 << (endpoint % 64);
+    }
+
+    pub fn contains(self, endpoint: EndpointIndex) -> bool {
+        self.0 >> (endpoint % 64) & 1 == 1
+    }
+}
+
 pub(crate) struct Ranking {
     pub regions: Vec<String>,
     /// Per endpoint, the time of its last failure.
@@ -31,6 +45,13 @@ impl Ranking {
 
     pub fn is_avoided(&self, now: Time, endpoint: EndpointIndex) -> bool {
         self.avoidances[endpoint].ends_at > now
+    }
+
+    /// Returns whether any endpoint in the region of `endpoint` is avoided.
+    pub fn is_region_avoided(&self, now: Time, endpoint: EndpointIndex) -> bool {
+        (0..self.regions.len()).any(|other| {
+            self.regions[other] == self.regions[endpoint] && self.is_avoided(now, other)
+        })
     }
 
     /// Returns every endpoint but `excluded`, the least recently failed first. Those that never

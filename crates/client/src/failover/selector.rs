@@ -4,19 +4,23 @@
 //! validator does not: it answers, it proves that the chain advances, or it finalizes a transfer
 //! faster. So neither a halt of the network nor a failure of the client's own link moves a transfer.
 
+mod trials;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use delmora_types::Slot;
 
+use self::trials::Trial;
 use super::backoff::Backoff;
 use super::endpoints::Endpoints;
 use super::message::{Action, EndpointIndex, Failure, HOME, Time};
 use super::outbox::Outbox;
+use super::ranking::EndpointSet;
 use super::timing::{
-    COLD_RESPONSE_TIME, IDLE_PROBE_INTERVAL, MOVE_BACKOFF, RECOVERY_PERIOD,
-    RECOVERY_PROBE_INTERVAL, RETURN_BACKOFF, SEAL_PROBE_DELAY, STALL_SLOT_COUNT, Timing,
-    estimate_latency, get_silence_timeout, get_transmission_time,
+    COLD_RESPONSE_TIME, FAULT_WEIGHT, IDLE_PROBE_INTERVAL, MAX_STALL_TIMEOUT, MIN_GRACE_PERIOD,
+    MOVE_BACKOFF, RECOVERY_PERIOD, RECOVERY_PROBE_INTERVAL, REGION_PENALTY, RETURN_BACKOFF,
+    SEAL_PROBE_DELAY, STALL_SLOT_COUNT, Timing, get_silence_timeout, get_transmission_time,
 };
 
 /// Why a replacement for the active validator is searched.
@@ -43,8 +47,10 @@ struct Route {
     last_response_at: Time,
     /// When the validator last resolved a transfer that no other validator was asked to finalize.
     resolved_at: Time,
-    /// The latency of that transfer.
+    /// The last sample of its latency.
     last_latency: Duration,
+    /// A trial that was faster than the validator's earlier transfers.
+    fast_trial: Option<Trial>,
     /// When the first probe since `last_response_at` was sent.
     silent_since: Option<Time>,
     /// Whether a request has failed. No transfer is sent until a validator answers a probe.
@@ -55,6 +61,8 @@ struct Route {
     seal_times: Vec<Time>,
     /// The finalized slot when the current wait for a result began, and the time of that observation.
     baseline: (Slot, Time),
+    /// It is constant during a stall, so that a late result does not extend it.
+    stall_timeout: Duration,
     searches: BTreeMap<FailureKind, Search>,
 }
 
@@ -109,16 +117,29 @@ impl Selector {
 
     /// Returns whether the chain is halted, or may still be clearing the backlog of a halt.
     pub fn is_chain_backlogged(&self, now: Time) -> bool {
-        now < self.backlog_until
+        now < self.backlog_until || self.find_unproved_stall().is_some()
     }
 
-    /// Returns the standbys, those that are least likely to share a fault of the active validator first.
-    pub fn rank_standbys(&self, now: Time) -> Vec<EndpointIndex> {
-        let mut standbys = self.standbys.clone();
+    /// Returns the search of a stall for as long as no standby has proved that the chain advances.
+    fn find_unproved_stall(&self) -> Option<&Search> {
+        let search = self.route.searches.get(&FailureKind::Stalled);
+        search.filter(|_| self.endpoints.proved_slot < self.get_progress_slot())
+    }
+
+    /// Returns the standbys, first those that are most likely to finalize a transfer that `holders` did not.
+    pub fn rank_standbys(&self, holders: EndpointSet) -> Vec<EndpointIndex> {
+        let (mut standbys, regions) = (self.standbys.clone(), &self.endpoints.ranking.regions);
+        let faster = self.route.fast_trial.as_ref().map(|trial| trial.endpoint);
         standbys.sort_by_key(|&standby| {
-            let is_unresponsive = self.endpoints.states[standby].answered_at.is_none();
-            let penalty = (self.endpoints).get_penalty(now, standby, Some(self.route.endpoint));
-            (is_unresponsive, penalty)
+            let state = &self.endpoints.states[standby];
+            // Whatever keeps the active validator from its peers probably affects its whole region.
+            let shares_fault = regions[standby] == regions[self.route.endpoint];
+            (
+                state.answered_at.is_none(),
+                faster != Some(standby),
+                holders.contains(standby),
+                state.fault_score + FAULT_WEIGHT * shares_fault.into(),
+            )
         });
         standbys
     }
@@ -131,62 +152,13 @@ impl Selector {
             && !self.endpoints.ranking.is_avoided(now, HOME)
     }
 
-    /// Returns the latency that the active validator has now: a lasting one, or the length of its stall.
-    pub fn get_current_latency(&self, now: Time) -> Duration {
-        match self.route.searches.get(&FailureKind::Stalled) {
-            Some(search) => self.get_stall_timeout() + (now - search.started_at),
-            None => self.latency.min(self.route.last_latency),
+    /// Records that the active validator delayed transfers, and is about to be left for that.
+    pub fn record_fault(&mut self, now: Time) {
+        self.endpoints.raise_fault_score(self.route.endpoint);
+        self.endpoints.suspect_endpoint(now, self.route.endpoint);
+        if self.route.endpoint == HOME {
+            self.return_backoff.start_delay(now);
         }
-    }
-
-    /// Returns an endpoint that is due to get one new transfer as a trial: the recovered home
-    /// validator, or any standby while the active validator is late for no visible reason.
-    pub fn start_trial(&mut self, now: Time, open_bytes: usize) -> Option<EndpointIndex> {
-        let limit = self.timing.get_late_threshold() + self.timing.get_queueing_delay(open_bytes);
-        let is_slow = self.get_current_latency(now) > limit;
-        let home = self.is_home_recovered(now).then_some(HOME);
-        let standbys = self.standbys.iter().copied().filter(|_| is_slow);
-        let endpoint = home.into_iter().chain(standbys).find(|&endpoint| {
-            let state = &self.endpoints.states[endpoint];
-            state.answered_at.is_some()
-                && state.trial_backoff.ends_at <= now
-                && !self.endpoints.ranking.is_avoided(now, endpoint)
-                && !self.is_chain_backlogged(now)
-        })?;
-        self.endpoints.states[endpoint]
-            .trial_backoff
-            .start_delay(now);
-        Some(endpoint)
-    }
-
-    /// Moves to `endpoint` if its `latency` is lower than `active_latency`, or if it is the home
-    /// validator and about as fast. Returns whether it moved.
-    pub fn compare_latencies(
-        &mut self,
-        endpoint: EndpointIndex,
-        latency: Duration,
-        active_latency: Duration,
-        outbox: &mut Outbox,
-    ) -> bool {
-        let now = outbox.now;
-        if endpoint == self.route.endpoint || self.endpoints.ranking.is_avoided(now, endpoint) {
-            return false;
-        }
-        if active_latency > self.timing.get_equivalent_latency(latency) {
-            outbox.counters.failover_count += 1;
-            self.endpoints.states[self.route.endpoint].needs_trial = true;
-            self.endpoints.avoid_endpoint(now, self.route.endpoint);
-            if self.route.endpoint == HOME {
-                self.return_backoff.start_delay(now);
-            }
-        } else if endpoint != HOME
-            || now < self.return_backoff.ends_at
-            || latency > self.latency + self.timing.slot_interval
-        {
-            return false;
-        }
-        self.start_route(now, endpoint);
-        true
     }
 
     /// Schedules a probe that shows whether the active validator was alive after `seal_at`.
@@ -211,10 +183,14 @@ impl Selector {
         std::mem::take(&mut route.is_disconnected)
     }
 
-    /// Records that the active validator resolved a transfer after `latency`.
-    pub fn record_resolution(&mut self, now: Time, latency: Duration) {
-        (self.route.resolved_at, self.route.last_latency) = (now, latency);
-        self.latency = estimate_latency(self.latency, latency);
+    /// Records that the active validator resolved a transfer, with a receipt of `slot` or by a refusal.
+    pub fn record_resolution(&mut self, now: Time, slot: Option<Slot>) {
+        // The slot after the baseline was proposed before the stall began.
+        let is_outdated = slot.is_some_and(|slot| slot.saturating_sub(1) <= self.route.baseline.0);
+        if is_outdated && self.route.searches.contains_key(&FailureKind::Stalled) {
+            return;
+        }
+        self.route.resolved_at = now;
         self.endpoints.states[self.route.endpoint].needs_trial = false;
     }
 
@@ -241,6 +217,7 @@ impl Selector {
     pub fn poll_route(
         &mut self,
         waiting_since: Option<Time>,
+        holders: EndpointSet,
         open_bytes: usize,
         outbox: &mut Outbox,
     ) -> bool {
@@ -248,6 +225,7 @@ impl Selector {
         let is_late = waiting_since
             .is_some_and(|since| outbox.poll_timer(since + self.timing.get_late_threshold()));
         let waiting_since = waiting_since.map(|since| since.max(self.route.started_at));
+        self.endpoints.drain_fault_scores(now, self.route.endpoint);
         let disconnected = self.endpoints.expire_probes(outbox);
         self.route.is_disconnected |= disconnected.contains(&self.route.endpoint);
         self.update_standbys(outbox);
@@ -260,7 +238,7 @@ impl Selector {
         self.send_periodic_probes(waiting_since, outbox);
         self.detect_silence(open_bytes, outbox);
         self.detect_stall(waiting_since.filter(|_| !self.route.is_failed), outbox);
-        let Some((kind, replacement)) = self.poll_searches(open_bytes, outbox) else {
+        let Some((kind, replacement)) = self.poll_searches(holders, open_bytes, outbox) else {
             return false;
         };
         outbox.counters.failover_count += u64::from(replacement != self.route.endpoint);
@@ -294,7 +272,11 @@ impl Selector {
             route.silent_since.get_or_insert(outbox.now);
         }
         for &standby in &self.standbys {
-            let due_at = endpoints.get_probe_time(standby, IDLE_PROBE_INTERVAL);
+            let interval = match endpoints.states[standby].answered_at {
+                Some(_) => IDLE_PROBE_INTERVAL,
+                None => RECOVERY_PROBE_INTERVAL,
+            };
+            let due_at = endpoints.get_probe_time(standby, interval);
             endpoints.request_status_at(standby, due_at, outbox);
         }
         if route.endpoint != HOME {
@@ -328,7 +310,8 @@ impl Selector {
         self.update_search(outbox.now, kind, is_silent || route.is_failed);
     }
 
-    fn get_required_slot(&self) -> Slot {
+    /// Returns the slot whose proof shows that the chain has advanced during the current wait.
+    fn get_progress_slot(&self) -> Slot {
         Slot(self.route.baseline.0.0.saturating_add(STALL_SLOT_COUNT))
     }
 
@@ -351,52 +334,69 @@ impl Selector {
         }
         // Results come once a slot, so the wait for the next one began a slot before the last.
         let wait_start = since.max(route.resolved_at.saturating_sub(self.timing.slot_interval));
-        let is_stalled = outbox.poll_timer(wait_start + timeout);
+        if !route.searches.contains_key(&FailureKind::Stalled) {
+            route.stall_timeout = timeout;
+        }
+        let is_stalled = outbox.poll_timer(wait_start + route.stall_timeout);
         if is_stalled && route.baseline.0 > proved_slot {
             (self.endpoints).request_proof(route.endpoint, route.baseline.0, outbox);
         }
-        if is_stalled && proved_slot < self.get_required_slot() {
-            // The backlog of a halt clears in twice its length at up to 2/3 of the chain's capacity.
-            self.backlog_until = self.backlog_until.max(now + 2 * (now - wait_start));
-        }
         self.update_search(now, FailureKind::Stalled, is_stalled);
+        // Even a proof that exists takes a round trip.
+        if let Some(search) = self.find_unproved_stall()
+            && now > search.started_at + self.timing.slot_interval
+        {
+            let backlog_time = self.timing.estimate_backlog_time(now - wait_start);
+            self.backlog_until = self.backlog_until.max(now + backlog_time);
+        }
     }
 
     /// Asks the candidates of every search to qualify, and returns a replacement that is due.
     fn poll_searches(
         &mut self,
+        holders: EndpointSet,
         open_bytes: usize,
         outbox: &mut Outbox,
     ) -> Option<(FailureKind, EndpointIndex)> {
-        let (now, active, required_slot) =
-            (outbox.now, self.route.endpoint, self.get_required_slot());
+        if self.route.searches.is_empty() {
+            return None;
+        }
+        let (now, active, baseline_slot) = (outbox.now, self.route.endpoint, self.route.baseline.0);
+        let backlog_time = self.backlog_until.saturating_sub(now);
+        let slot_count = self.timing.get_stall_slot_count(backlog_time, open_bytes);
+        let required_slot = Slot(baseline_slot.0.saturating_add(slot_count));
+        let standbys = self.rank_standbys(holders);
         let (endpoints, is_failed) = (&mut self.endpoints, self.route.is_failed);
         for (&kind, search) in &mut self.route.searches {
             let search_time = now - search.started_at;
-            for candidate in (self.standbys.iter().copied()).chain(is_failed.then_some(active)) {
+            let candidates = standbys.iter().copied().chain(is_failed.then_some(active));
+            for (rank, candidate) in (0..).zip(candidates) {
                 let state = &endpoints.states[candidate];
                 let delay = match kind {
                     FailureKind::Stalled if state.proved_slot < required_slot => {
-                        endpoints.request_proof(candidate, required_slot, outbox);
+                        // `required_slot` falls with time, so each request is for a near slot.
+                        let last_slot = state.proved_slot.max(baseline_slot);
+                        let next_slot = Slot(last_slot.0.saturating_add(STALL_SLOT_COUNT));
+                        endpoints.request_proof(candidate, next_slot.min(required_slot), outbox);
                         continue;
                     }
                     FailureKind::Stalled => {
-                        let grace_period = self.timing.get_proof_grace_period(search_time);
-                        grace_period.max(get_transmission_time(open_bytes))
-                            + endpoints.get_penalty(now, candidate, Some(active))
+                        MIN_GRACE_PERIOD.max(get_transmission_time(open_bytes))
+                            + REGION_PENALTY * rank
                     }
                     _ if state.answered_at <= Some(search.started_at) => {
                         endpoints.request_status_at(candidate, Time::ZERO, outbox);
                         continue;
                     }
                     _ if self.standbys.is_empty() => Duration::ZERO,
-                    _ if is_failed => endpoints.get_penalty(now, candidate, None),
+                    _ if is_failed => endpoints.get_penalty(now, candidate),
                     _ => {
                         self.timing.get_probe_grace_period(search_time)
-                            + endpoints.get_penalty(now, candidate, None)
+                            + endpoints.get_penalty(now, candidate)
                     }
                 };
-                let backoff_until = if is_failed {
+                // A stall has its own backoff: the timeout grows with each move.
+                let backoff_until = if is_failed || kind == FailureKind::Stalled {
                     now
                 } else {
                     self.move_backoff.ends_at
@@ -417,8 +417,9 @@ impl Selector {
         let previous = self.route.endpoint;
         if kind == FailureKind::Stalled {
             // If the whole network has become slow, a longer timeout keeps the client from moving again.
-            self.latency = self.get_stall_timeout();
-            self.endpoints.states[previous].needs_trial = true;
+            let search_time = now - self.route.searches[&kind].started_at;
+            self.latency = MAX_STALL_TIMEOUT.min(self.route.stall_timeout + search_time);
+            self.record_fault(now);
         }
         if !self.route.is_failed {
             self.endpoints.avoid_endpoint(now, previous);

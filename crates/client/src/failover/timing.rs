@@ -24,15 +24,21 @@ pub(super) const AVOIDANCE_BACKOFF: Backoff =
 /// The time between trials of one standby.
 pub(super) const TRIAL_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
-/// How long a home validator that lost a comparison is used again only if it wins one. One timely
-/// trial does not show that it loses no batch, and each return to one that does delays transfers.
+/// How long a home validator that delayed transfers is used again only if the active one does. One
+/// timely trial does not show that it loses no batch, and each return to one that does delays transfers.
 pub(super) const RETURN_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(16), Duration::from_secs(256));
-/// The time between moves once every endpoint has been tried without a timely result.
+/// The time between moves after silence, once every endpoint has been tried without a timely result.
 pub(super) const MOVE_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(4), Duration::from_secs(32));
 /// `MOVE_BACKOFF` is reset after this long without a late transfer or a move.
 pub(super) const RECOVERY_PERIOD: Duration = Duration::from_secs(3);
+/// What a fault adds to a validator's score: the time in use after which it no longer counts.
+pub(super) const FAULT_WEIGHT: Duration = Duration::from_secs(4);
+/// The score of a validator that is not in use drains this many times slower.
+pub(super) const IDLE_DRAIN_DIVISOR: u32 = 32;
+/// Bounds how long the faults of a period in which the whole chain was slow count against a validator.
+pub(super) const MAX_FAULT_SCORE: Duration = Duration::from_secs(12);
 
 /// The time between probes that only keep a connection open.
 pub(super) const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
@@ -42,7 +48,8 @@ pub(super) const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const SEAL_PROBE_DELAY: Duration = Duration::from_millis(15);
 /// The response time assumed of a validator that is still connecting, or receiving a backlog.
 pub(super) const COLD_RESPONSE_TIME: Duration = Duration::from_millis(500);
-/// How much later a standby in a suspected region is chosen. It exceeds any round trip between regions.
+/// How much later a standby of the next rank, or in a suspected region, is chosen. It exceeds any
+/// round trip between regions.
 pub(super) const REGION_PENALTY: Duration = Duration::from_millis(250);
 /// How much later a standby that has failed, or is behind, is chosen.
 pub(super) const FAILURE_PENALTY: Duration = Duration::from_millis(750);
@@ -56,7 +63,8 @@ pub(super) const STALL_SLOT_COUNT: u64 = 3;
 
 /// Round trips and scheduling do not shrink with the slot interval, so timeouts do not either.
 const MIN_SLOT_INTERVAL: Duration = Duration::from_millis(250);
-const MIN_GRACE_PERIOD: Duration = Duration::from_millis(60);
+/// How long the active validator can still cancel a failover after a standby has qualified.
+pub(super) const MIN_GRACE_PERIOD: Duration = Duration::from_millis(60);
 
 /// Returns the time that `byte_count` bytes take at 10 MB/s, the slowest rate expected of a validator.
 pub(crate) fn get_transmission_time(byte_count: usize) -> Duration {
@@ -152,11 +160,17 @@ impl Timing {
             .max(MIN_GRACE_PERIOD.saturating_sub(search_time))
     }
 
-    /// The same after a standby took `search_time` to prove progress. A long search means that the
-    /// chain was halted, and the first slots after a halt hold few transfers.
-    pub fn get_proof_grace_period(self, search_time: Duration) -> Duration {
-        let excess = search_time.saturating_sub(2 * self.slot_interval);
-        excess.clamp(MIN_GRACE_PERIOD, MAX_STALL_TIMEOUT)
+    /// Returns how long the backlog of a halt may last if the chain gained fewer than `STALL_SLOT_COUNT`
+    /// slots during `wait`: twice the halt's length, at up to 2/3 of the chain's capacity.
+    pub fn estimate_backlog_time(self, wait: Duration) -> Duration {
+        2 * wait.saturating_sub(self.slot_interval * (STALL_SLOT_COUNT + SLOT_TOLERANCE) as u32)
+    }
+
+    /// Returns the slots that the chain must gain without a result while the backlog of a halt may
+    /// last for `backlog_time`. The first slots after a halt hold few transfers, and the next ones are full.
+    pub fn get_stall_slot_count(self, backlog_time: Duration, open_bytes: usize) -> u64 {
+        let delay = backlog_time.min(MAX_STALL_TIMEOUT + self.get_queueing_delay(open_bytes));
+        STALL_SLOT_COUNT + delay.div_duration_f64(self.slot_interval) as u64
     }
 
     /// Returns the minimum gap between requests that no seal schedule times. It grows with

@@ -117,3 +117,67 @@ fn a_skipped_transfer_is_not_delayed_by_a_halt_that_has_cleared() {
         network.latencies_ms[&id]
     );
 }
+
+#[test]
+fn two_validators_that_finalize_in_bursts_are_left_for_the_third() {
+    for regions in ["aab", "aba"] {
+        for (interval_ms, period) in [(7, 8), (7, 16), (190, 8), (190, 16), (700, 16)] {
+            let mut network = Network::start(regions, interval_ms);
+            network.behaviors[..2].fill(Behavior::Intermittent(period));
+            network.run_for(8000);
+            for _ in 0..8 {
+                let active = network.failover.get_active_endpoint();
+                assert_eq!(active, 2, "{regions} {interval_ms} {period}");
+                network.run_for(1000);
+            }
+            network.drain_transfers();
+            let max_ms = network.get_max_latency_ms();
+            assert!(max_ms <= 3500, "{regions} {interval_ms} {period}: {max_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_slow_period_of_the_chain_does_not_delay_the_next_failover() {
+    let mut network = Network::start("aab", 20);
+    for agreement_ms in (270..4000).step_by(10) {
+        network.agreement_ms = agreement_ms;
+        network.run_for(100);
+    }
+    (network.agreement_ms, network.interval_ms) = (270, 0);
+    network.run_for(20_000);
+    let active = network.failover.get_active_endpoint();
+    (network.behaviors[active], network.interval_ms) = (Behavior::Unheard, 20);
+    network.latencies_ms.clear();
+    network.run_for(10_000);
+    let max_ms = network.get_max_latency_ms();
+    assert!(max_ms <= 2500, "{max_ms}");
+}
+
+#[test]
+fn a_home_validator_that_stalled_is_not_used_again_after_one_timely_trial() {
+    let mut network = Network::start("aab", 20);
+    for _ in 0..3 {
+        network.behaviors[HOME] = Behavior::Unheard;
+        network.run_for(1500);
+        network.behaviors[HOME] = Behavior::Honest;
+        network.run_for(3500);
+    }
+    network.run_for(5000);
+    let active = network.failover.get_active_endpoint();
+    assert_eq!((active, network.count_moves().0), (HOME, 1));
+}
+
+#[test]
+fn a_standby_that_has_restarted_gets_the_first_copy() {
+    let mut network = Network::start("aab", 7);
+    network.behaviors[2] = Behavior::Failing(Failure::Unavailable);
+    network.run_for(7500);
+    network.behaviors[2] = Behavior::Honest;
+    network.run_for(1500);
+    let id = network.submit_transfer();
+    network.behaviors[..2].fill(Behavior::Censoring(id));
+    network.run_for(5000);
+    let latency_ms = network.latencies_ms[&id];
+    assert!(latency_ms <= 1900, "{latency_ms}");
+}

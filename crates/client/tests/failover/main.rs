@@ -44,6 +44,19 @@ fn the_onset_of_a_regional_failure_is_short() {
 }
 
 #[test]
+fn a_late_receipt_from_before_a_stall_does_not_delay_the_failover() {
+    let mut network = Network::start("aab", 7);
+    // The last slot with a batch of the region loses its leader.
+    network.agreement_ms = 950;
+    network.run_for(250);
+    network.agreement_ms = 270;
+    network.behaviors[..2].fill(Behavior::Unheard);
+    network.run_for(5000);
+    let max_ms = network.get_max_latency_ms();
+    assert!(max_ms <= 1600, "{max_ms}");
+}
+
+#[test]
 fn a_healthy_network_costs_no_resubmission_and_about_one_probe_a_slot() {
     for (interval_ms, max_probe_count) in [(7, 135), (2300, 30), (0, 9)] {
         let mut network = Network::start("aab", interval_ms);

@@ -26,6 +26,8 @@ pub enum Behavior {
     Inflating,
     /// Finalizes each slot this many milliseconds late.
     Lagging(u64),
+    /// Seals only in one of this many slots.
+    Intermittent(u64),
     /// Never seals this transfer.
     Censoring(TransferId),
     /// Gives this answer at once, for one transfer or for all.
@@ -164,6 +166,7 @@ impl Network {
         for (unsealed, &behavior) in self.unsealed.iter_mut().zip(&self.behaviors) {
             let is_sealed = |id: &TransferId| match behavior {
                 Behavior::Honest | Behavior::Lagging(_) => true,
+                Behavior::Intermittent(period) => (self.now_ms / SLOT_MS).is_multiple_of(period),
                 Behavior::Censoring(excluded) | Behavior::Answering(_, Some(excluded)) => {
                     *id != excluded
                 }
