@@ -48,6 +48,13 @@ sockopt_impl!(
     usize
 );
 sockopt_impl!(
+    MaxRetransmissionTimeoutMs,
+    Both,
+    libc::IPPROTO_TCP,
+    TCP_RTO_MAX_MS,
+    usize
+);
+sockopt_impl!(
     MaxAckDelayUs,
     Both,
     libc::IPPROTO_TCP,
@@ -56,6 +63,7 @@ sockopt_impl!(
 );
 
 // From `linux/tcp.h`, since Linux 6.15.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
 const TCP_RTO_MIN_US: libc::c_int = 45;
 const TCP_DELACK_MAX_US: libc::c_int = 46;
 
@@ -95,6 +103,9 @@ pub fn tune_for_any_peer(socket: &impl AsFd) {
     // BBR keeps its window through idle periods and random loss, where CUBIC does not.
     select_congestion_control(socket, "bbr", &BBR_FAILURE_COUNT);
     let _ = setsockopt(socket, MaxAckDelayUs, &8_000);
+    // Without this limit, the lowest that Linux accepts, the backoff keeps a connection silent
+    // after a partition for up to the partition's duration.
+    let _ = setsockopt(socket, MaxRetransmissionTimeoutMs, &1_000);
 }
 
 /// Retransmits the last packet of a burst after 20 ms instead of 200. The peer must
@@ -158,8 +169,12 @@ mod tests {
         let default_us = getsockopt(&socket, MinRetransmissionTimeoutUs).ok();
         assert!(!has_short_ack_delay(&socket));
         tune_for_any_peer(&socket);
-        // A kernel before 6.15 has neither option.
+        // A kernel before 6.15 has none of these options.
         assert_eq!(has_short_ack_delay(&socket), default_us.is_some());
+        assert_eq!(
+            getsockopt(&socket, MaxRetransmissionTimeoutMs).ok(),
+            default_us.map(|_| 1_000)
+        );
         assert_eq!(
             getsockopt(&socket, MinRetransmissionTimeoutUs).ok(),
             default_us

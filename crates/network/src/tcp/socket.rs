@@ -5,27 +5,15 @@ use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::time::Duration;
 
 use mio::net::TcpStream;
+use nix::libc;
 use nix::sys::socket::{setsockopt, sockopt};
-use nix::{libc, setsockopt_impl, sockopt_impl};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::stream::ACKNOWLEDGEMENT_TIMEOUT;
 
-/// The cap on the retransmission interval. This is the lowest value that Linux accepts.
-const MAX_RETRANSMISSION_TIMEOUT_MS: usize = 1000;
 /// The unsent data that the kernel buffers per connection; the rest stays in the shared queue.
 const MAX_UNSENT_BYTES: u32 = 256 << 10;
 const LISTEN_BACKLOG: i32 = 4096;
-/// From `linux/tcp.h`, since Linux 6.15.
-const TCP_RTO_MAX_MS: libc::c_int = 44;
-
-sockopt_impl!(
-    TcpRtoMaxMs,
-    SetOnly,
-    libc::IPPROTO_TCP,
-    TCP_RTO_MAX_MS,
-    usize
-);
 
 /// Makes `listener` non-blocking, with a backlog that holds all peers dialing at once.
 pub(crate) fn prepare_listener(listener: TcpListener) -> io::Result<mio::net::TcpListener> {
@@ -70,10 +58,5 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     socket.set_tcp_thin_linear_timeouts(true)?;
     // Closing sends RST: the peer learns of it even behind a full buffer, and no orphaned socket
     // retains unsent data.
-    socket.set_linger(Some(Duration::ZERO))?;
-    match setsockopt(stream, TcpRtoMaxMs, &MAX_RETRANSMISSION_TIMEOUT_MS) {
-        // On older kernels only `ACKNOWLEDGEMENT_TIMEOUT` bounds the backoff.
-        Ok(()) | Err(nix::Error::ENOPROTOOPT) => Ok(()),
-        Err(error) => Err(error.into()),
-    }
+    socket.set_linger(Some(Duration::ZERO))
 }
