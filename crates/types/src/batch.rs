@@ -36,6 +36,7 @@ struct Layout {
     runs: Vec<RunLocation>,
 }
 
+#[derive(Clone, Copy)]
 struct TransferLocation {
     offset: u32,
     length: u16,
@@ -55,8 +56,11 @@ impl Layout {
     /// Validates `bytes`, and returns their layout and the hash of each body.
     fn decode(bytes: &[u8]) -> Result<(Self, Vec<Hash>)> {
         let (mut layout, mut body_hashes) = (Self::default(), Vec::new());
+        let capacity = bytes.len() / Transfer::MIN_BYTE_SIZE;
+        layout.transfers.reserve(capacity);
+        body_hashes.reserve(capacity);
         // The bodies since the last run, which are hashed together.
-        let mut single_bodies = Vec::new();
+        let mut single_bodies = Vec::with_capacity(capacity);
         let (mut input, mut adjacent_run) = (bytes, None);
         while !input.is_empty() {
             let offset = bytes.len() - input.len();
@@ -75,12 +79,14 @@ impl Layout {
                 "batch",
                 "the run at offset {offset} must be merged with the previous one"
             );
-            body_hashes.extend(Hash::compute_many(&std::mem::take(&mut single_bodies)));
+            body_hashes.extend(Hash::compute_many(&single_bodies));
+            single_bodies.clear();
             body_hashes.extend(&run.body_hashes);
             layout.push_run(offset, &run);
         }
         body_hashes.extend(Hash::compute_many(&single_bodies));
-        layout.transfers.shrink_to_fit();
+        // A copy, because an allocator may keep the whole block when it shrinks by less than half.
+        layout.transfers = layout.transfers.clone();
         layout.runs.shrink_to_fit();
         Ok((layout, body_hashes))
     }
@@ -169,7 +175,7 @@ impl Batch {
         Ok(Self(Arc::new(Contents {
             bytes,
             layout,
-            body_hashes: body_hashes.into(),
+            body_hashes: body_hashes[..].into(),
             digest,
         })))
     }

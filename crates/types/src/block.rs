@@ -204,6 +204,11 @@ impl Block {
         self.batches.iter().flat_map(Batch::iter)
     }
 
+    /// Iterates over SHA-256 of each body of [`Self::iter_transfers`].
+    pub fn iter_body_hashes(&self) -> impl Iterator<Item = &Hash> {
+        self.get_batches().iter().flat_map(Batch::get_body_hashes)
+    }
+
     /// The number of transfers in all batches.
     pub fn get_transfer_count(&self) -> usize {
         self.batches.iter().map(Batch::get_transfer_count).sum()

@@ -29,6 +29,25 @@ pub(crate) fn build_bundle_tag(bundle_id: &Hash, index: u8) -> Signature {
     Signature(tag)
 }
 
+/// Yields [`TransferRef::get_signature`], and hashes a bundle's id once for adjacent transfers.
+#[derive(Default)]
+pub(crate) struct SignatureReader {
+    last_bundle: Option<(BundleHeader, Hash)>,
+}
+
+impl SignatureReader {
+    #[inline]
+    pub(crate) fn read_signature(&mut self, transfer: TransferRef<'_>) -> Signature {
+        let Some(Membership { head, index, .. }) = transfer.membership else {
+            return transfer.get_signature();
+        };
+        let header = head.get_header();
+        self.last_bundle.take_if(|(last, _)| *last != header);
+        let (_, id) = (self.last_bundle).get_or_insert_with(|| (header, header.compute_id()));
+        build_bundle_tag(id, index)
+    }
+}
+
 /// Refuses a bundle tag as a transfer's own signature, which would give a batch a second encoding.
 #[inline]
 pub(crate) fn check_single_signature(signature: &[u8]) -> Result<()> {
@@ -84,8 +103,14 @@ impl BundleHeader {
     }
 
     pub(crate) fn compute_id(&self) -> Hash {
-        let parts = [&self.root.0[..], &[self.transfer_count], &self.signature.0];
-        Hash::compute_in_domain(BUNDLE_ID_DOMAIN, &parts)
+        // The layout of `Hash::compute_in_domain`, without its allocation.
+        Hash::compute(&[
+            &[BUNDLE_ID_DOMAIN.len() as u8],
+            BUNDLE_ID_DOMAIN.as_bytes(),
+            &self.root.0,
+            &[self.transfer_count],
+            &self.signature.0,
+        ])
     }
 }
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::coin::CoinKeys;
 use crate::error::ensure;
 use crate::parameters::check_range;
+use crate::search::find_sorted_index;
 use crate::{
     CoinPublicKey, Hash, MemberId, Parameters, PublicKey, Result, SignatureSet, Slot, TransferRef,
     ValidatorIndex, codec,
@@ -262,9 +263,9 @@ impl Configuration {
     pub fn find_validator(&self, index: ValidatorIndex) -> Option<&ValidatorInfo> {
         let validators = self.get_validators();
         Some(
-            &validators[validators
-                .binary_search_by_key(&index, |validator| validator.index)
-                .ok()?],
+            &validators[find_sorted_index(validators, index.0.into(), |validator| {
+                validator.index.0.into()
+            })?],
         )
     }
 
@@ -378,9 +379,7 @@ impl Configuration {
 
     /// Returns the index of member `id` in [`Configuration::get_members`].
     pub fn find_member_index(&self, id: MemberId) -> Option<usize> {
-        self.get_members()
-            .binary_search_by_key(&id, |member| member.id)
-            .ok()
+        find_sorted_index(self.get_members(), id.0, |member| member.id.0)
     }
 
     /// `n`.

@@ -4,12 +4,12 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::hash::BuildHasher;
 
-use ahash::AHashMap;
 use borsh::{BorshDeserialize, BorshSerialize};
+use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
 use crate::mutation::WindowMutation;
-use crate::{Batch, Block, Hash, Header, Outcome, Slot, TransferKey, TransferRef, codec};
+use crate::{Block, Hash, Header, Outcome, Slot, TransferKey, TransferRef, codec};
 
 /// The two truncated hashes by which an [`IndexEntry`] recognizes a body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,7 +28,6 @@ impl Fingerprints {
 
     /// Like [`Self::compute`], with a known SHA-256 of the body.
     pub fn from_body_hash(transfer: TransferRef<'_>, body_hash: &Hash) -> Self {
-        let truncate_hash = |hash: &Hash| std::array::from_fn(|index| hash.0[index]);
         let exact = truncate_hash(body_hash);
         let undated = match transfer.get_expires_at_ms() {
             0 => exact,
@@ -36,6 +35,10 @@ impl Fingerprints {
         };
         Self { exact, undated }
     }
+}
+
+fn truncate_hash(hash: &Hash) -> [u8; 16] {
+    std::array::from_fn(|index| hash.0[index])
 }
 
 /// The record of an applied transfer.
@@ -186,13 +189,35 @@ pub(crate) struct Deduplicator<'a> {
 }
 
 impl Deduplicator<'_> {
-    fn iter_transfers(&self) -> impl Iterator<Item = (TransferRef<'_>, &Hash)> {
-        let body_hashes = self
-            .block
-            .get_batches()
-            .iter()
-            .flat_map(Batch::get_body_hashes);
-        self.block.iter_transfers().zip(body_hashes)
+    /// Returns the fingerprints of every transfer. In protocol version 1, both are the exact one.
+    fn list_fingerprints(&self) -> Vec<Fingerprints> {
+        /// The undated copies of this many bodies are hashed together, within the CPU's cache.
+        const GROUP_SIZE: usize = 128;
+        let mut fingerprints = Vec::with_capacity(self.block.get_transfer_count());
+        let exact_hashes = self.block.iter_body_hashes().map(truncate_hash);
+        fingerprints.extend(exact_hashes.map(|exact| Fingerprints {
+            exact,
+            undated: exact,
+        }));
+        let mut dated = (self.block.iter_transfers().enumerate())
+            .filter(|(_, transfer)| self.window_ms.is_some() && transfer.get_expires_at_ms() != 0)
+            .peekable();
+        let (mut buffer, mut group) = (Vec::new(), Vec::with_capacity(GROUP_SIZE));
+        while dated.peek().is_some() {
+            buffer.clear();
+            for (index, transfer) in dated.by_ref().take(GROUP_SIZE) {
+                let start = buffer.len();
+                for part in transfer.get_undated_body() {
+                    buffer.extend_from_slice(part);
+                }
+                group.push((index, start..buffer.len()));
+            }
+            let bodies = Vec::from_iter(group.iter().map(|(_, range)| &buffer[range.clone()]));
+            for ((index, _), hash) in group.drain(..).zip(Hash::compute_many(&bodies)) {
+                fingerprints[index].undated = truncate_hash(&hash);
+            }
+        }
+        fingerprints
     }
 
     /// Returns the deadline of `transfer`, or its outcome if the block's timestamp excludes it.
@@ -220,24 +245,15 @@ impl Deduplicator<'_> {
         }
     }
 
-    fn compute_fingerprints(&self, transfer: TransferRef<'_>, body_hash: &Hash) -> Fingerprints {
-        let mut fingerprints = Fingerprints::from_body_hash(transfer, body_hash);
-        if self.window_ms.is_none() {
-            fingerprints.undated = fingerprints.exact;
-        }
-        fingerprints
-    }
-
-    fn build_insertion(&self, transfer: TransferRef<'_>, body_hash: &Hash) -> IndexUpdate {
+    fn build_insertion(&self, key: TransferKey, fingerprints: Fingerprints) -> IndexUpdate {
         let Header {
             slot, timestamp_ms, ..
         } = *self.block.get_header();
-        let key = transfer.get_key();
         let compute_retention_ms =
             |window_ms| IndexEntry::compute_retention_ms(&key, timestamp_ms, window_ms);
         let entry = IndexEntry {
             slot,
-            fingerprint: self.compute_fingerprints(transfer, body_hash).undated,
+            fingerprint: fingerprints.undated,
             retain_until_ms: self
                 .window_ms
                 .map_or(IndexEntry::PERMANENT, compute_retention_ms),
@@ -247,10 +263,14 @@ impl Deduplicator<'_> {
 
     /// Returns [`Deduplicated::insertions`] for known `outcomes`.
     pub fn list_insertions(&self, outcomes: &[Outcome]) -> Vec<IndexUpdate> {
-        (self.iter_transfers().zip(outcomes))
-            .filter(|(_, outcome)| **outcome == Outcome::Applied)
-            .map(|((transfer, body_hash), _)| self.build_insertion(transfer, body_hash))
-            .collect()
+        (self
+            .block
+            .iter_transfers()
+            .zip(self.list_fingerprints())
+            .zip(outcomes))
+        .filter(|(_, outcome)| **outcome == Outcome::Applied)
+        .map(|((transfer, fingerprints), _)| self.build_insertion(transfer.get_key(), fingerprints))
+        .collect()
     }
 
     /// Decides each transfer. `start_ms` is the start of the block's slot.
@@ -260,17 +280,23 @@ impl Deduplicator<'_> {
         start_ms: u64,
     ) -> Result<Deduplicated, I::Error> {
         let transfer_count = self.block.get_transfer_count();
-        let mut keys = Vec::with_capacity(transfer_count);
-        let mut key_indexes = AHashMap::with_capacity(transfer_count);
+        let mut keys = Vec::<TransferKey>::with_capacity(transfer_count);
+        // The table holds only indexes into `keys`, so that it fits the CPU's cache.
+        let mut key_indexes = HashTable::<u32>::with_capacity(transfer_count);
+        let hasher = ahash::RandomState::new();
         let assign_key_index = |transfer: TransferRef<'_>| {
             let deadline_ms = self.check_deadline(transfer)?;
-            let key_index = key_indexes
-                .entry(transfer.get_key())
-                .or_insert_with_key(|key| {
-                    keys.push(*key);
-                    keys.len() - 1
-                });
-            Ok((*key_index, deadline_ms))
+            let key = transfer.get_key();
+            let entry = key_indexes.entry(
+                hasher.hash_one(key),
+                |index| keys[*index as usize] == key,
+                |index| hasher.hash_one(keys[*index as usize]),
+            );
+            let entry = entry.or_insert_with(|| {
+                keys.push(key);
+                keys.len() as u32 - 1
+            });
+            Ok((*entry.get() as usize, deadline_ms))
         };
         let candidates: Vec<_> = self.block.iter_transfers().map(assign_key_index).collect();
         let mut entries = index.find_entries(&keys)?;
@@ -279,13 +305,13 @@ impl Deduplicator<'_> {
         }
 
         let (mut insertions, mut extensions) = (Vec::with_capacity(keys.len()), Vec::new());
-        let decide_outcome = |((transfer, body_hash), candidate)| {
+        let decide_outcome = |(fingerprints, candidate)| {
             let (key_index, deadline_ms): (usize, u64) = match candidate {
                 Ok(candidate) => candidate,
                 Err(outcome) => return outcome,
             };
             let Some(entry) = &mut entries[key_index] else {
-                let insertion = self.build_insertion(transfer, body_hash);
+                let insertion = self.build_insertion(keys[key_index], fingerprints);
                 entries[key_index] = Some(insertion.entry);
                 insertions.push(insertion);
                 return Outcome::Applied;
@@ -295,9 +321,9 @@ impl Deduplicator<'_> {
                 let (key, entry) = (keys[key_index], *entry);
                 extensions.push(IndexUpdate { key, entry });
             }
-            entry.classify_repeat(&self.compute_fingerprints(transfer, body_hash))
+            entry.classify_repeat(&fingerprints)
         };
-        let outcomes = (self.iter_transfers().zip(candidates))
+        let outcomes = (self.list_fingerprints().into_iter().zip(candidates))
             .map(decide_outcome)
             .collect();
         Ok(Deduplicated {

@@ -40,6 +40,7 @@ mod primitives;
 mod receipt;
 pub mod salt;
 mod schema;
+mod search;
 mod signature_set;
 pub mod size_limits;
 mod slot_proof;

@@ -3,12 +3,13 @@
 //! Adjacent nodes are paired from the left, and an unpaired last node moves up unchanged. Leaves
 //! and inner nodes of each tree have their own tag byte.
 
+use std::cell::Cell;
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::bundle::build_bundle_tag;
+use crate::bundle::SignatureReader;
 use crate::error::ensure;
 use crate::{Hash, Signature, TransferRef, codec};
 
@@ -41,22 +42,13 @@ pub(crate) fn hash_transfer_leaves<'a>(
     transfers: impl Iterator<Item = TransferRef<'a>>,
     body_hashes: &[Hash],
 ) -> Vec<Hash> {
-    let mut last_run: Option<(&[u8], Hash)> = None;
-    let build_leaf = |(transfer, hash): (TransferRef<'a>, _)| {
-        let Some(membership) = transfer.membership else {
-            return build_transfer_leaf(hash, &transfer.get_signature());
-        };
-        let head = membership.head;
-        last_run.take_if(|(bytes, _)| !std::ptr::eq(*bytes, head.0));
-        let (_, id) = last_run.get_or_insert_with(|| (head.0, head.get_header().compute_id()));
-        build_transfer_leaf(hash, &build_bundle_tag(id, membership.index))
-    };
-    Hash::compute_many(
-        &transfers
-            .zip(body_hashes)
-            .map(build_leaf)
-            .collect::<Vec<_>>(),
-    )
+    let mut signatures = SignatureReader::default();
+    let build_leaf =
+        |(transfer, hash)| build_transfer_leaf(hash, &signatures.read_signature(transfer));
+    let mut leaves = Vec::with_capacity(body_hashes.len());
+    let messages = transfers.zip(body_hashes).map(build_leaf);
+    Hash::compute_each(messages, |leaf| leaves.push(leaf));
+    leaves
 }
 
 pub(crate) fn hash_batch_leaf(digest: &Hash) -> Hash {
@@ -78,8 +70,12 @@ pub(crate) fn find_leaf_index(leaf_count: u32, path: &[Sibling]) -> Option<u32> 
 }
 
 impl TreeKind {
+    pub(crate) fn get_leaf_tag(self) -> u8 {
+        self as u8 - 1
+    }
+
     pub(crate) fn hash_leaf(self, content: &[u8]) -> Hash {
-        Hash::compute(&[&[self as u8 - 1], content])
+        Hash::compute(&[&[self.get_leaf_tag()], content])
     }
 
     fn build_inner_node(self, [left, right]: &[Hash; 2]) -> [u8; 65] {
@@ -89,21 +85,24 @@ impl TreeKind {
         message
     }
 
-    pub(crate) fn compute_parents(self, nodes: &[Hash]) -> Vec<Hash> {
-        let (pairs, unpaired) = nodes.as_chunks();
-        let messages: Vec<_> = pairs
-            .iter()
-            .map(|pair| self.build_inner_node(pair))
-            .collect();
-        let mut parents = Hash::compute_many(&messages);
-        parents.extend(unpaired);
-        parents
+    /// Replaces the `nodes` of one level by those of the next.
+    pub(crate) fn hash_level(self, nodes: &mut Vec<Hash>) {
+        let (node_count, mut parent_count) = (nodes.len(), 0);
+        // A parent overwrites only a node that was already read.
+        let cells = Cell::from_mut(&mut nodes[..]).as_slice_of_cells();
+        let pairs = cells.as_chunks().0.iter();
+        let messages = pairs.map(|[left, right]| self.build_inner_node(&[left.get(), right.get()]));
+        Hash::compute_each(messages, |parent| {
+            cells[parent_count].set(parent);
+            parent_count += 1;
+        });
+        nodes.drain(parent_count..node_count - node_count % 2);
     }
 
     pub(crate) fn compute_root(self, leaves: Vec<Hash>) -> Hash {
         let mut nodes = leaves;
         while nodes.len() > 1 {
-            nodes = self.compute_parents(&nodes);
+            self.hash_level(&mut nodes);
         }
         nodes
             .pop()
@@ -168,9 +167,10 @@ pub(crate) struct MerkleTree {
 
 impl MerkleTree {
     pub(crate) fn new(kind: TreeKind, leaves: Vec<Hash>) -> Self {
-        let mut levels = vec![leaves];
-        while let Some(nodes) = levels.last().filter(|nodes| nodes.len() > 2) {
-            levels.push(kind.compute_parents(nodes));
+        let (mut nodes, mut levels) = (leaves.clone(), vec![leaves]);
+        while nodes.len() > 2 {
+            kind.hash_level(&mut nodes);
+            levels.push(nodes.clone());
         }
         Self { kind, levels }
     }

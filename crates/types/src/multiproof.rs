@@ -1,6 +1,7 @@
 //! Multiproofs: the siblings that link several leaves of a Merkle tree to its root.
 
 use crate::merkle::{MerkleTree, TreeKind};
+use crate::search::find_sorted_index;
 use crate::{Hash, Sibling};
 
 /// Returns the number of levels below the root.
@@ -74,7 +75,8 @@ impl PartialTree {
         let build_error =
             |quantity| format!("the proof has too {quantity} hashes: {}", hashes.len());
         let mut unused_hashes = hashes.iter().copied().map(Hash);
-        let mut levels = Vec::new();
+        let mut levels = Vec::with_capacity(get_tree_height(leaf_count) as usize);
+        let mut level_hashes = Vec::new();
         for height in 0..get_tree_height(leaf_count) {
             let mut level = Vec::with_capacity(nodes.len() + 2);
             for children in nodes.chunk_by(|left, right| left.0 / 2 == right.0 / 2) {
@@ -86,10 +88,11 @@ impl PartialTree {
                     level.insert(level.len() - index as usize % 2, (index ^ 1, hash));
                 }
             }
-            let level_hashes: Vec<_> = level.iter().map(|(_, hash)| *hash).collect();
+            level_hashes.extend(level.iter().map(|(_, hash)| *hash));
+            kind.hash_level(&mut level_hashes);
             let parent_indexes = level.iter().step_by(2).map(|(index, _)| index / 2);
             nodes.clear();
-            nodes.extend(parent_indexes.zip(kind.compute_parents(&level_hashes)));
+            nodes.extend(parent_indexes.zip(level_hashes.drain(..)));
             levels.push(level);
         }
         match unused_hashes.next() {
@@ -120,8 +123,7 @@ impl PartialTree {
         let Some(level) = self.levels.get(height as usize) else {
             return (index == 0).then_some(self.root);
         };
-        let position = level.binary_search_by_key(&index, |node| node.0).ok()?;
-        Some(level[position].1)
+        Some(level[find_sorted_index(level, index, |node| node.0)?].1)
     }
 
     /// Iterates over the siblings from the known leaf `index` to the root.

@@ -157,6 +157,31 @@ impl Hash {
         digests.into_iter().map(|digest| Self(digest.0)).collect()
     }
 
+    /// Like [`Self::compute_many`] for generated messages, which stay on the stack. Passes each
+    /// hash to `visit`, in order.
+    pub(crate) fn compute_each<const SIZE: usize>(
+        messages: impl Iterator<Item = [u8; SIZE]>,
+        mut visit: impl FnMut(Self),
+    ) {
+        /// The library hashes fewer messages one at a time too, but allocates its result.
+        const MIN_PARALLEL_COUNT: usize = 7;
+        let mut hash_group = |group: &[[u8; SIZE]]| match group.len() {
+            ..MIN_PARALLEL_COUNT => {
+                (group.iter()).for_each(|message| visit(Self::compute(&[message])))
+            }
+            _ => Self::compute_many(group).into_iter().for_each(&mut visit),
+        };
+        let (mut group, mut count) = ([[0; SIZE]; 32], 0);
+        for message in messages {
+            group[count] = message;
+            count = (count + 1) % group.len();
+            if count == 0 {
+                hash_group(&group);
+            }
+        }
+        hash_group(&group[..count]);
+    }
+
     /// Returns SHA-256 of [`build_signed_message`]`(domain, parts)`.
     pub fn compute_in_domain(domain: &str, parts: &[&[u8]]) -> Self {
         Self::compute(&[&build_signed_message(domain, parts)])

@@ -4,9 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::merkle::{MerkleTree, TreeKind};
+use crate::search::find_sorted_index;
 use crate::{
-    Batch, Block, EncodedBody, FinalizedBlock, Hash, MemberId, MemberInfo, Outcome, Sibling, Slot,
-    codec,
+    Block, EncodedBody, FinalizedBlock, Hash, MemberId, MemberInfo, Outcome, Sibling, Slot, codec,
 };
 
 /// Differs from the tag of every leaf and inner node.
@@ -109,8 +109,34 @@ impl StatementHead {
     }
 }
 
+fn build_leaf_message(leaf: &(MemberId, StatementHead)) -> [u8; 53] {
+    let mut message = [TreeKind::Statements.get_leaf_tag(); 53];
+    borsh::to_writer(&mut message[1..], leaf).expect("a member and its head have 52 bytes");
+    message
+}
+
 fn hash_leaf(leaf: &(MemberId, StatementHead)) -> Hash {
-    TreeKind::Statements.hash_leaf(&codec::encode_value(leaf))
+    Hash::compute(&[&build_leaf_message(leaf)])
+}
+
+/// A stable radix sort, with one pass for each significant byte of the highest member.
+fn sort_by_member(entries: &mut Vec<(MemberId, u32)>) {
+    let used_bits = entries.iter().fold(0, |bits, entry| bits | entry.0.0);
+    let mut sorted = entries.clone();
+    for shift in (0..u32::BITS - used_bits.leading_zeros()).step_by(8) {
+        let get_digit = |member: MemberId| usize::from((member.0 >> shift) as u8);
+        let mut ends = [0; 256];
+        entries
+            .iter()
+            .for_each(|entry| ends[get_digit(entry.0)] += 1);
+        (1..ends.len()).for_each(|digit| ends[digit] += ends[digit - 1]);
+        for entry in entries.iter().rev() {
+            let end = &mut ends[get_digit(entry.0)];
+            *end -= 1;
+            sorted[*end] = *entry;
+        }
+        std::mem::swap(entries, &mut sorted);
+    }
 }
 
 /// The heads of all members, and the tree whose root is `statements_root`.
@@ -136,15 +162,18 @@ fn build_salt_message(seed: &Hash, member: MemberId) -> [u8; 37] {
 impl StatementTree {
     /// Hashes `heads`, which are in ascending order of member.
     pub fn new(heads: Vec<(MemberId, StatementHead)>, salt_seed: Option<Hash>) -> Self {
-        let mut nodes: Vec<_> = heads.iter().map(hash_leaf).collect();
+        let mut nodes = Vec::with_capacity(heads.len());
+        Hash::compute_each(heads.iter().map(build_leaf_message), |leaf| {
+            nodes.push(leaf)
+        });
         if let Some(seed) = &salt_seed {
+            let mut pairs = Vec::with_capacity(2 * heads.len());
             let messages = heads.iter().map(|head| build_salt_message(seed, head.0));
-            let salts = Hash::compute_many(&messages.collect::<Vec<_>>());
-            let pairs = nodes
-                .iter()
-                .zip(salts)
-                .flat_map(|(leaf, salt)| [*leaf, salt]);
-            nodes = TreeKind::Statements.compute_parents(&pairs.collect::<Vec<_>>());
+            Hash::compute_each(messages, |salt| {
+                pairs.extend([nodes[pairs.len() / 2], salt])
+            });
+            TreeKind::Statements.hash_level(&mut pairs);
+            nodes.copy_from_slice(&pairs);
         }
         Self {
             heads,
@@ -184,7 +213,7 @@ impl StatementTree {
     }
 
     fn find_index(&self, member: MemberId) -> Option<usize> {
-        self.heads.binary_search_by_key(&member, |head| head.0).ok()
+        find_sorted_index(&self.heads, member.0, |head| head.0.0)
     }
 
     /// Returns, sorted, each member with the block index of each applied transfer that it sent or
@@ -197,8 +226,7 @@ impl StatementTree {
                 entries.push((transfer.get_creditor_member(), index));
             }
         }
-        entries
-            .sort_unstable_by_key(|(member, index)| u64::from(member.0) << 32 | u64::from(*index));
+        sort_by_member(&mut entries);
         entries.dedup();
         entries
     }
@@ -217,8 +245,7 @@ impl StatementTree {
     /// `salt` is [`Block::compute_salt`] from protocol version 3 on.
     pub(crate) fn append_block(&mut self, block: &Block, outcomes: &[Outcome], salt: Option<Hash>) {
         let header = block.get_header();
-        let batches = block.get_batches().iter();
-        let body_hashes: Vec<_> = batches.flat_map(Batch::get_body_hashes).collect();
+        let body_hashes = Vec::from_iter(block.iter_body_hashes());
         let mut changed_indexes = Vec::new();
         for entries in Self::list_entries(block, outcomes).chunk_by(|left, right| left.0 == right.0)
         {
@@ -302,5 +329,24 @@ impl BodyLocation {
             .take_while(|location| location.member == member)
             .map(get_body)
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_radix_sort_equals_a_stable_sort(members: Vec<u32>, shift in 0..32) {
+            let members = members.iter().map(|member| MemberId(member >> shift));
+            let mut entries = Vec::from_iter(members.zip(0..));
+            let mut expected = entries.clone();
+            expected.sort_by_key(|entry| entry.0);
+            sort_by_member(&mut entries);
+            prop_assert_eq!(entries, expected);
+        }
     }
 }

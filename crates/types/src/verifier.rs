@@ -84,7 +84,10 @@ impl GenesisVerifier {
             self.configuration
                 .find_member(transfer.get_creditor_member())?;
         }
-        let (mut buffer, mut signatures) = (Vec::new(), Vec::new());
+        let singles = transfers.iter().filter(|item| item.membership.is_none());
+        let sizes = singles.map(|item| self.transfer_prefix.len() + item.get_body().len());
+        let mut signatures = Vec::with_capacity(sizes.clone().count());
+        let mut buffer = Vec::with_capacity(sizes.sum());
         for transfer in iter_distinct_signatures(transfers) {
             let start = buffer.len();
             let signature = if let Some(bundle) = transfer.get_bundle() {

@@ -17,6 +17,7 @@ use delmora_types::{
 use futures_util::future::Shared;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
+use smallvec::SmallVec;
 use tokio::sync::{SetOnce, oneshot};
 
 use super::answer::Answer;
@@ -101,8 +102,11 @@ pub(crate) struct PendingTable {
     inner: Mutex<Inner>,
 }
 
+/// The pending transfers of one key, which nearly always has one.
+type KeyEntries = SmallVec<[Arc<PendingTransfer>; 1]>;
+
 struct Inner {
-    entries: AHashMap<TransferKey, Vec<Arc<PendingTransfer>>>,
+    entries: AHashMap<TransferKey, KeyEntries>,
     deadlines: BTreeSet<DeadlineKey>,
     quota: Quota,
     finalized_slot: Slot,
@@ -322,7 +326,7 @@ impl Inner {
     fn has_capacity(&self, identity: &TransferIdentity) -> bool {
         let member = identity.key.debtor_member;
         self.quota.has_capacity(member, identity.byte_size)
-            && self.entries.get(&identity.key).map_or(0, Vec::len) < MAX_BODIES_PER_KEY
+            && self.entries.get(&identity.key).map_or(0, KeyEntries::len) < MAX_BODIES_PER_KEY
     }
 
     fn find_entry(&self, identity: &TransferIdentity) -> Option<&Arc<PendingTransfer>> {
@@ -357,13 +361,11 @@ impl Inner {
         &mut self,
         key: TransferKey,
         is_selected: impl Fn(&Arc<PendingTransfer>) -> bool,
-    ) -> Vec<Arc<PendingTransfer>> {
-        let Some(entries) = self.entries.get_mut(&key) else {
-            return Vec::new();
-        };
-        let removed = Vec::from_iter(entries.extract_if(.., |entry| is_selected(entry)));
-        if entries.is_empty() {
-            self.entries.remove(&key);
+    ) -> KeyEntries {
+        let entries = self.entries.remove(&key).unwrap_or_default();
+        let (removed, retained): (KeyEntries, _) = entries.into_iter().partition(is_selected);
+        if !retained.is_empty() {
+            self.entries.insert(key, retained);
         }
         for entry in &removed {
             self.quota
@@ -386,12 +388,17 @@ impl Inner {
             .get_deduplication_window_ms();
         let timestamp_ms = finalized.block.get_header().timestamp_ms;
         let mut matches = Vec::new();
-        for (index, (transfer, outcome)) in finalized.iter_outcomes().enumerate() {
+        let transfers = finalized
+            .iter_outcomes()
+            .zip(finalized.block.iter_body_hashes());
+        for (index, ((transfer, outcome), body_hash)) in transfers.enumerate() {
             let key = transfer.get_key();
             let Some(entries) = self.entries.get(&key) else {
                 continue;
             };
-            let fingerprints = Fingerprints::compute(transfer);
+            let fingerprints = (entries.iter().map(|entry| entry.identity.fingerprints))
+                .find(|fingerprints| body_hash.0.starts_with(&fingerprints.exact))
+                .unwrap_or_else(|| Fingerprints::from_body_hash(transfer, body_hash));
             let is_same_body =
                 |entry: &Arc<PendingTransfer>| entry.identity.fingerprints == fingerprints;
             if outcome == Outcome::Early && entries.iter().any(is_same_body) {

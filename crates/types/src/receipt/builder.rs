@@ -4,6 +4,7 @@ use std::sync::OnceLock;
 
 use super::batch_proof::{BatchProof, Leaf};
 use super::{Paths, ReceiptPaths};
+use crate::bundle::SignatureReader;
 use crate::merkle::{self, MerkleTree, TreeKind, hash_batch_leaf};
 use crate::multiproof::PartialTree;
 use crate::outcomes::OutcomeTree;
@@ -59,6 +60,7 @@ impl<'a> ReceiptBuilder<'a> {
     pub fn build_all_paths(&self, indexes: &[usize]) -> Vec<ReceiptPaths> {
         assert!(indexes.is_sorted(), "indexes must not descend");
         let (mut paths, mut remaining) = (Vec::with_capacity(indexes.len()), indexes);
+        let mut signatures = SignatureReader::default();
         while let Some(first) = remaining.first() {
             let batch_index = self.batch_ends.partition_point(|end| end <= first);
             let (batch, end) = (
@@ -88,7 +90,7 @@ impl<'a> ReceiptBuilder<'a> {
                 ReceiptPaths(Paths::Shared(Leaf {
                     batch: proof.clone(),
                     index,
-                    signature: transfer.get_signature(),
+                    signature: signatures.read_signature(transfer),
                 }))
             }));
         }
