@@ -101,10 +101,11 @@ fn state_levels_off_under_a_flood_and_honest_traffic_is_served() -> Verdict {
     simulation.require_full_recovery()
 }
 
-/// Every reply is lost, so the peer asks for full blocks again and again. Its backoff stays within the
-/// budget, so its link also holds those requests and then delivers them at once.
+/// Every reply is lost, so the peer asks for full blocks again and again. Its backoff keeps it near the
+/// budget, so its link also holds those requests and delivers them in bursts, each of which exceeds it.
 #[test]
 fn peer_over_its_reply_budget_is_refused_and_still_catches_up() -> Verdict {
+    const HOLD_MS: u64 = 1_000;
     let mut scenario = Scenario {
         max_submission_transfers: 200,
         submission_interval_ms: 10,
@@ -121,9 +122,21 @@ fn peer_over_its_reply_budget_is_refused_and_still_catches_up() -> Verdict {
         to: all,
         effect: LinkEffect::Hold,
     };
-    simulation.run_with_fault(hold, 5_000)?;
-    assert!(simulation.count_slots(5_000)? + 4 >= 5_000 / SLOT_MS);
-    assert!(simulation.get_event_count(Event::RequestRefused) > 0);
+    let mut slot_count = 0;
+    for _ in 0..5 {
+        // Without this interval between the holds, the fourth burst stays within the budget.
+        slot_count += simulation.count_slots(SLOT_MS)?;
+        let hold = simulation.start_fault(hold.clone())?;
+        slot_count += simulation.count_slots(HOLD_MS)?;
+        let refused_count = simulation.get_event_count(Event::RequestRefused);
+        simulation.end_fault(hold)?;
+        simulation.run_until("a request is refused", SLOT_MS, |simulation| {
+            simulation.get_event_count(Event::RequestRefused) > refused_count
+        })?;
+    }
+    assert!(slot_count + 4 >= 5 * (1 + HOLD_MS / SLOT_MS));
+    // No time has passed since the last refusal, so the budget is still exhausted.
     simulation.end_fault(loss)?;
+    simulation.wait_for_catch_up(peer, 5_000)?;
     simulation.require_full_recovery()
 }
