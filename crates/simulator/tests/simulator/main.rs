@@ -7,6 +7,7 @@ mod leader_attacks;
 mod mutations;
 mod reconfiguration;
 mod regressions;
+mod sampled_view_faults;
 mod sampled_views;
 mod seeds;
 mod support;

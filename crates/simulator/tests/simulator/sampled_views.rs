@@ -14,7 +14,7 @@ use crate::support::{
 const SAMPLE_SIZE: u64 = 6;
 
 /// Returns a network in which views 1 to 3 are sampled, and view 0 times out at once.
-fn create_scenario(validator_count: usize) -> Scenario {
+pub fn create_scenario(validator_count: usize) -> Scenario {
     let mut scenario = Scenario::new(1, validator_count);
     scenario.parameters.backup_views = 0;
     configure_validators(scenario, |config| config.max_leader_timeout_ms = 0)
