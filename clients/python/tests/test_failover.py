@@ -9,7 +9,7 @@ import httpx
 import pytest
 
 from delmora import Client, Status, UnavailableError
-from delmora.backoff import Backoff, RetryBudget
+from delmora.backoff import MIN_RATE_INTERVAL_S, RETURN_BACKOFF, Backoff, RetryBudget
 
 
 def encode_pending():
@@ -41,6 +41,14 @@ def test_retry_budget_is_spent_once_and_refunded_by_timely_results():
     assert [budget.try_spend(500) for _ in range(3)] == [True, True, False]
 
 
+def test_exhausted_retry_budget_regains_20_transfers_however_small_the_requests_are(monkeypatch):
+    budget = RetryBudget()
+    assert [budget.try_spend(500) for _ in range(2)] == [True, False]
+    refill_time = time.monotonic() + MIN_RATE_INTERVAL_S
+    monkeypatch.setattr(time, "monotonic", lambda: refill_time)
+    assert sum(budget.try_spend(1) for _ in range(30)) == 20
+
+
 def test_retry_after_is_obeyed(devnet, start_proxy):
     refusals = [httpx.Response(429, headers={"Retry-After": "1"}) for _ in range(2)]
     url, times = start_recording_proxy(start_proxy, lambda: refusals.pop() if refusals else None)
@@ -66,6 +74,7 @@ def test_validator_that_holds_a_transfer_is_left_and_used_again_after_it_recover
         while times[-1] < recovered_at:
             assert time.monotonic() < recovered_at + 60
             client.submit_transfers([devnet.sign_transfer()])
+    assert times[-1] >= times[0] + RETURN_BACKOFF.initial_delay_s
 
 
 def test_halt_moves_no_transfer(devnet, start_proxy):

@@ -78,6 +78,7 @@ class Submission:
         if now < self._backlog_until or not pool.retry_budget.try_spend(open_count):
             return endpoint
         self._moved_at, self._move_count, self._poll_count = now, self._move_count + 1, 0
+        pool.record_stall(endpoint)
         return standby
 
 

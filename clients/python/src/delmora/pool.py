@@ -12,7 +12,7 @@ from contextlib import contextmanager, suppress
 
 import httpx
 
-from .backoff import AVOIDANCE_BACKOFF, MAX_RETRY_AFTER_S, RETRY_BACKOFF, RetryBudget
+from .backoff import AVOIDANCE_BACKOFF, MAX_RETRY_AFTER_S, RETRY_BACKOFF, RETURN_BACKOFF, BackoffTimer, RetryBudget
 from .codec import JSON_ERRORS, SignerError, VerificationError, require
 from .genesis import Genesis
 from .history import add_proofs, store_proofs, void_ended_sets
@@ -79,7 +79,8 @@ class Pool:
         # The highest slot in which each endpoint proved a submitted transfer.
         self.receipt_slots = [0] * len(urls)
         self.retry_budget = RetryBudget()
-        self._trial_lock, self._trial_count, self._trial_at = threading.Lock(), 0, 0.0
+        self._trial_lock = threading.Lock()
+        self._trial_timer, self._return_timer = BackoffTimer(AVOIDANCE_BACKOFF), BackoffTimer(RETURN_BACKOFF)
         # An empty context trusts nobody, and spares plain HTTP the loading of a CA bundle.
         self._http = httpx.Client(
             verify=tls or ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
@@ -97,14 +98,17 @@ class Pool:
         """Return whether the first endpoint is not preferred, and has been avoided for long enough."""
         with self._trial_lock:
             now = time.monotonic()
-            if now >= self._trial_at + 2 * AVOIDANCE_BACKOFF.max_delay_s:
-                self._trial_count = 0
-            if self.preferred_endpoint == 0 or now < self._trial_at:
+            if self.preferred_endpoint == 0 or now < max(self._trial_timer.ends_at, self._return_timer.ends_at):
                 return False
-            self._trial_at = now + AVOIDANCE_BACKOFF.get_delay_s(self._trial_count)
-            self._trial_count += 1
+            self._trial_timer.start_delay(now)
             # The first call after a failure only starts the avoidance period.
-            return self._trial_count > 1
+            return self._trial_timer.attempt_count > 1
+
+    def record_stall(self, endpoint: int) -> None:
+        """Record that `endpoint` is left because it held transfers while the chain advanced."""
+        if endpoint == 0:
+            with self._trial_lock:
+                self._return_timer.start_delay(time.monotonic())
 
     @contextmanager
     def open_stream(
