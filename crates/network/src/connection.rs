@@ -1,17 +1,18 @@
 //! Messages on an authenticated stream of either transport.
 
+use std::io;
 use std::sync::Arc;
-use std::{io, mem};
 
 use bytes::Bytes;
 
-use crate::framing::{Decoder, Encoder, PREFIX_BYTES};
+use crate::Event;
+use crate::framing::{Decoder, Encoder};
 use crate::greeting::Greeting;
 use crate::handle::SharedState;
 use crate::link::LinkId;
 use crate::permit::ReceiveWindow;
 use crate::stream::{Sink, Stream};
-use crate::{Event, Lane};
+use crate::warm_up::get_target_rate;
 
 /// The most that one link reads or writes before the other links have their turn. It also bounds
 /// the output that a blocked stream retains.
@@ -24,7 +25,7 @@ pub(crate) struct Connection {
     decoder: Decoder,
     /// The own greeting, until it is written.
     unsent_greeting: Option<Greeting>,
-    pub has_received_greeting: bool,
+    pub peer_greeting: Option<Greeting>,
     is_flushed: bool,
     /// Whether closing the connection may lose a message.
     pub has_sent_messages: bool,
@@ -38,7 +39,7 @@ impl Connection {
             encoder: Encoder::default(),
             decoder: Decoder::default(),
             unsent_greeting: Some(greeting),
-            has_received_greeting: false,
+            peer_greeting: None,
             is_flushed: false,
             has_sent_messages: false,
         }
@@ -60,7 +61,7 @@ impl Connection {
         let mut sink = MessageSink {
             link: self.link,
             decoder: &mut self.decoder,
-            has_received_greeting: &mut self.has_received_greeting,
+            peer_greeting: &mut self.peer_greeting,
             shared,
             window,
             events,
@@ -95,15 +96,25 @@ impl Connection {
     }
 
     fn write_greeting(&mut self, greeting: Greeting, chunk: &mut Vec<u8>) -> io::Result<()> {
-        let mut payload = greeting.to_bytes();
-        // Only this lane has bursts beyond the initial window on a transfer's path.
-        if self.link.lane == Lane::Batch && self.stream.needs_warm_up() {
-            payload.resize(CHUNK_BYTES - PREFIX_BYTES, 0);
-        }
-        let mut payload = Some(payload.into());
+        let mut payload = Some(greeting.to_bytes().into());
         self.encoder
             .fill_chunk(chunk, CHUNK_BYTES, || payload.take());
         self.stream.write_plaintext(chunk)
+    }
+
+    /// Buffers the padding that is due, and returns its size, or `None` once the warm-up has ended.
+    pub fn write_padding(&mut self) -> Option<usize> {
+        let target_rate = get_target_rate(self.link.lane)?;
+        match self.peer_greeting {
+            Some(greeting) if !greeting.accepts_padding => return None,
+            Some(_) if self.is_flushed => {}
+            _ => return Some(0),
+        }
+        let payload_bytes = (self.stream).advance_warm_up(target_rate)?;
+        let mut frame = Vec::new();
+        self.encoder.fill_padding(&mut frame, payload_bytes)?;
+        self.stream.write_plaintext(&frame).ok()?;
+        Some(frame.len())
     }
 
     /// Returns whether the transport has accepted everything that was written.
@@ -116,7 +127,7 @@ impl Connection {
 struct MessageSink<'a> {
     link: LinkId,
     decoder: &'a mut Decoder,
-    has_received_greeting: &'a mut bool,
+    peer_greeting: &'a mut Option<Greeting>,
     shared: &'a SharedState,
     window: &'a Arc<ReceiveWindow>,
     events: &'a mut Vec<Event>,
@@ -125,8 +136,11 @@ struct MessageSink<'a> {
 impl MessageSink<'_> {
     fn accept_payload(&mut self, payload: Bytes) -> io::Result<()> {
         let (LinkId { peer, lane }, shared) = (self.link, self.shared);
-        if !mem::replace(self.has_received_greeting, true) {
-            shared.record_greeting(peer, Greeting::from_bytes(&payload)?);
+        if self.peer_greeting.is_none() {
+            shared.record_greeting(
+                peer,
+                *self.peer_greeting.insert(Greeting::from_bytes(&payload)?),
+            );
             return Ok(());
         }
         shared.counters.lock_row(self.link).messages_received += 1;

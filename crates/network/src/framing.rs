@@ -1,16 +1,21 @@
-//! Message framing: a big-endian `u32` length, then the payload.
+//! Message framing: a big-endian `u32` length, then the payload. With the length's highest bit set,
+//! the payload is padding, which the decoder skips.
 
 use std::{io, mem};
 
 use bytes::{Buf, Bytes};
 
-pub(crate) const PREFIX_BYTES: usize = size_of::<u32>();
+const PREFIX_BYTES: usize = size_of::<u32>();
+const PADDING_FLAG: u32 = 1 << 31;
+/// The padding of one connection in one direction, prefixes included. No peer budget covers it.
+const MAX_PADDING_BYTES: usize = 2 << 20;
 
 /// Serializes messages into chunks of bounded size.
 #[derive(Default)]
 pub(crate) struct Encoder {
     /// The part of the current payload that did not fit into the previous chunk.
     remainder: Bytes,
+    padding_bytes: usize,
 }
 
 impl Encoder {
@@ -43,6 +48,22 @@ impl Encoder {
         }
         message_count
     }
+
+    /// Replaces `chunk` with a padding frame of `payload_bytes`, or with nothing in the middle of a
+    /// message. Returns `None` if the frame would exceed the connection's limit.
+    pub fn fill_padding(&mut self, chunk: &mut Vec<u8>, payload_bytes: usize) -> Option<()> {
+        chunk.clear();
+        let frame_bytes = PREFIX_BYTES + payload_bytes;
+        if self.padding_bytes + frame_bytes > MAX_PADDING_BYTES {
+            return None;
+        }
+        if payload_bytes > 0 && self.remainder.is_empty() {
+            self.padding_bytes += frame_bytes;
+            chunk.extend((PADDING_FLAG | payload_bytes as u32).to_be_bytes());
+            chunk.resize(frame_bytes, 0);
+        }
+        Some(())
+    }
 }
 
 /// Reassembles messages from a byte stream. Each payload has an allocation of its own size, so
@@ -52,6 +73,10 @@ pub(crate) struct Decoder {
     prefix: [u8; PREFIX_BYTES],
     prefix_length: usize,
     payload: Vec<u8>,
+    /// Of all complete padding frames.
+    padding_bytes: usize,
+    /// Of the current padding frame's payload.
+    skipped_bytes: usize,
 }
 
 impl Decoder {
@@ -65,7 +90,11 @@ impl Decoder {
         if self.prefix_length < PREFIX_BYTES {
             return Ok(None);
         }
-        let payload_bytes = u32::from_be_bytes(self.prefix) as usize;
+        let prefix = u32::from_be_bytes(self.prefix);
+        let payload_bytes = (prefix & !PADDING_FLAG) as usize;
+        if prefix & PADDING_FLAG != 0 {
+            return self.skip_padding(input, payload_bytes).map(|()| None);
+        }
         if payload_bytes > limit_bytes {
             return Err(io::Error::new(
                 io::ErrorKind::InvalidData,
@@ -83,6 +112,26 @@ impl Decoder {
         self.prefix_length = 0;
         Ok(Some(mem::take(&mut self.payload).into()))
     }
+
+    fn skip_padding(&mut self, input: &mut &[u8], payload_bytes: usize) -> io::Result<()> {
+        let padding_bytes = self.padding_bytes + PREFIX_BYTES + payload_bytes;
+        if padding_bytes > MAX_PADDING_BYTES {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!(
+                    "padding of {padding_bytes} bytes exceeds the limit of {MAX_PADDING_BYTES}"
+                ),
+            ));
+        }
+        let byte_count = (payload_bytes - self.skipped_bytes).min(input.len());
+        input.advance(byte_count);
+        self.skipped_bytes += byte_count;
+        if self.skipped_bytes == payload_bytes {
+            (self.prefix_length, self.skipped_bytes) = (0, 0);
+            self.padding_bytes = padding_bytes;
+        }
+        Ok(())
+    }
 }
 
 #[cfg(test)]
@@ -92,18 +141,36 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn both_ends_enforce_the_same_padding_limit() {
+        let (mut encoder, mut decoder) = (Encoder::default(), Decoder::default());
+        let mut chunk = Vec::new();
+        for _ in 0..2 {
+            let payload_bytes = MAX_PADDING_BYTES / 2 - PREFIX_BYTES;
+            encoder.fill_padding(&mut chunk, payload_bytes).unwrap();
+            assert_eq!(decoder.decode_message(&mut &chunk[..], 0).unwrap(), None);
+        }
+        assert_eq!(encoder.fill_padding(&mut chunk, 1), None);
+        let empty_frame = PADDING_FLAG.to_be_bytes();
+        assert!(decoder.decode_message(&mut &empty_frame[..], 0).is_err());
+    }
+
     proptest! {
         #[test]
         fn messages_survive_any_chunk_and_read_size(
             payloads in vec(vec(any::<u8>(), 0..40), 0..20),
             chunk_bytes in 1..100usize,
             read_bytes in 1..50usize,
+            padding_bytes in 0..20usize,
         ) {
             let mut queue = payloads.iter().cloned().map(Bytes::from);
             let (mut encoder, mut decoder) = (Encoder::default(), Decoder::default());
             let (mut chunk, mut decoded) = (Vec::new(), Vec::new());
             while encoder.fill_chunk(&mut chunk, chunk_bytes, || queue.next()) > 0 || !chunk.is_empty() {
                 prop_assert!(chunk.len() < chunk_bytes + PREFIX_BYTES);
+                let mut padding = Vec::new();
+                encoder.fill_padding(&mut padding, padding_bytes).unwrap();
+                chunk.extend(padding);
                 for mut input in chunk.chunks(read_bytes) {
                     while !input.is_empty() {
                         decoded.extend(decoder.decode_message(&mut input, 39)?);

@@ -14,23 +14,26 @@ pub(crate) struct Greeting {
     pub process_id: u64,
     /// The sender sees two processes with the recipient's key.
     pub is_recipient_duplicated: bool,
+    /// The sender decodes padding frames, which release 0.2.0 does not.
+    pub accepts_padding: bool,
 }
 
 impl Greeting {
     pub fn to_bytes(self) -> Vec<u8> {
-        let flag = [u8::from(self.is_recipient_duplicated)];
-        [&self.process_id.to_be_bytes()[..], &flag].concat()
+        let flags = [self.is_recipient_duplicated, self.accepts_padding].map(u8::from);
+        [&self.process_id.to_be_bytes()[..], &flags].concat()
     }
 
     /// Ignores trailing bytes, which are padding or belong to a later version.
     pub fn from_bytes(bytes: &[u8]) -> io::Result<Self> {
-        let Some((process_id, [flag, ..])) = bytes.split_first_chunk() else {
+        let Some((process_id, [flag, extension @ ..])) = bytes.split_first_chunk() else {
             let message = format!("greeting has {} bytes, expected at least 9", bytes.len());
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         };
         Ok(Self {
             process_id: u64::from_be_bytes(*process_id),
             is_recipient_duplicated: *flag != 0,
+            accepts_padding: extension.first().is_some_and(|flag| *flag != 0),
         })
     }
 }
@@ -86,10 +89,24 @@ mod tests {
             let greeting = Greeting {
                 process_id,
                 is_recipient_duplicated: false,
+                accepts_padding: true,
             };
             history.record_greeting(greeting, now);
         }
         history
+    }
+
+    #[test]
+    fn a_greeting_of_release_0_2_accepts_no_padding() {
+        for byte_count in [9, 131_068] {
+            let previous = Greeting::from_bytes(&vec![0; byte_count]).unwrap();
+            assert!(!previous.accepts_padding);
+            let current = Greeting {
+                accepts_padding: true,
+                ..previous
+            };
+            assert_eq!(Greeting::from_bytes(&current.to_bytes()).unwrap(), current);
+        }
     }
 
     #[test]

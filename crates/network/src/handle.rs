@@ -83,6 +83,7 @@ impl SharedState {
         Greeting {
             process_id: self.process_id,
             is_recipient_duplicated: self.lock_peer(peer).get_counters().has_duplicate_key,
+            accepts_padding: true,
         }
     }
 

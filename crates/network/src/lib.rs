@@ -29,6 +29,7 @@ mod tests;
 mod tls;
 mod token_bucket;
 mod topology;
+mod warm_up;
 
 pub use config::{Config, StartError, Transport};
 pub use counters::{Counters, Scope};

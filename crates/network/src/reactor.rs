@@ -15,6 +15,7 @@ use crate::handle::SharedState;
 use crate::link::{LinkId, prioritize_links};
 use crate::permit::ReceiveWindow;
 use crate::quic::{FIRST_UDP_TOKEN, SharedEndpoint};
+use crate::warm_up::WarmUpQueue;
 use crate::{Event, Lane, Topology};
 
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
@@ -45,6 +46,7 @@ pub(crate) struct Reactor {
     links: Vec<Link>,
     /// The links to serve in the next turn.
     runnable_links: Vec<LinkId>,
+    warm_up: WarmUpQueue,
     events: Vec<Event>,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
@@ -66,6 +68,7 @@ impl Reactor {
             links: Vec::new(),
             shared,
             runnable_links: Vec::new(),
+            warm_up: WarmUpQueue::new(Instant::now()),
             events: Vec::new(),
             read_buffer: vec![0; CHUNK_BYTES],
             write_buffer: Vec::new(),
@@ -118,9 +121,19 @@ impl Reactor {
                     handler(mem::take(&mut self.events));
                 }
             }
-            self.connector.run_timers(Instant::now());
+            self.run_timers(Instant::now());
             self.send_datagrams();
         }
+    }
+
+    fn run_timers(&mut self, now: Instant) {
+        self.connector.run_timers(now);
+        self.warm_up.run_due_step(now, self.links.len(), |id| {
+            let connection = self.links[id.to_index()].connection.as_mut()?;
+            let byte_count = connection.write_padding()?;
+            self.runnable_links.extend((byte_count > 0).then_some(id));
+            Some(byte_count)
+        });
     }
 
     fn receive_datagrams(&mut self) {
@@ -145,12 +158,12 @@ impl Reactor {
             let quic_deadline = (self.quic.iter()).map(|quic| quic.lock_endpoint().get_deadline());
             let deadline = quic_deadline
                 .chain(self.connector.get_timer_deadline())
-                .min();
-            deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()))
+                .fold(self.warm_up.get_deadline(), Instant::min);
+            deadline.saturating_duration_since(Instant::now())
         } else {
-            Some(Duration::ZERO)
+            Duration::ZERO
         };
-        if let Err(error) = self.poll.poll(poll_events, timeout) {
+        if let Err(error) = self.poll.poll(poll_events, Some(timeout)) {
             // The other errors of epoll_wait(2) mean invalid arguments.
             assert_eq!(
                 error.kind(),
@@ -293,7 +306,7 @@ impl Reactor {
         self.update_queues(id);
         // In TLS 1.3 a dialer learns only after its handshake that the peer does not know its key yet.
         let is_refused =
-            !connection.has_received_greeting && error.kind() == io::ErrorKind::InvalidData;
+            connection.peer_greeting.is_none() && error.kind() == io::ErrorKind::InvalidData;
         self.start_dialing(
             id,
             if is_refused {

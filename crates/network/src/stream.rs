@@ -42,9 +42,10 @@ pub(crate) trait Stream: Send {
     /// Sends buffered output, and returns whether none remains.
     fn flush_output(&mut self) -> io::Result<bool>;
 
-    /// Returns whether the congestion controller needs a burst of padding to measure the path.
-    fn needs_warm_up(&self) -> bool {
-        false
+    /// Returns the padding bytes that the congestion controller needs now, on its way to a pacing
+    /// rate of `target_rate` bytes per second, or `None` if it needs no more.
+    fn advance_warm_up(&self, _target_rate: u64) -> Option<usize> {
+        None
     }
 
     /// Returns the traffic since the previous call.

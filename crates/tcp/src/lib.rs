@@ -5,8 +5,8 @@ mod linux;
 
 #[cfg(target_os = "linux")]
 pub use linux::{
-    get_bbr_failure_count, grow_receive_buffer, has_short_ack_delay, limit_unsent_bytes,
-    measure_queues, needs_warm_up, shorten_retransmission_timeout, tune_for_any_peer,
+    advance_warm_up, get_bbr_failure_count, grow_receive_buffer, has_short_ack_delay,
+    limit_unsent_bytes, measure_queues, shorten_retransmission_timeout, tune_for_any_peer,
     tune_for_bursts,
 };
 

@@ -38,7 +38,7 @@ sockopt_impl!(
     GetOnly,
     libc::IPPROTO_TCP,
     libc::TCP_INFO,
-    [u32; ROUND_TRIP_FIELD_INDEX + 1]
+    [u32; UNSENT_BYTES_INDEX + 1]
 );
 sockopt_impl!(
     MinRetransmissionTimeoutUs,
@@ -67,8 +67,12 @@ const TCP_RTO_MAX_MS: libc::c_int = 44;
 const TCP_RTO_MIN_US: libc::c_int = 45;
 const TCP_DELACK_MAX_US: libc::c_int = 46;
 
-/// The index of `tcpi_rtt` in `struct tcp_info`, in 32-bit words.
-const ROUND_TRIP_FIELD_INDEX: usize = 17;
+// Indexes in `struct tcp_info`, in 32-bit words.
+const SEGMENT_BYTES_INDEX: usize = 4;
+const UNACKNOWLEDGED_COUNT_INDEX: usize = 6;
+const CONGESTION_WINDOW_INDEX: usize = 20;
+const PACING_RATE_INDEX: usize = 26;
+const UNSENT_BYTES_INDEX: usize = 36;
 
 static BBR_FAILURE_COUNT: AtomicU64 = AtomicU64::new(0);
 
@@ -120,14 +124,30 @@ pub fn has_short_ack_delay(socket: &impl AsFd) -> bool {
     getsockopt(socket, MaxAckDelayUs).is_ok_and(|delay_us| delay_us <= 10_000)
 }
 
-/// Returns whether a new connection should send a burst, so that BBR measures the path's capacity
-/// instead of the application's mean rate. Short paths and other algorithms gain nothing from it.
-pub fn needs_warm_up(socket: &impl AsFd) -> bool {
-    const MIN_ROUND_TRIP_US: u32 = 30_000;
-    let is_long_path = getsockopt(socket, ConnectionInfo)
-        .is_ok_and(|fields| fields[ROUND_TRIP_FIELD_INDEX] >= MIN_ROUND_TRIP_US);
-    let is_bbr = getsockopt(socket, sockopt::TcpCongestion).is_ok_and(|name| name == "bbr");
-    is_long_path && is_bbr
+/// Takes one step towards a BBR pacing rate of `target_rate` bytes per second, and returns the bytes
+/// of padding to send now: at most one congestion window, and 0 while data is in flight. Returns
+/// `None` once the rate is reached, and for other algorithms, which discard an idle window.
+pub fn advance_warm_up(socket: &impl AsFd, target_rate: u64) -> Option<usize> {
+    let read_slow_state = || {
+        let fields = getsockopt(socket, ConnectionInfo).ok()?;
+        let words = [0, 1].map(|offset| fields[PACING_RATE_INDEX + offset].to_ne_bytes());
+        let rate = u64::from_ne_bytes(*words.as_flattened().first_chunk()?);
+        (rate < target_rate).then_some((fields, rate.max(1)))
+    };
+    let (fields, _) = read_slow_state()?;
+    (getsockopt(socket, sockopt::TcpCongestion).ok()).filter(|name| name == "bbr")?;
+    if fields[UNACKNOWLEDGED_COUNT_INDEX] > 0 || fields[UNSENT_BYTES_INDEX] > 0 {
+        return Some(0);
+    }
+    // A new instance of BBR derives its rate from the whole window, which exceeds the last
+    // burst. Every user may select Reno.
+    setsockopt(socket, sockopt::TcpCongestion, &"reno".into()).ok()?;
+    select_congestion_control(socket, "bbr", &BBR_FAILURE_COUNT);
+    let (fields, rate) = read_slow_state()?;
+    // The first third of a window, or a little more, does not enlarge it.
+    let fraction = (0.5 + (target_rate - rate) as f64 / rate as f64).min(1.0);
+    let segment_count = (f64::from(fields[CONGESTION_WINDOW_INDEX]) * fraction).ceil();
+    Some(segment_count as usize * fields[SEGMENT_BYTES_INDEX] as usize)
 }
 
 /// Makes writes block while `byte_count` bytes wait to be sent. Bytes in flight are not limited,
@@ -184,6 +204,25 @@ mod tests {
             getsockopt(&socket, MinRetransmissionTimeoutUs).ok(),
             default_us.map(|_| 20_000)
         );
+    }
+
+    #[test]
+    fn padding_is_due_only_on_an_idle_bbr_socket_below_the_target_rate() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        setsockopt(&socket, sockopt::TcpCongestion, &"reno".into()).unwrap();
+        assert_eq!(advance_warm_up(&socket, u64::MAX), None);
+        let has_bbr = setsockopt(&socket, sockopt::TcpCongestion, &"bbr".into()).is_ok();
+        assert_eq!(advance_warm_up(&socket, 1), None);
+        // The initial window has 10 segments.
+        let window_bytes = 10 * getsockopt(&socket, sockopt::TcpMaxSeg).unwrap() as usize;
+        assert_eq!(
+            advance_warm_up(&socket, u64::MAX),
+            has_bbr.then_some(window_bytes)
+        );
+        socket.set_nonblocking(true).unwrap();
+        while socket.write(&[0; 1 << 16]).is_ok() {}
+        assert_eq!(advance_warm_up(&socket, u64::MAX), has_bbr.then_some(0));
     }
 
     #[test]

@@ -180,8 +180,8 @@ impl Stream for TlsStream {
         Ok(!session.wants_write())
     }
 
-    fn needs_warm_up(&self) -> bool {
-        delmora_tcp::needs_warm_up(&self.socket)
+    fn advance_warm_up(&self, target_rate: u64) -> Option<usize> {
+        delmora_tcp::advance_warm_up(&self.socket, target_rate)
     }
 
     fn take_traffic(&mut self) -> Traffic {
