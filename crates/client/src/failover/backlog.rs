@@ -402,9 +402,14 @@ impl Backlog {
         self.window_bytes = self.window_bytes.max(min_window_bytes);
     }
 
-    /// Queues the transfers whose retry is due, and those whose resubmission is, as far as the budget
-    /// permits. Returns the endpoints whose trial timed out.
-    pub fn requeue_due_transfers(&mut self, outbox: &mut Outbox) -> Vec<EndpointIndex> {
+    /// Queues the transfers whose retry or resubmission is due. The budget delays a request only if its
+    /// endpoint `is_connected` since it was sent; otherwise no validator may hold its transfers.
+    /// Returns the endpoints whose trial timed out.
+    pub fn requeue_due_transfers(
+        &mut self,
+        is_connected: impl Fn(EndpointIndex, Time) -> bool,
+        outbox: &mut Outbox,
+    ) -> Vec<EndpointIndex> {
         while let Some((_, transfers)) = self
             .retries
             .pop_front_if(|(due_at, _)| outbox.poll_timer(*due_at))
@@ -414,8 +419,12 @@ impl Backlog {
         let (mut submissions, mut endpoints) = (std::mem::take(&mut self.submissions), Vec::new());
         for submission in submissions.values_mut() {
             let due_at = match submission.role {
-                Role::Draining { resend_at } => resend_at.max(self.budget.get_available_time()),
-                Role::Trial { resend_at, .. } => resend_at,
+                Role::Draining { resend_at }
+                    if is_connected(submission.endpoint, submission.due_at) =>
+                {
+                    resend_at.max(self.budget.get_available_time())
+                }
+                Role::Draining { resend_at } | Role::Trial { resend_at, .. } => resend_at,
                 _ => continue,
             };
             if outbox.poll_timer(due_at) {

@@ -30,7 +30,9 @@ pub(super) struct EndpointState {
     pub probed_at: Option<Time>,
     /// When it last answered a status request, unless it has failed since.
     pub answered_at: Option<Time>,
-    /// Whether that answer was at the tip of the chain.
+    /// When it first answered one after its last failure.
+    connected_at: Time,
+    /// Whether its last answer was at the tip of the chain.
     pub is_current: bool,
     /// `None` until a status request was answered on an open connection.
     pub response_time: Option<Duration>,
@@ -77,6 +79,7 @@ impl Endpoints {
             proof_failed_at: None,
             probed_at: None,
             answered_at: None,
+            connected_at: Time::ZERO,
             is_current: false,
             response_time: None,
             needs_trial: false,
@@ -96,6 +99,12 @@ impl Endpoints {
 
     pub fn are_all_unauthorized(&self) -> bool {
         self.states.iter().all(|state| state.is_unauthorized)
+    }
+
+    /// Returns whether `endpoint` has answered every probe from `since` on.
+    pub fn is_connected(&self, endpoint: EndpointIndex, since: Time) -> bool {
+        let state = &self.states[endpoint];
+        state.answered_at.is_some() && state.connected_at <= since
     }
 
     pub fn record_receipt(&mut self, now: Time, endpoint: EndpointIndex, slot: Slot) {
@@ -279,6 +288,8 @@ impl Endpoints {
                         state.response_time.unwrap_or(sample),
                         sample,
                     ));
+                } else {
+                    state.connected_at = now;
                 }
                 (state.slot, state.slot_at, state.is_unauthorized) = (slot, now, false);
                 state.is_current = slot >= self.proved_slot.saturating_sub(SLOT_TOLERANCE);

@@ -296,7 +296,9 @@ impl Failover {
         }
         self.backlog.proved_slot = self.selector.endpoints.proved_slot;
         loop {
-            for endpoint in self.backlog.requeue_due_transfers(&mut self.outbox) {
+            let is_connected =
+                |endpoint, since| self.selector.endpoints.is_connected(endpoint, since);
+            for endpoint in (self.backlog).requeue_due_transfers(is_connected, &mut self.outbox) {
                 self.selector.endpoints.suspect_endpoint(now, endpoint);
             }
             self.send_queued(planned_wake_at);

@@ -133,6 +133,16 @@ impl Network {
         id
     }
 
+    /// Loses the open submit requests, as a broken connection does: no validator gets or answers them.
+    pub fn drop_open_submissions(&mut self) {
+        self.unsealed.fill(BTreeSet::new());
+        for open in self.requests.values_mut() {
+            if matches!(open.request, Request::Submit(_)) {
+                open.response = Some((u64::MAX, Err(Failure::Unavailable)));
+            }
+        }
+    }
+
     /// Stops the load, and runs until every transfer has ended.
     pub fn drain_transfers(&mut self) {
         self.interval_ms = 0;

@@ -87,3 +87,19 @@ fn a_transfer_that_alone_is_always_refused_goes_to_a_standby() {
     network.run_for(3000);
     assert!(network.latencies_ms.contains_key(&id));
 }
+
+#[test]
+fn the_budget_withholds_no_transfer_that_an_unreachable_validator_got() {
+    for (interval_ms, reachable) in [(7, 2), (50, 2), (400, 2), (7, HOME)] {
+        let mut network = Network::start("aab", interval_ms);
+        network.behaviors.fill(Behavior::Frozen);
+        network.run_for(10_000);
+        network.drop_open_submissions();
+        // Results this late earn no refund.
+        (network.behaviors[reachable], network.agreement_ms) = (Behavior::Honest, 1600);
+        let healed_ms = network.now_ms;
+        network.drain_transfers();
+        let drain_ms = network.now_ms - healed_ms;
+        assert!(drain_ms <= 5000, "{interval_ms} {reachable}: {drain_ms}");
+    }
+}
