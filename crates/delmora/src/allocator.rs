@@ -1,13 +1,12 @@
-//! The memory allocator and its settings (`journal/one-machine-overload.md`).
+//! The memory allocator and its settings (`journal/memory.md`).
 
 /// Buffers are freed on other threads than they were allocated on, which is slow in glibc.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// Free memory returns to the operating system after a multiple of this delay.
-const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
-
-/// Keeps free pages for reuse. In a virtual machine, the first touch of a page can cost 36 microseconds.
-pub fn configure_allocator() {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
-}
+/// All threads share two arenas, so that one reuses what another has freed. A background thread returns
+/// pages that stay unused for about 10 s. The environment variable `_RJEM_MALLOC_CONF` overrides this.
+#[expect(unsafe_code, reason = "jemalloc reads its settings from this symbol")]
+// SAFETY: jemalloc declares it as a weak pointer to a NUL-terminated string.
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static SETTINGS: &[u8; 43] = b"narenas:2,background_thread:true,thp:never\0";

@@ -19,6 +19,5 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut config = Config::load(&arguments.config)?;
     config.consensus.override_signing_floor = arguments.override_signing_floor;
-    crate::allocator::configure_allocator();
     Ok(run_validator(&config)?)
 }
