@@ -37,12 +37,16 @@ fn is_needed(context: &Context, blocks: &BlockStore, slot: Slot) -> bool {
 
 pub(crate) struct RangeSync {
     pub(super) download: Download,
+    /// The peers were above the window, and have not been reached since. Their messages were dropped,
+    /// so the slots near the tip have no items to start from.
+    has_missed_tip: bool,
 }
 
 impl RangeSync {
     pub(super) fn new(context: &Context, seed: u64) -> Self {
         Self {
             download: Download::new(seed, get_window_slot_count(context)),
+            has_missed_tip: false,
         }
     }
 
@@ -72,6 +76,19 @@ impl RangeSync {
         }
     }
 
+    /// Returns the last slot to fetch whole. It is requested once a peer reports it as finalized.
+    fn select_last_slot(&mut self, context: &Context) -> Slot {
+        let (chain, finalized) = (&context.chain, context.peers.get_honest_finalized());
+        self.has_missed_tip |= finalized > chain.get_window_end();
+        self.has_missed_tip &= finalized > chain.delivered;
+        let last = match self.has_missed_tip {
+            // The statuses of `f + 1` peers lag behind the tip.
+            true => finalized + NEAR_TIP_SLOTS,
+            false => get_last_distant_slot(context),
+        };
+        last.min(chain.get_window_end())
+    }
+
     pub(super) fn send_requests(
         &mut self,
         context: &Context,
@@ -80,7 +97,7 @@ impl RangeSync {
     ) {
         let is_needed = |slot| is_needed(context, blocks, slot);
         self.download.retain_pieces(is_needed);
-        let last = get_last_distant_slot(context).min(context.chain.get_window_end());
+        let last = self.select_last_slot(context);
         for slot in
             iter_slots(context.chain.delivered.next()..=last).filter(|slot| is_needed(*slot))
         {
