@@ -99,7 +99,10 @@ impl DiskIndex {
                 break;
             }
         }
-        Ok(self.get_manifest().has_live_gap())
+        // Readiness waits for the recheck, which runs as fast as the merges take its tables.
+        let manifest = self.get_manifest();
+        Ok(manifest.has_live_gap()
+            || (manifest.is_rechecking_recent_history() && !self.is_overdue()))
     }
 
     /// Returns each gap, its missing slots and whether it is live: live ones first, newest first.

@@ -73,6 +73,25 @@ fn recent_windows_need_no_older_block_and_execution_never_waits() {
 }
 
 #[test]
+fn only_the_recent_windows_load_without_pauses() {
+    let disks = Disks::new(1, true);
+    let (mut chain, _) = disks.build_index(400);
+    let index = upgrade_index(&disks, &chain);
+    chain.first_stored_slot = u64::MAX;
+    chain.push_mixed_slots(6);
+    chain.catch_up(&index).unwrap();
+    chain.first_stored_slot = 1;
+    let is_rechecking = || index.get_statistics().is_rechecking_recent_history;
+    assert!(is_rechecking());
+    while is_rechecking() {
+        while (index.run_maintenance_step(index.get_tip().link.slot)).unwrap() {}
+        assert_eq!(index.run_refill_step(&chain).unwrap(), is_rechecking());
+    }
+    assert!(!index.run_refill_step(&chain).unwrap());
+    assert!(!is_unused_id_absent(&index, get_time_ms(100)));
+}
+
+#[test]
 fn one_copy_without_a_trailer_starts_no_recheck() {
     for name in ["v2-0.manifest", "v2-1.manifest"] {
         let disks = Disks::new(1, false);
