@@ -34,6 +34,7 @@ pub trait BlockStore {
     fn append_block(&mut self, block: CertifiedBlock) -> Result<Arc<FinalizedBlock>>;
     fn install_state(&mut self, verified: &VerifiedState) -> Result<()>;
     fn sync_archive(&mut self) -> Result<Slot>;
+    fn request_archive_sync(&self) {}
     fn get_durable_slot(&self) -> Slot;
     fn get_state(&self) -> Arc<ChainState>;
     fn store_proof(&mut self, number: u64, proof: &ConfigurationProof) -> Result<()>;
@@ -62,6 +63,10 @@ impl BlockStore for Ledger {
 
     fn sync_archive(&mut self) -> Result<Slot> {
         Ledger::sync_archive(self)
+    }
+
+    fn request_archive_sync(&self) {
+        Ledger::request_archive_sync(self)
     }
 
     fn get_durable_slot(&self) -> Slot {
@@ -124,6 +129,8 @@ impl Finalizer {
                     self.release_block(finalized);
                 } else {
                     self.withheld_blocks.push(finalized);
+                    // In a catch-up, the commit then overlaps the execution of the next blocks.
+                    store.request_archive_sync();
                 }
             }
             Some(LedgerTask::StoreProof(number, proof)) => store.store_proof(*number, proof)?,

@@ -8,7 +8,8 @@ use crate::Result;
 
 /// Dropping it waits for the current run and stops the thread.
 pub(crate) struct Worker {
-    stop_sender: mpsc::Sender<()>,
+    /// A message ends the current pause, and the sender's drop ends the thread.
+    wake_sender: Option<mpsc::SyncSender<()>>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -21,14 +22,14 @@ impl Worker {
         mean_interval: Duration,
         mut run_task: impl FnMut() -> Result<bool> + Send + 'static,
     ) -> std::io::Result<Self> {
-        let (stop_sender, stop_receiver) = mpsc::channel();
+        let (wake_sender, wake_receiver) = mpsc::sync_channel(1);
         let thread = thread::Builder::new()
             .name(name.to_owned())
             .spawn(move || {
                 let mut is_failing = false;
                 let draw_pause = || mean_interval.mul_f64(rand::random_range(0.5..1.5));
                 let mut pause = draw_pause();
-                while stop_receiver.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
+                while wake_receiver.recv_timeout(pause) != Err(RecvTimeoutError::Disconnected) {
                     let result = run_task();
                     match &result {
                         Err(error) if !is_failing => {
@@ -48,16 +49,22 @@ impl Worker {
                 }
             })?;
         Ok(Self {
-            stop_sender,
+            wake_sender: Some(wake_sender),
             thread: Some(thread),
         })
+    }
+
+    /// Starts a run now, or right after the current one. It never blocks.
+    pub fn request_run(&self) {
+        // A full channel already holds a request.
+        let _ = self.wake_sender.as_ref().map(|sender| sender.try_send(()));
     }
 }
 
 impl Drop for Worker {
     fn drop(&mut self) {
-        // Both calls fail only if the thread has panicked, which it has already reported.
-        let _ = self.stop_sender.send(());
+        self.wake_sender = None;
+        // It fails only if the thread has panicked, which it has already reported.
         let _ = self.thread.take().map(JoinHandle::join);
     }
 }

@@ -55,14 +55,14 @@ impl BackgroundTask {
     }
 }
 
-pub(super) fn spawn_workers(shared: &Arc<Shared>) -> Result<Vec<Worker>> {
+pub(super) fn spawn_workers(shared: &Arc<Shared>) -> Result<Vec<(BackgroundTask, Worker)>> {
     let spawn_worker = |&task: &BackgroundTask| {
         let (interval, shared) = (
             task.get_interval(shared.options.sync_interval),
             shared.clone(),
         );
         let run_step = move || shared.get_priority(task).run_task(|| shared.run_step(task));
-        Worker::spawn(task.into(), interval, run_step)
+        Worker::spawn(task.into(), interval, run_step).map(|worker| (task, worker))
     };
     (BackgroundTask::VARIANTS.iter())
         .filter(|task| shared.archive.reader.cold_store.is_some() || !task.needs_cold_store())

@@ -83,7 +83,7 @@ pub struct Ledger {
     shared: Arc<Shared>,
     /// The last result of [`Self::speculate_block`].
     speculation: Option<ExecutedBlock>,
-    workers: Vec<Worker>,
+    workers: Vec<(BackgroundTask, Worker)>,
 }
 
 impl Ledger {
@@ -227,6 +227,13 @@ impl Ledger {
     /// blocks stay in memory and the next sync writes them again.
     pub fn sync_archive(&mut self) -> Result<Slot> {
         self.shared.sync_archive()
+    }
+
+    /// Has the background thread, if there is one, run [`Self::sync_archive`] without its pause.
+    pub fn request_archive_sync(&self) {
+        (self.workers.iter())
+            .filter(|(task, _)| *task == BackgroundTask::ArchiveSync)
+            .for_each(|(_, worker)| worker.request_run());
     }
 
     /// Executes `block` on the last state, unless a speculation has done that.

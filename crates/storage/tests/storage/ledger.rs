@@ -33,6 +33,21 @@ fn outcomes_match_the_model_across_flushes_and_restarts() {
 }
 
 #[test]
+fn requested_sync_does_not_wait_for_the_interval() {
+    let mut fixture = Fixture::new();
+    let mut ledger = fixture.open_manual_ledger();
+    for last_slot in [10, 20] {
+        // Most of these requests arrive during a sync.
+        for _ in 0..10 {
+            fixture.generate_blocks(1, 10);
+            fixture.append_missing_blocks(&mut ledger);
+            ledger.request_archive_sync();
+        }
+        wait_until(|| ledger.get_reader().get_durable_slot() == Slot(last_slot));
+    }
+}
+
+#[test]
 fn append_flushes_by_itself_when_the_background_threads_lag() {
     let mut fixture = Fixture::new();
     let mut ledger = fixture.open_manual_ledger();
