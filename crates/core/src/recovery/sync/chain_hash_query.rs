@@ -13,7 +13,7 @@ use crate::{Message, Mutation, timing};
 pub(super) struct ChainHashQuery {
     request: SyncRequest,
     replies: BTreeMap<ValidatorIndex, Hash>,
-    due_ms: u64,
+    sent_ms: Option<u64>,
     pub attempt: u32,
     pub chain_hash: Option<Hash>,
 }
@@ -28,7 +28,7 @@ impl ChainHashQuery {
                 slot_count: 1,
             },
             replies: BTreeMap::new(),
-            due_ms: 0,
+            sent_ms: None,
             attempt: 0,
             chain_hash: None,
         }
@@ -68,17 +68,26 @@ impl ChainHashQuery {
 
     /// Asks the peers that have not replied if the backoff has passed, and returns whether it has.
     pub fn send_due_requests(&mut self, context: &Context, outbox: &mut Outbox) -> bool {
-        let is_due = self.due_ms <= context.now.monotonic_ms;
+        let is_due = self.get_due_ms(context) <= context.now.monotonic_ms;
         if is_due {
             let mut peers = context.get_all_peers();
             peers.retain(|peer| !self.replies.contains_key(peer));
             outbox.send_message(peers, Message::SyncRequest(self.request));
-            self.due_ms = context.now.monotonic_ms
-                + context.get_timing().quorum_round_trip_ms
-                + timing::get_sync_backoff_ms(self.attempt);
+            self.sent_ms = Some(context.now.monotonic_ms);
             self.attempt += 1;
         }
-        outbox.timers.advance_timer(Timer::Download, self.due_ms);
+        outbox
+            .timers
+            .advance_timer(Timer::Download, self.get_due_ms(context));
         is_due
+    }
+
+    /// It uses the current round trip, because the first samples after a start can be seconds too high.
+    fn get_due_ms(&self, context: &Context) -> u64 {
+        self.sent_ms.map_or(0, |sent_ms| {
+            sent_ms
+                + context.get_timing().quorum_round_trip_ms
+                + timing::get_sync_backoff_ms(self.attempt - 1)
+        })
     }
 }
