@@ -112,3 +112,35 @@ then mixed it into the other members' batches. This showed only once the simulat
 | Also those past their target | 1,177, 1,074 |
 | The same, and bulk batches do not age | 1,177, 1,074, 934. The expired bytes of `expiring-backlog` rose from 3.8% to 7.8%, so they age |
 | Also those sealed since the last block, over half a block (chosen) | 575, 549, 548, measured without ageing |
+
+A threshold that shrinks with the origin's credit was tried for `saturation`, where medium members below half a block fill the other members' credit. At an eighth of the credit,
+the small banks' p99 fell from 10.0 to 7.1 s in the simulator (16 validators), but 26,184 transfers of `expiring-backlog` expired after the surge instead of none.
+On 12 throttled processes it was 4,516 against 4,622 ms. It was not kept.
+
+### Starvation
+
+- **Penalized origins** went last in a full block, so an honest one got nothing for as long as its penalty lasted. Six of 6,000 seeds failed their liveness check
+  (71001775, 71002110, 71002636, 71003142, 71003762 and 71004963 at `a9dcd96`), all with blocks of 1,000 bytes and flooders. A batch now goes last for only eight slots, and none of those seeds failed.
+- **Bulk transfers** needed credit beyond all of their origin's other batches. They now keep half. This is from reading the code, after the [promise check](promise-check.md) saw accepted transfers expire.
+- **Verification** ranked a batch by its origin's pooled bytes, bulk ones included. A saturated proposer never reached the small banks' batches of a busy origin: they waited 7 to 13 s.
+  Turns by class gave a p99 of 10.0 s, and the order of arrival (chosen) 8.1 and 7.9 s, against 11.6 s. Verifying earlier by the allowance raised the worst surge's goodput
+  from 83 and 78% to 86 and 83% of the peak; that figure varies by 10 points between equivalent variants.
+- **A copy at an idle origin** was deferred for a flooder's batch until a block had spare bytes. Ending the deferral on time unless the chain is behind cut the longest wait of `transfer-flooder` from 16.0 to 6.7 s.
+
+## Tracing the remaining misses
+
+Each slot's proposal, receipts and slowest transfers were printed for every scenario that missed. One seed each, with `--machine-costs`.
+
+| Scenario | Cause | Change | Result |
+|---|---|---|---|
+| `max-faults` | For the 2.25 s until silence is noticed, some relay of each slot was dead. Large batches had no standby, so every slot waited 350 ms for a fetch | Standbys, unless the origin fills over an eighth of a block | p99 1,165 to 933 ms; maximum 2,119 to 1,335 |
+| Three of ten processes flood valid offers | Probably the same: a flooder is a responsive relay that forwards nothing. The first guess, the lane's doubled budget, explains only the CPU time | That change and the next, not measured separately | p99 995 to 3,235 ms before; 635 after, against 688 without a flood |
+| Silent relays that also fail as leaders | Origins kept using them | Suspects are neither relays nor repairers | With the standbys: 2,484 to 1,390, 1,509 to 734 and 1,860 to 1,750 ms in three attacks |
+| `fallback-storm` | The returning region had missed all demands, and sealed its whole backlog. Pools refused different parts of it, so the last 1,300 transfers came out two batches at a time | Demands are announced again on a reconnection | Cleared in 4.0 and 3.7 s instead of 5.4 to 6.2 |
+| `expiring-backlog` | Batches expired in the pool and were still proposed | Expired batches are superseded like repeated ones | 5.1% of block bytes to 0.3 to 0.9%. A margin from all pooled bytes gave 2.8%, and twice its cap 4.1%; neither was kept |
+| A wiped validator | It waited the 300 ms allowance before fetching a slot that its peers had long finalized | No allowance for such slots | A test that had measured 790 ms against at most 410 passes again |
+| `uneven` | A slow leader gave up verifying after 40 ms and proposed a third of its block | 100 ms | p99 766 to 726 ms. The slow validators' own banks still get their receipts 100 to 200 ms late |
+| `region-outage` | Propagation. A transfer waits up to 383 ms for its slot, and every round crosses the 200 ms path: 320 to 390 ms | None | 731 ms |
+| `full-blocks` | At 95% of the capacity, a slot whose seals lie over 250 ms apart overflows | None | 749 ms |
+
+A leader that sends withheld batches to the relays along with its proposal was written and dropped: only an origin may ask for relaying, and 0.2.0 bans anyone else who does.

@@ -9,7 +9,7 @@ use crate::support::{Steps, start_network};
 
 const VALIDATOR_COUNT: usize = 13;
 const MAX_BLOCK_BYTES: usize = 20_000;
-/// What each live origin accepts during the halt. It exceeds the pool quota of eight blocks (D4).
+/// What each live origin accepts during the halt. It exceeds the whole credit of six blocks (D7).
 const BACKLOG_BLOCKS_PER_ORIGIN: usize = 24;
 /// Longer than a window, so that every slot of the window is overdue.
 const HALT_MS: u64 = 20_000;
@@ -78,9 +78,9 @@ fn recover_from_halt() -> Verdict<Recovery> {
             repeated_batch_bytes += batch.get_byte_size();
         }
     }
-    // D7 with every slot of the window overdue. An origin checks its share before it seals, so it
-    // can exceed it by one batch of a quarter block.
-    let limit_blocks = 6 + simulation.get_scenario().parameters.window as usize / 2;
+    // The credit (D7), and the certified blocks of the active (D1) and the cached slots. An origin
+    // checks its share before it seals, so it can exceed it by one batch of a quarter block.
+    let limit_blocks = 6 + 8 + 6;
     Ok(Recovery {
         pool_limit_bytes: limit_blocks * MAX_BLOCK_BYTES
             + origins.iter().count() * MAX_BLOCK_BYTES / 4,
@@ -91,26 +91,17 @@ fn recover_from_halt() -> Verdict<Recovery> {
 }
 
 #[test]
-fn pools_stay_within_the_shared_limit_after_a_halt() -> Verdict {
+fn a_backlog_clears_with_bounded_pools_and_few_repeated_batches() -> Verdict {
     let Recovery {
         peak_pool_bytes,
         pool_limit_bytes,
-        ..
+        batch_bytes,
+        repeated_batch_bytes,
     } = recover_from_halt()?;
     assert!(
         peak_pool_bytes <= pool_limit_bytes,
         "peak_pool_bytes {peak_pool_bytes} exceeds pool_limit_bytes {pool_limit_bytes}"
     );
-    Ok(())
-}
-
-#[test]
-fn concurrent_slots_repeat_few_overdue_batches_after_a_halt() -> Verdict {
-    let Recovery {
-        batch_bytes,
-        repeated_batch_bytes,
-        ..
-    } = recover_from_halt()?;
     assert!(
         repeated_batch_bytes * 20 <= batch_bytes,
         "repeated_batch_bytes {repeated_batch_bytes} exceeds 5% of batch_bytes {batch_bytes}"
