@@ -114,6 +114,12 @@ impl CopyIndex {
         self.bodies.get(id)?.outcome
     }
 
+    /// Counts the transfers of a batch that a block has decided through another batch.
+    pub fn count_decided(&self, holder: Option<HolderId>) -> usize {
+        let repeats = self.get_repeats(holder).iter();
+        repeats.filter(|id| self.get_outcome(id).is_some()).count()
+    }
+
     pub fn get_repeats(&self, holder: Option<HolderId>) -> &[BodyId] {
         let repeats = holder.and_then(|holder| self.repeats.get(&holder));
         repeats.map_or(&[], Vec::as_slice)

@@ -103,7 +103,6 @@ impl Pool {
     pub fn retire_superseded_batches(&mut self, context: &Context, slot: Slot) {
         let next = slot.next();
         let start_ms = (context.chain.get_schedule(next)).map_or(0, |schedule| schedule.start_ms);
-        let is_decided = |id: &&_| self.copies.get_outcome(id).is_some();
         let is_expired = |transfer: &TransferRef<'_>| transfer.is_expired_at(start_ms);
         let mut superseded = Vec::new();
         for entry in (self.entries.values_mut()).filter(|entry| entry.has_missed_slot(slot)) {
@@ -111,8 +110,7 @@ impl Pool {
                 continue;
             };
             let is_revoked = matches!(&entry.content, Content::Valid(_, verified) if !context.is_batch_valid(batch, verified, next));
-            let repeats = self.copies.get_repeats(entry.holder).iter();
-            let decided_count = repeats.filter(is_decided).count();
+            let decided_count = self.copies.count_decided(entry.holder);
             let expired_count = batch.iter().filter(is_expired).count();
             if is_revoked
                 || (entry.pins.is_empty() && is_repetitive(batch, decided_count + expired_count))
@@ -128,7 +126,8 @@ impl Pool {
                 let Envelope { origin, target, .. } = offer.envelope;
                 // Honest origins seal copies too: many while the chain is behind, and later fewer
                 // than their applied bytes make up for.
-                if (offer.is_copy || has_expired) && target > context.pipeline.last_delayed {
+                let is_on_time = target > context.pipeline.last_delayed;
+                if offer.is_replay || (is_on_time && (offer.is_copy || has_expired)) {
                     self.accounts
                         .record_bytes(origin, 0, offer.charge_bytes / 8);
                 }
