@@ -11,7 +11,7 @@ use super::backlog::{Backlog, Queued};
 use super::copies::{BodyId, CopyIndex, iter_body_ids};
 use crate::message::BatchOffer;
 
-/// This many transfers of each offer are looked up. Members take turns within a batch.
+/// At most this many transfers of each offer are looked up.
 const SAMPLE_COUNT: usize = 16;
 
 #[derive(Default)]
@@ -43,7 +43,8 @@ impl Repeats {
     /// Notes the origin of `offer` as a co-holder if it has sealed an own transfer.
     pub fn record_offer(&mut self, backlog: &Backlog, offer: &BatchOffer, clock_ms: u64) {
         let transfers = offer.batch.iter().zip(iter_body_ids(&offer.batch));
-        for (transfer, id) in transfers.take(SAMPLE_COUNT) {
+        let step = offer.batch.get_transfer_count() / SAMPLE_COUNT + 1;
+        for (transfer, id) in transfers.step_by(step) {
             if backlog.contains_transfer(&id) || self.transfers.contains_key(&id) {
                 let member = self.members.entry(transfer.get_debtor_member());
                 (member.or_default().co_holders).insert(offer.envelope.origin, clock_ms);

@@ -193,7 +193,9 @@ impl Origin {
         outbox: &mut Outbox,
         is_bulk: bool,
     ) {
-        let transfers = self.take_transfers(context, pool, outbox, is_bulk);
+        let mut transfers = self.take_transfers(context, pool, outbox, is_bulk);
+        // Adjacent transfers share their Merkle paths in a response. The sort keeps bundles whole.
+        transfers.sort_by_cached_key(Queued::get_member);
         let Some(oldest_ms) = transfers.iter().map(|queued| queued.submitted_ms).min() else {
             return;
         };
