@@ -146,3 +146,6 @@ Each slot's proposal, receipts and slowest transfers were printed for every scen
 | `full-blocks` | At 95% of the capacity, a slot whose seals lie over 250 ms apart overflows | None | 749 ms |
 
 A leader that sends withheld batches to the relays along with its proposal was written and dropped: only an origin may ask for relaying, and 0.2.0 bans anyone else who does.
+
+The test that state levels off under a flood then failed: the pool's peak was 8,688 bytes in the first minute and 10,925 in the third. Over twelve minutes the peaks ranged from 8,228 to 10,925 with no trend,
+and the means from 5,207 to 6,145. The test now compares peaks of three minutes with the same factor, which detects a linear growth of 8% a minute instead of 15% (calculated).

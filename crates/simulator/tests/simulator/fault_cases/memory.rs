@@ -38,8 +38,8 @@ fn validator_three_minutes_behind_catches_up_on_a_slow_disk_within_its_quotas() 
     simulation.require_full_recovery()
 }
 
-/// Returns the peaks of pool entries, pool bytes, fetches and WAL bytes over one minute, and as a
-/// measure of CPU, the fsyncs, verification jobs and messages of the honest validators in it.
+/// Returns the peaks of pool entries, pool bytes, fetches and WAL bytes over three minutes, and as a
+/// measure of CPU, the fsyncs, verification jobs and messages of the honest validators in them.
 fn measure_peaks(simulation: &mut Simulation, validator: ValidatorIndex) -> Verdict<Vec<usize>> {
     let count_work = |simulation: &Simulation| {
         [
@@ -49,7 +49,7 @@ fn measure_peaks(simulation: &mut Simulation, validator: ValidatorIndex) -> Verd
         ]
     };
     let (mut peaks, start_counts) = ([0; 4], count_work(simulation));
-    for _ in 0..600 {
+    for _ in 0..1_800 {
         simulation.run_for(100)?;
         let Footprint {
             pool_entry_count,
