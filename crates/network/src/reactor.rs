@@ -117,6 +117,11 @@ impl Reactor {
             for lane_links in links.chunk_by(|left, right| left.lane == right.lane) {
                 lane_links.iter().for_each(|&link| self.serve_link(link));
                 self.send_datagrams();
+                for event in &self.events {
+                    if let Event::Message { payload, .. } = event {
+                        self.warm_up.record_received_bytes(payload.len());
+                    }
+                }
                 if !self.events.is_empty() {
                     handler(mem::take(&mut self.events));
                 }

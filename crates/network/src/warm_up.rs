@@ -4,6 +4,7 @@
 //! padding, every burst would therefore take a third of a round trip to leave.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::mem;
 use std::time::{Duration, Instant};
 
 use crate::Lane;
@@ -12,8 +13,10 @@ use crate::link::LinkId;
 /// Every link is checked this often, because congestion lowers its rate for good.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const STEP_INTERVAL: Duration = Duration::from_millis(20);
-/// A step ends after this much padding over all links, which is 120 Mbit/s.
-const STEP_BYTES: usize = 300_000;
+/// The padding of all links, in bytes per second: 120 Mbit/s less the rate of received messages,
+/// so that it yields to a backlog, and at least 8 Mbit/s.
+const MAX_PADDING_RATE: f64 = 15e6;
+const MIN_PADDING_RATE: f64 = 1e6;
 
 /// Returns the pacing rate that `lane` needs, in bytes per second. A proposal or a certificate then
 /// leaves within 2 ms, and a batch within 4 ms.
@@ -30,6 +33,9 @@ pub(crate) struct WarmUpQueue {
     links: VecDeque<LinkId>,
     next_check: Instant,
     next_step: Instant,
+    last_step: Instant,
+    /// Message bytes since `last_step`.
+    received_bytes: usize,
 }
 
 impl WarmUpQueue {
@@ -38,7 +44,13 @@ impl WarmUpQueue {
             links: VecDeque::new(),
             next_check: now,
             next_step: now,
+            last_step: now,
+            received_bytes: 0,
         }
+    }
+
+    pub fn record_received_bytes(&mut self, byte_count: usize) {
+        self.received_bytes += byte_count;
     }
 
     pub fn get_deadline(&self) -> Instant {
@@ -62,8 +74,12 @@ impl WarmUpQueue {
             self.links
                 .extend(links.filter(|link| !queued.contains(link)));
         }
+        let elapsed = (now - mem::replace(&mut self.last_step, now)).max(STEP_INTERVAL);
+        let received_rate = mem::take(&mut self.received_bytes) as f64 / elapsed.as_secs_f64();
+        let padding_rate = (MAX_PADDING_RATE - received_rate).max(MIN_PADDING_RATE);
+        let get_duration = |byte_count| Duration::from_secs_f64(byte_count as f64 / padding_rate);
         let (mut step_bytes, mut remaining_count) = (0, self.links.len());
-        while step_bytes < STEP_BYTES
+        while get_duration(step_bytes) < STEP_INTERVAL
             && remaining_count > 0
             && let Some(link) = self.links.pop_front()
         {
@@ -76,7 +92,7 @@ impl WarmUpQueue {
         self.next_step = if self.links.is_empty() {
             self.next_check
         } else {
-            now + STEP_INTERVAL
+            now + STEP_INTERVAL.max(get_duration(step_bytes))
         };
     }
 }
@@ -86,7 +102,30 @@ mod tests {
     use super::*;
 
     #[test]
-    fn links_take_turns_within_the_step_bytes_and_are_checked_again() {
+    fn padding_yields_to_received_messages() {
+        for (received_rate, expected) in [
+            (0, 15_000_000),
+            (10_000_000, 5_000_000),
+            (50_000_000, 1_000_000),
+        ] {
+            let start = Instant::now();
+            let (mut queue, mut padding_bytes) = (WarmUpQueue::new(start), 0_usize);
+            for time_ms in 0..10_000 {
+                queue.record_received_bytes(received_rate / 1000);
+                queue.run_due_step(start + Duration::from_millis(time_ms), 100, |_| {
+                    padding_bytes += 50_000;
+                    Some(50_000)
+                });
+            }
+            assert!(
+                (padding_bytes / 10).abs_diff(expected) < expected / 20,
+                "{padding_bytes}"
+            );
+        }
+    }
+
+    #[test]
+    fn links_take_turns_within_the_rate_and_are_checked_again() {
         let start = Instant::now();
         let mut queue = WarmUpQueue::new(start);
         let mut list_served = |step: u32, result| {
@@ -97,7 +136,7 @@ mod tests {
             });
             indexes
         };
-        assert_eq!(list_served(1, Some(STEP_BYTES / 2)), [0, 1]);
+        assert_eq!(list_served(1, Some(150_000)), [0, 1]);
         assert!(list_served(1, Some(0)).is_empty());
         assert_eq!(list_served(2, Some(0)), [2, 0, 1]);
         assert_eq!(list_served(3, None), [2, 0, 1]);
