@@ -12,7 +12,7 @@ use std::ops::Deref;
 use delmora_types::{Claim, Hash, ValidatorIndex, find_invalid};
 
 pub(crate) use self::bans::Bans;
-use self::cache::SignatureCache;
+use self::cache::{RecentCertificates, SignatureCache};
 pub use self::lanes::ReplyCredits;
 use self::validation::{PendingChecks, Validator};
 use crate::{Membership, Message, Setup};
@@ -83,6 +83,7 @@ fn replace_unverifiable(message: &mut Message, membership: &Membership) {
 pub struct Ingress {
     setup: Setup,
     cache: SignatureCache,
+    certificates: RecentCertificates,
 }
 
 impl Ingress {
@@ -90,6 +91,7 @@ impl Ingress {
         Self {
             setup: setup.clone(),
             cache: SignatureCache::new(setup.genesis.get_validator_count()),
+            certificates: RecentCertificates::default(),
         }
     }
 
@@ -100,9 +102,13 @@ impl Ingress {
         mut messages: Vec<(ValidatorIndex, Message)>,
         membership: &Membership,
     ) -> Vec<(ValidatorIndex, Result<Verified<Message>, Rejection>)> {
-        messages
-            .iter_mut()
-            .for_each(|(_, message)| replace_unverifiable(message, membership));
+        self.certificates.apply_membership(membership);
+        for (_, message) in &mut messages {
+            replace_unverifiable(message, membership);
+            if let Some(equivalent) = self.certificates.find_equivalent(message) {
+                *message = equivalent.clone();
+            }
+        }
         let mut results: Vec<_> = messages
             .iter()
             .map(|(sender, message)| match message.get_slot_and_view() {
@@ -131,6 +137,9 @@ impl Ingress {
                 && rejection.is_misbehavior()
             {
                 misbehaviors.insert(sender, rejection);
+            }
+            if result.is_ok() {
+                self.certificates.record_message(&message);
             }
             (sender, result.map(|()| Verified(message)))
         };

@@ -25,7 +25,7 @@ pub struct Harness {
     pub durable_records: Vec<Record>,
     /// An fsync waits for [`Self::complete_sync`].
     pub is_disk_stalled: bool,
-    ingress: Ingress,
+    pub ingress: Ingress,
     replica: Replica,
     now_ms: u64,
     unsynced_records: Vec<Record>,

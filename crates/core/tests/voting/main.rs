@@ -3,6 +3,7 @@
 mod coin_views;
 mod every_view;
 mod harness;
+mod ingress;
 mod leader_views;
 mod peers;
 mod window;
