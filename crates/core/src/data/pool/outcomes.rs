@@ -115,11 +115,10 @@ impl Pool {
             if is_revoked
                 || (entry.pins.is_empty() && is_repetitive(batch, decided_count + expired_count))
             {
-                let has_expired = is_repetitive(batch, expired_count);
-                superseded.push((entry, has_expired));
+superseded.push(entry);
             }
         }
-        for (entry, has_expired) in superseded {
+        for entry in superseded {
             entry.retired_until = Some(slot + OFFER_LIFETIME_SLOTS / 2);
             entry.remove_from_index(&mut self.copies);
             for offer in &mut entry.offers {
@@ -127,7 +126,7 @@ impl Pool {
                 // Honest origins seal copies too: many while the chain is behind, and later fewer
                 // than their applied bytes make up for.
                 let is_on_time = target > context.pipeline.last_delayed;
-                if offer.is_replay || (is_on_time && (offer.is_copy || has_expired)) {
+                if offer.is_replay || (is_on_time && offer.is_copy) {
                     self.accounts
                         .record_bytes(origin, 0, offer.charge_bytes / 8);
                 }
