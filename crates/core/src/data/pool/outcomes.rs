@@ -115,7 +115,7 @@ impl Pool {
             if is_revoked
                 || (entry.pins.is_empty() && is_repetitive(batch, decided_count + expired_count))
             {
-superseded.push(entry);
+                superseded.push(entry);
             }
         }
         for entry in superseded {
