@@ -125,7 +125,7 @@ The outbound cut still misses its 2 s. Banks move 1.2 s after their oldest trans
 - **Counting `Retry-After` from the response.** A response with receipts arrives seconds after its refusals, so the pauses overlapped. It now counts from a slot after the request. With a rough model of early refusal, goodput in `saturation` rose from 82 to 88% of its peak, together with restarting a refused transfer's wait.
 - Half the margin for copies, and ignoring halts under 1.5 s, changed nothing beyond the noise.
 
-### An open attack
+### An attack that this policy did not handle
 
 `repeat-flooder,silent-relay,abstainer,premature-timeouts`, paired, with 31 validators, 4,500 transfers a second, 600 kB blocks and machine costs, leaves 24 transfers unfinished 10 s after the load, at a p99 of 2,455.
 Honest homes have 1,325. The budget is not the cause. A stall counts as a halt until the first proof arrives, which suspends the comparisons, and slow results raise the stall timeout to 6 s.
@@ -142,3 +142,81 @@ A signal of the chain's spare capacity, such as proved block sizes, would replac
 
 - **6.5 s after a halt.** It was not reproduced. The old client's 5.5 s wait cannot be the only cause: the testbed's banks also resend after 2 and 4 s, through other clients. Their third resend reaches the home validator after 6 s, which fits the figure.
 - **700 ms after rolling restarts.** On the virtual clock the client is back at its home validator 6 s after the last restart, with the healthy latency. Nothing points to the client.
+
+## Attributing a delay to the right validator
+
+### Problem
+
+Under `transfer-flooder`, banks with an honest home had a p99 of 683 ms, and all banks 9,869. Traces of every request of the slowest banks showed them alternating between their two Byzantine validators.
+
+| Cause | Change (`75b9ee0`) |
+|---|---|
+| An honest origin defers a copy while the first origin's batch is pooled (D10). The client counted that as a skip, and the original's late receipt as a win for a third validator | Only a transfer's first attempt measures a validator, as in Karn's algorithm |
+| Every validator that had failed once had the same penalty, so the nearest won each search | One ranking for stalls and copies: a faster trial, not holding the transfer, a fault score, the region |
+| A burst of late receipts raised the stall timeout to 6 s | The sample is the newest finalized transfer, and a faster trial lowers the estimate |
+| Two moves between the Byzantine validators started the backoff between moves, which blocked the third | That backoff applies only after silence |
+| A trial won whenever the chain sped up | It must also beat the next transfer at the active validator |
+| Every stall counted as a halt until its first proof, which suspended copies | Only a proof that takes over a slot does. The wait after a halt is counted in slots |
+| After a stall, one timely trial returned the bank to its home | The return backoff applies to stalls too |
+| A standby that failed one probe got no trial for 10 s | It is probed every second |
+| An exhausted budget released one request in 4 s, often one transfer | It regains 4 KiB |
+| Only the older part of a skipped request was copied | The transfers of one slot go together |
+| In `gray-failure`, the late receipt of the last slot before the cut restarted the largest bank's stall, which cost 720 ms | A receipt of that slot does not end a stall |
+
+### Results
+
+The commands of `check-targets`, in ms. The second and third columns differ only in the client, though the third has its variants from before the last simplifications. The fourth, `69629cf`, also has that day's changes to the core.
+
+| Case | Before | New client | `69629cf` |
+|---|---|---|---|
+| `transfer-flooder`: p99; maximum | 9,869; 22 unfinished | 718; 7,014 | 730; 7,047 |
+| `pool-flooder`: p99 | 1,885 | 817 | 1,047 |
+| `stalling-leader` with `leader-only-origin`: p99; maximum | 2,484; 9,615 | 1,455; 5,000 | 1,332; 3,590 |
+| `leader-only-origin` at 100 validators: p99; that of honest homes | 1,860; 1,769 | 1,690; 1,661 | 1,598; 1,527 |
+| `gray-failure`: maximum | 2,572 | 1,921 | 1,912 |
+| `retry-storm` at 31 validators: repeats; resubmitted | 3.1%; 0 | 2.8%; 0 | 2.5%; 0 |
+| `saturation`: resubmitted | 138,806 | 151,124 | 199,146 |
+| `overload` at 13 validators: resubmitted | 18,561 | 37,646 | 29,813 |
+
+The rise in the last row was not diagnosed. Goodput did not change there.
+
+`repeat-flooder` varies too much for one seed. With the same core, seeds 1 to 6:
+
+| Client | p99 | Unfinished |
+|---|---|---|
+| Before | 4,588, 10,261, 4,021, 3,890, infinite, 2,649 | 65, 940, 205, 24, 3,911, 156 |
+| New | 10,928, 10,795, 1,820, 1,550, infinite, 1,400 | 368, 0, 0, 0, 844, 0 |
+| `69629cf`, with a newer core | 1,846, 1,945, 1,562, 1,921, infinite, 2,021 | 0, 0, 0, 0, 3,837, 0 |
+
+The chain itself stalls for up to 4 s in the bad seeds, also when no bank resubmits in the first 8 s. In seed 5 resubmissions are too late to be refunded, so a backlog stays at a Byzantine validator that still answers.
+
+### The steps
+
+The changes were measured cumulatively, not each by itself. Three figures are seeds 1 to 3.
+
+| Step | `transfer-flooder`: p99 | `stalling-leader`: p99 |
+|---|---|---|
+| Before | 9,869, 693, 6,078 | 2,484, 1,569, 1,577 |
+| First attempts, the fault score, the return backoff, the budget | 9,384 | 1,494 |
+| The wait in slots, and a failed trial counts against a validator | 747 | 1,495, 1,578 |
+| Trials lower the timeout | 733, 4,251 | 1,533, 1,589, 1,446 |
+| Holders, no backoff after stalls, probes of failed standbys | 725, 690, 705 | 1,490, 2,493, 2,390 |
+| Whole copies, and a failed trial adds no score | 736, 683, 712 | 1,450, 1,552, 1,547 |
+
+### What failed
+
+- **The least recently faulty standby instead of a score.** One false stall ranks the honest validator last: the maxima of four seeds were 9.5 s to infinite, against 6.0 to 9.8 s.
+- **Moving after a skip only to a lower score.** No better than always moving.
+- **A return backoff after a failed trial.** A small bank then stayed away from a recovered home for over 20 s.
+- **A refund at each move.** It raised resubmissions past saturation to 25%.
+- Half the margin for copies, a slower drain of the score and unconditional refunds of timely results changed nothing beyond the noise.
+
+The maximum of `transfer-flooder` is the core's: while blocks are full, an origin defers a copy for up to 64 slots. Releasing it whenever the chain is on time gave 4.4 to 6.1 s in five seeds, against 8.6 s to infinite.
+
+The p99 of `region-outage` is not the client's either. It is 737 for the banks that moved, and 710 for those whose home is live. A traced bank moved 260 ms after the onset.
+
+### Requests on a broken connection
+
+With real partitions, banks that knew two frozen validators and one that was cut off still had transfers open 14 s after the heal. On the virtual clock they took 23.9 s: the backlog had gone to a frozen validator,
+the budget released 3 s of it, and late results earned no refund. The budget now withholds only requests whose validator has answered every probe since (`69629cf`), and that case takes under 5 s.
+Also exempting every resubmission to the same validator raised resubmissions past saturation to 57%.

@@ -41,12 +41,26 @@ One file of 200,000 transfers, in bundles:
 | Of the validators during that lookup | 4.9 | 4.4 |
 | Of `verify --receipts` | 3.0 | 1.1 |
 
+## The order of a batch
+
+Adjacent transfers of a batch cost 145 bytes each, and each further batch of a response costs its paths. The first guess for the backlog's 513 bytes was that members alternate within a batch.
+That explains only the healthy figure. An origin that is behind also takes each member's transfers at random, which spread a request over as many batches as it had transfers.
+
+The same network and load, for 13 s. Bytes a result:
+
+| Origin | Healthy | Halt |
+|---|---|---|
+| Members alternate | 310 | 559 |
+| Each batch is sorted by debtor | 265 | 536 |
+| That, and a random turn takes an aligned run of 8 | | 308, 309 |
+| **Chosen:** runs of 16 | | 275 |
+
+In the simulator's `retry-storm` with 31 validators and three seeds, runs of 16 left the repeats at 3.0 to 3.9%, against 3.1 to 3.8%. The backlog cleared in 4.9 to 5.3 s instead of 4.4 to 4.8.
+With 100 validators a slot proof is ten times larger and a block has more batches; that was not measured.
+
 ## What remains
 
 The guess that proofs dominate a validator's time was wrong. With 200 banks a request has about ten transfers, and the profile is flat: no function has over 3%, and the I/O thread and the kernel have half.
 That thread spends about 200 microseconds on each request. Fewer requests are the remedy, so the client's gap in a halt grows to a slot. A gap of 1 s delayed the simulated recovery from 5.4 to 6.6 s.
-
-Adjacent transfers of a batch cost 145 bytes each. The bounded pipeline's origin alternates between members in batches of at most 163 transfers, with a mean run of 1.5, so a request needs the paths of many batches.
-That is why the last case misses 300 bytes. Sorting each seal by member, or one multiproof for a response's batches, would close the gap; neither is built.
 
 The 16 to 21 MB/s of one validator on real machines were not reproduced. Linux's default send buffer of 4 MB gives that rate on a path of 200 ms, but this is only a calculation.
