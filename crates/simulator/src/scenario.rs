@@ -331,6 +331,10 @@ impl Scenario {
         scenario.wal_segment_bytes = sample_choice(random, &[1_024, 16_384]);
         scenario.slots_per_segment = sample_choice(random, &[2, 8, 16, 64]);
         scenario.index_options = IndexOptions::SMALL;
+        // Flooders, and with them the transfers of a seed, grow with the network. The number of tables does not.
+        let size_factor = validator_count.div_ceil(MAX_SAMPLED_VALIDATOR_COUNT) as u64;
+        scenario.index_options.flush_entry_count *= size_factor;
+        scenario.index_options.table_entry_count *= size_factor;
         scenario.min_staged_bytes = sample_choice(random, &[0, 400]);
         scenario.local_budget_bytes =
             sample_choice(random, &[None, Some(0), Some(0), Some(100_000)]);
