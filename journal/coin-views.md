@@ -99,6 +99,8 @@ The wait is from the slot's start to its commit certificate at one validator in 
 | Full | 792 | 885 | 3,386 | 11 | 3,394 |
 | Sampled | 493 | 662 | 985 | 8, and one of them a full view | 1,242 |
 
+With the coin before the votes, and on later code, the same command had 22 such slots. Up to their finalization they waited 277, 327 and 823 ms at the least, median and longest. Six needed a second view, and the p99 was 901 ms.
+
 ## What failed
 
 - The first build turned samples on from protocol version 2. The campaign failed within 100 seeds, because the switch from version 1 applies to slots that are already open, so validators disagreed on a view's proposers.

@@ -30,6 +30,7 @@ One run of `reconfiguration` had a longest stall of 2,822 ms. Its records were n
 |---|---|
 | That run's p99 was 965 ms, over 40 s | A stall of the whole chain would have put about 6% of the transfers above that, and the p99 near 2.9 s. So only validators with under a fifth of the load stalled |
 | `simulate bench reconfiguration --machine-costs`, 100 validators, one seed | Every second from the approval on has four slots. The longest stall, 639 ms, is at the freeze. The simulator charges nothing for a key generation |
+| A trace of that command on later code | The longest stall, 634 ms, is the slot that starts at the freeze and goes to its backup view. No other exceeds 440 ms, so the change adds none |
 | Release 0.2.0, 20 processes, 2,000 transfers a second, one run on a loaded machine | Longest stall 565 ms. The p99 of one 5 s interval, which began 3 s after the switch, was 1,554 ms; that is unexplained |
 | CPU time at 100 participants and 80 dealings, one run each | A review takes 467 ms on a low-priority thread. The block that completes the key takes 220 ms on the ledger's thread, against 1 ms for an empty one |
 
