@@ -125,6 +125,7 @@ On 12 throttled processes it was 4,516 against 4,622 ms. It was not kept.
 - **Verification** ranked a batch by its origin's pooled bytes, bulk ones included. A saturated proposer never reached the small banks' batches of a busy origin: they waited 7 to 13 s.
   Turns by class gave a p99 of 10.0 s, and the order of arrival (chosen) 8.1 and 7.9 s, against 11.6 s. Verifying earlier by the allowance raised the worst surge's goodput
   from 83 and 78% to 86 and 83% of the peak; that figure varies by 10 points between equivalent variants.
+  The whole allowance also made the jobs of `healthy` four times smaller (0.40 instead of 0.37 cores), so only its part for slow jobs counts.
 - **A copy at an idle origin** was deferred for a flooder's batch until a block had spare bytes. Ending the deferral on time unless the chain is behind cut the longest wait of `transfer-flooder` from 16.0 to 6.7 s.
   But under overload, origins with a backlog then sealed copies and were penalized: blocks were a third full on eight processes, and one of six simulated surges applied 70,554 transfers instead of 80,827.
   So it applies only to an origin with under half a block pending (80,138). Counting expired batches as waste was tried and removed for the same reason.

@@ -47,7 +47,9 @@ impl Verification {
         let proposal_ms = start_ms + context.peers.get_round_trip_ms(leader) / 2;
         let now_ms = context.now.monotonic_ms;
         proposal_ms
-            .saturating_sub(lead_ms + context.get_timing().allowance_ms)
+            .saturating_sub(
+                lead_ms + timing::get_verification_allowance_ms(context.verification_ms),
+            )
             .clamp(
                 now_ms + timing::MIN_VERIFICATION_DELAY_MS,
                 now_ms
