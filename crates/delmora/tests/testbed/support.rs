@@ -97,12 +97,13 @@ pub fn wait_for_response_text(address: &str, path: &str, expected: &str) {
 }
 
 /// Returns the first of 16 free ports, above those of devnets and below the ephemeral range.
+/// A listener on the next port keeps other tests out of them until this process exits.
 pub fn find_free_ports() -> u16 {
-    let are_free = |first_port: &u16| {
-        (0..16).all(|offset| TcpListener::bind(("127.0.0.1", first_port + offset)).is_ok())
-    };
     wait_until("16 ports are free", || {
-        Some(rand::random_range(29_000..32_000)).filter(are_free)
+        let first_port = 29_000 + 17 * rand::random_range(0..176);
+        let bind_port = |offset: u16| TcpListener::bind(("127.0.0.1", first_port + offset)).ok();
+        std::mem::forget(bind_port(16)?);
+        ((0..16).all(|offset| bind_port(offset).is_some())).then_some(first_port)
     })
 }
 
