@@ -1,6 +1,6 @@
 # The promise check of release 0.3.0
 
-The check was made by a model that wrote none of the product's code. [docs/promises.md](../docs/promises.md) has the promises and the results. The final runs are of `a9dcd96`.
+The check was made by a model that wrote none of the product's code. [docs/promises.md](../docs/promises.md) has the promises and the results. It was made on `a9dcd96`, and [repeated](#the-second-check) after the changes to sampled views and the data path.
 
 ## What the checker gained
 
@@ -75,3 +75,55 @@ and deferred transfers return to the front of a member's queue. The checker's ru
 | The testbed's P4 for the three retiring validators, in both handover runs | The kill of all ended the process that records a change, and only their successors were observed afterwards. In the run that was examined, the checker's statuses show all three at the end of their handover, 256 slots after the change |
 | A stall of 7 s "with a quorum" in the first coin view run | The testbed does not count a validator below its signing floor, or one that is still starting. The floor was slot 192, and restarts took 2 to 5 s at a load average of over 100. On the quieter machine the stall was 2 s |
 | A stall of 4 to 10 s at the end of some of the checker's records | It observes nothing between `record` and `audit` |
+
+## The second check
+
+### Sampled views with the coin before the votes
+
+The review of `de8c7bf`, and of every other change to the core through `f891f2e`, found no fork, permanent halt, ban of an honest validator or panic. The tests are in `sampled_view_faults.rs`.
+
+| Attempt | Why it fails | Test |
+|---|---|---|
+| Restart between a commit vote and the timeout, so that the lock has no coin | The timeout waits for the coin, and then takes the logged certificate | A power loss of all at 60 offsets, after which exactly a quorum returns. Without the replay of that record, the test finds a fork |
+| Vote or time out without the coin | Both rules need the winner | `f + 1` validators get no coin for 10 s |
+| Lose an escalation when the coin extends a deadline that has passed | The later deadline schedules it again | The coin arrives at 50 offsets, with `f` validators paused |
+| Get a peer banned for a vote whose kind the receiver's configuration forbids | Agreement messages are checked only for slots whose configuration the own chain has fixed, and a synced certificate may have any view | A validator that is down, wiped or cut off crosses the switch to version 3, six validators to seven, and seven to six |
+| Have a verifier refuse a sampled view's commit certificate | None restricts the view | Read in the clients and `verify`; the checker and the Rust client verified a run of 607 slots in coin views |
+
+The test of the switch at first passed with the view check restored for synced certificates. It needs a third change, after which the laggard knows a slot's signers but not its version; then it finds the ban.
+The tests of six and seven validators at first halted, because they killed `f` validators while the wiped one was below its signing floor.
+
+A temporary campaign sent most slots to sampled views, with restarts of random subsets, up to four selective drops at once, and no requests for stalled state. Two fifths of its seeds changed the version or the set's size,
+and two fifths had `f` Byzantine validators. 3,000 seeds on `6b88b6e` and 2,000 on `69fc55f` decided 176,000 slots in sampled views, without a failure.
+
+### The reply budget test
+
+Since `a24c446` the test had one burst of requests, and the loss ended 5 s later. It now requires a refusal in each of five bursts, ends the loss at the instant of the last one, and allows 5 s to catch up. Seeds 1 to 6 pass.
+With holds of 1.5 s instead of 1 s, three of those seeds needed longer; one was measured, at 8.6 s. That cause was not isolated.
+
+### Local runs
+
+The scripts were written again from the table above, so the choice of validators and the checker's rate (50 operations a second under overload) may differ from the first check's.
+The four schedules without overload passed the checker on `75b9ee0` and on `f891f2e`. The overload schedule ran at load averages of 30 to 40, up to five runs at once:
+
+| Build | Accepted transfers that expired | Transfers applied, thousands |
+|---|---|---|
+| `6b88b6e` | 4 | 213 |
+| `75b9ee0`, `8df6cbf` and `62c0020`, in which a batch that expires in the pool counts as waste | 0, 8, 9, 22, 5, 10 | 199, 221, 210, 221, 204, 198 |
+| The last two without that waste | 8, 6, 3, 1 | 219, 218, 218, 221 |
+| `8df6cbf` without it, and without the split between co-holders (D10) | 1 | 201 |
+| `69fc55f` and `f891f2e`: without that waste, and an origin with a backlog ends no deferral early | 3, 1, 3 | 223, 221, 222 |
+
+One earlier run, with a fifth of the checker's rate, had no violation.
+
+**Underfull blocks.** In the second row, blocks were as little as 27% full for 10 s after a surge. A simulator comparison was inconclusive, and the client was wrongly suspected next. A log of each origin's state showed the cause:
+nearly all origins with a backlog were penalized, with megabytes queued and under 50 kB sealed. Three runs each of `62c0020` had 86 to 120 such slots with that waste, and 46 to 67 without it, many of them just after the halt.
+
+**Expired accepted transfers.** Most had been sent to one validator only. The member's queue took 20 to 25 s at the bank's three validators, and single waits reached 54 s, while dozens of later transfers passed.
+That fits the queue, a deferral of 16 s for a co-holder that lacks the transfer, and the random order after the halt or the restart. No single transfer was traced, and one run supports the deferral's part.
+The queue alone exceeds the checker's 10 s, so no order of sealing satisfies its rule. The rule and the code were left as they are.
+
+| Report of the testbed | Explanation |
+|---|---|
+| P6 for up to three ids, in seven overload runs | As in the first check. In the four runs that were examined, the checker had submitted every second body, and each was applied at least a window after the first |
+| P4 for two retiring validators, in the last handover run | The kill of all lost the record of the change. Both retired within 2 s of their restart and were then not ready, so their observers never started. The checker's statuses show them following the chain |
