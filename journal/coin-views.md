@@ -72,6 +72,8 @@ proposers know which one. `simulate bench asynchrony --machine-costs`, seed 1, o
 | `proposal-hider` | 673 / 1,038 | 474 / 770 | 474 / 770 |
 | `unavailable-block` | 3,619 / 7,361 | 5,205 / 12,215 | 3,155 / 8,038 |
 
+On later code, seeds 1 to 3 had a p99 of 714, 716 and 719 ms, each at 0.44 cores. In between they had 0.47 to 0.48, because a change made five times as many verification jobs.
+
 A coin between the prepare and the commit round was not built. It takes five hops and six certificates, which calculates to 0.48 cores.
 
 What is lost: before, a winner with a lock certificate was decided whatever followed the coin. Now its prepare votes must meet the deadline. Liveness never relied on either.

@@ -19,8 +19,8 @@ Every invariant runs as often as before. Each validator still decrypts and check
 
 | Not kept | Result |
 |---|---|
-| mimalloc | Nothing for small seeds, and 5% over five seeds at 100 validators. The soak's heap count would need an unsafe wrapper |
-| Thin LTO in the `simulation` profile | 15% less time over those five seeds, but the build took 12 CPU minutes. A long campaign can set it in the environment |
+| mimalloc | Nothing for small seeds, and 7% over five seeds at 100 validators. The soak's heap count would need an unsafe wrapper |
+| Thin LTO in the `simulation` profile | At most 16% less time over those five seeds, since that build also skipped the sum of the pool. It took 12 CPU minutes. A long campaign can set it in the environment |
 
 ## Result
 
