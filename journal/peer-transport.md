@@ -108,3 +108,5 @@ for 300 writes a second, because most messages are alone on their link. Delaying
 QUIC was made the default on the healthy and loss runs above, before any run with a halt. On 100 machines it then never cleared the backlog of a 20 s halt: 10 s after
 the heal a validator received 75 MB/s, had no idle time and dropped 75% of its datagrams, while its senders kept retransmitting. Over TCP the same run decided its
 window 7 s after the heal. The two tie without loss, so the default is the one that cannot collapse.
+
+The padding of tuned TCP was later replaced: see [link-warm-up.md](link-warm-up.md). [cpu-profile.md](cpu-profile.md) adds signatures to the network thread's limit.

@@ -37,3 +37,9 @@ An unfinished transfer is no violation while the chain has a backlog. The checke
 
 The factor is no model of throughput. On a shared machine without an idle core, four validators at factor 8 fell behind at about 600 transfers a second,
 far below the estimate in `saturation.toml`, which has not been calibrated on separate machines.
+
+## Lists of runs on real machines
+
+Machines idled between runs, and a partition from outside took up to 2 s to apply. `scripts/run-schedule.sh` has every machine follow one timetable and drop packets itself, with nftables at the receiver.
+A late machine skips a run instead of shifting the timetable, because machines that disagreed on a shift would lose every run.
+The first version put the genesis 2 s before the load, so the 10,000 banks of `many-banks` could not connect in time. It is now 3 s after a run begins.

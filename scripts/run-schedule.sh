@@ -42,7 +42,7 @@ list_plan_values() { sed -n "s/^$1 //p" <<<"$plan"; }
 
 # Sets the variables of the run that item $1 describes and that begins at Unix time $2 (ms).
 parse_item() {
-  local seconds options option setup_s=5 audit_s=3 drain_s=3
+  local seconds options option setup_s=7 audit_s=3 drain_s=3
   read -r name binary scenario seconds options <<<"$1"
   [[ $name =~ ^[[:alnum:]][[:alnum:]._-]*$ && -n $seconds ]] ||
     fail "item is \"$1\", expected NAME BINARY SCENARIO SECONDS [OPTION...]"
