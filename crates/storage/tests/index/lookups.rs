@@ -164,7 +164,7 @@ fn execution_reuses_an_earlier_lookup_across_flushes() {
 #[test]
 fn execution_and_a_late_prefetch_read_each_key_once() {
     let chain = build_large_chain(4, |_, number| build_key(0, number, None));
-    let [alone, concurrent] = [(); 2].map(|()| build_medium_index(1, &chain, 0));
+    let [alone, prefetched, concurrent] = [(); 3].map(|()| build_medium_index(1, &chain, 0));
     let keys: Vec<_> = (0..10_000)
         .map(|number| build_key(9, number, None))
         .collect();
@@ -172,9 +172,13 @@ fn execution_and_a_late_prefetch_read_each_key_once() {
         scope.spawn(|| concurrent.prefetch_keys(&keys).unwrap());
         concurrent.find_entries(&keys).unwrap();
     });
-    assert_eq!(
-        concurrent.get_statistics().read_count,
-        count_reads(&alone, keys.into_iter())
+    // Adjacent probes of one page share a read, unless they are in different groups of the prefetch.
+    prefetched.prefetch_keys(&keys).unwrap();
+    let expected = count_reads(&alone, keys.into_iter())..=prefetched.get_statistics().read_count;
+    let read_count = concurrent.get_statistics().read_count;
+    assert!(
+        expected.contains(&read_count) && expected.end() - expected.start() < 10,
+        "read_count is {read_count}, expected {expected:?}"
     );
 }
 
