@@ -25,8 +25,8 @@ Times are calculated for 72 hours and 15,000 transfers a second, not measured.
 ## Details
 
 - The range includes `F..L`, which is live at the manifest's tip, and a live gap stops execution. So the range is first only refused, and becomes gaps at a forced flush once it is dead.
-- A refill step reads 256 blocks or 65,000 to 104,000 entries, and pauses for 0.5 s. Five windows therefore take at least 2.8 hours on an idle chain, and 26 to 42 hours at the full load.
-  Steps without pauses were not tried: they would compete with consensus for the processor, and overdue merges leave the I/O budget.
+- A refill step reads 256 blocks or 65,000 to 104,000 entries, and at first paused for 0.5 s. Five windows therefore took at least 2.8 hours on an idle chain, and 26 to 42 hours at the full load.
+  We expected steps without pauses to compete with consensus for the processor, which [they hardly do](#without-pauses).
 - A rolling restart of a few minutes would leave no validator that can answer the search of `transfer submit`. So the recent part fails readiness, for which the documented procedure waits.
   A warning would not stop a script. The cost is that an upgrade of all validators at once takes all of them out of their load balancers.
 - A rollback must open the directory, and may damage it again. New file names would make 0.2.0 rebuild its live entries. A trailer is padding to it, and disappears when it saves.
@@ -43,3 +43,18 @@ Four validators with a window of 20 s, debug builds on a busy machine, one run e
 | A rolling upgrade that waits for `/readyz`, with `transfer submit` in a loop | Each validator was ready after 19 to 20 s, of which 16 s are the margin of one slot window. All 102 commands succeeded. A rollback started without a repair |
 
 The damage did not occur in the second run, although its steps were the same. The sample `index-hole-v2` is from the first.
+
+## Without pauses
+
+Since `4148f05`, the recent windows load without pauses unless merges are overdue. The I/O budget still applies. Four validators of 0.2.0 ran on the machines of [long-runs.md](long-runs.md), at 15,000 transfers a second
+with a window of 60 s and a directory as the cold store. One was upgraded after 310 s and another after 365 s, one run each. Times exclude the margin of 16 s.
+
+| Steps | Until ready | Blocks a second | Cores of the index's threads | Five windows of 72 hours (calculated) |
+|---|---|---|---|---|
+| With pauses | 43 s | 30 | 0.12 | 48 hours |
+| Without | 10.4 s | 117 | 0.46 | 12 hours |
+
+The p99 of each 5 s was 592 to 642 ms during the faster recheck, and 574 to 596 just before and after it. An idle chain was not measured.
+
+The wait cannot be removed: nothing in the files of 0.2.0 shows a hole, and a validator that is ready must answer the search of `transfer submit`. Two of the five windows contribute few entries,
+and their summaries and extensions would suffice. That would save up to 40% with a second path through the refill, and was not built.

@@ -35,3 +35,27 @@ The second run set `MIMALLOC_ARENA_PURGE_MULT=0`, so that the allocator returns 
 - The allocator's free pages are a nearly constant 53 to 78 MiB. They double the level, and explain a third of the growth at most. They are kept on purpose ([one-machine-overload.md](one-machine-overload.md)).
 - The rest, 25 to 55 MiB, remains when pages are returned. The index's filters take 2.25 bytes an id, which is 8 MB of it (calculated). They go on growing for one window, as in the hour-long runs that levelled off.
 - The remainder is 17 and 28 MiB without a restart, and 35 and 47 with one. It stays once it is reached. It was not traced to an allocation. Tables that keep their peak capacity and partly used pages are the likely cause.
+
+## The growth was the allocator's
+
+The guess above was wrong. A temporary allocator wrapper sampled one allocation for every 128 KiB, with its stack, on a validator of `soak` (`4effdef`; [long-runs.md](long-runs.md) has the machines).
+In ten minutes its live heap went from 44 to between 62 and 69 MB, of which the index's filters added 11. Its anonymous resident memory went from 134 to 274 MB. In `one-hour`, without a restart, that of four validators averaged
+167, 203, 237, 246, 251 and 256 MB in consecutive five minutes.
+
+So three quarters were pages that mimalloc held. Our reading is that each of 36 threads has pages of its own for each size class, and that a page which is placed on recently freed memory is resident as a whole. That was not verified.
+Eight validators of one network then ran different allocators, at 15,000 transfers a second with a window of 60 s. Anonymous resident memory in MB, one validator each:
+
+| Allocator | 0 to 20 s | 180 to 200 s |
+|---|---|---|
+| mimalloc, pages returned after 40 s, as before | 97 | 196 |
+| The same after 10 s, with a collection every 100 slow allocations instead of 10,000 | 97 | 172 |
+| Ranges of 512 KiB or more returned at once | 74 | 125 |
+| All pages returned at once | 53 | 73 |
+| jemalloc, eight arenas | 63 | 90 |
+| jemalloc, one arena | 57 | 78 |
+| jemalloc, two arenas and a background thread (chosen, `4522b56`) | 63 | 98; 84 just before |
+
+- Returning all pages at once is smallest, but then each new buffer takes page faults, which cost up to 36 microseconds each [on one machine](one-machine-overload.md). jemalloc keeps its pages for 10 s.
+- The three settings of jemalloc are within the noise. A fixed number of arenas keeps the memory independent of the core count, and the background thread returns the pages of an idle validator.
+- CPU time was the same within the noise, about 0.3 cores. On one machine with 32 cores and load averages of 45 to 56, four validators at 38,000 a second took 2.15, 2.38 and 2.22 cores with mimalloc,
+  and alternately 2.25, 2.40 and 1.99 with jemalloc. Their peaks were 214, 221 and 204 MB against 156, 140 and 144, and the p99 826, 760 and 786 ms against 1,113, 651 and 778.

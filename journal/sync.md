@@ -64,3 +64,27 @@ With 0.2.0, four validators and 167 MB of key lists, at a load average of about 
 6.5 ms a list, or 21 MB/s for a whole core, below its budget of 32. The receiver's `network`, `consensus` and `repair` threads took 1.1 s each. So 60% of 1 Gbit/s needs 3.6 idle cores among the peers. Three or seven
 peers on saturated machines lack them, and 99 have them; the run with 7% had seven, each of which also ran a tunnel and 38,000 transfers a second. That run was not repeated.
 Listing a block's keys without its Merkle trees would save perhaps half (estimated), and was not built.
+
+On machines, a server's thread supplied about 22 MB/s at 0.6 cores. Three peers gave 51% of the link, and seven gave 72% once the download had ramped up ([long-runs.md](long-runs.md#recovery)).
+
+## Why a returning region was too slow
+
+**The ledger thread.** On machines, a validator caught up at 62 slots a second, and its ledger thread ran 77% of the time. A block from range sync is published only after the archive's fsync,
+so that thread executed eight blocks, then encoded, wrote and fsynced them, and only then got the next eight. In its profile, page faults, copies and checksums were about a third.
+Since `ac212e1` the archive's thread commits while the next blocks execute. The same machine then reached 90 slots a second; that build also had jemalloc. Execution is now the limit.
+
+**The last second.** In `simulate bench-sync --cpu-cost-factor 3 --outage-s 45`, the laggards were seven slots behind after 2.4 s and stayed there for another second. Range sync ended four slots before the statuses
+of `f + 1` peers, which at 100 validators are another three or four slots old. The laggards had dropped those slots' messages as above their window, and fetched certificates, manifests and batches one after the other.
+Since `e862fae` such a validator fetches them whole.
+
+| At the tip, ms; the target is 3,000 | Seed 1 | 2 | 3 | Copies |
+|---|---|---|---|---|
+| `4effdef` | 3,510 | 3,510 | 3,510 | 0.98 |
+| With that change alone | 2,990 | 2,880 | 2,890 | 1.01 |
+| `a00193d`, which fetches items earlier | 3,440 | | | 0.98 |
+| `17c9b56`, with both | 3,010 | | | 1.01 |
+
+In the last row, 24 of 25 laggards arrive by 2.7 s. The model's execution alone takes 2.2 s. Why the last one is later was not isolated.
+
+That change also made a test of state sync fail, by a different schedule. A status echoed the clock of the validator's previous process, the first round trip was taken as 10 s, and a chain hash query that lacked
+one reply waited that long. Its retry now follows the current estimate, as the timeouts of downloads do.
