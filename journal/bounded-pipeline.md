@@ -141,10 +141,10 @@ Each slot's proposal, receipts and slowest transfers were printed for every scen
 | Silent relays that also fail as leaders | Origins kept using them | Suspects are neither relays nor repairers | With the standbys: 2,484 to 1,390, 1,509 to 734 and 1,860 to 1,750 ms in three attacks |
 | The same, with most of two adjacent regions faulty | The repairer and the nearest region were both silent, so each slot waited for a retry at the leader | The first request goes to two other regions | p50 961 to 720 and 878 to 759 ms. p99 1,685 to 1,393 in one attack, but 1,598 to 2,163 in the other, where one slot now drew two faulty leaders. `max-faults` 937 to 913 |
 | `repeat-flooder` with silent relays and abstention | Copies were no waste while the chain was behind, and the flood kept it behind | A batch that was mostly decided before it arrived always counts | p99 of seeds 1, 3 and 4: 1,929, 3,135 and 1,672 to 1,419, 999 and 1,145 ms. Seeds 2 and 5 left transfers unfinished before and after |
-| `fallback-storm` | The returning region had missed all demands, and sealed its whole backlog. Pools refused different parts of it, so the last 1,300 transfers came out two batches at a time | Demands are announced again on a reconnection | Cleared in 4.0 and 3.7 s instead of 5.4 to 6.2 |
+| `fallback-storm` | The returning region had missed all demands, and sealed its whole backlog. Pools refused different parts of it, so the last 1,300 transfers came out two batches at a time | Demands are announced again on a reconnection | Cleared in 4.0 and 3.7 s instead of 5.4 to 6.2. Later three seeds gave 5.4, 3.7 and 3.6: in the first, one batch came 1.4 s after all others. Not doubling the resend delay after a link reset changed nothing |
 | `expiring-backlog` | Batches expired in the pool and were still proposed | Expired batches are superseded like repeated ones | 5.1% of block bytes to 0.3 to 0.9%. A margin from all pooled bytes gave 2.8%, and twice its cap 4.1%; neither was kept |
 | A wiped validator | It waited the 300 ms allowance before fetching a slot that its peers had long finalized | No allowance for such slots | A test that had measured 790 ms against at most 410 passes again |
-| `uneven` | A slow leader gave up verifying after 40 ms and proposed a third of its block | 100 ms | p99 766 to 726 ms. The slow validators' own banks still get their receipts 100 to 200 ms late |
+| `uneven` | A slow leader gave up verifying after 40 ms and proposed a third of its block | 100 ms, but 30 in a congestion | p99 766 to 726 ms. The worst surge of `saturation` had 75, 95 and 78% of the peak with 100 ms throughout, 88% three times with 40, and 87, 91 and 81% now. The slow validators' own banks still get their receipts 100 to 200 ms late |
 | `region-outage` | Propagation. A transfer waits up to 383 ms for its slot, and every round crosses the 200 ms path: 320 to 390 ms | None | 731 ms |
 | `full-blocks` | At 95% of the capacity, a slot whose seals lie over 250 ms apart overflows | None | 749 ms |
 

@@ -91,7 +91,8 @@ impl Instance {
         outbox: &mut Outbox,
         schedule: Schedule,
     ) -> Option<Manifest> {
-        let deadline_ms = self.get_view_begin_ms()? + timing::MAX_VERIFICATION_WAIT_MS;
+        let deadline_ms =
+            self.get_view_begin_ms()? + context.get_timing().get_verification_wait_ms();
         let timer = Timer::Slot(self.slot, SlotTimer::Propose);
         let arrival_deadline_ms =
             context.to_monotonic_ms(schedule.start_ms) + timing::MAX_ARRIVAL_WAIT_MS;
