@@ -255,6 +255,25 @@ impl Keyring {
         })
     }
 
+    /// Signs with the share of validator `index` in the coin key of `committee`, if it has one.
+    pub fn sign_coin_share(
+        &self,
+        committee: &Committee,
+        governance: &Governance,
+        index: ValidatorIndex,
+        message: &[u8],
+    ) -> Option<CoinShare> {
+        let has_genesis_share = committee.get_coin_public_key()
+            == self.genesis.get_coin_public_key()
+            && self.genesis.has_validator(index);
+        if self.keyed_hash.is_some() || has_genesis_share {
+            return Some(self.signers[index.to_usize()].sign_coin_share(message));
+        }
+        let share =
+            governance.recover_coin_share(committee, &self.validator_keys[index.to_usize()])?;
+        Some(share.sign(message))
+    }
+
     /// Computes a coin from the secret keys, whether or not any share was released.
     pub fn compute_coin(
         &self,
@@ -263,17 +282,9 @@ impl Keyring {
         message: &[u8],
     ) -> Coin {
         let sign_share = |index: ValidatorIndex| {
-            let signer = &self.signers[index.to_usize()];
-            if self.keyed_hash.is_some()
-                || committee.get_coin_public_key() == self.genesis.get_coin_public_key()
-            {
-                return Some((index, signer.sign_coin_share(message)));
-            }
             Some((
                 index,
-                governance
-                    .recover_coin_share(committee, &self.validator_keys[index.to_usize()])?
-                    .sign(message),
+                self.sign_coin_share(committee, governance, index, message)?,
             ))
         };
         let shares: Vec<_> = committee

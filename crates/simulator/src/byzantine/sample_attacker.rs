@@ -44,8 +44,12 @@ impl Behavior for SampleAttacker {
             return;
         }
         let coin_message = build_coin_message(&actor.get_network_id(), slot, view);
-        let share = actor.signer.sign_coin_share(&coin_message);
-        actor.broadcast(Message::CoinShare { slot, view, share });
+        let governance = actor.chain.get_state(actor.tip).get_governance();
+        if let Some(share) =
+            (actor.keyring).sign_coin_share(actor.committee, governance, actor.index, &coin_message)
+        {
+            actor.broadcast(Message::CoinShare { slot, view, share });
+        }
         if !sample.contains(&actor.index) {
             let (header, justification) = (proposal.manifest.get_header(), &proposal.justification);
             actor.broadcast(actor.sign_proposal(header, Vec::new(), justification.clone()));

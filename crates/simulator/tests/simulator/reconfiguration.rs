@@ -205,6 +205,16 @@ fn a_joining_validator_forges_coin_shares_with_real_cryptography() -> Verdict {
 }
 
 #[test]
+fn a_joining_validator_attacks_sampled_views_with_real_cryptography() -> Verdict {
+    let mut scenario = configure_validators(Scenario::new(1, 4), |config| {
+        config.max_leader_timeout_ms = 0
+    });
+    (scenario.uses_real_crypto, scenario.parameters.backup_views) = (true, 0);
+    scenario.misbehaviors = vec![(ValidatorIndex(6), Misbehavior::SampleAttacker)];
+    grow_the_set(scenario)
+}
+
+#[test]
 fn an_empty_disk_follows_an_upgrade_and_a_new_set_by_state_sync() -> Verdict {
     let mut scenario =
         configure_validators(Scenario::new(1, 4), |config| config.max_replayed_slots = 0);
