@@ -63,3 +63,10 @@ A review by a model that did not write the code found these. No invariant covere
 - The timer asks for one slot and only while a quorum is reachable, so a halt without a quorum sends nothing more.
 - Auditing every applied transfer after every step of the index takes quadratic time. The audit is complete whenever a gap changes, and otherwise covers 16 transfers a step.
 - The limit on a line of an export assumed 8 bytes of JSON for each byte of a block. A bundled body of 47 bytes takes over 1,000.
+
+## Two defects of the simulator itself
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 84000094, `--validators 7 --real-crypto` | A panic | The sample attacker signed with a genesis coin share, which a joining validator lacks | It uses its generated share |
+| 80000161, `--validators 100` | A checkpoint with the right hash, but 34 of the 43 required signers | Large networks share the first recipient's ingress result. A node 60 slots behind so received votes of a set that it did not know, which its own ingress refuses | A result is shared only for the recipient's open slots |

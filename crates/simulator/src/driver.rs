@@ -3,7 +3,7 @@
 use std::mem;
 use std::rc::Rc;
 
-use delmora_core::{Action, Input, Now, Output, Rejection, StopReason};
+use delmora_core::{Action, Input, Now, Output, StopReason};
 use delmora_persistence::{LedgerTask, WalGroup};
 use delmora_types::ValidatorIndex;
 use rand::Rng;
@@ -181,37 +181,43 @@ impl Simulation {
         if packets.is_empty() {
             return Ok(());
         }
+        let window = self.scenario.parameters.window;
         let process = self.get_running_process(node);
-        let unverified = (packets.iter())
-            .filter(|(_, packet)| packet.verified.get().is_none())
-            .map(|(sender, packet)| (*sender, packet.message.clone()));
-        let executed = process.executed;
+        // All validators know the same configuration for a slot of their window. Any other result
+        // depends on the recipient's progress, so it is not shared.
+        let open_slots = process.executed.next()..=process.executed + window;
+        let is_shareable = |packet: &Packet| {
+            (packet.message.get_slot_and_view()).is_some_and(|(slot, _)| open_slots.contains(&slot))
+        };
+        let shared = Vec::from_iter((packets.iter()).map(|(_, packet)| {
+            packet
+                .verified
+                .get()
+                .filter(|_| is_shareable(packet))
+                .cloned()
+        }));
+        let unverified = (packets.iter().zip(&shared))
+            .filter(|(_, shared)| shared.is_none())
+            .map(|((sender, packet), _)| (*sender, packet.message.clone()));
         let mut results = process
             .ingress
             .verify(unverified.collect(), process.replica.get_membership())
             .into_iter();
-        for (sender, packet) in packets.drain(..) {
-            let result = match packet.verified.get() {
+        for ((sender, packet), shared) in packets.drain(..).zip(shared) {
+            let result = match shared {
+                Some(message) => Ok(message),
                 None => {
                     results
                         .next()
                         .expect("the ingress returns one result per message")
                         .1
                 }
-                Some(message)
-                    if message
-                        .get_slot_and_view()
-                        .is_some_and(|(slot, _)| slot <= executed) =>
-                {
-                    Err(Rejection::Stale)
-                }
-                Some(message) => Ok(message.clone()),
             };
             match result {
                 Ok(message) => {
                     if self.scenario.shares_verification
                         && Rc::strong_count(&packet) > 1
-                        && mem::discriminant(&*message) == mem::discriminant(&packet.message)
+                        && is_shareable(&packet)
                     {
                         packet.verified.get_or_init(|| message.clone());
                     }

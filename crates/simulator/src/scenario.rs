@@ -130,7 +130,7 @@ pub struct Scenario {
     pub reports_dropped_messages: bool,
     /// Ed25519 and BLS instead of a keyed hash, and every message passes through its encoding.
     pub uses_real_crypto: bool,
-    /// Only the first recipient that accepts a message verifies it. Otherwise each coin view of a
+    /// Only the first recipient that accepts an open slot's message verifies it. Otherwise each coin view of a
     /// large network checks a cubic number of signatures.
     pub shares_verification: bool,
     /// The production storage code runs on in-memory files. Otherwise a disk holds references to shared

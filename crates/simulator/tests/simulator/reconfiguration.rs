@@ -8,7 +8,9 @@ use delmora_simulator::{
 use delmora_types::governance::TrustedConfiguration;
 use delmora_types::{Hash, MemberId, Slot, ValidatorIndex};
 
-use crate::support::{SLOT_MS, Steps, configure_validators, drop_selected, start_network};
+use crate::support::{
+    SLOT_MS, Steps, configure_validators, drop_selected, start_network, use_all_to_all_votes,
+};
 
 const REPLACE_ALL: PlannedChange = PlannedChange::ReplaceValidators {
     added_count: 4,
@@ -212,6 +214,22 @@ fn a_joining_validator_attacks_sampled_views_with_real_cryptography() -> Verdict
     (scenario.uses_real_crypto, scenario.parameters.backup_views) = (true, 0);
     scenario.misbehaviors = vec![(ValidatorIndex(6), Misbehavior::SampleAttacker)];
     grow_the_set(scenario)
+}
+
+/// With another recipient's ingress result, it would form checkpoints by the threshold of the old set.
+#[test]
+fn a_laggard_refuses_votes_of_an_unknown_set_although_verification_is_shared() -> Verdict {
+    let mut scenario = use_all_to_all_votes(Scenario::new(1, 4));
+    scenario.shares_verification = true;
+    let growth = PlannedChange::ReplaceValidators {
+        added_count: 3,
+        removed_count: 0,
+    };
+    let mut simulation = start_with_changes(scenario, 3, &[growth])?;
+    simulation.start_fault(Fault::Pause(ValidatorIndex(0).into()))?;
+    simulation.run_for(15_000)?;
+    assert_eq!(simulation.get_latest_validators().len(), 7);
+    simulation.require_full_recovery()
 }
 
 #[test]
