@@ -54,3 +54,8 @@ lower index refuses it if the two handshakes overlapped. A wrong guess closes th
   took 49 and 63 CPU-seconds before, the second run still reconnecting after 14 s, and 43 and 46 after.
   400 validators on one contended machine had not connected after 25 s before the change, and were stable after 45 s
   with it (one run each, under different background loads, so not a comparison).
+
+## Lanes that were never dialed again
+
+The topology test failed once in CI, and 3 times in 900 concurrent runs. A batch or sync dial that failed after the consensus lane had connected marked the peer as unreachable,
+and only a new consensus connection or the peer's own dial cleared that mark. The mark now counts only while the consensus lane is being dialed.

@@ -79,7 +79,7 @@ pub(crate) struct Connector {
     resolver: Resolver,
     handshakes: Slab<Handshake>,
     dial_states: Vec<DialState>,
-    /// Per peer: whether the last attempt failed. Only the consensus lane is then dialed.
+    /// Per peer: whether the last attempt failed. The other lanes then wait for the consensus lane.
     is_unreachable: Vec<bool>,
     /// The number of pending accepted handshakes per source address.
     accepted_counts: HashMap<IpAddr, usize>,
@@ -194,13 +194,16 @@ impl Connector {
     }
 
     fn dial_if_due(&mut self, link: LinkId, now: Instant) {
+        let consensus_state = &self.dial_states[link.with_lane(Lane::Consensus).to_index()];
+        let is_peer_down =
+            consensus_state.next_dial_at.is_some() && self.is_unreachable[link.peer.to_usize()];
         let state = &mut self.dial_states[link.to_index()];
         if state.next_dial_at.is_none_or(|time| time > now)
             || state
                 .attempts
                 .iter()
                 .any(|&key| self.handshakes[key].is_connected())
-            || (link.lane != Lane::Consensus && self.is_unreachable[link.peer.to_usize()])
+            || (link.lane != Lane::Consensus && is_peer_down)
         {
             return;
         }
