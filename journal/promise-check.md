@@ -127,3 +127,18 @@ The queue alone exceeds the checker's 10 s, so no order of sealing satisfies its
 |---|---|
 | P6 for up to three ids, in seven overload runs | As in the first check. In the four runs that were examined, the checker had submitted every second body, and each was applied at least a window after the first |
 | P4 for two retiring validators, in the last handover run | The kill of all lost the record of the change. Both retired within 2 s of their restart and were then not ready, so their observers never started. The checker's statuses show them following the chain |
+
+### 100 machines again
+
+Commit `c26335b` ran the first check's schedule with 245 s of load, on four-core machines with each validator pinned to two cores. The independent model wrote the checker and the scripts; the author of the data path started them.
+
+| Seconds | Event | Result |
+|---|---|---|
+| 10 to 70 | us-east is killed, and loses five disks | p99 737 ms meanwhile. All at the tip after 10.9 s, at 6.5 times real time; p99 687 ms |
+| 20 | Four validators are replaced | In force at 39.6 s |
+| 105 to 150 | 34 are frozen; five are killed for 3 s | The first block 0.45 s after the heal |
+| 163 | Power loss of all | Restarts 3.2 to 7.2 s after the last block that the checker saw, and the next block after 8.1 s. Slots 547 to 570 were on 100 of 104 disks |
+| 181 | The backlog of 680,026 transfers has cleared | 30.8 s after the heal; full blocks need 27.2 s without the power loss. 1.5% repeats |
+| 245 | The load ends | 0 of 3,720,320 unfinished. The largest RSS was 438 MB |
+
+Neither the checker nor the testbed reported a violation. No slot reached a coin view, so sampled views were checked independently only at 8 validators.

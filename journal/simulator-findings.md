@@ -70,3 +70,12 @@ A review by a model that did not write the code found these. No invariant covere
 |---|---|---|---|
 | 84000094, `--validators 7 --real-crypto` | A panic | The sample attacker signed with a genesis coin share, which a joining validator lacks | It uses its generated share |
 | 80000161, `--validators 100` | A checkpoint with the right hash, but 34 of the 43 required signers | Large networks share the first recipient's ingress result. A node 60 slots behind so received votes of a set that it did not know, which its own ingress refuses | A result is shared only for the recipient's open slots |
+
+## The campaign of release 0.3.0
+
+24,250 new seeds of `c031f8b` all finished, 1,000 of them at 100 or more validators, of which 30 had changes. A third of the others had 8 or more validators. Two failed, both through the simulator:
+
+| Seed | Report | Cause | Fix |
+|---|---|---|---|
+| 84000094 | A panic in `find_index` | A Byzantine mock's own panic | `f76099d` |
+| 80000161 | A checkpoint contradicted the chain | Large networks share ingress results, so a laggard got votes of a later set that its own ingress refuses, and combined them by the earlier set's threshold | `8a9556c` |
