@@ -137,7 +137,7 @@ Each slot's proposal, receipts and slowest transfers were printed for every scen
 | Scenario | Cause | Change | Result |
 |---|---|---|---|
 | `max-faults` | For the 2.25 s until silence is noticed, some relay of each slot was dead. Large batches had no standby, so every slot waited 350 ms for a fetch | Standbys, unless the origin fills over an eighth of a block | p99 1,165 to 933 ms; maximum 2,119 to 1,335 |
-| Three of ten processes flood valid offers | Probably the same: a flooder is a responsive relay that forwards nothing. The first guess, the lane's doubled budget, explains only the CPU time | That change and the next, not measured separately | p99 995 to 3,235 ms before; 635 after, against 688 without a flood |
+| Three of ten processes flood valid offers | Probably the same: a flooder is a responsive relay that forwards nothing. The first guess, the lane's doubled budget, explains only the CPU time | That change and the next, not measured separately | p99 995 to 3,235 ms before; 635 after, against 688 without a flood. Without AVX-512 it was 726 to 1,339, and 965 to 1,204 with invalid offers, which is not explained |
 | Silent relays that also fail as leaders | Origins kept using them | Suspects are neither relays nor repairers | With the standbys: 2,484 to 1,390, 1,509 to 734 and 1,860 to 1,750 ms in three attacks |
 | The same, with most of two adjacent regions faulty | The repairer and the nearest region were both silent, so each slot waited for a retry at the leader | The first request goes to two other regions | p50 961 to 720 and 878 to 759 ms. p99 1,685 to 1,393 in one attack, but 1,598 to 2,163 in the other, where one slot now drew two faulty leaders. `max-faults` 937 to 913 |
 | `repeat-flooder` with silent relays and abstention | Copies were no waste while the chain was behind, and the flood kept it behind | A batch that was mostly decided before it arrived always counts | p99 of seeds 1, 3 and 4: 1,929, 3,135 and 1,672 to 1,419, 999 and 1,145 ms. Seeds 2 and 5 left transfers unfinished before and after |
@@ -152,3 +152,64 @@ A leader that sends withheld batches to the relays along with its proposal was w
 
 The test that state levels off under a flood then failed: the pool's peak was 8,688 bytes in the first minute and 10,925 in the third. Over twelve minutes the peaks ranged from 8,228 to 10,925 with no trend,
 and the means from 5,207 to 6,145. The test now compares peaks of three minutes with the same factor, which detects a linear growth of 8% a minute instead of 15% (calculated).
+
+## On 100 machines
+
+[docs/performance.md](../docs/performance.md) has the method. The runs are in their order, and none had a violation. Times are in ms, "inf" means that unfinished or expired transfers reach that percentile, and slots are fast / backup / coin.
+The stall of `gray-failure` is probably that of a validator that was cut off.
+
+| Run | Commit | Seconds | p50 | p99 | Maximum | Finalized a second | Unfinished or expired | Stall | Slots | Cores | RSS, MB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `healthy` | `ee046ff` | 30 | 394 | 563 | 851 | 15,147 | 0 | 394 | 120 / 1 / 0 | 26.4 | 103 |
+| `healthy` | `5109e75` | 30 | 407 | 582 | 885 | 14,994 | 0 | 416 | 120 / 0 / 0 | 27.9 | 173 |
+| `single-halt` | `ee046ff` | 50 | 610 | 21,252 | 23,457 | 15,015 | 0 | 20,469 | 173 / 11 / 0 | 27.2 | 404 |
+| `max-faults` | `ee046ff` | 60 | 519 | 1,422 | 2,021 | 14,933 | 0 | 1,468 | 194 / 45 / 0 | 18.8 | 112 |
+| `asynchrony` | `ee046ff` | 30 | 504 | 772 | 974 | 14,957 | 0 | 496 | 0 / 0 / 120 | 29.1 | 104 |
+| `fallback-storm` | `ee046ff` | 32 | 628 | 13,071 | 13,841 | 14,853 | 0 | 11,302 | 94 / 33 / 0 | 22.6 | 204 |
+| `reconfiguration` | `ee046ff` | 50 | 406 | 607 | 1,381 | 14,963 | 0 | 609 | 191 / 9 / 0 | 26.0 | 161 |
+| `reconfiguration-baseline` | `ee046ff` | 50 | 401 | 569 | 846 | 14,995 | 0 | 371 | 186 / 14 / 0 | 23.1 | 105 |
+| `max-faults` | `5109e75` | 60 | 552 | 4,386 | 4,902 | 14,935 | 0 | 4,151 | 181 / 56 / 2 | 23.1 | 243 |
+| `single-halt` | `5109e75` | 65 | 7,556 | 34,634 | 42,379 | 15,001 | 0 | 22,214 | 132 / 104 / 5 | 43.6 | 682 |
+| `healthy` | `ee046ff` | 30 | 390 | 562 | 1,712 | 15,006 | 0 | 585 | 120 / 0 / 0 | 25.5 | 104 |
+| `healthy` | `5109e75` | 30 | 407 | 614 | 1,074 | 15,011 | 0 | 497 | 119 / 1 / 0 | 27.6 | 173 |
+| `single-halt` | `ee046ff` | 50 | 589 | 21,446 | 23,524 | 14,954 | 0 | 20,512 | 174 / 10 / 0 | 26.7 | 417 |
+| `max-faults` | `ee046ff` | 60 | 560 | 877 | 1,333 | 14,959 | 0 | 767 | 191 / 48 / 0 | 19.0 | 110 |
+| `asynchrony` | `5109e75` | 20 | 932 | 2,140 | 2,745 | 15,133 | 0 | 1,339 | 0 / 0 / 80 | 105.6 | 218 |
+| `single-halt` | `5109e75` | 65 | 9,728 | 30,542 | 42,285 | 14,983 | 0 | 20,549 | 139 / 88 / 6 | 42.2 | 709 |
+| `max-faults` | `5109e75` | 60 | 528 | 2,067 | 2,684 | 14,932 | 0 | 2,180 | 182 / 55 / 2 | 20.9 | 208 |
+| `healthy` | `ee046ff` | 30 | 382 | 549 | 804 | 14,977 | 0 | 382 | 120 / 0 / 0 | 24.2 | 102 |
+| `healthy` | `5109e75` | 30 | 399 | 569 | 888 | 14,961 | 0 | 424 | 120 / 0 / 0 | 27.1 | 173 |
+| `single-halt` | `ee046ff` | 50 | 642 | 20,945 | 24,970 | 15,039 | 0 | 20,469 | 174 / 10 / 0 | 26.9 | 398 |
+| `max-faults` | `ee046ff` | 60 | 539 | 1,350 | 2,015 | 14,955 | 0 | 1,470 | 195 / 44 / 0 | 19.1 | 113 |
+| `single-halt` | `5109e75` | 65 | 11,995 | 40,140 | 45,944 | 14,961 | 0 | 20,589 | 139 / 100 / 4 | 43.5 | 794 |
+| `max-faults` | `5109e75` | 60 | 582 | 1,502 | 1,867 | 14,891 | 0 | 1,263 | 185 / 53 / 1 | 21.3 | 209 |
+| `laggards` | `c26335b` | 20 | 390 | 633 | 1,063 | 15,020 | 0 | 689 | 79 / 1 / 0 | 25.5 | 114 |
+| `gray-failure` | `c26335b` | 60 | 466 | 1,783 | 2,885 | 14,969 | 0 | 7,967 | 211 / 29 / 0 | 27.2 | 179 |
+| `overload` | `c26335b` | 20 | 404 | 598 | 963 | 39,764 | 0 | 399 | 80 / 0 / 0 | 47.4 | 244 |
+| `full-blocks` | `c26335b` | 30 | 410 | 700 | 829 | 38,001 | 0 | 402 | 120 / 0 / 0 | 45.6 | 143 |
+| `large-transfers` | `c26335b` | 30 | 396 | 566 | 800 | 15,021 | 0 | 337 | 120 / 0 / 0 | 32.2 | 111 |
+| `expiring-backlog` | `c26335b` | 80 | 900 | inf | inf | 22,400 | 713,268 | 382 | 319 / 1 / 0 | 37.4 | 227 |
+| `repeated-halts` | `c26335b` | 80 | 1,123 | 23,159 | 25,622 | 14,990 | 0 | 21,728 | 257 / 44 / 0 | 26.8 | 290 |
+| `saturation` | `c26335b` | 125 | 40,658 | inf | inf | 9,306 | 640,383 | 5,055 | 453 / 23 / 0 | 20.2 | 315 |
+| `retry-storm`, the long halt | `c26335b` | 215 | 39,315 | 130,763 | 142,958 | 14,986 | 0 | 120,895 | 429 / 11 / 0 | 30.6 | 450 |
+| `uneven` | `c26335b` | 20 | 404 | 584 | 869 | 14,983 | 0 | 423 | 80 / 0 / 0 | 26.2 | 100 |
+| `healthy`, bundles | `c26335b` | 20 | 382 | 552 | 722 | 15,024 | 0 | 343 | 80 / 0 / 0 | 20.4 | 99 |
+| `many-banks` | `c26335b` | 20 | 436 | 1,143 | 1,782 | 14,976 | 0 | 327 | 80 / 0 / 0 | 32.3 | 208 |
+| `capacity` | `c26335b` | 15 | 500 | 820 | 1,778 | 151,411 | 0 | 637 | 59 / 1 / 0 | 87.5 | 328 |
+| `region-outage` | `c26335b` | 30 | 486 | 838 | 2,428 | 14,860 | 0 | 617 | 94 / 25 / 0 | 20.4 | 104 |
+| `packet-loss` | `c26335b` | 20 | 428 | 623 | 1,042 | 15,051 | 0 | 402 | 81 / 0 / 0 | 26.7 | 101 |
+| `packet-loss`, QUIC | `c26335b` | 20 | 395 | 566 | 816 | 14,981 | 0 | 353 | 80 / 0 / 0 | 30.1 | 113 |
+
+Fifteen reports first showed unaudited slots, and conflicts without an applied body. They lacked the records of two machines, and had no violation with them. One run of `region-outage` was started too late and has no result.
+
+In `expiring-backlog`, blocks were full until 5 s after the surge, and then carried less than the base load for 25 s, while over 1% of new transfers expired. Banks resubmitted 883,115 transfers. A penalty of a large bank's origins
+and a client whose window is full of transfers that await their expiry proofs both fit; neither was tested. Commit `a9dcd96` had its last expiry after 18 s, so this may be a regression.
+
+Earlier builds, one run each unless listed:
+
+| Build | `healthy` p50 / p99 | The 20 s halt clears in | Others |
+|---|---|---|---|
+| The first pipeline, two-core machines | 424 / 732 | Not cleared | `max-faults` 3,111; `fallback-storm` 10.5 s; `overload` 70% and 1,550; `full-blocks` 3,843 |
+| Later, four-core machines from here on | 395 / 564, 385 / 557 | 10.0 s, or 8.1 with a credit of eight blocks | `max-faults` 896; `fallback-storm` 6.1 s; `asynchrony` 1,282 at 0.39 cores; `laggards` 1.5 s; `gray-failure` 3.2 s; `full-blocks` 730, 726 |
+| Shortly before `a9dcd96` | | | `saturation` 9,148 to 9,583 a second, small banks 4.5 to 6.9 s; `repeated-halts` 8.2 s; `reconfiguration` 642, stall 469; `region-return` 8 times; `region-outage` 714, at most 1,545; `overload` 94% and 1,081; `expiring-backlog` 6.8% |
+| `a9dcd96` | 390 / 573 | 10.7 s, 3.1% repeats | `overload` 99% and 698; `full-blocks` 705; `expiring-backlog` 2.5% and 18.2 s; `region-outage` 709, at most 1,945 |

@@ -54,3 +54,9 @@ four validators, and from 303 to 6 at 100 with three listed (both calculated). O
 What remains appears to be the validator's history: by its code, a probe reads one page of every table in three windows, with no filter, on one thread for each connection. After 1.6 million ids in four windows of 30 s, `transfer status` took
 0.18 s for one new row and 0.9 s for 1,000, and had not finished 200,000 after 60 s, with no failed request. Filters for history tables, or one query over a range of windows, would reduce that. A cold store was not measured.
 `history-search.md` continues this.
+
+## Two renewals at once
+
+The checker's test runs one renewal twice at the same time. Once, on a loaded machine, one command paid the rows and the other exited with 3: its probes got no proof, so it sent nothing.
+A validator answers a probe of a pending id with `pending`, which is the probable cause; four runs with eight staggered commands did not reproduce it. Status 3 means "run it again", so the test now accepts it
+from one of the two, and requires status 0 from a repeat. Repeating such probes in the client would spare the user that step, and was not built.
