@@ -79,3 +79,5 @@ A review by a model that did not write the code found these. No invariant covere
 |---|---|---|---|
 | 84000094 | A panic in `find_index` | A Byzantine mock's own panic | `f76099d` |
 | 80000161 | A checkpoint contradicted the chain | Large networks share ingress results, so a laggard got votes of a later set that its own ingress refuses, and combined them by the earlier set's threshold | `8a9556c` |
+
+On `c26335b`, none of 8,800 further seeds failed, 800 of them with changes.
