@@ -58,5 +58,6 @@ What remains appears to be the validator's history: by its code, a probe reads o
 ## Two renewals at once
 
 The checker's test runs one renewal twice at the same time. Once, on a loaded machine, one command paid the rows and the other exited with 3: its probes got no proof, so it sent nothing.
-A validator answers a probe of a pending id with `pending`, which is the probable cause; four runs with eight staggered commands did not reproduce it. Status 3 means "run it again", so the test now accepts it
-from one of the two, and requires status 0 from a repeat. Repeating such probes in the client would spare the user that step, and was not built.
+A validator answers a probe of a pending id with `pending`, which is the probable cause; four runs with eight staggered commands did not reproduce it.
+The test was first relaxed to accept that status, which a second model found weaker. It is restored, and the Rust client repeats a probe without a proof for eight slots. A test with mock validators covers both ends of that wait.
+The Python client still returns `INDETERMINATE` at once.

@@ -78,10 +78,7 @@ def test_each_row_is_paid_once(tmp_path: Path) -> None:
 
         new_date = format_current_date()
         renewals = [start_submission(whole_file, new_date, "--previous-date", old_date) for _ in range(2)]
-        # A validator proves no absence of an id that the other command has pending, which gives status 3.
-        assert sorted(renewal.wait(WAIT_TIMEOUT_S) for renewal in renewals) in ([0, 0], [0, 3])
-        assert count_applied_amounts(devnet) == Counter(range(1, ROW_COUNT + 1))
-        assert run_submission(whole_file, new_date, "--previous-date", old_date) == 0
+        assert [renewal.wait(WAIT_TIMEOUT_S) for renewal in renewals] == [0, 0]
         assert run_submission(whole_file, old_date) == 0
         assert run_submission(whole_file, format_current_date(), "--previous-date", old_date) == 0
         assert count_applied_amounts(devnet) == Counter(range(1, ROW_COUNT + 1))

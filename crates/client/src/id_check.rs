@@ -6,20 +6,26 @@
 //! state to be unused need no certificate.
 
 use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
     AbsenceClaim, MemberId, Parameters, SecretKey, Transfer, TransferBody, TransferKey,
 };
+use tokio::time::{Instant, sleep};
 
 use crate::bulk_lookup::{look_up_indices, visit_lookups};
 use crate::lookup::MergedLookup;
+use crate::pool::Pool;
 use crate::unused_ids::{IdWindows, MAX_WINDOW_COUNT, confirm_unused_ids};
 use crate::{Client, Error, Lookup, LookupKey, sign_transfers};
 
 /// The windows that probes cover. A deadline is at most one window ahead, so they reach this many back.
 const PROBED_WINDOW_COUNT: u64 = 3;
+/// A probe without a proof is repeated for this many slots, in which a block decides a pending transfer.
+const PROBE_RETRY_SLOTS: u32 = 8;
 
 /// Returns the earliest block timestamp that [`Client::check_transfers`] covers for `deadline_ms`.
 pub fn compute_horizon_ms(deadline_ms: u64, parameters: &Parameters) -> u64 {
@@ -52,6 +58,37 @@ fn list_probe_expiries(
         .chain(implied)
         .take_while(|expiry_ms| *expiry_ms >= parameters.genesis_time_ms.max(1))
         .collect()
+}
+
+/// Calls `visit` once for each of `probes`. One that gets no proof is repeated in the next slots,
+/// because a validator proves no absence of an id that another process has pending there.
+async fn visit_probes<E: From<Error>>(
+    pool: &Arc<Pool>,
+    probes: &[LookupKey],
+    mut visit: impl FnMut(usize, MergedLookup) -> Result<(), E>,
+) -> Result<(), E> {
+    let slot_interval = Duration::from_millis(pool.verifier.get_parameters().slot_interval_ms);
+    let (mut indices, mut retry_deadline) = (Vec::from_iter(0..probes.len()), None);
+    loop {
+        let may_repeat = retry_deadline.is_none_or(|deadline| Instant::now() < deadline);
+        let mut unproved_indices = Vec::new();
+        look_up_indices(pool, probes, &indices, |index, probe| {
+            let is_unproved = probes[index].expires_at_ms.is_some()
+                && matches!(probe.lookup, Lookup::Pending | Lookup::Unknown);
+            if is_unproved && may_repeat {
+                unproved_indices.push(index);
+                return Ok(());
+            }
+            visit(index, probe)
+        })
+        .await?;
+        if unproved_indices.is_empty() {
+            return Ok(());
+        }
+        indices = unproved_indices;
+        retry_deadline.get_or_insert(Instant::now() + PROBE_RETRY_SLOTS * slot_interval);
+        sleep(slot_interval).await;
+    }
 }
 
 /// The result of [`Client::renew_transfers`] for one body.
@@ -150,8 +187,7 @@ impl Client {
         }
 
         let mut failures = HashMap::new();
-        let probe_indices = Vec::from_iter(0..probes.len());
-        look_up_indices(&self.pool, &probes, &probe_indices, |probe_index, probe| {
+        visit_probes(&self.pool, &probes, |probe_index, probe| {
             let position = owner_positions[probe_index];
             let (index, open_lookup) = &mut open_lookups[position];
             let reason = match probe.lookup {

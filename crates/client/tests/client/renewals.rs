@@ -92,3 +92,37 @@ async fn the_receipt_of_an_earlier_use_decides_no_lookup() {
         "{lookup:?}"
     );
 }
+
+#[tokio::test]
+async fn a_check_waits_while_another_process_has_the_id_pending() {
+    let (network, paid, expires_at_ms) = start_network_with_old_payment().await;
+    let body = TransferBody {
+        id: [2; 16],
+        expires_at_ms,
+        ..paid
+    };
+    let (client, keys) = (start_client(&network), [&body]);
+    let set_behaviors = |behavior| (0..4).for_each(|index| network.set_behavior(index, behavior));
+    set_behaviors(Behavior::FixedStatus(
+        delmora_types::api::TransferStatus::Pending,
+    ));
+    let lookups = client.check_transfers(&keys).await.unwrap();
+    assert!(
+        matches!(lookups[..], [Lookup::Indeterminate { .. }]),
+        "{lookups:?}"
+    );
+
+    let finalize_body = async {
+        network
+            .finalize_transfers(&[sign_body(&network, &body)])
+            .await;
+        set_behaviors(Behavior::Honest);
+    };
+    let lookups = tokio::join!(client.check_transfers(&keys), finalize_body)
+        .0
+        .unwrap();
+    assert!(
+        matches!(lookups[..], [Lookup::Pending | Lookup::Finalized { .. }]),
+        "{lookups:?}"
+    );
+}
