@@ -151,7 +151,8 @@ Each slot's proposal, receipts and slowest transfers were printed for every scen
 A leader that sends withheld batches to the relays along with its proposal was written and dropped: only an origin may ask for relaying, and 0.2.0 bans anyone else who does.
 
 The test that state levels off under a flood then failed: the pool's peak was 8,688 bytes in the first minute and 10,925 in the third. Over twelve minutes the peaks ranged from 8,228 to 10,925 with no trend,
-and the means from 5,207 to 6,145. The test now compares peaks of three minutes with the same factor, which detects a linear growth of 8% a minute instead of 15% (calculated).
+and the means from 5,207 to 6,145. Peaks of three minutes with the same factor detect a linear growth of 8% a minute instead of 15% (calculated), and first replaced the original comparison.
+The test now makes both. The original passes again after later changes to the data path, none of which was aimed at it, so it can fail again without any growth.
 
 ## On 100 machines
 

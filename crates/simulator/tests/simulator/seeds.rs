@@ -134,3 +134,17 @@ fn coin_views_decide_at_the_expected_rate_against_the_adversary() -> Verdict {
 fn memory_and_wal_stay_flat_under_rolling_faults() -> Verdict {
     run_soak(Scenario::new(1, 4), 8_000)?.check_growth()
 }
+
+#[test]
+fn mocks_of_joining_validators_run_with_real_cryptography() {
+    let options = SeedOptions {
+        validators: Some(4),
+        real_crypto: true,
+        changes: true,
+        ..SeedOptions::default()
+    };
+    assert_eq!(
+        run_campaign(46_000_178..46_000_179, 1, options).failures,
+        []
+    );
+}

@@ -164,7 +164,7 @@ fn execution_reuses_an_earlier_lookup_across_flushes() {
 #[test]
 fn execution_and_a_late_prefetch_read_each_key_once() {
     let chain = build_large_chain(4, |_, number| build_key(0, number, None));
-    let [alone, prefetched, concurrent] = [(); 3].map(|()| build_medium_index(1, &chain, 0));
+    let concurrent = build_medium_index(1, &chain, 0);
     let keys: Vec<_> = (0..10_000)
         .map(|number| build_key(9, number, None))
         .collect();
@@ -172,13 +172,24 @@ fn execution_and_a_late_prefetch_read_each_key_once() {
         scope.spawn(|| concurrent.prefetch_keys(&keys).unwrap());
         concurrent.find_entries(&keys).unwrap();
     });
-    // Adjacent probes of one page share a read, unless they are in different groups of the prefetch.
-    prefetched.prefetch_keys(&keys).unwrap();
-    let expected = count_reads(&alone, keys.into_iter())..=prefetched.get_statistics().read_count;
-    let read_count = concurrent.get_statistics().read_count;
+    // Adjacent probes of one page share a read only within a group of 1,024 prefetched keys, so the
+    // counts must equal those of a sequential run in which the same groups were prefetched.
+    let get_counts = |index: &DiskIndex| {
+        let statistics = index.get_statistics();
+        (statistics.read_count, statistics.execution_read_count)
+    };
+    let count_sequential_reads = |group_count: usize| {
+        let index = build_medium_index(1, &chain, 0);
+        let (prefetched, remaining) = keys.split_at(keys.len().min(1_024 * group_count));
+        index.prefetch_keys(prefetched).unwrap();
+        index.find_entries(remaining).unwrap();
+        get_counts(&index)
+    };
+    let expected = Vec::from_iter((0..=keys.len().div_ceil(1_024)).map(count_sequential_reads));
+    let counts = get_counts(&concurrent);
     assert!(
-        expected.contains(&read_count) && expected.end() - expected.start() < 10,
-        "read_count is {read_count}, expected {expected:?}"
+        expected.contains(&counts),
+        "counts are {counts:?}, expected one of {expected:?}"
     );
 }
 

@@ -38,9 +38,13 @@ fn validator_three_minutes_behind_catches_up_on_a_slow_disk_within_its_quotas() 
     simulation.require_full_recovery()
 }
 
-/// Returns the peaks of pool entries, pool bytes, fetches and WAL bytes over three minutes, and as a
+/// Returns the peaks of pool entries, pool bytes, fetches and WAL bytes over `minute_count` minutes, and as a
 /// measure of CPU, the fsyncs, verification jobs and messages of the honest validators in them.
-fn measure_peaks(simulation: &mut Simulation, validator: ValidatorIndex) -> Verdict<Vec<usize>> {
+fn measure_peaks(
+    simulation: &mut Simulation,
+    validator: ValidatorIndex,
+    minute_count: usize,
+) -> Verdict<Vec<usize>> {
     let count_work = |simulation: &Simulation| {
         [
             simulation.get_event_count(Event::SyncRequested),
@@ -49,7 +53,7 @@ fn measure_peaks(simulation: &mut Simulation, validator: ValidatorIndex) -> Verd
         ]
     };
     let (mut peaks, start_counts) = ([0; 4], count_work(simulation));
-    for _ in 0..1_800 {
+    for _ in 0..600 * minute_count {
         simulation.run_for(100)?;
         let Footprint {
             pool_entry_count,
@@ -72,13 +76,17 @@ fn measure_peaks(simulation: &mut Simulation, validator: ValidatorIndex) -> Verd
 
 #[test]
 fn state_levels_off_under_a_flood_and_honest_traffic_is_served() -> Verdict {
+    [1, 3].into_iter().try_for_each(compare_flood_peaks)
+}
+
+fn compare_flood_peaks(minute_count: usize) -> Verdict {
     let mut scenario = create_scenario();
     scenario.parameters.max_block_bytes = 10_000;
     scenario.misbehaviors = vec![(ValidatorIndex(1), Misbehavior::Flooder)];
     let mut simulation = start_network(scenario, 30_000)?;
-    let first_peaks = measure_peaks(&mut simulation, ValidatorIndex(0))?;
+    let first_peaks = measure_peaks(&mut simulation, ValidatorIndex(0), minute_count)?;
     assert!(simulation.count_slots(60_000)? + 2 >= 60_000 / SLOT_MS);
-    let last_peaks = measure_peaks(&mut simulation, ValidatorIndex(0))?;
+    let last_peaks = measure_peaks(&mut simulation, ValidatorIndex(0), minute_count)?;
     let is_level = first_peaks
         .iter()
         .zip(&last_peaks)
