@@ -1,4 +1,4 @@
-//! Raises the pacing rate of TCP links with padding (`journal/peer-transport.md`).
+//! Raises the pacing rate of TCP links with padding (`journal/link-warm-up.md`).
 //!
 //! BBR paces at about three times the largest burst that it has seen in one round trip. Without
 //! padding, every burst would therefore take a third of a round trip to leave.
