@@ -5,14 +5,12 @@ use clap::Parser;
 use delmora_core::{BatchRouting, Event};
 use delmora_simulator::MessageClass::{Data, Proposal};
 use delmora_simulator::{
-    BenchmarkOptions, BenchmarkReport, Crash, Fault, LinkEffect, Scenario, Selector, Simulation,
-    Verdict, run_benchmark,
+    BenchmarkOptions, BenchmarkReport, Crash, Fault, Limit, LinkEffect, Scenario, Selector,
+    Simulation, Verdict, run_benchmark,
 };
 use delmora_types::{Outcome, Slot, Transfer, TransferBody, ValidatorIndex};
 
 use crate::support::{Steps, drop_selected, start_default_network, start_network};
-
-const MAX_BYZANTINE_P99_MS: u64 = 1_500;
 
 fn parse_options(arguments: &str) -> BenchmarkOptions {
     let arguments =
@@ -20,15 +18,19 @@ fn parse_options(arguments: &str) -> BenchmarkOptions {
     BenchmarkOptions::parse_from(arguments.split(' '))
 }
 
-/// Runs an attack, and requires all of the load to be finalized in time.
-fn run_attack(misbehaviors: &str) -> Verdict<BenchmarkReport> {
-    let report = run_benchmark(&parse_options(&format!(
-        "healthy --duration-s 12 --misbehaviors {misbehaviors}"
-    )))?;
-    let is_timely =
-        report.honest_home.p99_ms <= MAX_BYZANTINE_P99_MS && report.overall.max_ms <= 10_000;
-    assert!(is_timely, "{misbehaviors}: {report}");
+/// Runs a benchmark, and requires every target of its scenario.
+fn require_targets(options: &BenchmarkOptions) -> Verdict<BenchmarkReport> {
+    let report = run_benchmark(options)?;
+    let is_met = |limit: &Limit| report.measure_limit(*limit).is_met();
+    assert!(report.limits.iter().all(is_met), "{options:?}: {report}");
     Ok(report)
+}
+
+/// Requires a p99 of 1,500 ms over all banks, no transfer over 10 s and none unfinished.
+fn run_attack(misbehaviors: &str) -> Verdict<BenchmarkReport> {
+    require_targets(&parse_options(&format!(
+        "healthy --duration-s 12 --misbehaviors {misbehaviors}"
+    )))
 }
 
 fn list_outcomes(simulation: &Simulation, transfer: &Transfer) -> Vec<Outcome> {
@@ -66,12 +68,13 @@ fn forged_batches_and_envelopes_ban_their_author() -> Verdict {
     Ok(())
 }
 
-/// Without a limit, replays are 60% of all transfers.
+/// The load fills three eighths of a block, and D11 leaves replays one eighth, so a quarter of all
+/// transfers. Without that rule they are 60%.
 #[test]
 fn origins_that_replay_lose_block_space() -> Verdict {
     for misbehaviors in ["replayer", "replayer,leader-only-origin"] {
         let report = run_attack(misbehaviors)?;
-        assert!(report.repeated_share < 0.35, "{misbehaviors}: {report}");
+        assert!(report.repeated_share <= 0.25, "{misbehaviors}: {report}");
     }
     Ok(())
 }
@@ -89,13 +92,13 @@ fn a_relay_forwards_a_repeated_offer_once() -> Verdict {
 
 #[test]
 fn blocks_stay_full_of_new_transfers_while_a_retry_storm_clears() -> Verdict {
-    let report = run_benchmark(&parse_options("retry-storm --outage-s 60 --duration-s 100"))?;
-    assert!(
-        report.backlog_cleared_ms.is_some()
-            && report.goodput_share >= 0.95
-            && report.repeated_share <= 0.05,
-        "{report}"
-    );
+    for timing in [
+        "--outage-s 20 --duration-s 50",
+        "--outage-s 60 --duration-s 100",
+    ] {
+        let report = require_targets(&parse_options(&format!("retry-storm {timing}")))?;
+        assert!(report.goodput_share >= 0.95, "{timing}: {report}");
+    }
     Ok(())
 }
 
@@ -112,7 +115,12 @@ fn bundles_carry_more_than_the_capacity_of_single_signatures() -> Verdict {
 #[test]
 fn a_bulk_bank_fills_the_blocks_and_delays_no_other() -> Verdict {
     let arguments = "bench overload --duration-s 10 --validators 13".split(' ');
-    let report = run_benchmark(&BenchmarkOptions::parse_from(arguments))?;
+    require_targets(&BenchmarkOptions::parse_from(arguments)).map(drop)
+}
+
+#[test]
+fn a_bulk_bank_fills_small_blocks_and_delays_no_other() -> Verdict {
+    let report = run_benchmark(&parse_options("overload --duration-s 10"))?;
     assert!(
         report.goodput_share >= 0.85 && report.settled.p99_ms <= 750,
         "{report}"

@@ -54,6 +54,24 @@ fn honest_leaders_succeed_when_the_farthest_voter_must_fetch() {
 }
 
 #[test]
+fn unavailable_blocks_cost_little_latency_while_relays_and_collectors_are_silent() {
+    check_placed_attack(
+        "unavailable-block,silent-relay,silent-collector,abstainer,premature-timeouts",
+        "paired",
+        1_500,
+    );
+}
+
+#[test]
+fn batches_that_reach_only_the_leader_cost_little_latency_while_relays_are_silent() {
+    check_placed_attack(
+        "leader-only-origin,silent-relay,abstainer,premature-timeouts",
+        "paired",
+        1_500,
+    );
+}
+
+#[test]
 fn views_that_stall_after_their_prepare_certificate_cost_little_latency() {
     check_placed_attack("stalling-leader,commit-abstainer", "paired", 1_500);
 }

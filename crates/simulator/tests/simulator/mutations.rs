@@ -15,7 +15,7 @@ use strum::IntoEnumIterator;
 use crate::fault_cases::index_repair::lose_index_tables_in_turn;
 use crate::fault_cases::rejoin::restart_all_on_slow_disks;
 use crate::fault_cases::state_sync::{
-    restore_among_f_plus_1_liars, restore_from_a_lying_neighbour,
+    restore_among_f_plus_1_byzantine_peers, restore_from_a_lying_neighbour,
 };
 use crate::support::{
     BOOT_MS, Steps, configure_validators, drop_selected, start_network, use_all_to_all_votes,
@@ -65,7 +65,7 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
             Invariant::ExactlyOnce,
         ),
         Mutation::ConfirmStateWithoutQuorum => (
-            Detector::Schedule(restore_among_f_plus_1_liars),
+            Detector::Schedule(restore_among_f_plus_1_byzantine_peers),
             Invariant::Agreement,
         ),
         Mutation::SkipTrustedConfiguration => (

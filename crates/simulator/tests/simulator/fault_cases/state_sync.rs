@@ -58,7 +58,7 @@ pub fn restore_from_a_lying_neighbour(scenario: Scenario) -> Verdict {
 }
 
 /// `f + 1` validators lie about the history, as they may once their set has ended. Only safety is required.
-pub fn restore_among_f_plus_1_liars(scenario: Scenario) -> Verdict {
+pub fn restore_among_f_plus_1_byzantine_peers(scenario: Scenario) -> Verdict {
     let mut scenario = shorten_windows(scenario);
     scenario.misbehaviors = [2, 3]
         .map(|index| (ValidatorIndex(index), Misbehavior::FalseHistory))

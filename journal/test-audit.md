@@ -1,0 +1,66 @@
+# The audit of loosened tests
+
+## Problem
+
+A review of release 0.2.0 listed tests that had been loosened, that ran only at a size that passed, or that could hardly fail. [target-checks.md](target-checks.md#the-loosened-tests) records the first repairs.
+A model that wrote none of the product then compared each with its original, at `f2b8740`. **Bold** marks what this audit changed. Figures are single runs of the tests' own seeds.
+
+## Tests that had changed
+
+| Commit | Test | Today | Verdict |
+|---|---|---|---|
+| `1c0d1bb` | Delayed echoes | p99 of 600 ms | Restored |
+| `9e28299` | Abstainers | p99 of 800 ms | Restored |
+| `21f442b` | Overload with 200 kB blocks | Only the slow tier ran it, as a known miss that may fall 30% below 90.5%. **A quick test requires the original 85% again** | Restored |
+| `475e6f1` | Recovery time against the chain's age | The mean and the maximum of 8 old recoveries, each within 1.5 times that of 16 chains that do not age | As strict |
+| `433db4c`, `c479b1f` | Mutations of the deduplication window | Each of two seeds must detect each mutation, but within 8 rounds instead of 4, and with a stronger attack | As strict: the length bounds no property of the product |
+| `0d47df8`, `fd8888e` | Rounds of the unmutated attack | 4 rounds, with four seeds | As strict |
+| `401ae5f` | Flood rates | 4,096 a second for two empty message types, which is their lane's rate; 640 for batches | Still weaker for those two |
+| `067cda5` | A forged proposal bans its sender | Only inside the window, beyond which no signature is checked | Still weaker |
+| `d2e3f33` | The reconfiguration's mutation | The schedule that detects it | As strict |
+| `6dc4108` | Duplicates during a rejoin | It asserts that no validator is ready when the round starts | Restored |
+| `0d47df8`, `2305e8d` | Deadlines of leader views | Exact to the millisecond, for today's rule | As strict |
+| `a540212` | A finalized slot is not signed | Verified timeouts reach the replica after the finalization | Restored |
+| `0da1dff` | An invalid peer index | Only 65,536, since any lower index can join | Still weaker, by design |
+| `5f292c8` | `BoundedState` | Every step | Restored |
+| `475e6f1`, `9e28299` | Pool bytes after a halt | All of them | Restored |
+| `2501279` | State sync from a Byzantine peer | 12 wipes and exactly 12 installed states, without a retry. It requires 2 rejected replies a wipe; the original required a mean of 3 | Still weaker: see below |
+| `2501279` | Copies that reach the ledger | Exactly `n`, `2n` and `3n`, if they are not concurrent | Restored |
+| `ff75d97` | A hung archive is named | The data directory, then the archive | Restored |
+| `a7c8c3f` | The censoring leader | A script that asserts its branch | As strict |
+| `5331178` | Sealing a batch again | On an unused network, and after 3 s of random load | As strict |
+| `043c6db` | Failover over HTTP | A virtual clock and a model, with limits in milliseconds | As strict |
+| `4ee8b37` | `f` peers that stall or lie | `f` of them, and the original name | Restored |
+| None | Saturation at a CPU factor of 20 | 13 and 22 validators, in the slow tier, without a known miss | Restored |
+| None | The onset of a regional failure, in the client | 850 ms if frozen, but 1,600 ms if cut off; the review saw 1,350 for a strategy that is now removed | Still weaker |
+| None | One connected endpoint of ten | 10 s; the original limit was never committed | Still weaker |
+
+With the original mean of 3, the state sync test fails: 12 wipes yield 27 rejected replies, not 36. A wipe has three downloads that the peer can forge: the state, the key lists and the blocks.
+Which of them is no longer rejected each time was not isolated. No forged reply is accepted, and the schedule still detects its five mutations.
+
+## Limits at a figure or a size that passed
+
+| Test | Today | Verdict |
+|---|---|---|
+| Overload at 13 validators | The slow tier requires 95% at 13 and at 100. **The quick test requires 95% instead of 85%** | Restored |
+| Retry storm | The slow tier has 20 s at 100 validators and 2 minutes at 16. **The quick test adds 20 s, and the target for the clearing time**: 4,446 of 15,000 ms, with 1.2% repeats | Restored, but 2 minutes do not run at 100 |
+| Stalling leaders and slow origins at 22 validators | The slow tier runs both at 100 | Restored |
+| The attack with unavailable blocks, and the worst attack | The slow tier runs both at 100. **Quick tests run them at 22** | Restored |
+| Attacks on the data path counted only banks with an honest home | **All banks, and no unfinished transfer.** Replays come close, with 1,473 of 1,500 ms | Restored |
+| Replays under 35% | **25%, which is D11's eighth of a block at this load.** The two attacks give 9.0 and 17.0% | Restored |
+| Region outage without its p99 | 660 ms at 22 validators; a known miss at 100 | Restored |
+| Fallback storm without its message limit | 3 times the healthy rate | Restored |
+| The pool's limit of 38 blocks | 20, from today's rules | Restored |
+| No latency test of `healthy`, `max-faults` or `asynchrony` | In the slow tier; the first two are known misses | Restored |
+
+## Tests that could hardly fail
+
+| Test | Today | Verdict |
+|---|---|---|
+| Valid floods | The chain must be within four slots of its schedule, and proposals lie inside the window. No test asserts the latency under a flood | Restored, except for the latency |
+| Seeds that once failed | A mock and a schedule replace them. Seed 46,000,178, added since, does not assert its branch | Restored, except for that seed |
+
+## What remains
+
+- A known miss may be 30% worse than its record, so the slow tier would pass `healthy` with a p99 of 760 ms.
+- The slow tier's attacks at 100 validators use the default costs; those with the costs of real machines run at 31.
