@@ -62,6 +62,9 @@ That build also had a fault, since found in the simulator, that made verificatio
 
 ## Not kept
 
+The radix sort of A was later timed alone, on the 7,500 entries of a block with skewed members (medians of 301 blocks, three runs on a busy machine). For 100 members it took 20 to 25 µs against 63 to 72 for the
+standard stable sort, and for 2,600 members 45 to 51 against 109 to 134. At two sorts a block it saved at most 0.7 ms a second, so the standard sort replaced it. `sort_unstable` took 197 to 234 µs.
+
 Huge pages took 100 to 120 MB more in `capacity`, and saved 4 to 6% of the CPU for each finalized transfer, in two noisy pairs.
 
 ## Many banks

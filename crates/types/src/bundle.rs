@@ -103,14 +103,10 @@ impl BundleHeader {
     }
 
     pub(crate) fn compute_id(&self) -> Hash {
-        // The layout of `Hash::compute_in_domain`, without its allocation.
-        Hash::compute(&[
-            &[BUNDLE_ID_DOMAIN.len() as u8],
-            BUNDLE_ID_DOMAIN.as_bytes(),
-            &self.root.0,
-            &[self.transfer_count],
-            &self.signature.0,
-        ])
+        Hash::compute_in_domain(
+            BUNDLE_ID_DOMAIN,
+            &[&self.root.0, &[self.transfer_count], &self.signature.0],
+        )
     }
 }
 

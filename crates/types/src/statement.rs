@@ -119,26 +119,6 @@ fn hash_leaf(leaf: &(MemberId, StatementHead)) -> Hash {
     Hash::compute(&[&build_leaf_message(leaf)])
 }
 
-/// A stable radix sort, with one pass for each significant byte of the highest member.
-fn sort_by_member(entries: &mut Vec<(MemberId, u32)>) {
-    let used_bits = entries.iter().fold(0, |bits, entry| bits | entry.0.0);
-    let mut sorted = entries.clone();
-    for shift in (0..u32::BITS - used_bits.leading_zeros()).step_by(8) {
-        let get_digit = |member: MemberId| usize::from((member.0 >> shift) as u8);
-        let mut ends = [0; 256];
-        entries
-            .iter()
-            .for_each(|entry| ends[get_digit(entry.0)] += 1);
-        (1..ends.len()).for_each(|digit| ends[digit] += ends[digit - 1]);
-        for entry in entries.iter().rev() {
-            let end = &mut ends[get_digit(entry.0)];
-            *end -= 1;
-            sorted[*end] = *entry;
-        }
-        std::mem::swap(entries, &mut sorted);
-    }
-}
-
 /// The heads of all members, and the tree whose root is `statements_root`.
 ///
 /// From protocol version 3 on, each head's sibling is a salt that changes in every slot. So does every
@@ -226,7 +206,7 @@ impl StatementTree {
                 entries.push((transfer.get_creditor_member(), index));
             }
         }
-        sort_by_member(&mut entries);
+        entries.sort_by_key(|(member, _)| *member);
         entries.dedup();
         entries
     }
@@ -329,24 +309,5 @@ impl BodyLocation {
             .take_while(|location| location.member == member)
             .map(get_body)
             .collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn the_radix_sort_equals_a_stable_sort(members: Vec<u32>, shift in 0..32) {
-            let members = members.iter().map(|member| MemberId(member >> shift));
-            let mut entries = Vec::from_iter(members.zip(0..));
-            let mut expected = entries.clone();
-            expected.sort_by_key(|entry| entry.0);
-            sort_by_member(&mut entries);
-            prop_assert_eq!(entries, expected);
-        }
     }
 }
