@@ -31,7 +31,7 @@ pub use index::{
     KeyListSource,
 };
 pub use ledger::{
-    BackgroundTask, BatchStager, INDEX_DIRECTORY, Ledger, LedgerOptions, LedgerReader, open_index,
-    store_configuration_proof,
+    BackgroundTask, BatchStager, INDEX_DIRECTORY, Ledger, LedgerOptions, LedgerReader, ProofStore,
+    open_index,
 };
 pub use wal::{Wal, WalError, WalOptions, WalRecovery};

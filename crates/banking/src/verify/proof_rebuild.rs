@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use delmora_client::ProofVerifier;
-use delmora_storage::store_configuration_proof;
+use delmora_storage::ProofStore;
 use delmora_types::Genesis;
 use url::Url;
 
@@ -21,13 +21,14 @@ pub fn rebuild_proofs(
     ensure!(data_directory.is_dir(), "it is not a data directory");
     let cold_store = cold_store_url.as_ref().map(super::build_cold_store_config);
     let mut source = Source::open(data_directory, genesis, cold_store.as_ref())?;
+    let store = ProofStore::open(data_directory)?;
     let verifier = ProofVerifier::new(genesis.clone());
     let progress_bar = create_progress_bar(source.estimate_slot_count(), "slots");
     let (mut number, mut stored_numbers) = (0, Vec::new());
     while source.read_item(&verifier)?.is_some() {
         for proof in verifier.list_proofs(number) {
             number += 1;
-            if store_configuration_proof(data_directory, number, &proof)? {
+            if store.store_proof(number, &proof)? {
                 stored_numbers.push(number);
             }
         }

@@ -14,28 +14,21 @@ const DIRECTORY_NAME: &str = "configurations";
 const FILE_PREFIX: &str = "v1-";
 const FILE_SUFFIX: &str = ".proof";
 
-/// Stores the verified proof of configuration `number`, and returns whether it was missing or damaged.
-/// A validator that runs on `data_directory` reads it at its next start.
-pub fn store_configuration_proof(
-    data_directory: &Path,
-    number: u64,
-    proof: &ConfigurationProof,
-) -> Result<bool> {
-    let store = ProofStore::open(&DiskFileSystem::get_directory(data_directory)?);
-    let is_missing = !store.proofs.read().contains_key(&number);
-    store.store_proof(number, proof)?;
-    Ok(is_missing)
-}
-
-pub(super) struct ProofStore {
+/// The configuration proofs of a data directory.
+pub struct ProofStore {
     directory: Directory,
     /// By configuration number.
     proofs: RwLock<BTreeMap<u64, ConfigurationProof>>,
 }
 
 impl ProofStore {
+    /// Takes no lock. A validator that runs on `data_directory` reads new proofs at its next start.
+    pub fn open(data_directory: &Path) -> Result<Self> {
+        Ok(Self::load(&DiskFileSystem::get_directory(data_directory)?))
+    }
+
     /// Skips each file that is damaged or unreadable. Peers supply its proof again.
-    pub fn open(root: &Directory) -> Self {
+    pub(super) fn load(root: &Directory) -> Self {
         let directory = root.get_subdirectory(DIRECTORY_NAME);
         let read_proof = |name: &String| {
             let number = name
@@ -64,21 +57,22 @@ impl ProofStore {
         }
     }
 
-    /// Durably stores the verified proof of configuration `number`, unless one is stored.
-    pub fn store_proof(&self, number: u64, proof: &ConfigurationProof) -> Result<()> {
+    /// Durably stores the verified proof of configuration `number`, unless one is stored. Returns
+    /// whether it was missing or damaged.
+    pub fn store_proof(&self, number: u64, proof: &ConfigurationProof) -> Result<bool> {
         if self.proofs.read().contains_key(&number) {
-            return Ok(());
+            return Ok(false);
         }
         self.directory.create_durably()?;
         let name = format!("{FILE_PREFIX}{number:010}{FILE_SUFFIX}");
         self.directory
             .replace_file(&name, &encode_seeded(proof, number))?;
         self.proofs.write().insert(number, proof.clone());
-        Ok(())
+        Ok(true)
     }
 
     /// Returns consecutive proofs, from that of configuration `after + 1`.
-    pub fn list_proofs(&self, after: u64, max_count: usize) -> Vec<ConfigurationProof> {
+    pub(super) fn list_proofs(&self, after: u64, max_count: usize) -> Vec<ConfigurationProof> {
         let proofs = self.proofs.read();
         (after..u64::MAX)
             .map_while(|previous| proofs.get(&(previous + 1)).cloned())

@@ -14,8 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use background::BackgroundTask;
-use configuration_proofs::ProofStore;
-pub use configuration_proofs::store_configuration_proof;
+pub use configuration_proofs::ProofStore;
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, ExecutedBlock, FinalizedBlock, Genesis, Slot,
@@ -125,7 +124,7 @@ impl Ledger {
                 unsynced_blocks: VecDeque::new(),
             }),
             sync_error: Mutex::default(),
-            proofs: ProofStore::open(root),
+            proofs: ProofStore::load(root),
             archive,
             options,
             genesis: genesis.clone(),
@@ -200,7 +199,7 @@ impl Ledger {
 
     /// Durably stores the verified proof of configuration `number`.
     pub fn store_proof(&mut self, number: u64, proof: &ConfigurationProof) -> Result<()> {
-        self.shared.proofs.store_proof(number, proof)
+        self.shared.proofs.store_proof(number, proof).map(drop)
     }
 
     /// Atomically and durably advances to the verified `state` of a later slot, whose block is `tip`.
