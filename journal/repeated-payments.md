@@ -60,4 +60,4 @@ What remains appears to be the validator's history: by its code, a probe reads o
 The checker's test runs one renewal twice at the same time. Once, on a loaded machine, one command paid the rows and the other exited with 3: its probes got no proof, so it sent nothing.
 A validator answers a probe of a pending id with `pending`, which is the probable cause; four runs with eight staggered commands did not reproduce it.
 The test was first relaxed to accept that status, which a second model found weaker. It is restored, and the Rust client repeats a probe without a proof for eight slots. A test with mock validators covers both ends of that wait.
-The Python client still returns `INDETERMINATE` at once.
+The Python client does the same, with a test on a virtual clock.

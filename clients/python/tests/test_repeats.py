@@ -9,7 +9,7 @@ import pytest
 
 from delmora import Client, SignedTransfer, Status, Transfer, compute_expiry_ms, derive_transfer_id, sign_transfers
 from delmora.deadline import get_time_ms
-from delmora.id_check import check_transfers, list_probe_expiries
+from delmora.id_check import PROBE_RETRY_SLOTS, check_transfers, list_probe_expiries
 from delmora.response import Answer
 from delmora.verdict import KEY_BYTES, Result, verify_claim
 
@@ -51,6 +51,42 @@ def test_a_proof_of_absence_hides_no_renewal(devnet):
         expired = replace(renewed.decode_body(), expires_at_ms=get_time_ms() - 60_000)
         [result] = check_transfers(devnet.genesis, look_up_claims, [expired])
     assert (result.status, result.other_use) == (Status.INDETERMINATE, paid.get_proof())
+
+
+@pytest.mark.parametrize(
+    ("probe_status", "decision_slot", "expected_status", "expected_slot_count"),
+    [
+        (Status.PENDING, 0, Status.UNKNOWN, 0),
+        (Status.PENDING, 2, Status.UNKNOWN, 2),
+        (Status.UNKNOWN, PROBE_RETRY_SLOTS, Status.UNKNOWN, PROBE_RETRY_SLOTS),
+        (Status.PENDING, PROBE_RETRY_SLOTS + 1, Status.INDETERMINATE, PROBE_RETRY_SLOTS),
+        (Status.INDETERMINATE, 2, Status.INDETERMINATE, 0),
+    ],
+)
+def test_an_unproved_probe_is_repeated(
+    devnet, monkeypatch, probe_status, decision_slot, expected_status, expected_slot_count
+):
+    """One of three probes has `probe_status` until `decision_slot`, on a clock that only sleeping advances."""
+    genesis, delays_s, requests = devnet.genesis, [], []
+    monkeypatch.setattr(genesis, "genesis_time_ms", 1)
+    clock = SimpleNamespace(sleep=delays_s.append, monotonic=lambda: sum(delays_s))
+    monkeypatch.setattr("delmora.id_check.time", clock)
+    signed = devnet.sign_transfer()
+    delayed_claim = signed.get_key() + (signed.get_deadline_ms(genesis) - 2 * genesis.deduplication_window_ms).to_bytes(
+        8
+    )
+
+    def look_up_claims(claims):
+        requests.append(claims)
+        statuses = {signed.get_claim(): Status.UNKNOWN}
+        if len(delays_s) < decision_slot:
+            statuses[delayed_claim] = probe_status
+        return [Result(statuses.get(claim, Status.EXPIRED)) for claim in claims]
+
+    [result] = check_transfers(genesis, look_up_claims, [signed.decode_body()])
+    assert result.status == expected_status
+    assert delays_s == [genesis.slot_interval_ms / 1000] * expected_slot_count
+    assert requests.count([delayed_claim]) == expected_slot_count
 
 
 def test_only_an_expired_transfer_gets_a_new_date(short_window_devnet):

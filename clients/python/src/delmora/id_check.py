@@ -4,6 +4,7 @@ The ledger itself skips a body if its id took effect in the window before the bo
 covered by a probe: a lookup with an expiry at that window's end, whose proof of absence covers that window.
 """
 
+import time
 from collections.abc import Callable, Mapping
 from dataclasses import replace
 
@@ -16,6 +17,8 @@ from .verdict import Result, build_conflict, build_other_use, is_claim_decided
 
 # A deadline is at most one window ahead, so the probes reach this many windows back.
 PROBED_WINDOW_COUNT = 3
+# A probe without a proof is repeated for this many slots, in which a block decides a pending transfer.
+PROBE_RETRY_SLOTS = 8
 LookUpClaims = Callable[[list[bytes]], list[Result]]
 
 
@@ -28,6 +31,20 @@ def list_probe_expiries(genesis: Genesis, id: bytes, deadline_ms: int, now_ms: i
         expiries_ms.append(implied_ms)
     expiries_ms += range(now_ms - window_ms, max(deadline_ms, genesis.genesis_time_ms - 1), -window_ms)
     return [expiry_ms for expiry_ms in expiries_ms if expiry_ms >= genesis.genesis_time_ms]
+
+
+def look_up_probes(genesis: Genesis, look_up_claims: LookUpClaims, claims: list[bytes]) -> list[Result]:
+    """Repeat each probe that gets no proof: a validator proves no absence of an id that another process has pending."""
+    results, slot_interval_s = look_up_claims(claims), genesis.slot_interval_ms / 1000
+    retry_deadline = time.monotonic() + PROBE_RETRY_SLOTS * slot_interval_s
+    while time.monotonic() < retry_deadline:
+        indices = [index for index, result in enumerate(results) if result.status in (Status.PENDING, Status.UNKNOWN)]
+        if not indices:
+            break
+        time.sleep(slot_interval_s)
+        for index, result in zip(indices, look_up_claims([claims[index] for index in indices]), strict=True):
+            results[index] = result
+    return results
 
 
 def get_use(result: Result) -> tuple[SignedTransfer, Receipt] | None:
@@ -59,7 +76,8 @@ def check_transfers(genesis: Genesis, look_up_claims: LookUpClaims, transfers: l
         if uses[index] is None
         for expiry_ms in list_probe_expiries(genesis, transfers[index].id.bytes, deadlines_ms[index], now_ms)
     ]
-    for (index, _), probe in zip(probes, look_up_claims([claim for _, claim in probes]), strict=True):
+    probe_results = look_up_probes(genesis, look_up_claims, [claim for _, claim in probes])
+    for (index, _), probe in zip(probes, probe_results, strict=True):
         uses[index] = uses[index] or get_use(probe)
         if probe.status != Status.EXPIRED:
             cause = probe.reason or "the validators gave no proof"
