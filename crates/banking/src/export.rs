@@ -12,7 +12,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::carried_proofs::LineEncoder;
-use crate::input::Column;
+use crate::input::{Column, NUMBER_COLUMN};
 use crate::network::Network;
 use crate::output::{OutputKind, escape_cell};
 use crate::range::{Range, RangeReader, TimeMs, TimeRange};
@@ -20,9 +20,6 @@ use crate::range::{Range, RangeReader, TimeMs, TimeRange};
 /// Version 2 can hold blocks of either protocol version, and version 3 also `omitted_blocks`.
 /// An export states the lowest version that it needs.
 pub(crate) const EXPORT_VERSIONS: RangeInclusive<u32> = 1..=3;
-
-/// The last column of a statement in CSV.
-pub(crate) const NUMBER_COLUMN: &str = "statement_number";
 
 /// The format of an export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

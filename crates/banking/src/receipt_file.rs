@@ -2,23 +2,20 @@
 
 mod appender;
 mod line;
+mod reader;
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 
 pub(crate) use self::appender::ReceiptAppender;
-use self::line::{MAX_SHARED_BYTES, StoredLine};
+use self::line::StoredLine;
 pub(crate) use self::line::{ReceiptParser, StoredReceipt};
-use crate::carried_proofs::MAX_CARRIED_BYTES;
+use self::reader::LINE_PREFIX;
+pub(crate) use self::reader::{iter_lines, iter_receipt_lines};
 use crate::input::Row;
-use crate::output::{BUFFER_BYTES, read_prefix};
-
-/// Base64 adds a third. A lone receipt with the signatures of 1,024 validators has under 400 kB.
-const MAX_LINE_BYTES: usize = 2 * MAX_SHARED_BYTES + MAX_CARRIED_BYTES;
-const LINE_PREFIX: &[u8] = b"{\"version\":";
+use crate::output::read_prefix;
 
 /// Returns the transfers of `path` as rows, or `None` if it is not a receipts file.
 pub fn read_receipt_rows(path: &Path) -> Result<Option<Vec<Row>>> {
@@ -39,31 +36,4 @@ pub fn read_receipt_rows(path: &Path) -> Result<Option<Vec<Row>>> {
         }));
     }
     Ok(Some(rows))
-}
-
-/// Yields the lines that are not blank, each with its number and its line ending.
-pub(crate) fn iter_lines(
-    file: impl Read,
-    max_line_bytes: usize,
-) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
-    let mut reader = BufReader::with_capacity(BUFFER_BYTES, file);
-    let mut read_line = move |number| {
-        let mut line = Vec::new();
-        let byte_count = (&mut reader)
-            .take(max_line_bytes as u64)
-            .read_until(b'\n', &mut line)?;
-        ensure!(
-            byte_count < max_line_bytes,
-            "line {number} exceeds the limit of {max_line_bytes} bytes"
-        );
-        Ok((byte_count > 0).then_some((number, line)))
-    };
-    (1..)
-        .map_while(move |number| read_line(number).transpose())
-        .filter(|item| !matches!(item, Ok((_, line)) if line.trim_ascii().is_empty()))
-}
-
-/// Yields the lines of a receipts file. See [`iter_lines`].
-pub(crate) fn iter_receipt_lines(file: &File) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
-    iter_lines(file, MAX_LINE_BYTES)
 }

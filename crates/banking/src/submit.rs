@@ -1,5 +1,7 @@
 //! Signs and submits the rows of a transfer file.
 
+mod options;
+
 use std::collections::{BTreeMap, HashMap};
 use std::io::Write;
 use std::sync::Arc;
@@ -10,6 +12,7 @@ use delmora_client::{Client, ClientConfig, Error, Resolution, sign_transfers};
 use delmora_types::{MemberId, Parameters, SecretKey, Slot, Transfer};
 use futures_util::{StreamExt, stream};
 
+pub use self::options::SubmitOptions;
 use crate::amount::Totals;
 use crate::input::{Column, Row};
 use crate::network::Network;
@@ -21,17 +24,6 @@ use crate::status::{build_expired_result, compare_payment};
 const CHUNK_ROW_COUNT: usize = 1000;
 /// About 1.5 s of full blocks, which keeps the chain busy without queueing the whole file.
 const OPEN_CHUNK_COUNT: usize = 60;
-
-/// How rows relate to earlier runs.
-#[derive(Clone, Debug, Default)]
-pub struct SubmitOptions {
-    /// The name from which the ids were derived, if the file has none.
-    pub batch_id: Option<String>,
-    /// Sends only the rows that provably expired under this date.
-    pub previous_date_ms: Option<u64>,
-    /// Pays a row although its id was used under another date, once the ledger has forgotten that use.
-    pub reuses_ids: bool,
-}
 
 /// Writes `rows` as JSON Lines with their ids, which is itself a valid transfer file.
 pub fn write_rows(rows: &[Row], mut writer: impl Write) -> Result<()> {

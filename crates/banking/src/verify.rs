@@ -85,14 +85,6 @@ impl Replay {
     }
 }
 
-fn build_cold_store_config(url: &Url) -> ColdStoreConfig {
-    ColdStoreConfig {
-        url: url.clone(),
-        local_budget_bytes: u64::MAX,
-        options: Default::default(),
-    }
-}
-
 struct Audit<'a> {
     path: &'a Path,
     source: Source,
@@ -211,7 +203,7 @@ pub fn audit_chains(
         "--cold-store is given {} times; expected once, or once for each of the {directory_count} directories",
         urls.len()
     );
-    let mut cold_stores = urls.iter().cycle().map(build_cold_store_config);
+    let mut cold_stores = urls.iter().cycle().map(source::build_cold_store_config);
     let audits = paths.iter().map(|path| {
         let cold_store = path.is_dir().then(|| cold_stores.next()).flatten();
         Audit::open(path, verifier, cold_store.as_ref()).with_context(|| path.display().to_string())

@@ -8,9 +8,10 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::bundle::SignatureReader;
 use crate::bundle::{self, Membership, Run, RunHead};
 use crate::error::ensure;
-use crate::merkle::{TreeKind, hash_transfer_leaves};
+use crate::merkle::{TreeKind, build_transfer_leaf};
 use crate::multiproof::PartialTree;
 use crate::{Hash, Result, Transfer, TransferRef, codec};
 
@@ -245,4 +246,17 @@ impl BorshDeserialize for Batch {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         Ok(Self::decode(codec::read_bytes(reader)?.into())?)
     }
+}
+
+pub(crate) fn hash_transfer_leaves<'a>(
+    transfers: impl Iterator<Item = TransferRef<'a>>,
+    body_hashes: &[Hash],
+) -> Vec<Hash> {
+    let mut signatures = SignatureReader::default();
+    let build_leaf =
+        |(transfer, hash)| build_transfer_leaf(hash, &signatures.read_signature(transfer));
+    let mut leaves = Vec::with_capacity(body_hashes.len());
+    let messages = transfers.zip(body_hashes).map(build_leaf);
+    Hash::compute_each(messages, |leaf| leaves.push(leaf));
+    leaves
 }

@@ -9,9 +9,8 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::bundle::SignatureReader;
 use crate::error::ensure;
-use crate::{Hash, Signature, TransferRef, codec};
+use crate::{Hash, Signature, codec};
 
 const TRANSFER_LEAF_TAG: u8 = 0;
 const EMPTY_TREE_TAG: u8 = 4;
@@ -27,7 +26,7 @@ pub(crate) enum TreeKind {
     Bundle = 13,
 }
 
-fn build_transfer_leaf(body_hash: &Hash, signature: &Signature) -> [u8; 97] {
+pub(crate) fn build_transfer_leaf(body_hash: &Hash, signature: &Signature) -> [u8; 97] {
     let mut message = [TRANSFER_LEAF_TAG; 97];
     message[1..33].copy_from_slice(&body_hash.0);
     message[33..].copy_from_slice(&signature.0);
@@ -36,19 +35,6 @@ fn build_transfer_leaf(body_hash: &Hash, signature: &Signature) -> [u8; 97] {
 
 pub(crate) fn hash_transfer_leaf(body_hash: &Hash, signature: &Signature) -> Hash {
     Hash::compute(&[&build_transfer_leaf(body_hash, signature)])
-}
-
-pub(crate) fn hash_transfer_leaves<'a>(
-    transfers: impl Iterator<Item = TransferRef<'a>>,
-    body_hashes: &[Hash],
-) -> Vec<Hash> {
-    let mut signatures = SignatureReader::default();
-    let build_leaf =
-        |(transfer, hash)| build_transfer_leaf(hash, &signatures.read_signature(transfer));
-    let mut leaves = Vec::with_capacity(body_hashes.len());
-    let messages = transfers.zip(body_hashes).map(build_leaf);
-    Hash::compute_each(messages, |leaf| leaves.push(leaf));
-    leaves
 }
 
 pub(crate) fn hash_batch_leaf(digest: &Hash) -> Hash {

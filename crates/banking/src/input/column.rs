@@ -7,9 +7,11 @@ use uuid::Uuid;
 
 use super::InputOptions;
 
+/// The last column of a statement in CSV.
+pub(crate) const NUMBER_COLUMN: &str = "statement_number";
+
 /// A CSV column or JSON key. All but `Amount` and `Date` are fields of the transfer body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-
 pub enum Column {
     DebtorMember,
     Id,
@@ -102,8 +104,7 @@ impl Column {
         let mut columns = Vec::new();
         for name in names {
             let is_ignored = name == "signature"
-                || (options.is_lookup
-                    && matches!(name, "slot" | "timestamp" | crate::export::NUMBER_COLUMN))
+                || (options.is_lookup && matches!(name, "slot" | "timestamp" | NUMBER_COLUMN))
                 || options
                     .ignored_columns
                     .iter()

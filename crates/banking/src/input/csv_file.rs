@@ -4,7 +4,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use csv::{Reader, ReaderBuilder, StringRecord};
 
 use super::Column;
-use super::row::RowCollector;
+use super::collector::RowCollector;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How many lines are searched for the header.

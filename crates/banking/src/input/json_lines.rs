@@ -7,7 +7,7 @@ use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::Column;
-use super::row::RowCollector;
+use super::collector::RowCollector;
 
 /// Keeps repeated keys, so that they are reported, and the text of numbers, so that none becomes a float.
 struct EntryVisitor;

@@ -1,371 +1,76 @@
-//! Validation of rows, shared by every file format.
+//! The validated rows of a transfer file.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
-use anyhow::{Result, anyhow, bail, ensure};
-use delmora_types::currency::{check_currency_code, get_decimal_count};
-use delmora_types::{Configuration, MemberId, Signature, TransferBody, TransferKey};
-use uuid::Uuid;
+use anyhow::Result;
+use delmora_client::LookupKey;
+use delmora_types::{MemberId, Parameters, Transfer, TransferKey, TransferRef};
 
-use super::date::{compute_expiry_ms, parse_date};
-use super::identity::{
-    ContentIds, check_leading_zeros, is_rewritable, is_scientific_notation, parse_id,
-};
-use super::{Column, InputOptions, Row, TransferFile};
-use crate::amount::{DecimalSeparator, parse_amount};
-use crate::range::TimeMs;
+use super::{Column, compute_expiry_ms};
 
-const MAX_LISTED_ERROR_COUNT: usize = 20;
-const DIGIT_GROUP_LENGTH: usize = 3;
-const TEXT_COLUMNS: [Column; 3] = [
-    Column::DebtorAccount,
-    Column::CreditorAccount,
-    Column::Remittance,
-];
-
-/// The trimmed values of one row by column; an absent column is empty.
-struct Fields<'a>([&'a str; Column::ALL.len()]);
-
-impl<'a> Fields<'a> {
-    fn get_text(&self, column: Column) -> &'a str {
-        self.0[column as usize]
-    }
-
-    /// Parses a non-empty value, and names the column in an error.
-    fn parse_optional<T>(
-        &self,
-        column: Column,
-        parse: impl FnOnce(&str) -> Result<T, String>,
-    ) -> Result<Option<T>, String> {
-        let text = Some(self.get_text(column)).filter(|text| !text.is_empty());
-        text.map(parse)
-            .transpose()
-            .map_err(|reason| format!("{}: {reason}", column.get_name()))
-    }
-
-    fn parse_required<T>(
-        &self,
-        column: Column,
-        parse: impl FnOnce(&str) -> Result<T, String>,
-    ) -> Result<T, String> {
-        self.parse_optional(column, parse)?
-            .ok_or_else(|| format!("{}: a value is required", column.get_name()))
-    }
+/// One validated row.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Row {
+    /// The line on which the row starts, from 1.
+    pub line: u64,
+    /// The `id` value as written, or empty.
+    pub reference: Box<str>,
+    /// The time before which the row is not sent.
+    pub date_ms: Option<u64>,
+    /// The row's content, with the expiry that follows from its date. The signature is meaningless.
+    pub unsigned: Transfer,
 }
 
-pub(super) struct RowCollector<'a> {
-    configuration: &'a Configuration,
-    pub options: &'a InputOptions,
-    /// Set for CSV, which a spreadsheet may have saved or may save again.
-    pub csv_delimiter: Option<u8>,
-    /// The decimal separators of the unambiguous amounts, collected only if an amount needs them.
-    observed_separators: Option<BTreeSet<DecimalSeparator>>,
-    /// The decimal separator that resolves amounts such as KWD `1.250`.
-    inferred_separator: Option<DecimalSeparator>,
-    needs_separator: bool,
-    rows: Vec<Row>,
-    columns: BTreeSet<Column>,
-    lines_by_key: HashMap<TransferKey, u64>,
-    content_ids: ContentIds,
-    /// Whether the rows have ids, as the first row determines.
-    has_ids: Option<bool>,
-    errors: Vec<String>,
-    error_count: usize,
-}
-
-impl<'a> RowCollector<'a> {
-    /// Validates the rows that `read_rows` adds. If an amount depends on the decimal separator of
-    /// the other rows, two more passes find and apply it.
-    pub fn collect_rows(
-        configuration: &'a Configuration,
-        options: &'a InputOptions,
-        read_rows: impl Fn(&mut Self) -> Result<()>,
-    ) -> Result<TransferFile> {
-        let run_pass = |observed_separators, inferred_separator| {
-            let mut collector = Self {
-                observed_separators,
-                inferred_separator,
-                ..Self::new(configuration, options)
-            };
-            (read_rows(&mut collector), collector)
-        };
-        let (mut result, mut collector) = run_pass(None, None);
-        if collector.needs_separator {
-            drop(collector);
-            let separator = run_pass(Some(BTreeSet::new()), None).1.infer_separator();
-            (result, collector) = run_pass(None, separator);
-        }
-        result.and_then(|()| collector.finish())
+impl Row {
+    /// Returns the row's debtor and id.
+    pub fn get_key(&self) -> TransferKey {
+        self.unsigned.as_ref().get_key()
     }
 
-    /// Without evidence in the amounts, only CSV with another delimiter may have decimal commas.
-    fn infer_separator(&self) -> Option<DecimalSeparator> {
-        match Vec::from_iter(self.observed_separators.as_ref()?)[..] {
-            [separator] => Some(*separator),
-            [] if matches!(self.csv_delimiter, None | Some(b',')) => Some(DecimalSeparator::Point),
-            _ => None,
+    /// Returns whether `member` is the debtor or the creditor.
+    pub(crate) fn has_party(&self, member: MemberId) -> bool {
+        let transfer = self.unsigned.as_ref();
+        [transfer.get_debtor_member(), transfer.get_creditor_member()].contains(&member)
+    }
+
+    /// Returns the key with the expiry, if the row determines one.
+    pub(crate) fn get_lookup_key(&self) -> LookupKey {
+        LookupKey {
+            key: self.get_key(),
+            expires_at_ms: Some(self.unsigned.as_ref().get_expires_at_ms())
+                .filter(|time_ms| *time_ms > 0),
         }
     }
 
-    fn new(configuration: &'a Configuration, options: &'a InputOptions) -> Self {
-        Self {
-            configuration,
-            options,
-            csv_delimiter: None,
-            observed_separators: None,
-            inferred_separator: None,
-            needs_separator: false,
-            rows: Vec::new(),
-            columns: BTreeSet::new(),
-            lines_by_key: HashMap::new(),
-            content_ids: ContentIds::default(),
-            has_ids: None,
-            errors: Vec::new(),
-            error_count: 0,
-        }
+    /// Returns whether `paid`, which took effect with this row's id at `timestamp_ms`, precedes the
+    /// row's date, so that the row may mean a new payment.
+    pub(crate) fn is_paid_before_date(&self, paid: TransferRef<'_>, timestamp_ms: u64) -> bool {
+        ![0, self.unsigned.as_ref().get_expires_at_ms()].contains(&paid.get_expires_at_ms())
+            && Some(timestamp_ms) < self.date_ms
     }
 
-    pub fn add_fields<'b>(
-        &mut self,
-        line: u64,
-        values: impl Iterator<Item = (Column, &'b str)>,
-    ) -> Result<(), String> {
-        let mut fields = Fields(Default::default());
-        for (column, value) in values {
-            fields.0[column as usize] = value.trim();
-            self.columns.insert(column);
-        }
-        let mut body = self.parse_body(&fields)?;
-        let date_ms = self.determine_date(&fields)?;
-        body.id = self.determine_id(&fields, &body, date_ms)?;
-        if let Some(date_ms) = date_ms {
-            let parameters = self.configuration.get_parameters();
-            // The output of --dry-run states the expiry that follows from its date.
-            let previous_expiry_ms = (self.options.previous_date_ms)
-                .map(|previous_ms| compute_expiry_ms(previous_ms, 0, parameters));
-            let stated_ms =
-                Some(body.expires_at_ms).filter(|time_ms| Some(*time_ms) != previous_expiry_ms);
-            body.expires_at_ms = compute_expiry_ms(date_ms, stated_ms.unwrap_or(0), parameters);
-        }
-        let unsigned = body
-            .with_signature(Signature([0; 64]))
-            .map_err(|error| error.to_string())?;
-        if let Some(other_line) = self.lines_by_key.insert(unsigned.as_ref().get_key(), line) {
-            return Err(format!(
-                "id: {:?} repeats the id of line {other_line}",
-                fields.get_text(Column::Id)
-            ));
-        }
-        self.rows.push(Row {
-            line,
-            reference: fields.get_text(Column::Id).into(),
-            date_ms,
-            unsigned,
-        });
-        Ok(())
-    }
-
-    pub fn record_result(&mut self, line: u64, result: Result<(), String>) {
-        let Err(error) = result else { return };
-        self.error_count += 1;
-        if self.errors.len() < MAX_LISTED_ERROR_COUNT {
-            self.errors.push(format!("line {line}: {error}"));
-        }
-    }
-
-    fn finish(self) -> Result<TransferFile> {
-        if self.error_count > 0 {
-            let omission = if self.error_count > self.errors.len() {
-                format!(" (the first {} follow)", self.errors.len())
-            } else {
-                String::new()
-            };
-            bail!(
-                "invalid rows: {}{omission}; no row was used\n{}",
-                self.error_count,
-                self.errors.join("\n")
-            );
-        }
-        ensure!(!self.rows.is_empty(), "the file has no transfer rows");
-        match (&self.options.batch_id, self.has_ids) {
-            (Some(_), Some(true)) => bail!("--batch-id applies only to rows without an id"),
-            (None, Some(false)) => bail!(
-                "the rows have no id, so they cannot be told from equal rows of another file, such as last month's rent. Add an id column, or name this file with --batch-id. A file that was already submitted without either needs --batch-id '', because any other identity would pay it again"
-            ),
-            (Some(batch_id), _) if !self.options.ignores_leading_zeros => {
-                check_leading_zeros(batch_id).map_err(|reason| anyhow!("--batch-id: {reason}"))?;
-            }
-            _ => {}
-        }
-        Ok(TransferFile {
-            rows: self.rows,
-            columns: self.columns,
+    /// Returns the row as it was signed under the date `date_ms`.
+    pub(crate) fn with_date(&self, date_ms: u64, parameters: &Parameters) -> Result<Self> {
+        let mut body = self.unsigned.as_ref().to_body();
+        let derived_expiry_ms = self
+            .date_ms
+            .map(|date_ms| compute_expiry_ms(date_ms, 0, parameters));
+        let stated_ms =
+            Some(body.expires_at_ms).filter(|time_ms| Some(*time_ms) != derived_expiry_ms);
+        body.expires_at_ms = compute_expiry_ms(date_ms, stated_ms.unwrap_or(0), parameters);
+        Ok(Self {
+            date_ms: Some(date_ms),
+            unsigned: body.with_signature(self.unsigned.as_ref().get_signature())?,
+            ..self.clone()
         })
     }
-
-    fn parse_body(&mut self, fields: &Fields<'_>) -> Result<TransferBody, String> {
-        let debtor_member = match self.options.member {
-            Some(member) if fields.get_text(Column::DebtorMember).is_empty() => self
-                .check_member(member)
-                .map_err(|reason| format!("--member: {reason}"))?,
-            _ => fields.parse_required(Column::DebtorMember, |text| self.parse_member(text))?,
-        };
-        let currency =
-            fields.parse_required(Column::Currency, |text| Ok(text.to_ascii_uppercase()))?;
-        if !self.options.is_lookup {
-            check_currency_code(&currency).map_err(|error| error.to_string())?;
-        }
-        let [debtor_account, creditor_account, remittance] = TEXT_COLUMNS.map(|column| {
-            fields
-                .parse_optional(column, |text| self.parse_text(text))
-                .map(Option::unwrap_or_default)
-        });
-        Ok(TransferBody {
-            debtor_member,
-            id: [0; 16],
-            creditor_member: fields
-                .parse_required(Column::CreditorMember, |text| self.parse_member(text))?,
-            amount_minor: self.parse_amount_minor(fields, &currency)?,
-            currency,
-            expires_at_ms: fields
-                .parse_optional(Column::ExpiresAtMs, parse_integer)?
-                .unwrap_or(0),
-            debtor_account: debtor_account?,
-            creditor_account: creditor_account?,
-            remittance: remittance?,
-        })
-    }
-
-    fn parse_member(&self, text: &str) -> Result<MemberId, String> {
-        self.check_member(MemberId(parse_integer(text)?))
-    }
-
-    fn check_member(&self, member: MemberId) -> Result<MemberId, String> {
-        self.configuration
-            .find_member_index(member)
-            .map(|_| member)
-            .ok_or_else(|| format!("member {member} does not exist"))
-    }
-
-    fn parse_amount_minor(&mut self, fields: &Fields<'_>, currency: &str) -> Result<u64, String> {
-        let separator = self.options.decimal_separator;
-        let major = fields.parse_optional(Column::Amount, |text| {
-            let decimal_count = get_decimal_count(currency).ok_or_else(|| format!("currency {currency:?} has no ISO 4217 minor unit; correct it or use amount_minor"))?;
-            if let Some(separators) = &mut self.observed_separators {
-                separators.extend(DecimalSeparator::find_in_amount(text));
-            }
-            let result = parse_amount(text, decimal_count, separator);
-            if result.is_ok() || separator.is_some() || decimal_count < DIGIT_GROUP_LENGTH {
-                return result;
-            }
-            // Inference selects only the decimal reading, never the one that is 1,000 times larger.
-            self.needs_separator = true;
-            let separator = self.inferred_separator.filter(|separator| text.contains(separator.get_character()));
-            parse_amount(text, decimal_count, separator)
-        })?;
-        let minor = fields.parse_optional(Column::AmountMinor, |text| {
-            let amount_minor = parse_amount(text, 0, separator)?;
-            // `12.00` is 12 minor units or a major amount in the wrong column.
-            if text
-                .replace(|character: char| !character.is_ascii_digit(), "")
-                .parse()
-                != Ok(amount_minor)
-            {
-                return Err(format!(
-                    "{text:?} has decimals; use an integer, or the column amount for major units"
-                ));
-            }
-            Ok(amount_minor)
-        })?;
-        match (major, minor) {
-            (Some(major), Some(minor)) if major != minor => Err(format!(
-                "amount: it is {major} minor units, but amount_minor is {minor}"
-            )),
-            _ => major
-                .or(minor)
-                .ok_or_else(|| "amount: a value is required in amount or amount_minor".into()),
-        }
-    }
-
-    fn is_rewritable(&self, text: &str) -> bool {
-        self.csv_delimiter.is_some() && is_rewritable(text)
-    }
-
-    fn parse_text(&self, text: &str) -> Result<String, String> {
-        if self.csv_delimiter.is_some() && is_scientific_notation(text) {
-            return Err(format!(
-                "{text:?} is a number that a spreadsheet has rounded; format the column as text and restore its digits"
-            ));
-        }
-        Ok(text.to_owned())
-    }
-
-    fn parse_reference(&self, text: &str) -> Result<[u8; 16], String> {
-        if Uuid::try_parse(text).is_err() && self.is_rewritable(text) {
-            return Err(format!(
-                "{text:?} looks like a date or number that a spreadsheet would rewrite into another id; add a prefix such as REF-, or use JSON Lines"
-            ));
-        }
-        parse_id(text, self.options.ignores_leading_zeros)
-    }
-
-    fn determine_date(&self, fields: &Fields<'_>) -> Result<Option<u64>, String> {
-        let InputOptions {
-            date_ms,
-            previous_date_ms,
-            ..
-        } = *self.options;
-        let cell_ms = fields.parse_optional(Column::Date, parse_date)?;
-        if let (Some(cell_ms), Some(date_ms)) = (cell_ms, date_ms)
-            && ![Some(date_ms), previous_date_ms].contains(&Some(cell_ms))
-        {
-            let (cell, date) = (TimeMs(cell_ms), TimeMs(date_ms));
-            return Err(format!(
-                "date: it is {cell}, but --date is {date}; omit --date, or pass --previous-date {cell} to give expired rows the new date"
-            ));
-        }
-        let date_ms = date_ms.or(cell_ms);
-        match previous_date_ms {
-            Some(previous_ms) if date_ms <= Some(previous_ms) => Err(format!(
-                "date: --previous-date {} needs a later --date",
-                TimeMs(previous_ms)
-            )),
-            _ => Ok(date_ms),
-        }
-    }
-
-    fn determine_id(
-        &mut self,
-        fields: &Fields<'_>,
-        body: &TransferBody,
-        date_ms: Option<u64>,
-    ) -> Result<[u8; 16], String> {
-        let id = fields.parse_optional(Column::Id, |text| self.parse_reference(text))?;
-        if *self.has_ids.get_or_insert(id.is_some()) != id.is_some() {
-            return Err("id: some rows have an id and others do not".into());
-        }
-        if let Some(id) = id {
-            return Ok(id);
-        }
-        if let Some(column) = TEXT_COLUMNS
-            .into_iter()
-            .find(|column| self.is_rewritable(fields.get_text(*column)))
-        {
-            let (name, text) = (column.get_name(), fields.get_text(column));
-            return Err(format!(
-                "{name}: a spreadsheet would rewrite {text:?}, and the saved row would be paid again; add an id column"
-            ));
-        }
-        let batch_id = self.options.batch_id.as_deref().unwrap_or_default();
-        self.content_ids.derive_id(body, batch_id, date_ms)
-    }
 }
 
-fn parse_integer<T: std::str::FromStr>(text: &str) -> Result<T, String> {
-    text.parse().map_err(|_| {
-        format!(
-            "{text:?} is not an unsigned {}-bit integer",
-            8 * size_of::<T>()
-        )
-    })
+/// The validated contents of a file.
+#[derive(Clone, Debug)]
+pub struct TransferFile {
+    /// The rows in file order. Their keys are distinct.
+    pub rows: Vec<Row>,
+    /// The columns that the file has.
+    pub columns: BTreeSet<Column>,
 }

@@ -8,7 +8,7 @@ use delmora_storage::ProofStore;
 use delmora_types::Genesis;
 use url::Url;
 
-use super::source::Source;
+use super::source::{Source, build_cold_store_config};
 use crate::output::create_progress_bar;
 
 /// Verifies each proof from `genesis` and stores it at once, unless `data_directory` has it.
@@ -19,7 +19,7 @@ pub fn rebuild_proofs(
     cold_store_url: Option<Url>,
 ) -> Result<Vec<u64>> {
     ensure!(data_directory.is_dir(), "it is not a data directory");
-    let cold_store = cold_store_url.as_ref().map(super::build_cold_store_config);
+    let cold_store = cold_store_url.as_ref().map(build_cold_store_config);
     let mut source = Source::open(data_directory, genesis, cold_store.as_ref())?;
     let store = ProofStore::open(data_directory)?;
     let verifier = ProofVerifier::new(genesis.clone());

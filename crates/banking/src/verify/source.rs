@@ -9,10 +9,19 @@ use delmora_storage::{ArchiveReader, ColdStoreConfig};
 use delmora_types::governance::Governance;
 use delmora_types::size_limits::MAX_JSON_LINE_BYTES;
 use delmora_types::{FinalizedBlock, Genesis, Slot};
+use url::Url;
 
 use crate::carried_proofs::{MAX_CARRIED_BYTES, add_carried_proofs};
 use crate::export::{OmittedBlock, Trailer};
 use crate::receipt_file::iter_lines;
+
+pub(super) fn build_cold_store_config(url: &Url) -> ColdStoreConfig {
+    ColdStoreConfig {
+        url: url.clone(),
+        local_budget_bytes: u64::MAX,
+        options: Default::default(),
+    }
+}
 
 #[expect(clippy::large_enum_variant, reason = "most items are blocks")]
 pub(super) enum Item {

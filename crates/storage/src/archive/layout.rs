@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Segment `n` holds the slots from `n * SLOTS_PER_SEGMENT + 1`. Only simulations use another size.
 pub const SLOTS_PER_SEGMENT: u64 = 256;
+pub(super) const ARCHIVE_DIRECTORY: &str = "archive";
 
 /// The format of a segment. Version 1 is only read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -27,6 +27,7 @@ use catalog::{Catalog, CatalogFiles};
 use delmora_types::api::BlockSummary;
 use delmora_types::{FinalizedBlock, Slot};
 pub(crate) use extent::Extent;
+use layout::ARCHIVE_DIRECTORY;
 pub use layout::SLOTS_PER_SEGMENT;
 use parking_lot::Mutex;
 pub use reader::ArchiveReader;
@@ -40,9 +41,8 @@ use staging::Staging;
 pub use status::{ScrubStatus, StorageStatus};
 use writer::SegmentWriter;
 
-use crate::{Result, StorageError};
+use crate::{ColdStore, Result, StorageError};
 
-const ARCHIVE_DIRECTORY: &str = "archive";
 const MAX_SUSPECT_SEGMENT_COUNT: usize = 1024;
 
 /// Held during writes.
@@ -77,6 +77,17 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
+    pub fn get_status(&self) -> StorageStatus {
+        let state = self.state.lock();
+        StorageStatus {
+            oldest_disk_operation_age: self.reader.directory.get_oldest_operation_age(),
+            missing_slot_count: state.catalog.gaps.count_slots(),
+            last_cold_slot: state.catalog.last_cold_slot,
+            cold_store: self.reader.cold_store.as_ref().map(ColdStore::get_status),
+            ..state.status
+        }
+    }
+
     /// Returns the farthest tier that a read of `slot` searches.
     pub fn get_tier(&self, slot: Slot) -> Tier {
         match self.reader.cold_store.is_some()

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use delmora_types::Slot;
 
-use super::Archive;
-use crate::{ColdStore, ColdStoreStatus};
+use crate::ColdStoreStatus;
 
 /// The progress of the scrub of local files or of the cold store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,17 +35,4 @@ pub struct StorageStatus {
     pub cold_scrub: ScrubStatus,
     /// `None` without a cold store.
     pub cold_store: Option<ColdStoreStatus>,
-}
-
-impl Archive {
-    pub fn get_status(&self) -> StorageStatus {
-        let state = self.state.lock();
-        StorageStatus {
-            oldest_disk_operation_age: self.reader.directory.get_oldest_operation_age(),
-            missing_slot_count: state.catalog.gaps.count_slots(),
-            last_cold_slot: state.catalog.last_cold_slot,
-            cold_store: self.reader.cold_store.as_ref().map(ColdStore::get_status),
-            ..state.status
-        }
-    }
 }

@@ -64,7 +64,7 @@ impl ColdStoreConfig {
                     AmazonS3ConfigKey::Client(ClientConfigKey::ConnectTimeout),
                     "2s",
                 );
-                for (key, value) in resolve_settings(self, environment)? {
+                for (key, value) in resolve_settings(&self.url, &self.options, environment)? {
                     builder = builder.with_config(key, value);
                 }
                 let builder = builder.with_bucket_name(bucket).with_retry(retry);

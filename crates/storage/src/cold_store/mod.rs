@@ -1,16 +1,17 @@
 //! A blocking interface to the object store that holds a validator's old, immutable files (R8).
 
+mod backend;
 mod config;
 #[cfg(feature = "memory-file-system")]
 mod memory_backend;
 mod object_backend;
 mod s3_settings;
 
-use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use backend::{Backend, build_error};
 use bytes::Bytes;
 pub use config::ColdStoreConfig;
 use object_backend::ObjectBackend;
@@ -23,30 +24,6 @@ use crate::{File, Result, StorageError};
 
 /// Size of one upload part; S3 requires at least 5 MiB.
 pub(crate) const PART_BYTES: usize = 8 << 20;
-
-fn build_error(reason: impl Display) -> StorageError {
-    StorageError::ColdStore {
-        reason: reason.to_string(),
-    }
-}
-
-/// The requests behind [`ColdStore`], which documents them.
-trait Backend: Send + Sync {
-    fn read_range(&self, name: &str, offset: u64, length: usize) -> Result<Bytes>;
-    fn read_ranges(&self, starts: &[(String, u64)], length: usize) -> Result<Vec<Bytes>> {
-        (starts.iter())
-            .map(|(name, offset)| self.read_range(name, *offset, length))
-            .collect()
-    }
-    fn write_object(
-        &self,
-        name: &str,
-        parts: &mut dyn Iterator<Item = Result<Bytes>>,
-    ) -> Result<()>;
-    fn remove_object(&self, name: &str) -> Result<()>;
-    fn check_access(&self) -> Result<()>;
-    fn cancel_requests(&self);
-}
 
 /// The health of a [`ColdStore`]. Counts start with the process.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -1,10 +1,11 @@
 //! Merges the configured S3 options with the `AWS_*` environment variables.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use object_store::aws::AmazonS3ConfigKey as Key;
+use url::Url;
 
-use super::{ColdStoreConfig, build_error};
+use super::build_error;
 use crate::Result;
 
 /// The URL query that permits credentials from the instance metadata service.
@@ -32,11 +33,12 @@ const OVERRIDDEN_KEYS: [(Key, &[Key]); 3] = [
 
 /// Returns the client's settings. Options win over the names and values of `environment`.
 pub(super) fn resolve_settings(
-    config: &ColdStoreConfig,
+    url: &Url,
+    configured_options: &BTreeMap<String, String>,
     environment: impl Iterator<Item = (String, String)>,
 ) -> Result<HashMap<Key, String>> {
     let mut options = HashMap::<Key, _>::new();
-    for (name, value) in &config.options {
+    for (name, value) in configured_options {
         options.insert(name.parse().map_err(build_error)?, value.clone());
     }
     let is_overridden = |key: &Key| {
@@ -54,7 +56,7 @@ pub(super) fn resolve_settings(
         Key::SkipSignature => settings.get(key).is_some_and(|value| value == "true"),
         _ => settings.contains_key(key),
     };
-    match config.url.query() {
+    match url.query() {
         Some(INSTANCE_CREDENTIALS_QUERY) => Ok(settings),
         None if CREDENTIAL_SOURCES
             .iter()
@@ -83,12 +85,11 @@ mod tests {
         environment: Pairs<'_>,
     ) -> Result<HashMap<Key, String>> {
         let convert_pair = |(name, value): &(&str, &str)| (name.to_string(), value.to_string());
-        let config = ColdStoreConfig {
-            url: url.parse().unwrap(),
-            local_budget_bytes: 0,
-            options: options.iter().map(convert_pair).collect(),
-        };
-        resolve_settings(&config, environment.iter().map(convert_pair))
+        resolve_settings(
+            &url.parse().unwrap(),
+            &options.iter().map(convert_pair).collect(),
+            environment.iter().map(convert_pair),
+        )
     }
 
     #[test]

@@ -10,8 +10,7 @@ use std::os::fd::AsRawFd;
 use bytes::{Bytes, BytesMut};
 use libc::{c_long, c_ulong, syscall};
 
-use super::disk::{BLOCK_BYTES, find_aligned_start};
-use super::parallel_read::Request;
+use super::disk_file::{BLOCK_BYTES, Request, find_aligned_start};
 
 const QUEUE_DEPTH: usize = 64;
 

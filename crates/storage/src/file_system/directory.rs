@@ -159,7 +159,7 @@ impl Directory {
 
     /// Performs [`File::read_at`] for each of `requests`, with all of them in the device's queue
     /// together. The files may be in any directory of this file system.
-    pub fn read_ranges(&self, requests: &[ReadRequest<'_>]) -> Result<Vec<Bytes>> {
+    pub fn read_ranges(&self, requests: &[ReadRequest<'_, File>]) -> Result<Vec<Bytes>> {
         let handle_requests: Vec<_> = (requests.iter())
             .map(|request| ReadRequest {
                 file: request.file.get_handle(),

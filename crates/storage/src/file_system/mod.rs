@@ -9,71 +9,19 @@ mod aio;
 mod budget;
 mod directory;
 mod disk;
+mod disk_file;
 mod file;
+mod interface;
 #[cfg(feature = "memory-file-system")]
 mod memory;
 mod parallel_read;
 
-use std::any::Any;
-use std::io;
-use std::panic::Location;
-use std::path::Path;
-use std::time::Duration;
-
 pub use budget::IoPriority;
-use bytes::Bytes;
 pub use directory::Directory;
 pub use disk::DiskFileSystem;
 pub use file::File;
+pub use interface::{FileHandle, FileSystem, OpenMode, ReadRequest, SyncSite};
 #[cfg(feature = "memory-file-system")]
 pub use memory::{DiskFault, MemoryFileSystem};
 pub use parallel_read::get_async_read_error;
 pub(crate) use parallel_read::probe_async_reads;
-
-/// The source location of an fsync. Tests disable one at a time, to show that each is necessary.
-pub type SyncSite = &'static Location<'static>;
-
-/// How [`Directory::open_file`] opens a file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum OpenMode {
-    /// Reads that bypass the page cache.
-    Read,
-    /// Reads through the page cache, without read-ahead. For files that no longer change.
-    ReadCached,
-    /// Reads and writes that bypass the page cache.
-    Write,
-}
-
-/// One of the reads of [`Directory::read_ranges`].
-pub struct ReadRequest<'a, F: ?Sized = File> {
-    pub file: &'a F,
-    pub offset: u64,
-    pub length: usize,
-}
-
-/// The system calls behind [`Directory`], which documents them.
-pub trait FileSystem: Send + Sync {
-    fn get_block_bytes(&self) -> usize;
-    fn generate_salt(&self) -> u64;
-    fn get_oldest_operation_age(&self) -> Duration;
-    /// Fails with `AlreadyExists` if `path` exists, and with `NotFound` if its parent does not.
-    fn create_directory(&self, path: &Path) -> io::Result<()>;
-    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
-    fn sync_directory(&self, path: &Path, site: SyncSite) -> io::Result<()>;
-    fn create_file(&self, path: &Path) -> io::Result<Box<dyn FileHandle>>;
-    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn FileHandle>>;
-    /// Both paths have the same parent.
-    fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()>;
-    fn remove_file(&self, path: &Path) -> io::Result<()>;
-    /// The handles in `requests` were opened by this file system.
-    fn read_ranges(&self, requests: &[ReadRequest<'_, dyn FileHandle>]) -> Vec<io::Result<Bytes>>;
-}
-
-/// The system calls behind [`File`], which documents them.
-pub trait FileHandle: Any + Send + Sync {
-    fn read_length(&self) -> io::Result<u64>;
-    fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes>;
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
-    fn set_length(&self, length: u64) -> io::Result<()>;
-    fn sync_file(&self, site: SyncSite) -> io::Result<()>;
-}

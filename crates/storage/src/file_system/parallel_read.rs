@@ -5,11 +5,8 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 
-use super::ReadRequest;
-use super::disk::DiskFile;
+use super::disk_file::Request;
 use crate::parallel::run_in_threads;
-
-pub(super) type Request<'a> = ReadRequest<'a, DiskFile>;
 
 static QUEUE_ERROR: OnceLock<String> = OnceLock::new();
 

@@ -10,10 +10,8 @@ use super::buffer::EntryBuffer;
 use super::entry::PERMANENT_MS;
 use super::gap::Gap;
 use super::interval::Interval;
+use super::options::LOAD_SIZE_FACTOR;
 use crate::{Result, StorageError};
-
-/// While execution waits, a loaded table has this many times the entries of a flushed one.
-pub(super) const LOAD_SIZE_FACTOR: u64 = 10;
 
 /// The key lists that this validator can derive from its own blocks.
 pub trait KeyListSource {

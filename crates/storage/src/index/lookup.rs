@@ -9,12 +9,9 @@ use super::DiskIndex;
 use super::entry::{Entry, KeyHash};
 use super::filter::Block;
 use super::manifest::Manifest;
+use super::options::GENERATION_ENTRY_COUNT;
 use super::table::{Probe, run_probes};
 use crate::{Result, StorageError};
-
-const GENERATION_ENTRY_COUNT: usize = 229_000;
-/// Two full generations, with 33 bytes for each bucket of their tables.
-pub(super) const MAX_CACHE_BYTES: usize = 2 * GENERATION_ENTRY_COUNT.next_power_of_two() * 33;
 
 /// An execution that needs a read waits for the prefetch of at most this many keys.
 const PREFETCH_GROUP_KEY_COUNT: usize = 1024;

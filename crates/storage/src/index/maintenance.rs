@@ -10,7 +10,7 @@ use super::interval::Interval;
 use super::manifest::{Manifest, ManifestFiles};
 use super::merge::Merge;
 use super::policy::Policy;
-use super::table::Table;
+use super::table::{Table, report_lost_table, select_random_page};
 use super::table_writer::NewTable;
 use super::{Context, DiskIndex};
 use crate::Result;
@@ -118,7 +118,7 @@ impl Maintenance<'_> {
             return;
         }
         for table in self.discard_tables(|manifest| manifest.discard_tables(is_lost)) {
-            self.index.context.report_lost_table(&table.descriptor);
+            report_lost_table(&self.index.context, &table.descriptor);
         }
     }
 
@@ -288,7 +288,7 @@ impl DiskIndex {
     /// Finds damage that no lookup meets, before a second fault in its column makes it permanent.
     fn scrub_random_stripe(&self) -> Result<()> {
         let manifest = self.get_manifest();
-        match self.context.select_random_page(manifest.tree.iter_tables()) {
+        match select_random_page(&self.context, manifest.tree.iter_tables()) {
             Some((table, page_number)) => table.file.scrub_stripe(page_number),
             None => Ok(()),
         }

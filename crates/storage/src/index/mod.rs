@@ -26,6 +26,7 @@ mod recheck;
 mod statistics;
 mod table;
 mod table_writer;
+mod tip;
 mod trailer;
 mod tree;
 mod version_1;
@@ -34,7 +35,7 @@ use std::sync::Arc;
 
 use buffer::{EntryBuffer, Memtable};
 use context::Context;
-use delmora_types::{ChainLink, ChainState, IndexUpdate, Slot, TransferKey};
+use delmora_types::{IndexUpdate, Slot, TransferKey};
 use entry::{Entry, HashKey, KeyHash};
 use history::{FilterPageCache, HistoryItem, UploadState};
 pub use history::{HistoryAnswer, HistoryQuery};
@@ -48,33 +49,10 @@ pub use options::{IndexConfig, IndexOptions};
 use parking_lot::{FairMutex, Mutex, MutexGuard};
 pub use statistics::IndexStatistics;
 use table::Table;
+pub use tip::IndexTip;
 
 use crate::file_system::Directory;
 use crate::{ColdStore, Result, StorageError};
-
-/// The last slot that an index reflects.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub struct IndexTip {
-    /// The link of that slot.
-    pub link: ChainLink,
-    /// The start of the next slot, or a lower bound. Entries that are retained for less are dead.
-    pub next_start_ms: u64,
-    /// The deduplication window. It changes only at the upgrade to protocol version 2.
-    pub window_ms: u64,
-}
-
-impl From<&ChainState> for IndexTip {
-    fn from(state: &ChainState) -> Self {
-        Self {
-            link: state.get_link(),
-            next_start_ms: state.get_next_start_ms(),
-            window_ms: state
-                .get_configuration()
-                .get_parameters()
-                .get_deduplication_window_ms(),
-        }
-    }
-}
 
 /// What a lookup reads. Its lock is never held during I/O.
 struct State {

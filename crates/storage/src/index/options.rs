@@ -3,8 +3,6 @@
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::entry::{ENTRY_BYTES, HashKey};
-use super::load::LOAD_SIZE_FACTOR;
-use super::lookup::MAX_CACHE_BYTES;
 
 const MIN_FILTER_MEMORY_BYTES: u64 = 16 << 20;
 /// A table of this many entries takes 2.2 GB.
@@ -12,6 +10,13 @@ const MAX_TABLE_ENTRY_COUNT: u64 = 48_000_000;
 
 /// A row of 256 KiB for each of 64 inputs and outputs.
 const MERGE_BUFFER_BYTES: usize = 16 << 20;
+/// While execution waits, a loaded table has this many times the entries of a flushed one.
+pub(super) const LOAD_SIZE_FACTOR: u64 = 10;
+
+/// The entries of one generation of the lookup cache.
+pub(super) const GENERATION_ENTRY_COUNT: usize = 229_000;
+/// Two full generations, with 33 bytes for each bucket of their tables.
+const MAX_CACHE_BYTES: usize = 2 * GENERATION_ENTRY_COUNT.next_power_of_two() * 33;
 
 /// The `[index]` table of a validator's configuration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,34 +1,6 @@
 //! Counters and sizes of the index.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-
 use super::DiskIndex;
-
-#[derive(Default)]
-pub(super) struct Counter(AtomicU64);
-
-impl Counter {
-    pub fn add(&self, amount: u64) {
-        self.0.fetch_add(amount, Ordering::Relaxed);
-    }
-
-    pub fn get(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
-    }
-}
-
-/// [`IndexStatistics`] documents the fields.
-#[derive(Default)]
-pub(super) struct Counters {
-    pub insertion_count: Counter,
-    pub read_count: Counter,
-    pub execution_read_count: Counter,
-    pub history_read_count: Counter,
-    pub written_bytes: Counter,
-    pub merge_count: Counter,
-    pub repaired_page_count: Counter,
-    pub lost_table_count: Counter,
-}
 
 /// Totals since the index was opened, followed by its current sizes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -10,7 +10,7 @@ use super::entry::{ENTRY_BYTES, Entry, KeyHash};
 use super::filter::{FILTER_BYTES_PER_PAGE, Filter};
 use super::histogram::Histogram;
 use super::interval::{Buckets, Interval};
-use super::paged_file::{Layout, PAYLOAD_BYTES, PagedFile};
+use super::paged_file::{Layout, PAYLOAD_BYTES, PagedFile, format_file_name};
 use crate::{ColdStore, Result};
 
 /// The entry count (1 byte) follows the entries.
@@ -209,4 +209,29 @@ impl Probe<'_> {
             ..*self
         })
     }
+}
+
+/// Selects one of `tables` in proportion to its entries, and one of its pages.
+pub(super) fn select_random_page<'a, T: AsRef<Descriptor>>(
+    context: &Context,
+    mut tables: impl Iterator<Item = &'a T> + Clone,
+) -> Option<(&'a T, u64)> {
+    let entry_count: u64 = tables.clone().map(|table| table.as_ref().entry_count).sum();
+    let entry_index = context.directory.generate_salt().checked_rem(entry_count)?;
+    let mut end_index = 0;
+    let table = tables.find(|table| {
+        end_index += table.as_ref().entry_count;
+        entry_index < end_index
+    })?;
+    Some((table, entry_index % table.as_ref().layout.page_count))
+}
+
+pub(super) fn report_lost_table(context: &Context, descriptor: &Descriptor) {
+    context.counters.lost_table_count.add(1);
+    tracing::error!(
+        file = format_file_name(descriptor.layout.id, ""),
+        first_slot = descriptor.bounds.slots.first,
+        last_slot = descriptor.bounds.slots.last,
+        "a file of the transfer index is missing or damaged beyond its parity; restoring it from the key lists of its slots"
+    );
 }

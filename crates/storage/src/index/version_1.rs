@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::buffer::EntryBuffer;
 use super::entry::get_array;
 use super::interval::Interval;
-use super::load::LOAD_SIZE_FACTOR;
+use super::options::LOAD_SIZE_FACTOR;
 use super::{DiskIndex, IndexTip};
 use crate::checksum::decode_checked;
 use crate::error::WithPath;

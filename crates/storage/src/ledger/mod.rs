@@ -4,6 +4,7 @@ mod assertions;
 mod background;
 mod configuration_proofs;
 mod index;
+mod options;
 mod reader;
 mod shared;
 mod stager;
@@ -11,7 +12,6 @@ mod statements;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 pub use background::BackgroundTask;
 pub use configuration_proofs::ProofStore;
@@ -20,61 +20,19 @@ use delmora_types::{
     Block, CertifiedBlock, ChainLink, ChainState, ExecutedBlock, FinalizedBlock, Genesis, Slot,
 };
 pub use index::{INDEX_DIRECTORY, open_index};
+pub use options::LedgerOptions;
+use options::{MAX_UNSYNCED_BLOCK_COUNT, MAX_UNSYNCED_BYTES};
 use parking_lot::{Mutex, RwLock};
 pub use reader::LedgerReader;
 use shared::{Shared, Tail};
 pub use stager::BatchStager;
 
-use crate::archive::{Archive, SLOTS_PER_SEGMENT};
-use crate::cold_store::PART_BYTES;
+use crate::archive::Archive;
 use crate::data_directory::Identity;
 use crate::file_system::probe_async_reads;
 use crate::statements::StatementIndex;
 use crate::worker::Worker;
-use crate::{ColdStore, ColdStoreConfig, DataDirectory, IndexOptions, Result, StorageError};
-
-/// Above either limit, an append syncs first.
-const MAX_UNSYNCED_BYTES: usize = 16 << 20;
-const MAX_UNSYNCED_BLOCK_COUNT: usize = 256;
-
-/// Settings of a [`Ledger`].
-#[derive(Clone, Debug)]
-pub struct LedgerOptions {
-    /// Mean pause between background syncs of the archive. The other tasks use multiples of it.
-    pub sync_interval: Duration,
-    /// Without one, every segment stays local.
-    pub cold_store: Option<ColdStoreConfig>,
-    /// The bytes of blocks that the scrub reads in each step and tier. By default a step runs
-    /// every second.
-    pub scrub_step_bytes: u64,
-    /// The restoration of old blocks pauses while this many of their bytes wait for the cold store.
-    pub max_unevicted_bytes: u64,
-    /// Applies to a new archive. Simulations lower it, to reach many segments in a short chain.
-    pub slots_per_segment: u64,
-    /// A smaller group of batches is not worth an fsync of its own, and goes to the WAL.
-    pub min_staged_bytes: usize,
-    /// The sizes of the transfer index.
-    pub index: IndexOptions,
-}
-
-impl LedgerOptions {
-    /// The blocks that await a commit, their encoding, and two parts of an upload.
-    pub const MAX_ARCHIVE_MEMORY_BYTES: usize = 2 * MAX_UNSYNCED_BYTES + 2 * PART_BYTES;
-}
-
-impl Default for LedgerOptions {
-    fn default() -> Self {
-        Self {
-            sync_interval: Duration::from_millis(500),
-            cold_store: None,
-            scrub_step_bytes: 2 << 20,
-            max_unevicted_bytes: 2 << 30,
-            slots_per_segment: SLOTS_PER_SEGMENT,
-            min_staged_bytes: 64 << 10,
-            index: IndexOptions::default(),
-        }
-    }
-}
+use crate::{ColdStore, DataDirectory, Result, StorageError};
 
 /// The single writer of the archive and the transfer index. Background tasks make appended
 /// blocks durable; dropping the ledger stops them without a final sync.

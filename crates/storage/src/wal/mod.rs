@@ -3,16 +3,18 @@
 //! In steady state a sync is one direct write and one `fdatasync` that changes no file-system
 //! metadata. `journal/wal.md` has the measurements behind this design.
 
+mod error;
 mod record;
 mod recovery;
 mod segment;
 
 use std::collections::VecDeque;
 
+pub use error::WalError;
 use record::{HEADER_BYTES, RecordHeader};
 use segment::{Segment, SegmentFile};
 
-use crate::{Directory, File, OpenMode, Result, StorageError};
+use crate::{Directory, File, OpenMode, Result};
 
 /// An empty file that exists from the detection of damage until the damaged range is pruned.
 const DAMAGE_MARKER: &str = "damaged";
@@ -49,37 +51,6 @@ pub struct WalRecovery {
     /// Every open reports it until [`Wal::prune`] has passed the damage, so the caller must append
     /// its own record of the loss before it prunes.
     pub is_damaged: bool,
-}
-
-/// A failure of a [`Wal`] operation.
-#[derive(Debug, thiserror::Error)]
-pub enum WalError {
-    /// The file system failed. The operation can be retried.
-    #[error("WAL I/O failed: {0}")]
-    Io(#[from] StorageError),
-    /// The record was not appended.
-    #[error(
-        "WAL record of {record_bytes} bytes and {unsynced_bytes} unsynced bytes exceed max_unsynced_bytes ({limit_bytes})"
-    )]
-    BufferFull {
-        record_bytes: usize,
-        unsynced_bytes: usize,
-        limit_bytes: u32,
-    },
-    /// A segment has an unknown format version or a malformed name.
-    #[error("WAL file {name} does not have the format v2-OWNER-NUMBER-SALT.wal")]
-    UnsupportedFile { name: String },
-    /// A segment has another `owner_id`.
-    #[error("WAL file {name} belongs to another network or validator")]
-    WrongOwner { name: String },
-    /// The directory mixes the files of two logs.
-    #[error(
-        "WAL file {name} has the number of another file; restore a backup into an empty directory"
-    )]
-    DuplicateFile { name: String },
-    /// Two reads of a file returned different bytes.
-    #[error("WAL file {name} changed during recovery")]
-    UnstableFile { name: String },
 }
 
 /// The write-ahead log (V1). A power loss keeps every synced record and a prefix of the others.

@@ -9,57 +9,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
 
+use super::Participant;
 use super::dealing::{DealerSecrets, EncryptedShare, PadContext};
 use super::{Dealing, EncryptedShares, ValidatorAction, ValidatorSet};
 use crate::coin::PublicPolynomial;
 use crate::error::ensure;
 use crate::{
-    CoinSecretShare, Configuration, Error, Hash, PublicKey, Result, SecretKey, ValidatorIndex,
-    ValidatorInfo,
+    CoinSecretShare, Configuration, Error, Hash, Result, SecretKey, ValidatorIndex, ValidatorInfo,
 };
-
-/// A validator of the next set.
-#[derive(
-    Clone,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    utoipa::ToSchema,
-)]
-pub struct Participant {
-    /// See [`ValidatorInfo::index`].
-    pub index: ValidatorIndex,
-    /// See [`ValidatorInfo::public_key`].
-    pub public_key: PublicKey,
-    /// See [`ValidatorInfo::region`].
-    pub region: String,
-    /// See [`ValidatorInfo::address`].
-    pub address: String,
-}
-
-impl From<&ValidatorInfo> for Participant {
-    fn from(validator: &ValidatorInfo) -> Self {
-        let ValidatorInfo {
-            index,
-            public_key,
-            region,
-            address,
-            ..
-        } = validator.clone();
-        Self {
-            index,
-            public_key,
-            region,
-            address,
-        }
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct PostedDealing {

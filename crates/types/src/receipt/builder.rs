@@ -4,8 +4,9 @@ use std::sync::OnceLock;
 
 use super::batch_proof::{BatchProof, Leaf};
 use super::{Paths, ReceiptPaths};
+use crate::batch::hash_transfer_leaves;
 use crate::bundle::SignatureReader;
-use crate::merkle::{self, MerkleTree, TreeKind, hash_batch_leaf};
+use crate::merkle::{MerkleTree, TreeKind, hash_batch_leaf};
 use crate::multiproof::PartialTree;
 use crate::outcomes::OutcomeTree;
 use crate::{Block, FinalizedBlock};
@@ -75,7 +76,7 @@ impl<'a> ReceiptBuilder<'a> {
             let tree = self.transfer_trees[batch_index].get_or_init(|| {
                 MerkleTree::new(
                     TreeKind::Transfers,
-                    merkle::hash_transfer_leaves(batch.iter(), batch.get_body_hashes()),
+                    hash_transfer_leaves(batch.iter(), batch.get_body_hashes()),
                 )
             });
             let proof = BatchProof::new(

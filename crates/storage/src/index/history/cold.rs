@@ -10,6 +10,7 @@ use crate::index::gap::Gap;
 use crate::index::manifest::Manifest;
 use crate::index::page_writer::PageWriter;
 use crate::index::paged_file::{HISTORY_SUFFIX, TABLE_SUFFIX, format_file_name};
+use crate::index::table::select_random_page;
 use crate::index::trailer::{decode_with_trailer, encode_with_trailer};
 use crate::{ColdStore, Result};
 
@@ -192,7 +193,7 @@ impl DiskIndex {
             let intact_items = items
                 .iter()
                 .filter(|item| !lost_ids.contains(&item.descriptor.layout.id));
-            let Some((item, page_number)) = self.context.select_random_page(intact_items) else {
+            let Some((item, page_number)) = select_random_page(&self.context, intact_items) else {
                 return Ok(());
             };
             let listed_items = self.read_history_items(&[item], |tables| match item.level {

@@ -19,7 +19,7 @@ use super::interval::Interval;
 use super::maintenance::Maintenance;
 use super::page_writer::PageWriter;
 use super::paged_file::{Layout, PAYLOAD_BYTES, PagedFile};
-use super::table::{Descriptor, Table};
+use super::table::{Descriptor, Table, report_lost_table};
 use crate::checksum::{decode_checked, encode_checked};
 use crate::{Result, StorageError};
 
@@ -157,7 +157,7 @@ impl DiskIndex {
             {
                 return;
             }
-            self.context.report_lost_table(&item.descriptor);
+            report_lost_table(&self.context, &item.descriptor);
             manifest.history.lost_ids.push(item.descriptor.layout.id);
             // A distribution needs whole shards. Those of an index from a backup can be wider.
             for position in [gap.positions.first, gap.positions.last] {

@@ -1,0 +1,50 @@
+//! The settings and limits of the ledger.
+
+use std::time::Duration;
+
+use crate::archive::SLOTS_PER_SEGMENT;
+use crate::cold_store::PART_BYTES;
+use crate::{ColdStoreConfig, IndexOptions};
+
+/// Above either limit, an append syncs first.
+pub(super) const MAX_UNSYNCED_BYTES: usize = 16 << 20;
+pub(super) const MAX_UNSYNCED_BLOCK_COUNT: usize = 256;
+
+/// Settings of a [`super::Ledger`].
+#[derive(Clone, Debug)]
+pub struct LedgerOptions {
+    /// Mean pause between background syncs of the archive. The other tasks use multiples of it.
+    pub sync_interval: Duration,
+    /// Without one, every segment stays local.
+    pub cold_store: Option<ColdStoreConfig>,
+    /// The bytes of blocks that the scrub reads in each step and tier. By default a step runs
+    /// every second.
+    pub scrub_step_bytes: u64,
+    /// The restoration of old blocks pauses while this many of their bytes wait for the cold store.
+    pub max_unevicted_bytes: u64,
+    /// Applies to a new archive. Simulations lower it, to reach many segments in a short chain.
+    pub slots_per_segment: u64,
+    /// A smaller group of batches is not worth an fsync of its own, and goes to the WAL.
+    pub min_staged_bytes: usize,
+    /// The sizes of the transfer index.
+    pub index: IndexOptions,
+}
+
+impl LedgerOptions {
+    /// The blocks that await a commit, their encoding, and two parts of an upload.
+    pub const MAX_ARCHIVE_MEMORY_BYTES: usize = 2 * MAX_UNSYNCED_BYTES + 2 * PART_BYTES;
+}
+
+impl Default for LedgerOptions {
+    fn default() -> Self {
+        Self {
+            sync_interval: Duration::from_millis(500),
+            cold_store: None,
+            scrub_step_bytes: 2 << 20,
+            max_unevicted_bytes: 2 << 30,
+            slots_per_segment: SLOTS_PER_SEGMENT,
+            min_staged_bytes: 64 << 10,
+            index: IndexOptions::default(),
+        }
+    }
+}
