@@ -52,12 +52,23 @@ The four validators together read 119 to 150 MB for 1,000 rows before, and 5 to 
 `transfer status` of 200,000 new rows, which is the check alone, took 4.4 and 5.7 s, against 1.3 s for the plain lookup of 0.2.0. Its profile is flat, and the history search is its largest function with 7%.
 The three changes were not timed separately.
 
+## Open requests
+
+In a cold store a request of 333 rows takes 2.3 to 4 s. A validator runs one search of a connection at a time, and allows each 4.8 s with its wait. The client kept four open, so the second timed out, and a larger file got `indeterminate`.
+
+| Option | Result |
+|---|---|
+| One open request, always | 200,000 rows would wait for 600 round trips, 42 s at 70 ms, also on a fast history |
+| Start the validator's timeout after the wait | The client's own timeout of 8.7 s would end the third request |
+| One open request, and four after a search that took at most 0.8 s (chosen) | A file of more than 333 rows takes one more round trip |
+
+A test on a virtual clock has searches of up to 4 s behind one permit. No cold store was timed.
+
 ## What remains
 
-At the full size the reads are at the roofline of this layout, and a cold store is too slow for it. A request of 333 rows takes 2.3 to 4 s there, a client keeps four open, and a validator allows each 4.8 s with its wait.
-So a larger file gets `indeterminate`, and nothing is sent. These would remove that, and none is built:
+At the full size the reads are at the roofline of this layout, so 200,000 rows take 24 to 40 minutes in a cold store. A validator runs two searches at a time, so a third can time out.
+Lookups of rows past their deadline, and Python's probes, still use four requests of 1,000 keys. These would reduce the reads, and none is built:
 
 - Keep the last four windows of history on the local disk: 700 GB more.
 - Merge a shard's history into one table for each window: 5 reads a row, for 45 more written bytes an id.
 - Order the history by member, so that a bank with 200,000 rows a day reads 100 MB in sequence. It needs a new format, and does not help the largest banks.
-- Let the client keep one request open when they are slow. The file then passes in 24 to 40 minutes.

@@ -58,3 +58,18 @@ The p99 of each 5 s was 592 to 642 ms during the faster recheck, and 574 to 596 
 
 The wait cannot be removed: nothing in the files of 0.2.0 shows a hole, and a validator that is ready must answer the search of `transfer submit`. Two of the five windows contribute few entries,
 and their summaries and extensions would suffice. That would save up to 40% with a second path through the refill, and was not built.
+
+## A second search for a short wait
+
+Nothing was changed. All figures are calculated for 72 hours and 15,000 transfers a second.
+
+| Option | Result |
+|---|---|
+| More threads, or key lists without Merkle trees | 117 blocks a second are already 88 MB/s. Five windows have 3.9 TB, which take 8.6 hours at 1 Gbit/s |
+| Only the three windows that hold most entries | 7.4 hours at the measured rate, and 5.2 at 1 Gbit/s |
+| Check a sample of the slots | Unsound, since a hole can be one slot |
+| Compare the history with a peer's | Each index hashes its keys with its own secret, and the peer can have a hole too |
+| Let the operator state that no table was ever lost | Immediate, but the only evidence is a log of nine days, and two wrong statements of four pay a row twice |
+| Ready at once, and indeterminate meanwhile | Safe, but a quick rolling upgrade would stop every `transfer submit` for 12 hours |
+
+Any sound check reads at least the keys of three windows, and only the blocks hold them. The refill reads one block at a time, so each 30 ms that a cold store needs for a block add 43 hours.

@@ -3,11 +3,14 @@
 //! An absence certificate makes every validator read history. A status makes only the asked one do
 //! so, and `expired` for a deadline `d` states that the id has no use from `d - w` through `d + w`.
 
+use std::time::Duration;
+
 use delmora_types::TransferKey;
 use delmora_types::api::{EvidenceVerifier, MAX_KEYS_PER_LOOKUP, TransferStatus};
-use futures_util::stream::FuturesUnordered;
-use futures_util::{StreamExt, stream};
+use futures_util::StreamExt;
+use futures_util::stream::{FuturesOrdered, FuturesUnordered};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::LookupKey;
 use crate::bulk_lookup::OPEN_REQUEST_COUNT;
@@ -19,6 +22,8 @@ use crate::pool::Pool;
 
 /// The windows of one [`IdWindows`], which share a request with one more key.
 pub(crate) const MAX_WINDOW_COUNT: usize = MAX_KEYS_PER_LOOKUP - 1;
+/// `OPEN_REQUEST_COUNT` searches of this duration fit in a validator's timeout for a full request.
+const MAX_FAST_SEARCH_DURATION: Duration = Duration::from_millis(800);
 
 /// An id, and the ends of the windows in which it must have no use, in descending order.
 pub(crate) struct IdWindows {
@@ -33,10 +38,31 @@ pub(crate) async fn confirm_unused_ids(pool: &Pool, ids: &[IdWindows]) -> Vec<bo
     let max_window_count = ids.iter().map(|id| id.ends_ms.len()).max().unwrap_or(0);
     let chunks = ids.chunks(MAX_WINDOW_COUNT / max_window_count.max(1));
     let requests = Vec::from_iter(chunks.map(|chunk| confirm_chunk(pool, &endpoints, chunk)));
-    stream::iter(requests)
-        .buffered(OPEN_REQUEST_COUNT)
-        .concat()
-        .await
+    run_searches(requests).await
+}
+
+/// Concatenates the results of `searches`. A validator runs one search of a connection at a time, and
+/// the wait counts towards its timeout. So searches overlap only while the last one was fast.
+async fn run_searches(searches: Vec<impl Future<Output = Vec<bool>>>) -> Vec<bool> {
+    let mut searches = searches.into_iter();
+    let (mut open_searches, mut max_open_count) = (FuturesOrdered::new(), 1);
+    let mut results = Vec::new();
+    loop {
+        while open_searches.len() < max_open_count
+            && let Some(search) = searches.next()
+        {
+            let started_at = Instant::now();
+            open_searches.push_back(async move { (search.await, started_at.elapsed()) });
+        }
+        let Some((result, duration)) = open_searches.next().await else {
+            return results;
+        };
+        results.extend(result);
+        max_open_count = match duration <= MAX_FAST_SEARCH_DURATION {
+            true => OPEN_REQUEST_COUNT,
+            false => 1,
+        };
+    }
 }
 
 /// Returns the fewest expiries whose statuses cover the windows that end at `ends_ms`.
@@ -126,4 +152,35 @@ async fn confirm_chunk(
             .into_iter()
             .map(|is_unused| is_unused && missing_count == 0),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    /// A validator's timeout for the 667 keys of 333 ids.
+    const SEARCH_TIMEOUT: Duration = Duration::from_millis(4_835);
+    const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+    #[tokio::test(start_paused = true)]
+    async fn fast_searches_overlap_and_slow_ones_do_not_time_out() {
+        for search_ms in [0, 700, 800, 2_300, 4_000] {
+            let (thread, started_at) = (tokio::sync::Mutex::new(()), Instant::now());
+            let request_search = async |_| {
+                sleep(ROUND_TRIP).await;
+                let search = async {
+                    let _guard = thread.lock().await;
+                    sleep(Duration::from_millis(search_ms)).await;
+                };
+                vec![timeout(SEARCH_TIMEOUT, search).await.is_ok()]
+            };
+            let results = run_searches((0..9).map(request_search).collect()).await;
+            assert_eq!(results, [true; 9], "search_ms: {search_ms}");
+            if search_ms == 0 {
+                assert_eq!(started_at.elapsed(), 3 * ROUND_TRIP);
+            }
+        }
+    }
 }
