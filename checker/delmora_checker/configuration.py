@@ -79,6 +79,7 @@ class Configuration:
         self.slot_interval_ms: int = parameters["slot_interval_ms"]
         self.max_block_bytes: int = parameters["max_block_bytes"]
         self.window: int = parameters["window"]
+        self.backup_views: int = parameters["backup_views"]
         self.deduplication_window_ms: int = parameters["deduplication_window_ms"]
         self.validator_keys = {v["index"]: bytes.fromhex(v["public_key"]) for v in document["validators"]}
         self.members: list[int] = [member["id"] for member in document["members"]]

@@ -102,6 +102,7 @@ def test_promises_hold_under_faults(devnet: Devnet, tmp_path: Path) -> None:
     for status in ("finalized", "conflict", "pending", "expired", "rejected"):
         assert counts[f"submissions {status}"] > 0
     assert counts["transfers duplicate"] > 0
+    assert counts["slots decided in fast views"] > 0 and counts["slots decided in backup views"] > 0
     for name in (
         "lookups finalized",
         "slot lookups finalized",

@@ -11,6 +11,15 @@ from .ledger import Ledger
 from .report import Report
 from .timeline import Timeline
 
+# The view of a commit certificate that follows the decision of a full coin view.
+DECISION_VIEW = 0xFFFFFFFF
+
+
+def get_view_kind(view: int, backup_views: int) -> str:
+    if view <= backup_views:
+        return "backup" if view else "fast"
+    return "full coin" if view == DECISION_VIEW else "sampled coin"
+
 
 class Chain:
     """The first recorded block of each slot, without gaps. Every other response is compared with it."""
@@ -62,6 +71,8 @@ class Chain:
         self.ledger.append_statement_steps(block, checked.statement_steps, latest.members, checked.salt)
         self.blocks[slot] = block
         self.byte_sizes[slot] = checked.byte_size
+        view_kind = get_view_kind(block.certificate.view, self.genesis.backup_views)
+        self.report.counts[f"slots decided in {view_kind} views"] += 1
 
 
 def build_chain(
