@@ -253,6 +253,11 @@ impl Deployment {
         )?)
     }
 
+    /// Returns `None` for a network without TLS, or one whose certificates come from elsewhere.
+    pub(crate) fn load_authority(&self) -> Result<Option<tls::Authority>> {
+        tls::Authority::load_keys(&self.directory)
+    }
+
     pub(crate) fn get_bank_key(&self, bank: u32) -> Result<&SecretKey> {
         let member = self
             .members

@@ -4,7 +4,7 @@
 use std::fs::OpenOptions;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use delmora_client::TlsConfig;
@@ -22,6 +22,7 @@ const PKCS8_PREFIX: [u8; 16] = [
 const CLIENT_NAME: &str = "client";
 /// The client acts for every member, reads every block and scrapes the metrics.
 const CLIENT_ROLES: [&str; 3] = ["member:all", "auditor", "operator"];
+const AUTHORITY_KEY_FILE: &str = "tls/ca-key.pem";
 
 fn get_tls_files(directory: &Path, name: &str) -> TlsConfig {
     let directory = directory.join("tls");
@@ -32,7 +33,7 @@ fn get_tls_files(directory: &Path, name: &str) -> TlsConfig {
     }
 }
 
-/// Returns the files with which banks and observers authenticate.
+/// Returns the files of the client that has every role.
 pub(super) fn get_client_files(directory: &Path) -> TlsConfig {
     get_tls_files(directory, CLIENT_NAME)
 }
@@ -77,46 +78,94 @@ fn create_pem_file(path: &Path, pem: &str, mode: FileMode) -> Result<()> {
         .with_context(|| format!("cannot create {}", path.display()))
 }
 
+/// The certificate authority of a test network.
+pub(crate) struct Authority {
+    directory: PathBuf,
+    issuer: CertifiedIssuer<'static, KeyPair>,
+    client_key: KeyPair,
+}
+
+impl Authority {
+    fn new(directory: &Path, key: KeyPair, client_key: KeyPair) -> Result<Self> {
+        let mut parameters = build_parameters("Delmora testbed authority", &[])?;
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        Ok(Self {
+            directory: directory.to_owned(),
+            issuer: CertifiedIssuer::self_signed(parameters, key)?,
+            client_key,
+        })
+    }
+
+    /// Returns `None` if `directory` lacks the authority's key.
+    pub(super) fn load_keys(directory: &Path) -> Result<Option<Self>> {
+        let key_file = directory.join(AUTHORITY_KEY_FILE);
+        if !key_file.exists() {
+            return Ok(None);
+        }
+        let client_key = load_key(&get_client_files(directory).key_file)?;
+        Self::new(directory, load_key(&key_file)?, client_key).map(Some)
+    }
+
+    fn issue_client_certificate(&self, name: &str, roles: &[&str]) -> Result<String> {
+        let mut parameters = build_parameters(name, &[])?;
+        for role in roles {
+            let uri = format!("urn:delmora:{role}").try_into()?;
+            parameters.subject_alt_names.push(SanType::URI(uri));
+        }
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        Ok(parameters.signed_by(&self.client_key, &self.issuer)?.pem())
+    }
+
+    /// Returns the files of `member`, whose certificate is created on first use. The API then
+    /// applies its limits to that member alone, as for a real bank.
+    pub fn provide_member_files(&self, member: u32) -> Result<TlsConfig> {
+        let name = format!("member-{member}");
+        let certificate_file = get_tls_files(&self.directory, &name).certificate_file;
+        if !certificate_file.exists() {
+            let certificate =
+                self.issue_client_certificate(&name, &[&format!("member:{member}")])?;
+            create_pem_file(&certificate_file, &certificate, FileMode::Public)?;
+        }
+        Ok(TlsConfig {
+            certificate_file,
+            ..get_client_files(&self.directory)
+        })
+    }
+}
+
+fn load_key(path: &Path) -> Result<KeyPair> {
+    let describe_failure = || format!("cannot load {}", path.display());
+    let pem = std::fs::read_to_string(path).with_context(describe_failure)?;
+    KeyPair::from_pem(&pem).with_context(describe_failure)
+}
+
 /// Creates an authority, one client certificate, and a server certificate for each of `hosts`.
 pub(super) fn create_certificates(directory: &Path, seed: u64, hosts: &[&str]) -> Result<()> {
     std::fs::create_dir_all(directory.join("tls"))?;
-    let mut parameters = build_parameters("Delmora testbed authority", &[])?;
-    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let authority = CertifiedIssuer::self_signed(parameters, derive_key(seed, "authority")?)?;
+    let key = derive_key(seed, "authority")?;
+    let key_file = directory.join(AUTHORITY_KEY_FILE);
+    create_pem_file(&key_file, &key.serialize_pem(), FileMode::Secret)?;
+    let authority = Authority::new(directory, key, derive_key(seed, CLIENT_NAME)?)?;
     let client_files = get_client_files(directory);
-    create_pem_file(&client_files.ca_file, &authority.pem(), FileMode::Public)?;
+    create_pem_file(
+        &client_files.ca_file,
+        &authority.issuer.pem(),
+        FileMode::Public,
+    )?;
 
-    let issue_certificate = |name: &str, hosts: &[&str], purpose, files: TlsConfig| {
-        let key = derive_key(seed, name)?;
-        let mut parameters = build_parameters(name, hosts)?;
-        if purpose == ExtendedKeyUsagePurpose::ClientAuth {
-            for role in CLIENT_ROLES {
-                let uri = format!("urn:delmora:{role}").try_into()?;
-                parameters.subject_alt_names.push(SanType::URI(uri));
-            }
-        }
-        parameters.extended_key_usages = vec![purpose];
-        let certificate = parameters.signed_by(&key, &authority)?;
-        create_pem_file(
-            &files.certificate_file,
-            &certificate.pem(),
-            FileMode::Public,
-        )?;
+    let create_files = |files: TlsConfig, certificate: &str, key: &KeyPair| {
+        create_pem_file(&files.certificate_file, certificate, FileMode::Public)?;
         create_pem_file(&files.key_file, &key.serialize_pem(), FileMode::Secret)
     };
-    issue_certificate(
-        CLIENT_NAME,
-        &[],
-        ExtendedKeyUsagePurpose::ClientAuth,
-        client_files,
-    )?;
+    let certificate = authority.issue_client_certificate(CLIENT_NAME, &CLIENT_ROLES)?;
+    create_files(client_files, &certificate, &authority.client_key)?;
     hosts.iter().enumerate().try_for_each(|(index, host)| {
-        issue_certificate(
-            &format!("validator-{index}"),
-            &[host, "localhost", "127.0.0.1"],
-            ExtendedKeyUsagePurpose::ServerAuth,
-            get_server_files(directory, index),
-        )
+        let name = format!("validator-{index}");
+        let key = derive_key(seed, &name)?;
+        let mut parameters = build_parameters(&name, &[host, "localhost", "127.0.0.1"])?;
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        let certificate = parameters.signed_by(&key, &authority.issuer)?;
+        create_files(get_server_files(directory, index), &certificate.pem(), &key)
     })
 }

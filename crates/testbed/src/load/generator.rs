@@ -118,11 +118,15 @@ impl LoadGenerator {
             scenario.list_fault_sets(schedule),
         );
         let verifier = Arc::new(ProofVerifier::new(deployment.genesis.clone()));
+        let authority = deployment.load_authority()?;
         let connect_bank = async |&bank: &u32| {
             let validators = placement.list_known_validators(bank, &fault_sets);
             let mut config = deployment.build_client_config(validators, placement.get_region(bank));
             (config.submit_timeout, config.failover_strategy) =
                 (SUBMIT_TIMEOUT, workload.failover_strategy);
+            if let Some(authority) = &authority {
+                config.tls = Some(authority.provide_member_files(bank)?);
+            }
             if !workload.is_bulk_bank(bank) {
                 config.max_pending_bytes = MAX_PENDING_BYTES;
             }
