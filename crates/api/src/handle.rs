@@ -9,6 +9,7 @@ use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 
 use crate::chain::Chain;
+use crate::follower_queue::FollowerQueue;
 use crate::metrics::Metrics;
 use crate::state::State;
 use crate::transfers::admission::Admitter;
@@ -35,6 +36,7 @@ impl Api {
         let pending = PendingTable::new(&limits, &tip, metrics.pending_bytes.clone());
         let state = State {
             chain: Chain::new(backend.clone(), tip.get_link().slot),
+            followers: FollowerQueue::new(tip.get_link().slot),
             proof_cache: Default::default(),
             finality_maximum: Default::default(),
             record_admitter: Default::default(),
@@ -103,6 +105,7 @@ impl Api {
         let (backend, pending) = (&self.state.backend, &self.state.admitter.pending);
         let tip = backend.get_chain_state();
         let early_transfers = pending.resolve_block(&block, &tip);
+        self.state.followers.release_slot(block.link.slot);
         // The signatures of a block under an earlier configuration may be revoked.
         if !early_transfers.is_empty()
             && tip.get_configuration().get_first_slot() <= block.link.slot

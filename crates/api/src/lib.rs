@@ -11,6 +11,7 @@ mod chain;
 mod config;
 mod error;
 mod finality_maximum;
+mod follower_queue;
 mod format;
 mod handle;
 mod isolation;

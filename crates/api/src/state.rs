@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 use crate::chain::Chain;
 use crate::error::ApiError;
 use crate::finality_maximum::FinalityMaximum;
+use crate::follower_queue::FollowerQueue;
 use crate::metrics::Metrics;
 use crate::proof_cache::ProofCache;
 use crate::records::RecordAdmitter;
@@ -22,6 +23,7 @@ pub(crate) struct State {
     pub backend: Arc<dyn Backend>,
     pub limits: Limits,
     pub chain: Chain,
+    pub followers: FollowerQueue,
     pub proof_cache: ProofCache,
     pub admitter: Arc<Admitter>,
     pub record_admitter: RecordAdmitter,

@@ -113,7 +113,7 @@ async fn load_next_page(
     range: StatementRange,
     slot: Slot,
 ) -> Result<StatementPage, ApiError> {
-    state.chain.wait_for_slot(slot.next()).await;
+    state.followers.wait_for_slot(slot.next()).await;
     let finalized_slot = state.chain.get_finalized_slot();
     let last_slot =
         (range.to.filter(|to| slot < *to)).map_or(finalized_slot, |to| to.min(finalized_slot));
@@ -307,8 +307,6 @@ impl StatementStream {
         let slot_proof = load_slot_proof(&self.state, &self.caller, slot)
             .await?
             .value;
-        // The event that completes this proof also wakes all other followers and the slot's receipts.
-        self.caller.connection.jobs.yield_to_requests().await?;
         let frame = StatementFrame::Proof(HeadProof { path, slot_proof });
         append_frame(&mut self.output, self.format, &frame);
         (self.unproved_bytes, self.proved_at) = (0, Instant::now());

@@ -30,8 +30,6 @@ pub(crate) enum WorkClass {
     LocalBlock,
     /// The same for a block of the cold store.
     ColdBlock,
-    /// A statement follower in the I/O thread's run queue.
-    Follower,
 }
 
 impl WorkClass {
@@ -44,7 +42,6 @@ impl WorkClass {
             }
             Self::LocalBlock | Self::ColdBlock => [1, 2, 4],
             Self::Attestation => [4, 4, 16],
-            Self::Follower => [8, 16, 16],
         }
     }
 }
@@ -95,11 +92,7 @@ impl JobQueue {
     pub fn new(server: Semaphores, client: Semaphores, max_length: usize) -> Self {
         Self {
             max_length,
-            capacity: Semaphores::new(|class| match class {
-                // Every open request can be of this class, so only memory limits it.
-                WorkClass::Follower => Semaphore::MAX_PERMITS,
-                _ => max_length,
-            }),
+            capacity: Semaphores::new(|_| max_length),
             connection: Semaphores::new(|class| class.get_permit_counts()[0]),
             client,
             server,
@@ -135,19 +128,6 @@ impl JobQueue {
         result.map_err(|_| ApiError::service_unavailable("a blocking job panicked"))
     }
 
-    /// Lets the runnable tasks of the I/O thread run first. Of many callers, only a few resume in each
-    /// pass over the run queue, so a request waits for that many and not for all.
-    pub async fn yield_to_requests(&self) -> Result<(), ApiError> {
-        let _client_permits = self.acquire_client_permit(WorkClass::Follower).await?;
-        let server_permit = self.server.acquire_permit(WorkClass::Follower);
-        // A task of its own, so that a busy client's run queue holds no permit of the server.
-        let task = tokio::spawn(async move {
-            let _permit = server_permit.await;
-            tokio::task::yield_now().await;
-        });
-        task.await.map_err(|_| ApiError::shutting_down())
-    }
-
     async fn acquire_client_permit(&self, class: WorkClass) -> Result<ClientPermit, ApiError> {
         let capacity = self.capacity.0[class as usize].clone();
         let queued = capacity.try_acquire_owned().map_err(|_| {
@@ -181,26 +161,5 @@ mod tests {
         tokio::task::yield_now().await;
         drop(busy_thread);
         assert_eq!(job.await.unwrap().unwrap(), 2);
-    }
-
-    #[tokio::test]
-    async fn a_request_waits_for_few_of_the_followers_that_wake_together() {
-        let (server, written_count) = (Semaphores::for_server(), Arc::new(AtomicUsize::new(0)));
-        let spawn_follower = |_| {
-            let queue = JobQueue::new(server.clone(), Semaphores::for_client(), 1);
-            let written_count = written_count.clone();
-            tokio::spawn(async move {
-                queue.yield_to_requests().await.unwrap();
-                let arrival_count = written_count.fetch_add(1, Relaxed);
-                let request = async move { written_count.load(Relaxed) - arrival_count };
-                tokio::spawn(request).await.unwrap()
-            })
-        };
-        let followers = futures_util::future::try_join_all((0..1000).map(spawn_follower));
-        let max_count = followers.await.unwrap().into_iter().max().unwrap();
-        assert!(
-            max_count <= WorkClass::Follower.get_permit_counts()[2],
-            "{max_count}"
-        );
     }
 }
