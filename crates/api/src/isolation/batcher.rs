@@ -54,23 +54,31 @@ impl<Input, Output> Weighted for Item<Input, Output> {
 
 struct State<Input, Output> {
     items: FairQueue<FairQueue<VecDeque<Item<Input, Output>>>>,
-    is_running: bool,
+    /// The sum of the weights in the tickets of `items`.
+    queued_weight: usize,
+    running_count: usize,
 }
 
-/// Runs one batch at a time. What arrives meanwhile forms the next, so batches grow with the load
-/// and an idle batcher adds no delay.
+/// What arrives while a batch runs forms the next, so batches grow with the load and an idle batcher
+/// adds no delay. Only a full batch starts while another one runs.
 pub(crate) struct Batcher<Input, Output> {
     max_weight: usize,
+    max_running_count: usize,
     queue: Mutex<State<Input, Output>>,
 }
 
 impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
-    pub fn new(max_weight: usize) -> Arc<Self> {
+    pub fn new(max_weight: usize, max_running_count: usize) -> Arc<Self> {
         let queue = Mutex::new(State {
             items: FairQueue::default(),
-            is_running: false,
+            queued_weight: 0,
+            running_count: 0,
         });
-        Arc::new(Self { max_weight, queue })
+        Arc::new(Self {
+            max_weight,
+            max_running_count,
+            queue,
+        })
     }
 
     /// Returns the output for `input`. `process` maps inputs to outputs, in order. All callers must
@@ -82,7 +90,7 @@ impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
         process: impl Fn(Vec<Input>) -> F + Send + 'static,
     ) -> Result<Output, ApiError> {
         let (sender, receiver) = oneshot::channel();
-        let was_running = {
+        let needs_task = {
             let mut queue = self.queue.lock();
             let ticket: Ticket = ticket.into();
             let ([client, connection], weight) = (ticket.flow_keys, ticket.weight);
@@ -95,9 +103,12 @@ impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
                 input,
                 sender,
             });
-            std::mem::replace(&mut queue.is_running, true)
+            queue.queued_weight += weight;
+            let needs_task = self.can_start_batch(queue.queued_weight, queue.running_count);
+            queue.running_count += usize::from(needs_task);
+            needs_task
         };
-        if !was_running {
+        if needs_task {
             let batcher = self.clone();
             tokio::spawn(async move {
                 while let Some((inputs, senders)) = batcher.take_batch() {
@@ -114,20 +125,32 @@ impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
         receiver.await.map_err(|_| ApiError::shutting_down())?
     }
 
+    fn can_start_batch(&self, queued_weight: usize, running_count: usize) -> bool {
+        running_count == 0
+            || running_count < self.max_running_count && queued_weight >= self.max_weight
+    }
+
     fn take_batch(&self) -> Option<(Vec<Input>, Vec<OutputSender<Output>>)> {
         let mut queue = self.queue.lock();
         let (mut inputs, mut senders, mut total_weight) = (Vec::new(), Vec::new(), 0);
-        while let Some(weight) = queue.items.peek_item().map(Item::get_weight)
+        let can_start = self.can_start_batch(queue.queued_weight, queue.running_count - 1);
+        while can_start
+            && let Some(weight) = queue.items.peek_item().map(Item::get_weight)
             && (total_weight == 0 || total_weight + weight <= self.max_weight)
-            && let Some(Item { input, sender, .. }) = queue.items.pop_item()
+            && let Some(Item {
+                ticket,
+                input,
+                sender,
+            }) = queue.items.pop_item()
         {
+            queue.queued_weight -= ticket.weight;
             if !sender.is_closed() {
                 total_weight += weight;
                 inputs.push(input);
                 senders.push(sender);
             }
         }
-        queue.is_running = !inputs.is_empty();
-        queue.is_running.then_some((inputs, senders))
+        queue.running_count -= usize::from(inputs.is_empty());
+        (!inputs.is_empty()).then_some((inputs, senders))
     }
 }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use super::batcher::Batcher;
 use super::memory::{ClientMemory, MemoryBudget, Reservation};
-use super::scheduler::{JobQueue, Semaphores};
+use super::scheduler::{ATTESTATIONS_PER_CLIENT, JobQueue, Semaphores};
 use super::task_group::{Spawner, TaskGroup};
 use crate::access::ClientId;
 use crate::limits::Limits;
@@ -54,7 +54,7 @@ impl ClientRegistry {
             id: id.clone(),
             memory: self.memory.add_client(),
             spawner,
-            absence_requests: Batcher::new(AbsenceClaim::MAX_COUNT),
+            absence_requests: Batcher::new(AbsenceClaim::MAX_COUNT, ATTESTATIONS_PER_CLIENT),
             semaphores: Semaphores::for_client(),
         });
         clients.insert(id, Arc::downgrade(&client));

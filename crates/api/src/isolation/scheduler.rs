@@ -7,6 +7,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::error::ApiError;
 
+/// One client's open requests for the peers' attestations.
+pub(super) const ATTESTATIONS_PER_CLIENT: usize = 4;
+
 /// Kinds of work. Each has its own permits, so none waits for another.
 #[derive(Clone, Copy, EnumCount, VariantArray)]
 pub(crate) enum WorkClass {
@@ -41,7 +44,7 @@ impl WorkClass {
                 [1, 2, 2]
             }
             Self::LocalBlock | Self::ColdBlock => [1, 2, 4],
-            Self::Attestation => [4, 4, 16],
+            Self::Attestation => [ATTESTATIONS_PER_CLIENT, ATTESTATIONS_PER_CLIENT, 16],
         }
     }
 }

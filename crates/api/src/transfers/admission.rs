@@ -161,7 +161,7 @@ impl Admitter {
             pending,
             verifier,
             backend,
-            shared_jobs: Batcher::new(TRANSFERS_PER_JOB),
+            shared_jobs: Batcher::new(TRANSFERS_PER_JOB, 1),
         })
     }
 

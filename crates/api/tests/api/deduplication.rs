@@ -290,6 +290,28 @@ async fn transfers_that_expire_together_share_attestations() {
 }
 
 #[tokio::test]
+async fn full_attestation_requests_of_one_client_are_open_concurrently() {
+    let fixture = Fixture::start().await;
+    advance_time(&fixture, WINDOW_MS);
+    let ids = 0..6 * AbsenceClaim::MAX_COUNT as u128;
+    let transfers = Vec::from_iter(ids.map(|id| sign_payment(&fixture, id, 100, 0)));
+    let slow_peers = fixture.backend.attestation_lock.write().await;
+    let parts = transfers.chunks(AbsenceClaim::MAX_COUNT);
+    let requests = Vec::from_iter(parts.clone().map(|part| fixture.start_submit(part, 0)));
+    wait_until(|| {
+        let ledger = fixture.backend.ledger.lock();
+        ledger.history_query_count == transfers.len() && ledger.assertions.len() == 4
+    })
+    .await;
+    drop(slow_peers);
+    for (request, part) in requests.into_iter().zip(parts) {
+        let results = request.await.unwrap();
+        assert_eq!(get_statuses(&results), vec![Expired; part.len()]);
+        assert_proved(&fixture, &results[0], &part[0]);
+    }
+}
+
+#[tokio::test]
 async fn protocol_version_1_needs_no_deadline_and_its_receipts_are_attested() {
     let fixture =
         Fixture::start_unready(Arc::new(MemoryBackend::new(None)), Limits::default(), None).await;
