@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
-    Batch, ChainState, Coin, CoinShare, Hash, SecretKey, Slot, ValidatorIndex, View, find_invalid,
+    Batch, ChainState, Coin, CoinShare, Hash, SecretKey, Slot, ValidatorIndex, View,
 };
 
 use crate::Committee;
@@ -182,26 +182,14 @@ fn verify_groups(groups: &[Vec<Batch>], mut committees: Vec<Arc<Committee>>) -> 
     let verify = |batches: &mut dyn Iterator<Item = &Batch>| {
         verifier.verify_batch(&[], &batches.flat_map(Batch::iter).collect::<Vec<_>>())
     };
-    let failed = find_invalid(groups, |groups| verify(&mut groups.iter().flatten()));
+    let are_all_valid = verify(&mut groups.iter().flatten());
     let mut verdicts = Vec::new();
-    for (group_index, group) in groups.iter().enumerate() {
-        // The batches before `valid_count` are valid, and one before `end` is not.
-        let (mut valid_count, mut end) = (
-            if failed.contains(&group_index) {
-                0
-            } else {
-                group.len()
-            },
-            group.len(),
-        );
-        while valid_count + 1 < end {
-            let middle = valid_count.midpoint(end);
-            if verify(&mut group[valid_count..middle].iter()) {
-                valid_count = middle;
-            } else {
-                end = middle;
-            }
-        }
+    for group in groups {
+        let valid_count = if are_all_valid {
+            group.len()
+        } else {
+            count_valid_prefix(group, |batches| verify(&mut batches.iter()))
+        };
         verdicts.extend(group.iter().enumerate().map(|(index, batch)| BatchVerdict {
             digest: batch.get_digest(),
             validity: match index.cmp(&valid_count) {
@@ -212,4 +200,42 @@ fn verify_groups(groups: &[Vec<Batch>], mut committees: Vec<Arc<Committee>>) -> 
         }));
     }
     verdicts
+}
+
+/// Returns the number of `items` before the first invalid one, by exponential search. The items after
+/// that one add nothing to the cost's bound, so a flood of invalid ones is cheap (`journal/peer-budgets.md`).
+fn count_valid_prefix<T>(items: &[T], mut verify: impl FnMut(&[T]) -> bool) -> usize {
+    // The items before `valid_count` are valid, and one before `failed_end` is not.
+    let (mut valid_count, mut failed_end) = (0, None);
+    while valid_count < failed_end.map_or(items.len(), |end| end - 1) {
+        let end = match failed_end {
+            Some(end) => valid_count.midpoint(end),
+            None => (2 * valid_count + 1).min(items.len()),
+        };
+        if verify(&items[valid_count..end]) {
+            valid_count = end;
+        } else {
+            failed_end = Some(end);
+        }
+    }
+    valid_count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_search_cost_is_linear_in_the_valid_prefix() {
+        for (item_count, valid_count) in (0..40).flat_map(|end| (0..=end).map(move |at| (end, at)))
+        {
+            let (items, mut verified_count) = (Vec::from_iter(0..item_count), 0);
+            let result = count_valid_prefix(&items, |items| {
+                verified_count += items.len();
+                !items.contains(&valid_count)
+            });
+            assert_eq!(result, valid_count);
+            assert!(verified_count <= 3 * valid_count + 1, "{verified_count}");
+        }
+    }
 }
