@@ -7,6 +7,7 @@ mod lanes;
 mod validation;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::ops::Deref;
 
 use delmora_types::{Claim, Hash, ValidatorIndex, find_invalid};
@@ -63,14 +64,9 @@ impl Rejection {
     }
 }
 
-/// Keeps what needs no unknown key, so that the replica asks for the rest later (R5).
-fn replace_unverifiable(message: &mut Message, membership: &Membership) {
-    if let Some((slot, _)) = message.get_slot_and_view()
-        && slot > membership.get_finalized()
-        && membership.find_scheduled(slot).is_none()
-    {
-        *message = Message::Unverifiable(slot);
-    } else if let Message::BatchOffer(offer) = message
+/// Keeps only the batch of an offer whose origin has no known key.
+fn remove_unverifiable_envelope(message: &mut Message, membership: &Membership) {
+    if let Message::BatchOffer(offer) = message
         && membership
             .find_committee_of(offer.envelope.origin)
             .is_none()
@@ -104,19 +100,24 @@ impl Ingress {
     ) -> Vec<(ValidatorIndex, Result<Verified<Message>, Rejection>)> {
         self.certificates.apply_membership(membership);
         for (_, message) in &mut messages {
-            replace_unverifiable(message, membership);
+            remove_unverifiable_envelope(message, membership);
             if let Some(equivalent) = self.certificates.find_equivalent(message) {
                 *message = equivalent.clone();
             }
         }
-        let mut results: Vec<_> = messages
-            .iter()
-            .map(|(sender, message)| match message.get_slot_and_view() {
+        let validate = |(sender, message): &mut (ValidatorIndex, Message)| {
+            let validator = Validator::new(membership, &self.setup, &self.cache);
+            match message.get_slot_and_view() {
                 Some((slot, _)) if slot <= membership.get_finalized() => Err(Rejection::Stale),
-                _ => Validator::new(membership, &self.setup, &self.cache)
-                    .validate_message(*sender, message),
-            })
-            .collect();
+                // The replica asks for it again once it knows the validators of `slot` (R5).
+                Some((slot, _)) if membership.find_scheduled(slot).is_none() => {
+                    let received = mem::replace(message, Message::Unverifiable(slot));
+                    validator.validate_unscheduled_message(*sender, slot, &received)
+                }
+                _ => validator.validate_message(*sender, message),
+            }
+        };
+        let mut results: Vec<_> = messages.iter_mut().map(validate).collect();
         let pending: Vec<_> = (results.iter().enumerate())
             .filter_map(|(index, result)| Some((index, result.as_ref().ok()?)))
             .filter(|(_, checks)| !checks.signatures.is_empty())

@@ -230,6 +230,24 @@ impl<'a, 'b> Validator<'a, 'b> {
         Ok(self.checks)
     }
 
+    /// Checks an agreement message of a `slot` whose validators are unknown. An index never changes
+    /// its key, so a known sender's signature on a proposal can still be checked.
+    pub fn validate_unscheduled_message(
+        mut self,
+        sender: ValidatorIndex,
+        slot: Slot,
+        message: &Message,
+    ) -> Result<PendingChecks<'a>, Rejection> {
+        require_condition(sender != self.setup.index, "sender is the recipient")?;
+        require_condition(slot <= MAX_SLOT, "slot is out of range")?;
+        if let Message::Proposal(proposal) = message
+            && self.select_committee_of(sender).is_ok()
+        {
+            self.check_proposal_signature(sender, proposal)?;
+        }
+        Ok(self.checks)
+    }
+
     /// Checks what needs no chain hash. The requester checks the rest (R11, R12).
     fn check_sync_payload(&mut self, payload: &SyncPayload) -> Outcome {
         match payload {
@@ -499,8 +517,12 @@ impl<'a, 'b> Validator<'a, 'b> {
                 "header names another proposer",
             )?,
         }
+        self.check_proposal_signature(sender, proposal)
+    }
+
+    fn check_proposal_signature(&mut self, sender: ValidatorIndex, proposal: &Proposal) -> Outcome {
         self.require_signature(
-            build_proposal_message(&self.network_id, view, manifest),
+            build_proposal_message(&self.network_id, proposal.get_view(), &proposal.manifest),
             sender,
             &proposal.signature,
         )

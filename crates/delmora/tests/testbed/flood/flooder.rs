@@ -113,7 +113,7 @@ impl Devnet {
 pub struct Flooder {
     network: Network,
     messages: Receiver<Message>,
-    builder: MessageBuilder,
+    pub builder: MessageBuilder,
 }
 
 impl Flooder {
@@ -190,6 +190,7 @@ impl Flooder {
             index: keys.find_index(&genesis).unwrap(),
             proof_keys: (0..=genesis.get_max_faults()).map(load_keys).collect(),
             tip: Slot(1),
+            slot_offset: 0,
             observed: vec![None; MessageKind::VARIANTS.len()],
             genesis,
             keys,
