@@ -41,21 +41,20 @@ impl JobQueue {
 
 /// Urgent jobs have a worker of their own, at full priority. Dropping the pool stops the workers.
 pub(crate) struct JobPool {
-    prefetcher: Prefetcher,
     urgent: Arc<JobQueue>,
     normal: Arc<JobQueue>,
 }
 
 impl JobPool {
     pub fn start(threads: &mut Threads, inbox: &Inbox, state: &SharedState) -> Result<Self, Error> {
+        let prefetcher = Prefetcher::start(threads, state.reader.clone())?;
         let pool = Self {
-            prefetcher: Prefetcher::start(threads, state.reader.clone())?,
             urgent: Arc::default(),
             normal: Arc::default(),
         };
         let normal_workers = [(&pool.normal, false); NORMAL_WORKER_COUNT];
         for (queue, is_urgent) in normal_workers.into_iter().chain([(&pool.urgent, true)]) {
-            let (queue, inbox) = (Arc::clone(queue), inbox.clone());
+            let (queue, inbox, prefetcher) = (Arc::clone(queue), inbox.clone(), prefetcher.clone());
             let timer = state.watchdog.register_thread("jobs");
             threads.spawn_thread("jobs", move || {
                 // On a saturated machine, messages overtake normal jobs, and the waiting batches
@@ -65,6 +64,7 @@ impl JobPool {
                 }
                 while let Some(job) = queue.take_job() {
                     let _task = timer.begin_task();
+                    prefetcher.prefetch_keys(job.iter_batches());
                     inbox.send_input(Input::JobDone(job.compute_result()));
                 }
             })?;
@@ -73,7 +73,6 @@ impl JobPool {
     }
 
     pub fn submit_job(&self, job: Job) {
-        self.prefetcher.prefetch_keys(job.iter_batches());
         let queue = if job.is_urgent() {
             &self.urgent
         } else {

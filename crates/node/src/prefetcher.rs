@@ -11,7 +11,8 @@ use crate::threads::Threads;
 /// Later groups are dropped, and execution reads their keys itself.
 const MAX_QUEUED_GROUP_COUNT: usize = 64;
 
-/// Dropping it stops the thread.
+/// Dropping the last clone stops the thread.
+#[derive(Clone)]
 pub(crate) struct Prefetcher(SyncSender<Vec<TransferKey>>);
 
 impl Prefetcher {
@@ -28,10 +29,11 @@ impl Prefetcher {
 
     /// It never blocks.
     pub fn prefetch_keys<'a>(&self, batches: impl Iterator<Item = &'a Batch>) {
-        let keys: Vec<_> = (batches
-            .flat_map(Batch::iter)
-            .map(|transfer| transfer.get_key()))
-        .collect();
+        let mut keys = Vec::new();
+        for batch in batches {
+            batch.prefetch_bytes();
+            keys.extend(batch.iter().map(|transfer| transfer.get_key()));
+        }
         if !keys.is_empty() {
             let _ = self.0.try_send(keys);
         }

@@ -18,6 +18,7 @@ use crate::{Hash, Result, Transfer, TransferRef, codec};
 /// Precedes a record. No transfer starts with it, because it covers the currency.
 const RECORD_PREFIX: [u8; 35] = [0; 35];
 const RECORD_DIGEST_TAG: u8 = 11;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// A non-empty list of well-formed transfers, or one [record](crate::governance::GovernanceRecord).
 /// It is named by its digest. Cheap to clone.
@@ -204,6 +205,13 @@ impl Batch {
     /// Iterates over the transfers in order.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = TransferRef<'_>> + Clone {
         self.0.layout.iter_transfers(&self.0.bytes, 0)
+    }
+
+    /// Brings the transfers into the processor's cache. The loop is so short that its misses overlap,
+    /// whereas a loop over [`Self::iter`] waits for most of them (`journal/cpu-profile.md`).
+    pub fn prefetch_bytes(&self) {
+        let bytes = self.0.bytes.iter().step_by(CACHE_LINE_BYTES);
+        std::hint::black_box(bytes.fold(0, |result, byte| result ^ byte));
     }
 
     /// Returns the transfer at `index` in constant time.

@@ -201,7 +201,10 @@ impl Block {
 
     /// Iterates over the transfers of all batches, in block order.
     pub fn iter_transfers(&self) -> impl Iterator<Item = TransferRef<'_>> + Clone {
-        self.batches.iter().flat_map(Batch::iter)
+        self.batches.iter().flat_map(|batch| {
+            batch.prefetch_bytes();
+            batch.iter()
+        })
     }
 
     /// Iterates over SHA-256 of each body of [`Self::iter_transfers`].
