@@ -38,14 +38,6 @@ impl LookupCache {
         }
     }
 
-    fn find_result(&self, hash: KeyHash) -> Option<Option<Entry>> {
-        let result = self
-            .generations
-            .iter()
-            .find_map(|results| results.get(&hash))?;
-        Some(result.as_deref().copied())
-    }
-
     fn insert_result(&mut self, hash: KeyHash, entry: Option<Entry>) {
         if self.generations[0].len() >= GENERATION_ENTRY_COUNT {
             self.generations[1] = std::mem::take(&mut self.generations[0]);
@@ -132,12 +124,24 @@ impl DiskIndex {
         let mut unresolved = self.hash_keys(keys);
         let mut entries = vec![None; keys.len()];
         let state = self.lock_complete_state()?;
-        unresolved.retain(|&(index, hash)| {
-            let result = (state.find_recent_entries(hash).max().map(Some))
-                .or_else(|| state.cache.find_result(hash));
-            entries[index] = result.flatten();
-            result.is_none()
-        });
+        // One short loop for each hash table, so that its cache misses overlap.
+        for memtable in state.frozen.as_deref().into_iter().chain([&state.active]) {
+            for &(index, hash) in &unresolved {
+                for entry in memtable.find_entries(hash) {
+                    entries[index] = entries[index].max(Some(entry));
+                }
+            }
+        }
+        unresolved.retain(|&(index, _)| entries[index].is_none());
+        for results in &state.cache.generations {
+            unresolved.retain(|(index, hash)| {
+                let result = results.get(hash);
+                if let Some(Some(entry)) = result {
+                    entries[*index] = Some(**entry);
+                }
+                result.is_none()
+            });
+        }
         Ok(PartialLookup {
             entries,
             unresolved,
