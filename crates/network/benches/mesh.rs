@@ -20,7 +20,7 @@ use nix::time::ClockId;
 use parking_lot::Mutex;
 use rand::Rng;
 
-const COLUMNS: [&str; 10] = [
+const COLUMNS: [&str; 11] = [
     "network_cpu_ms_per_s",
     "process_cpu_ms_per_s",
     "memory_growth_mb",
@@ -29,6 +29,7 @@ const COLUMNS: [&str; 10] = [
     "latency_p1_ms",
     "latency_p50_ms",
     "latency_p99_ms",
+    "vote_latency_p99_ms",
     "longest_gap_ms",
     "reset_count",
 ];
@@ -227,6 +228,7 @@ fn report_proxy(proxy: &LinkProxy, duration_s: u64) -> Result<()> {
 #[derive(Default)]
 struct Observations {
     latencies_ms: Vec<f64>,
+    vote_latencies_ms: Vec<f64>,
     received_bytes: usize,
     last_vote_us: u64,
     longest_gap_us: u64,
@@ -245,6 +247,7 @@ impl Observations {
                 self.received_bytes += payload.len();
                 if *lane == Lane::Consensus {
                     self.record_vote(now_us);
+                    self.vote_latencies_ms.extend(self.latencies_ms.last());
                 }
             }
             Event::Reset { .. } => self.reset_count += 1,
@@ -344,6 +347,7 @@ fn run_validator(options: &Options, index: usize) -> Result<()> {
         get_quantile(&mut observations.latencies_ms, 0.01),
         get_quantile(&mut observations.latencies_ms, 0.5),
         get_quantile(&mut observations.latencies_ms, 0.99),
+        get_quantile(&mut observations.vote_latencies_ms, 0.99),
         observations.longest_gap_us as f64 / 1e3,
         observations.reset_count.into(),
     ];

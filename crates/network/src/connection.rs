@@ -29,6 +29,8 @@ pub(crate) struct Connection {
     is_flushed: bool,
     /// Whether closing the connection may lose a message.
     pub has_sent_messages: bool,
+    /// The bytes read and written between the last two returns from [`Self::send_messages`].
+    pub turn_bytes: usize,
 }
 
 impl Connection {
@@ -42,6 +44,7 @@ impl Connection {
             peer_greeting: None,
             is_flushed: false,
             has_sent_messages: false,
+            turn_bytes: 0,
         }
     }
 
@@ -87,6 +90,7 @@ impl Connection {
             }
         }
         let traffic = self.stream.take_traffic();
+        self.turn_bytes = (traffic.sent_bytes + traffic.received_bytes) as usize;
         let mut counters = shared.counters.lock_row(self.link);
         counters.messages_sent += message_count;
         counters.frames_sent += traffic.write_count;

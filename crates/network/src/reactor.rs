@@ -20,6 +20,9 @@ use crate::{Event, Lane, Topology};
 
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
 const POLL_EVENT_COUNT: usize = 256;
+/// The turn of the batch or sync lane ends after this much traffic, which bounds the wait of a
+/// consensus message whatever the number of busy links.
+const LANE_TURN_BYTES: usize = 4 * CHUNK_BYTES;
 /// An accepted connection that started no later than this after a dialed one was authenticated
 /// counts as a simultaneous dial.
 const SIMULTANEOUS_DIAL_MARGIN: Duration = Duration::from_millis(100);
@@ -46,6 +49,8 @@ pub(crate) struct Reactor {
     links: Vec<Link>,
     /// The links to serve in the next turn.
     runnable_links: Vec<LinkId>,
+    /// The links that the last turn did not reach. They go first in their lane.
+    deferred_links: Vec<LinkId>,
     warm_up: WarmUpQueue,
     events: Vec<Event>,
     read_buffer: Vec<u8>,
@@ -68,6 +73,7 @@ impl Reactor {
             links: Vec::new(),
             shared,
             runnable_links: Vec::new(),
+            deferred_links: Vec::new(),
             warm_up: WarmUpQueue::new(Instant::now()),
             events: Vec::new(),
             read_buffer: vec![0; CHUNK_BYTES],
@@ -100,7 +106,7 @@ impl Reactor {
         }
     }
 
-    /// Runs until `is_stopping` is set. Each turn serves every runnable link once.
+    /// Runs until `is_stopping` is set. Each turn serves the lanes in priority order.
     pub fn run_loop(mut self, mut handler: impl FnMut(Vec<Event>)) {
         let mut poll_events = Events::with_capacity(POLL_EVENT_COUNT);
         while !self.shared.is_stopping.load(Ordering::Acquire) {
@@ -111,11 +117,12 @@ impl Reactor {
                 self.apply_topology();
             }
             self.receive_datagrams();
-            let mut links = self.shared.ready_links.take_links();
+            let mut links = mem::take(&mut self.deferred_links);
+            links.extend(self.shared.ready_links.take_links());
             links.append(&mut self.runnable_links);
             prioritize_links(&mut links);
             for lane_links in links.chunk_by(|left, right| left.lane == right.lane) {
-                lane_links.iter().for_each(|&link| self.serve_link(link));
+                self.serve_lane(lane_links);
                 self.send_datagrams();
                 for event in &self.events {
                     if let Event::Message { payload, .. } = event {
@@ -159,7 +166,7 @@ impl Reactor {
     }
 
     fn wait_for_readiness(&mut self, poll_events: &mut Events) {
-        let timeout = if self.runnable_links.is_empty() {
+        let timeout = if self.runnable_links.is_empty() && self.deferred_links.is_empty() {
             let quic_deadline = (self.quic.iter()).map(|quic| quic.lock_endpoint().get_deadline());
             let deadline = quic_deadline
                 .chain(self.connector.get_timer_deadline())
@@ -202,6 +209,22 @@ impl Reactor {
             }
             self.runnable_links.push(LinkId::from_index(token.0));
         }
+    }
+
+    /// Serves `links` in order until they have moved `LANE_TURN_BYTES`, and defers the others.
+    fn serve_lane(&mut self, mut links: &[LinkId]) {
+        let mut byte_count = 0;
+        while byte_count < LANE_TURN_BYTES
+            && let Some(&id) = links.split_off_first()
+        {
+            self.serve_link(id);
+            if id.lane != Lane::Consensus
+                && let Some(connection) = &self.links[id.to_index()].connection
+            {
+                byte_count += connection.turn_bytes;
+            }
+        }
+        self.deferred_links.extend(links);
     }
 
     fn serve_link(&mut self, id: LinkId) {
