@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{SecretKey, Transfer};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc};
@@ -144,9 +145,16 @@ impl Submitter {
     }
 
     fn add_entry(&mut self, entry: Entry) {
-        let id = self
-            .failover
-            .add_transfer(entry.submitted_at - self.origin, entry.permit.num_permits());
+        let deadline = match entry.transfer.as_ref().get_expires_at_ms() {
+            0 => Duration::MAX,
+            expires_at_ms => {
+                let remaining_ms = expires_at_ms.saturating_sub(get_unix_time_ms());
+                self.origin.elapsed() + Duration::from_millis(remaining_ms)
+            }
+        };
+        let (submitted_at, byte_size) =
+            (entry.submitted_at - self.origin, entry.permit.num_permits());
+        let id = (self.failover).add_expiring_transfer(submitted_at, deadline, byte_size);
         self.entries.insert(id, entry);
     }
 

@@ -157,6 +157,7 @@ impl Banks {
             .genesis
             .get_parameters()
             .get_deduplication_window_ms();
+        let lifetime_ms = load.lifetime_ms.unwrap_or(window_ms / 2);
         let (mut transfers, sampled_count) = (Vec::new(), self.random.sample(arrivals) as u64);
         for index in 0..sampled_count + load.bulk_transfers_per_second / 1_000 {
             let [debtor, creditor] = [(); 2].map(|()| self.random.sample(ranks) as usize - 1);
@@ -170,16 +171,17 @@ impl Banks {
                 debtor_member: MemberId(debtor as u32),
                 creditor_member: MemberId(creditor as u32),
                 id: self.random.random(),
-                expires_at_ms: START_WALL_MS + now_ms + load.lifetime_ms.unwrap_or(window_ms / 2),
+                expires_at_ms: START_WALL_MS + now_ms + lifetime_ms,
                 amount_minor: 1,
                 currency: "EUR".to_owned(),
                 remittance: "x".repeat(byte_count - Transfer::MIN_BYTE_SIZE),
                 ..TransferBody::default()
             });
             let bank = &mut self.banks[debtor];
+            let [now, deadline] = [now_ms, now_ms + lifetime_ms].map(Duration::from_millis);
             let id = bank
                 .failover
-                .add_transfer(Duration::from_millis(now_ms), byte_count);
+                .add_expiring_transfer(now, deadline, byte_count);
             bank.transfers
                 .insert(id, (transfer, self.log.add_transfer(debtor, now_ms)));
             transfers.push((debtor, id));

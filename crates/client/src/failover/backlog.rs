@@ -1,6 +1,6 @@
 //! The unresolved transfers: their order, the requests that hold them, and flow control.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use delmora_types::Slot;
@@ -10,7 +10,10 @@ use super::message::{AbandonReason, Action, EndpointIndex, Request, RequestId, T
 use super::outbox::Outbox;
 use super::ranking::EndpointSet;
 use super::retry_budget::RetryBudget;
-use super::timing::{MAX_STALL_TIMEOUT, POLL_TIMEOUT, REPOLL_DELAY, REQUEST_TIMEOUT, Timing};
+use super::send_queue::{Lane, QueuedTransfer, SendQueue};
+use super::timing::{
+    MAX_STALL_TIMEOUT, POLL_TIMEOUT, RECOVERY_PERIOD, REPOLL_DELAY, REQUEST_TIMEOUT, Timing,
+};
 
 const MAX_OPEN_REQUEST_COUNT: usize = 960;
 pub(super) const MAX_REQUEST_TRANSFER_COUNT: usize = 1000;
@@ -18,10 +21,13 @@ const MAX_REQUEST_BYTES: usize = 256 << 10;
 /// Bounds of the congestion window: the bytes that may be open at the active validator.
 const MIN_WINDOW_BYTES: usize = 64 << 10;
 const MAX_WINDOW_BYTES: usize = 16 << 20;
+/// The bytes of expired transfers that may be open besides that window.
+const EXPIRED_WINDOW_BYTES: usize = 2 << 20;
 
 struct Entry {
     byte_size: usize,
     submitted_at: Time,
+    deadline: Time,
     /// Since when it waits for its current validator; `None` until it is first sent.
     waiting_since: Option<Time>,
     /// Whether it was the last of a request that is being resubmitted. A response waits for its
@@ -66,6 +72,8 @@ pub(super) struct Submission {
     /// The highest proved slot when it was sent. A receipt up to that is of a repeat.
     pub known_slot: Slot,
     byte_count: usize,
+    /// Whether all of its transfers had expired when it was sent.
+    is_expired: bool,
 }
 
 pub(super) struct Backlog {
@@ -75,20 +83,20 @@ pub(super) struct Backlog {
     /// The latest `waiting_since` of a request that the active validator has finalized.
     pub finalized_since: Time,
     budget: RetryBudget,
-    /// Whether the last move left a validator that works. Only recent transfers are refunded then,
-    /// so that a long backlog does not follow.
-    pub is_previous_working: bool,
+    /// When the validator that the last move left was last seen to finalize transfers. While it does,
+    /// only recent transfers are refunded, so that a long backlog does not follow.
+    pub previous_worked_at: Option<Time>,
     /// Every unresolved transfer, except those of referred requests.
     entries: BTreeMap<TransferId, Entry>,
     transfer_count: u64,
-    queue: BTreeSet<TransferId>,
-    pub queued_bytes: usize,
+    pub queue: SendQueue,
     /// Transfers that return to the queue at a time. The times ascend.
     retries: VecDeque<(Time, Vec<TransferId>)>,
     submissions: BTreeMap<RequestId, Submission>,
-    /// The number and the bytes of the submissions whose role is `Active`.
+    /// The number of submissions whose role is `Active`, and their bytes, the expired ones apart.
     open_count: usize,
     pub open_bytes: usize,
+    open_expired_bytes: usize,
     window_bytes: usize,
 }
 
@@ -99,20 +107,25 @@ impl Backlog {
             proved_slot: Slot(0),
             finalized_since: Time::ZERO,
             budget: RetryBudget::default(),
-            is_previous_working: false,
+            previous_worked_at: None,
             entries: BTreeMap::new(),
             transfer_count: 0,
-            queue: BTreeSet::new(),
-            queued_bytes: 0,
+            queue: SendQueue::default(),
             retries: VecDeque::new(),
             submissions: BTreeMap::new(),
             open_count: 0,
             open_bytes: 0,
+            open_expired_bytes: 0,
             window_bytes: MAX_WINDOW_BYTES,
         }
     }
 
-    pub fn add_transfer(&mut self, submitted_at: Time, byte_size: usize) -> TransferId {
+    pub fn add_transfer(
+        &mut self,
+        submitted_at: Time,
+        deadline: Time,
+        byte_size: usize,
+    ) -> TransferId {
         let id = TransferId(self.transfer_count);
         self.transfer_count += 1;
         self.budget.record_submission(submitted_at, byte_size);
@@ -121,6 +134,8 @@ impl Backlog {
             Entry {
                 byte_size,
                 submitted_at,
+                // Transfers that expire in the same second share their requests.
+                deadline: Time::from_secs(deadline.as_secs().saturating_add(1)),
                 waiting_since: None,
                 ends_request: false,
                 resubmission_count: 0,
@@ -134,17 +149,17 @@ impl Backlog {
 
     /// Removes a transfer that has ended, and returns its size if it was still unresolved.
     fn remove_transfer(&mut self, id: TransferId) -> Option<usize> {
-        let byte_size = self.entries.remove(&id)?.byte_size;
-        if self.queue.remove(&id) {
-            self.queued_bytes -= byte_size;
-        }
-        Some(byte_size)
+        let entry = self.entries.remove(&id)?;
+        self.queue.remove_transfer(id, entry.deadline);
+        Some(entry.byte_size)
     }
 
     /// `longest_wait` is that of the active validator's oldest transfer.
     pub fn resolve_transfer(&mut self, now: Time, id: TransferId, longest_wait: Duration) {
+        let is_previous_working =
+            (self.previous_worked_at).is_some_and(|time| now < time + RECOVERY_PERIOD);
         if let Some(entry) = self.entries.get(&id)
-            && entry.resubmission_count > 0 && (!self.is_previous_working || now < entry.submitted_at + MAX_STALL_TIMEOUT)
+            && entry.resubmission_count > 0 && (!is_previous_working || now < entry.submitted_at + MAX_STALL_TIMEOUT)
             && let Some(wait) = entry.waiting_since.map(|since| now.saturating_sub(since))
             // An earlier receipt is the result of the previous attempt.
             && wait >= self.timing.slot_interval / 2
@@ -198,8 +213,10 @@ impl Backlog {
             .filter(|submission| matches!(submission.role, Role::Active { .. }))
             .map(|submission| submission.waiting_since);
         let retried = self.retries.iter().filter_map(|(_, ids)| ids.first());
-        let unsent = retried.chain(self.queue.first());
-        open.chain(unsent.filter_map(|&id| self.get_transfer_waiting_since(id)))
+        let unsent = retried
+            .copied()
+            .chain(self.queue.iter_heads().map(|(_, id)| id));
+        open.chain(unsent.filter_map(|id| self.get_transfer_waiting_since(id)))
             .min()
     }
 
@@ -208,25 +225,39 @@ impl Backlog {
         (self.entries.values().next()).map_or_else(EndpointSet::default, |entry| entry.holders)
     }
 
-    /// Returns when the first queued transfer was submitted, if flow control permits a request.
+    fn get_free_bytes(&self, lane: Lane) -> usize {
+        match lane {
+            Lane::Timely => self.window_bytes.saturating_sub(self.open_bytes),
+            Lane::Late => (self.window_bytes / 2).saturating_sub(self.open_bytes),
+            Lane::Expired => EXPIRED_WINDOW_BYTES.saturating_sub(self.open_expired_bytes),
+        }
+    }
+
+    /// Returns the first transfer of the next request, if flow control permits one.
+    fn find_sendable(&self) -> Option<(Lane, &Entry)> {
+        let (lane, id) =
+            (self.queue.iter_heads()).find(|(lane, _)| self.get_free_bytes(*lane) > 0)?;
+        (self.open_count < MAX_OPEN_REQUEST_COUNT).then(|| (lane, &self.entries[&id]))
+    }
+
+    /// Returns when that transfer was submitted.
     pub fn find_sendable_time(&self) -> Option<Time> {
-        let has_capacity =
-            self.open_bytes < self.window_bytes && self.open_count < MAX_OPEN_REQUEST_COUNT;
-        Some(self.entries[self.queue.first().filter(|_| has_capacity)?].submitted_at)
+        self.find_sendable().map(|(_, entry)| entry.submitted_at)
     }
 
-    /// Returns whether the first queued transfer was never sent.
+    /// Returns whether that transfer is timely and was never sent.
     pub fn is_next_transfer_new(&self) -> bool {
-        (self.queue.first()).is_some_and(|id| self.entries[id].waiting_since.is_none())
+        self.find_sendable()
+            .is_some_and(|(lane, entry)| lane == Lane::Timely && entry.waiting_since.is_none())
     }
 
-    /// Queues those of `transfers` that are unresolved, ahead of newer ones.
+    /// Queues those of `transfers` that are unresolved.
     fn queue_transfers(&mut self, transfers: &[TransferId]) {
         for id in transfers {
-            if let Some(entry) = self.entries.get(id)
-                && self.queue.insert(*id)
-            {
-                self.queued_bytes += entry.byte_size;
+            if let Some(entry) = self.entries.get(id) {
+                let transfer =
+                    QueuedTransfer::new(entry.submitted_at, entry.deadline, entry.byte_size);
+                self.queue.insert_transfer(*id, transfer);
             }
         }
     }
@@ -260,11 +291,14 @@ impl Backlog {
     /// Removes up to `max_count` transfers from the queue. Those that are sent for the first time
     /// wait since their submission, but not since before `min_waiting_since`.
     pub fn take_queued(&mut self, max_count: usize, min_waiting_since: Time) -> Vec<TransferId> {
-        let max_bytes = MAX_REQUEST_BYTES.min(self.window_bytes - self.open_bytes);
+        let (lane, _) = self
+            .find_sendable()
+            .expect("flow control permits a request");
+        let max_bytes = MAX_REQUEST_BYTES.min(self.get_free_bytes(lane));
         let (mut transfers, mut byte_count) = (Vec::new(), 0);
         while transfers.len() < max_count
             && byte_count < max_bytes
-            && let Some(id) = self.queue.pop_first()
+            && let Some(id) = self.queue.pop_transfer(lane)
         {
             let entry = self
                 .entries
@@ -279,7 +313,6 @@ impl Backlog {
                 break;
             }
         }
-        self.queued_bytes -= byte_count;
         transfers
     }
 
@@ -304,12 +337,13 @@ impl Backlog {
         due_at: Time,
         outbox: &mut Outbox,
     ) {
-        let (mut byte_count, mut waiting_since) = (0, outbox.now);
+        let (mut byte_count, mut waiting_since, mut is_expired) = (0, outbox.now, true);
         for id in &transfers {
             let Some(entry) = self.entries.get_mut(id) else {
                 continue;
             };
             entry.holders.insert(endpoint);
+            is_expired &= entry.deadline <= outbox.now;
             byte_count += entry.byte_size;
             waiting_since = entry
                 .waiting_since
@@ -317,7 +351,7 @@ impl Backlog {
         }
         if matches!(role, Role::Active { .. }) {
             self.open_count += 1;
-            self.open_bytes += byte_count;
+            *self.get_open_bytes_mut(is_expired) += byte_count;
         }
         let id = outbox.send_request(endpoint, Request::Submit(transfers.clone()));
         self.submissions.insert(
@@ -330,8 +364,16 @@ impl Backlog {
                 waiting_since,
                 known_slot: self.proved_slot,
                 byte_count,
+                is_expired,
             },
         );
+    }
+
+    fn get_open_bytes_mut(&mut self, is_expired: bool) -> &mut usize {
+        match is_expired {
+            true => &mut self.open_expired_bytes,
+            false => &mut self.open_bytes,
+        }
     }
 
     /// Takes declined `transfers` out of the queue's order, so that they delay no other and cause no failover.
@@ -378,7 +420,7 @@ impl Backlog {
         let submission = self.submissions.remove(&id)?;
         if matches!(submission.role, Role::Active { .. }) {
             self.open_count -= 1;
-            self.open_bytes -= submission.byte_count;
+            *self.get_open_bytes_mut(submission.is_expired) -= submission.byte_count;
         }
         Some(submission)
     }
@@ -396,7 +438,8 @@ impl Backlog {
                 _ => {}
             }
         }
-        (self.open_count, self.open_bytes, self.finalized_since) = (0, 0, Time::ZERO);
+        (self.open_count, self.open_bytes, self.open_expired_bytes) = (0, 0, 0);
+        self.finalized_since = Time::ZERO;
         // The window stays small, so that an overload does not move to the next validator.
         let min_window_bytes = MAX_WINDOW_BYTES.min(self.timing.max_block_bytes);
         self.window_bytes = self.window_bytes.max(min_window_bytes);
@@ -434,6 +477,7 @@ impl Backlog {
             }
         }
         self.submissions = submissions;
+        self.queue.set_time(outbox.now);
         endpoints
     }
 
@@ -461,7 +505,9 @@ impl Backlog {
         let (now, backoff) = (outbox.now, Backoff::new(margin, margin.max(POLL_TIMEOUT)));
         let skipped = self.submissions.values_mut().find_map(|submission| {
             let age = self.finalized_since.checked_sub(submission.waiting_since)?;
-            let is_late = matches!(submission.role, Role::Active { .. }) && age > margin;
+            // An expiry is proved by an attestation, which blocks overtake.
+            let min_age = margin.max(MAX_STALL_TIMEOUT * submission.is_expired.into());
+            let is_late = matches!(submission.role, Role::Active { .. }) && age > min_age;
             let mut entries = submission.transfers.iter().filter(|_| is_late);
             let entry = entries.find_map(|id| self.entries.get(id))?;
             let copy_count = entry.resubmission_count;

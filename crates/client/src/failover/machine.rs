@@ -62,13 +62,24 @@ impl Failover {
 
     /// Queues a transfer. It ends exactly once: in [`Self::handle_response`] or by [`Action::Abandon`].
     pub fn add_transfer(&mut self, submitted_at: Time, byte_size: usize) -> TransferId {
-        self.backlog.add_transfer(submitted_at, byte_size)
+        self.add_expiring_transfer(submitted_at, Time::MAX, byte_size)
+    }
+
+    /// Like [`Self::add_transfer`], for a transfer that cannot take effect after `deadline`. That only
+    /// orders a backlog, so an error in it changes no answer.
+    pub fn add_expiring_transfer(
+        &mut self,
+        submitted_at: Time,
+        deadline: Time,
+        byte_size: usize,
+    ) -> TransferId {
+        self.backlog.add_transfer(submitted_at, deadline, byte_size)
     }
 
     /// Returns the bytes that wait for a request. While they are between 1 and
     /// [`Self::FULL_REQUEST_BYTES`], a new transfer does not change the wake time.
     pub fn get_queued_bytes(&self) -> usize {
-        self.backlog.queued_bytes
+        self.backlog.queue.timely_bytes
     }
 
     /// Returns the endpoint that receives submissions.
@@ -195,6 +206,9 @@ impl Failover {
         }
         // The receipt of a repeat shows nothing about the validator's links to its peers.
         let has_new_receipt = receipt_slot > Some(submission.known_slot);
+        if matches!(submission.role, Role::Draining { .. }) && has_new_receipt {
+            self.backlog.previous_worked_at = self.backlog.previous_worked_at.and(Some(now));
+        }
         match submission.role {
             Role::Active { is_copied } => {
                 if !resolved.is_empty() && !is_copied {
@@ -312,7 +326,7 @@ impl Failover {
             ) {
                 break;
             }
-            self.backlog.is_previous_working = false;
+            self.backlog.previous_worked_at = None;
             self.drain_route(|_| now);
         }
         let margin = self.selector.latency.max(2 * self.timing.slot_interval)
@@ -344,7 +358,7 @@ impl Failover {
         let timeout = self.selector.get_stall_timeout()
             + self.timing.get_queueing_delay(self.backlog.open_bytes);
         self.selector.start_route(self.outbox.now, endpoint);
-        self.backlog.is_previous_working = true;
+        self.backlog.previous_worked_at = Some(self.outbox.now);
         self.drain_route(|waiting_since| waiting_since + timeout);
     }
 
@@ -362,7 +376,7 @@ impl Failover {
             .find_sendable_time()
             .filter(|_| !self.selector.is_active_failed())?;
         let send_at = match self.schedule.find_send_time(submitted_at) {
-            Some(send_at) if self.backlog.queued_bytes >= Self::FULL_REQUEST_BYTES => {
+            Some(send_at) if self.backlog.queue.timely_bytes >= Self::FULL_REQUEST_BYTES => {
                 send_at.min(self.linger_until)
             }
             Some(send_at) => send_at,
@@ -415,7 +429,7 @@ impl Failover {
             let seal_at = self.schedule.find_seal_time(due_at);
             self.selector
                 .expect_seal(seal_at.unwrap_or(now + slot_interval));
-            if self.backlog.queued_bytes == 0 {
+            if self.get_queued_bytes() == 0 && self.backlog.find_sendable_time().is_none() {
                 self.linger_until = now + self.timing.get_linger(self.get_longest_wait());
             }
         }

@@ -13,6 +13,7 @@ mod outbox;
 pub(crate) mod ranking;
 mod retry_budget;
 mod selector;
+mod send_queue;
 mod send_schedule;
 pub mod timing;
 

@@ -147,7 +147,7 @@ fn a_slow_period_of_the_chain_does_not_delay_the_next_failover() {
     (network.agreement_ms, network.interval_ms) = (270, 0);
     network.run_for(20_000);
     let active = network.failover.get_active_endpoint();
-    (network.behaviors[active], network.interval_ms) = (Behavior::Unheard, 20);
+    (network.behaviors[active], network.interval_ms) = (Behavior::OutboundCut, 20);
     network.latencies_ms.clear();
     network.run_for(10_000);
     let max_ms = network.get_max_latency_ms();
@@ -158,7 +158,7 @@ fn a_slow_period_of_the_chain_does_not_delay_the_next_failover() {
 fn a_home_validator_that_stalled_is_not_used_again_after_one_timely_trial() {
     let mut network = Network::start("aab", 20);
     for _ in 0..3 {
-        network.behaviors[HOME] = Behavior::Unheard;
+        network.behaviors[HOME] = Behavior::OutboundCut;
         network.run_for(1500);
         network.behaviors[HOME] = Behavior::Honest;
         network.run_for(3500);

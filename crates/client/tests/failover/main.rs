@@ -35,7 +35,7 @@ fn measure_onset_ms(get_behavior: fn(u64) -> Behavior) -> u64 {
 fn the_onset_of_a_regional_failure_is_short() {
     for (get_behavior, limit_ms) in [
         ((|_| Behavior::Frozen) as fn(u64) -> Behavior, 850),
-        (|_| Behavior::Unheard, 1600),
+        (|_| Behavior::OutboundCut, 1600),
         (Behavior::Isolated, 1600),
     ] {
         let max_ms = measure_onset_ms(get_behavior);
@@ -50,7 +50,7 @@ fn a_late_receipt_from_before_a_stall_does_not_delay_the_failover() {
     network.agreement_ms = 950;
     network.run_for(250);
     network.agreement_ms = 270;
-    network.behaviors[..2].fill(Behavior::Unheard);
+    network.behaviors[..2].fill(Behavior::OutboundCut);
     network.run_for(5000);
     let max_ms = network.get_max_latency_ms();
     assert!(max_ms <= 1600, "{max_ms}");
@@ -186,9 +186,9 @@ fn a_byzantine_validator_delays_a_transfer_by_a_bounded_time() {
 }
 
 #[test]
-fn an_unheard_home_gets_only_rare_trials_until_it_recovers() {
+fn a_home_with_an_outbound_cut_gets_only_rare_trials_until_it_recovers() {
     let mut network = Network::start("aab", 20);
-    network.behaviors[..2].fill(Behavior::Unheard);
+    network.behaviors[..2].fill(Behavior::OutboundCut);
     network.run_for(2500);
     let (_, onset_count) = network.count_moves();
     network.run_for(40_000);
@@ -277,7 +277,7 @@ fn every_transfer_is_finalized_once_after_random_failures() {
                 Behavior::Honest,
                 Behavior::Honest,
                 Behavior::Frozen,
-                Behavior::Unheard,
+                Behavior::OutboundCut,
                 Behavior::Inflating,
                 Behavior::Lagging(2500),
                 Behavior::Isolated(network.get_finalized_slot()),

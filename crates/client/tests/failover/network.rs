@@ -19,10 +19,10 @@ pub enum Behavior {
     Frozen,
     Failing(Failure),
     /// Follows the chain, but its batches reach no peer.
-    Unheard,
-    /// Like `Unheard`, and stays at this slot.
+    OutboundCut,
+    /// Like `OutboundCut`, and stays at this slot.
     Isolated(u64),
-    /// Like `Unheard`, and claims a slot that does not exist.
+    /// Like `OutboundCut`, and claims a slot that does not exist.
     Inflating,
     /// Finalizes each slot this many milliseconds late.
     Lagging(u64),
@@ -56,6 +56,8 @@ pub struct Network {
     pub interval_ms: u64,
     /// The `Retry-After` of every response to a submission.
     pub retry_after: Option<Duration>,
+    /// The time to each deadline, which only the client heeds.
+    pub validity: Option<Duration>,
     pub now_ms: u64,
     pub latencies_ms: BTreeMap<TransferId, u64>,
     pub abandoned: BTreeMap<TransferId, AbandonReason>,
@@ -87,6 +89,7 @@ impl Network {
             batch_capacity: usize::MAX,
             interval_ms,
             retry_after: None,
+            validity: None,
             now_ms: 0,
             latencies_ms: BTreeMap::new(),
             abandoned: BTreeMap::new(),
@@ -125,9 +128,11 @@ impl Network {
     }
 
     pub fn submit_transfer(&mut self) -> TransferId {
-        let id = self
-            .failover
-            .add_transfer(Time::from_millis(self.now_ms), 200);
+        let now = Time::from_millis(self.now_ms);
+        let id = match self.validity {
+            Some(validity) => (self.failover).add_expiring_transfer(now, now + validity, 200),
+            None => self.failover.add_transfer(now, 200),
+        };
         self.submission_times_ms.insert(id, self.now_ms);
         self.perform_actions();
         id

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use delmora_client::failover::{Answer, HOME};
+use delmora_client::failover::{Answer, Failure, HOME};
 
 use crate::network::{Behavior, Network};
 
@@ -102,4 +102,33 @@ fn the_budget_withholds_no_transfer_that_an_unreachable_validator_got() {
         let drain_ms = network.now_ms - healed_ms;
         assert!(drain_ms <= 5000, "{interval_ms} {reachable}: {drain_ms}");
     }
+}
+
+#[test]
+fn a_backlog_that_outlasts_its_deadlines_goes_after_the_timely_transfers() {
+    let mut network = Network::start("a", 0);
+    network.behaviors[HOME] = Behavior::Failing(Failure::Unavailable);
+    (network.validity, network.interval_ms) = (Some(Duration::from_secs(10)), 10);
+    let start_ms = network.now_ms;
+    network.run_for(20_000);
+    network.behaviors[HOME] = Behavior::Honest;
+    network.submissions.clear();
+    network.drain_transfers();
+    assert_eq!(network.latencies_ms.len(), 2000);
+    // The ages of each request's first and last transfer.
+    let ages_ms = network.submissions.iter().map(|(sent_ms, _, ids)| {
+        [ids[0], ids[ids.len() - 1]].map(|id| sent_ms - start_ms - 10 * (id.0 + 1))
+    });
+    let ages_ms = Vec::from_iter(ages_ms);
+    assert!(
+        matches!(
+            ages_ms[..],
+            [
+                [2400..2800, 0..600],
+                [2400..2800, 9900..11_100],
+                [20_000..21_000, 9900..11_100]
+            ]
+        ),
+        "{ages_ms:?}"
+    );
 }

@@ -68,7 +68,7 @@ impl Selector {
             latency,
         };
         if self.is_trial_faster(now, &trial, self.get_current_latency(longest_wait)) {
-            // A slow validator must not set the timeout by which it is judged.
+            // A slow validator must not set its own stall timeout.
             self.latency = self.latency.min(latency);
             self.route.fast_trial.get_or_insert(trial);
         }

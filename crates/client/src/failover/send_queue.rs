@@ -1,0 +1,98 @@
+//! The order in which transfers are sent. In submission order alone, a backlog that outlasts its
+//! deadlines would make each new transfer expire behind the earlier ones. See `journal/client-deadlines.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::message::{Time, TransferId};
+
+/// A transfer is late once it has waited for this fraction of the time to its deadline.
+const LATE_DIVISOR: u32 = 4;
+
+/// A request has the transfers of one lane. An earlier lane goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lane {
+    /// In order of submission.
+    Timely,
+    /// The latest deadline first, since it is the most likely to be met.
+    Late,
+    /// The earliest deadline first. These need only a proof of their outcome.
+    Expired,
+}
+
+pub(super) struct QueuedTransfer {
+    late_at: Time,
+    deadline: Time,
+    byte_size: usize,
+}
+
+impl QueuedTransfer {
+    pub fn new(submitted_at: Time, deadline: Time, byte_size: usize) -> Self {
+        Self {
+            late_at: submitted_at + deadline.saturating_sub(submitted_at) / LATE_DIVISOR,
+            deadline,
+            byte_size,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct SendQueue {
+    now: Time,
+    /// A transfer that becomes late stays until it is the first.
+    timely: BTreeMap<TransferId, QueuedTransfer>,
+    pub timely_bytes: usize,
+    /// The late and the expired transfers, by deadline.
+    late: BTreeSet<(Time, TransferId)>,
+}
+
+impl SendQueue {
+    /// Queues transfer `id`, unless it is queued.
+    pub fn insert_transfer(&mut self, id: TransferId, transfer: QueuedTransfer) {
+        self.remove_transfer(id, transfer.deadline);
+        self.timely_bytes += transfer.byte_size;
+        self.timely.insert(id, transfer);
+    }
+
+    pub fn remove_transfer(&mut self, id: TransferId, deadline: Time) {
+        match self.timely.remove(&id) {
+            Some(transfer) => self.timely_bytes -= transfer.byte_size,
+            None => _ = self.late.remove(&(deadline, id)),
+        }
+    }
+
+    pub fn set_time(&mut self, now: Time) {
+        self.now = now;
+        while let Some(first) = self.timely.first_entry()
+            && first.get().late_at <= now
+        {
+            let (id, transfer) = first.remove_entry();
+            self.timely_bytes -= transfer.byte_size;
+            self.late.insert((transfer.deadline, id));
+        }
+    }
+
+    fn find_head(&self, lane: Lane) -> Option<(Time, TransferId)> {
+        match lane {
+            Lane::Timely => {
+                (self.timely.first_key_value()).map(|(id, first)| (first.deadline, *id))
+            }
+            Lane::Late => (self.late.last().copied()).filter(|(deadline, _)| *deadline > self.now),
+            Lane::Expired => {
+                (self.late.first().copied()).filter(|(deadline, _)| *deadline <= self.now)
+            }
+        }
+    }
+
+    /// Iterates over the lanes that have transfers, with the next transfer of each.
+    pub fn iter_heads(&self) -> impl Iterator<Item = (Lane, TransferId)> {
+        let lanes = [Lane::Timely, Lane::Late, Lane::Expired].into_iter();
+        lanes.filter_map(|lane| Some((lane, self.find_head(lane)?.1)))
+    }
+
+    pub fn pop_transfer(&mut self, lane: Lane) -> Option<TransferId> {
+        let (deadline, id) = self.find_head(lane)?;
+        self.remove_transfer(id, deadline);
+        self.set_time(self.now);
+        Some(id)
+    }
+}
