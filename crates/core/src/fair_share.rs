@@ -16,12 +16,21 @@ const IDLE_CAPACITY: usize = 4;
 
 /// Returns whether a party that uses `own_usage` is below its max-min fair share of `limit`.
 /// `usages` has one item per party, its own included. A party that uses nothing always is.
-pub(crate) fn is_below_share(
-    own_usage: usize,
-    usages: impl Iterator<Item = usize>,
-    limit: usize,
-) -> bool {
+fn is_below_share(own_usage: usize, usages: impl Iterator<Item = usize>, limit: usize) -> bool {
     usages.map(|usage| usage.min(own_usage)).sum::<usize>() < limit
+}
+
+/// Returns the max-min fair share of `limit` that one more party with an unlimited demand would get.
+pub(crate) fn compute_share(demands: impl Iterator<Item = usize>, mut limit: usize) -> usize {
+    let mut demands = Vec::from_iter(demands);
+    demands.sort_unstable_by(|left, right| right.cmp(left));
+    loop {
+        let share = limit / (demands.len() + 1);
+        match demands.pop_if(|demand| *demand < share) {
+            Some(demand) => limit -= demand,
+            None => return share,
+        }
+    }
 }
 
 /// The recent usage of each peer. One peer alone may use the whole rate.

@@ -6,13 +6,17 @@ use std::ops::{Index, IndexMut};
 
 use delmora_types::{Configuration, ValidatorIndex};
 
-use crate::fair_share::is_below_share;
+use super::saturation::Saturation;
+use crate::fair_share::compute_share;
 use crate::message::MAX_BATCH_BYTES;
 use crate::pipeline::MAX_ACTIVE_SLOTS;
 use crate::validator_table::ValidatorTable;
 
 /// The unfinalized batches of all origins share this many blocks' worth of credit.
 pub(super) const CREDIT_BLOCKS: usize = 6;
+/// Where verification is always the limit, they share this multiple of what a recent block applied
+/// instead. That alone would leave the CPU idle, so the credit settles where the queue is short.
+const SATURATED_CREDIT_BLOCKS: usize = 2;
 /// A pool accepts this multiple of an origin's credit, since the two finalize at different times.
 pub(super) const POOL_CREDIT_FACTOR: usize = 3;
 /// Penalized origins together get this fraction of the credit, and of each block.
@@ -73,20 +77,33 @@ impl Accounts {
         CREDIT_BLOCKS * self.max_block_bytes
     }
 
-    /// Returns whether `byte_count` is below the credit of `origin`: its max-min fair share by demand.
-    /// No demand, true or false, lowers that below what recent blocks have applied for it.
-    pub fn has_credit(&self, origin: ValidatorIndex, byte_count: usize) -> bool {
-        let is_penalized = self.is_penalized(origin);
-        let demands = (self.accounts.values.iter())
-            .filter(|account| self.exceeds_waste_limit(account) == is_penalized)
-            .map(|account| account.pooled_bytes + account.announced_bytes);
-        let fraction = if is_penalized { PENALTY_FRACTION } else { 1 };
-        byte_count < self[origin].get_throughput_bytes() * CREDIT_BLOCKS
-            || is_below_share(
-                byte_count,
-                demands,
-                self.get_total_credit_bytes() / fraction,
+    /// Returns the credit of `origin`: its max-min fair share by the others' demands. No demand, true
+    /// or false, lowers that below what recent blocks have applied for it.
+    pub fn compute_credit_bytes(&self, origin: ValidatorIndex, saturation: Saturation) -> usize {
+        let (accounts, is_penalized) = (&self.accounts.values, self.is_penalized(origin));
+        let demands = (accounts.iter().enumerate())
+            .filter(|(index, account)| {
+                *index != origin.to_usize() && self.exceeds_waste_limit(account) == is_penalized
+            })
+            .map(|(_, account)| account.pooled_bytes + account.announced_bytes);
+        let scale_credit = |block_bytes, throughput_bytes| {
+            saturation.interpolate_bytes(
+                CREDIT_BLOCKS * block_bytes,
+                SATURATED_CREDIT_BLOCKS * throughput_bytes,
             )
+        };
+        let throughput_bytes = accounts.iter().map(Account::get_throughput_bytes).sum();
+        let total_bytes = scale_credit(self.max_block_bytes, throughput_bytes);
+        let fraction = if is_penalized { PENALTY_FRACTION } else { 1 };
+        let own_bytes = self[origin].get_throughput_bytes();
+        let floor_bytes = scale_credit(own_bytes, own_bytes).max(1);
+        compute_share(demands, total_bytes / fraction).max(floor_bytes)
+    }
+
+    /// Returns whether the pool accepts another offer of `origin`, whose saturation it cannot know.
+    pub fn has_pool_credit(&self, origin: ValidatorIndex) -> bool {
+        let credit_bytes = self.compute_credit_bytes(origin, Saturation::default());
+        self[origin].pooled_bytes < POOL_CREDIT_FACTOR * credit_bytes
     }
 
     pub fn record_bytes(
@@ -146,12 +163,26 @@ mod tests {
         accounts
     }
 
-    /// Returns how much `ORIGIN` seals, in batches of 1,000 bytes.
-    fn measure_credit(mut accounts: Accounts) -> usize {
-        while accounts.has_credit(ORIGIN, accounts[ORIGIN].pooled_bytes) {
-            accounts[ORIGIN].pooled_bytes += 1_000;
+    fn measure_credit(accounts: Accounts) -> usize {
+        accounts.compute_credit_bytes(ORIGIN, Saturation::default())
+    }
+
+    #[test]
+    fn the_credit_follows_the_throughput_only_while_verification_is_saturated() {
+        let (mut accounts, mut saturation) = (create_accounts(&[]), Saturation::default());
+        accounts.record_bytes(ValidatorIndex(1), MAX_ACTIVE_SLOTS as usize * 100_000, 0);
+        for (now_ms, is_waiting, expected_bytes) in [
+            (5_000, true, TOTAL_BYTES),
+            (6_000, false, 200_000),
+            (6_500, false, (TOTAL_BYTES + 200_000) / 2),
+            (7_500, false, TOTAL_BYTES),
+        ] {
+            saturation.record_state(now_ms, is_waiting);
+            assert_eq!(
+                accounts.compute_credit_bytes(ORIGIN, saturation),
+                expected_bytes
+            );
         }
-        accounts[ORIGIN].pooled_bytes
     }
 
     #[test]
@@ -192,9 +223,6 @@ mod tests {
         assert_eq!(measure_credit(accounts.clone()), TOTAL_BYTES);
         accounts.record_bytes(ORIGIN, 0, BLOCK_BYTES);
         let expected_bytes = TOTAL_BYTES / PENALTY_FRACTION / 2;
-        assert_eq!(
-            measure_credit(accounts),
-            expected_bytes.next_multiple_of(1_000)
-        );
+        assert_eq!(measure_credit(accounts), expected_bytes);
     }
 }

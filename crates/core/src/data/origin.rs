@@ -52,7 +52,7 @@ impl Origin {
                 .clone(),
             restored_through: None,
             backlog: Backlog::new(
-                context.get_parameters().max_block_bytes / 2,
+                context.get_parameters().max_block_bytes,
                 context.own_index.0.into(),
             ),
             repeats: Repeats::default(),

@@ -4,7 +4,7 @@
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
-use delmora_types::ValidatorIndex;
+use delmora_types::{Parameters, ValidatorIndex};
 use strum::EnumCount;
 
 use super::Rejection;
@@ -77,15 +77,19 @@ impl Lane {
         queue
     }
 
-    /// Adapts a queue of this lane to a changed `membership`.
-    pub fn configure_queue<T>(self, queue: &mut FairQueue<T>, membership: &Membership) {
-        let current = membership.get_current();
-        let capacity = current.get_parameters().get_capacity_bytes_per_second();
-        queue.share.bytes_per_second = match self {
+    pub(crate) fn get_bytes_per_second(self, parameters: &Parameters) -> usize {
+        let capacity = parameters.get_capacity_bytes_per_second();
+        match self {
             Self::Consensus => CONSENSUS_BYTES_PER_SECOND,
             Self::Batch => (BATCH_CHAIN_CAPACITIES * capacity).max(MIN_BATCH_BYTES_PER_SECOND),
             Self::Sync => SYNC_BYTES_PER_SECOND,
-        };
+        }
+    }
+
+    /// Adapts a queue of this lane to a changed `membership`.
+    pub fn configure_queue<T>(self, queue: &mut FairQueue<T>, membership: &Membership) {
+        let current = membership.get_current();
+        queue.share.bytes_per_second = self.get_bytes_per_second(current.get_parameters());
         let scheduled = membership
             .get_window()
             .iter()

@@ -93,6 +93,12 @@ pub(super) const CASES: &[Case] = &[
         "bench healthy --duration-s 14 --misbehaviors repeat-flooder,silent-relay,abstainer,premature-timeouts --placement paired --validators 31 --rate 4500 --max-block-bytes 600000 --machine-costs",
     ),
     use_targets(
+        "bench healthy --duration-s 14 --misbehaviors repeat-flooder,silent-relay,abstainer,premature-timeouts --placement paired --validators 31 --rate 4500 --max-block-bytes 600000 --machine-costs --seed 5",
+    ),
+    use_targets(
+        "bench healthy --duration-s 24 --misbehaviors offer-replayer --validators 31 --rate 4500 --max-block-bytes 600000 --machine-costs",
+    ),
+    use_targets(
         "bench healthy --duration-s 14 --misbehaviors front-runner,silent-relay,abstainer,premature-timeouts --placement paired --validators 31 --rate 4500 --max-block-bytes 600000 --machine-costs",
     ),
     use_targets(

@@ -2,11 +2,12 @@
 
 use delmora_types::FinalizedBlock;
 
-use super::Origin;
 use super::sealing::get_batch_bytes;
+use super::{Origin, Sealed};
 use crate::context::Context;
 use crate::data::Pool;
 use crate::data::copies::{is_decisive, iter_body_ids};
+use crate::data::credit::CREDIT_BLOCKS;
 use crate::data::pool::{OFFER_LIFETIME_SLOTS, iter_batch_outcomes};
 use crate::outbox::Outbox;
 use crate::{Event, timing};
@@ -95,9 +96,21 @@ impl Origin {
             true
         });
         self.sealed.shrink_to_fit();
-        let overdue =
-            (self.sealed.iter()).filter(|sealed| sealed.offer.envelope.target <= header.slot);
-        (self.backlog).reset_sealed_transfers(overdue.flat_map(|sealed| &sealed.transfers));
+        // A steady member's usage is what it sends in two slots.
+        let limit_bytes = 2 * pool.compute_own_credit_bytes(context) / CREDIT_BLOCKS;
+        self.backlog.update_usage(|usage| {
+            usage.close_block(limit_bytes);
+            for Sealed {
+                offer, transfers, ..
+            } in &self.sealed
+            {
+                if offer.envelope.target <= header.slot && !offer.envelope.is_bulk {
+                    for queued in transfers {
+                        usage.record_overdue(queued.get_member(), queued.get_charged_size());
+                    }
+                }
+            }
+        });
         let next = context.chain.get_schedule(header.slot.next());
         let next_start_ms = next.map_or(0, |schedule| schedule.start_ms);
         transfers.retain(|queued| *queued.valid_ms.end() >= next_start_ms);

@@ -103,8 +103,9 @@ impl Origin {
             .filter(|offer| offer.envelope.origin == origin)
             .map(|offer| offer.charge_bytes);
         let other_bytes: usize = charges.sum();
+        let credit_bytes = pool.compute_own_credit_bytes(context);
         if !is_bulk {
-            return pool.accounts.has_credit(origin, other_bytes);
+            return other_bytes < credit_bytes;
         }
         let bulk_bytes = (pool.accounts[origin].pooled_bytes).saturating_sub(other_bytes);
         // More than a block for one slot would only queue on the link, ahead of the other batches.
@@ -112,7 +113,7 @@ impl Origin {
         let current = offers.filter(|offer| offer.envelope.target == self.clock.target);
         let target_bytes: usize = current.map(|offer| offer.batch.get_byte_size()).sum();
         target_bytes < context.get_parameters().max_block_bytes
-            && (pool.accounts).has_credit(origin, bulk_bytes + other_bytes.min(bulk_bytes))
+            && bulk_bytes + other_bytes.min(bulk_bytes) < credit_bytes
     }
 
     /// D7: tells all peers the unsealed bytes once they exceed twice what the peers assume, by a batch.
@@ -199,7 +200,11 @@ impl Origin {
         let Some(oldest_ms) = transfers.iter().map(|queued| queued.submitted_ms).min() else {
             return;
         };
-        self.backlog.count_sealed_transfers(transfers.iter());
+        self.backlog.update_usage(|usage| {
+            for queued in &transfers {
+                usage.record_sealed(queued.get_member(), queued.get_charged_size());
+            }
+        });
         let contents = Vec::from_iter(transfers.iter().map(|queued| queued.transfer.clone()));
         let batch = Batch::from_transfers(&contents).expect("the batch has a transfer");
         let now_ms = context.now.monotonic_ms;

@@ -41,7 +41,7 @@ impl Pool {
     /// Retires a batch of the block that is delivered in `slot`.
     pub fn mark_finalized(&mut self, digest: Hash, slot: Slot) {
         let entry = self.entries.entry(digest).or_default();
-        entry.retired_until = Some(slot + OFFER_LIFETIME_SLOTS / 2);
+        entry.retire_batch(slot);
         entry.remove_fetch_charge(&mut self.fetched_bytes);
     }
 
@@ -119,7 +119,7 @@ impl Pool {
             }
         }
         for entry in superseded {
-            entry.retired_until = Some(slot + OFFER_LIFETIME_SLOTS / 2);
+            entry.retire_batch(slot);
             entry.remove_from_index(&mut self.copies);
             for offer in &mut entry.offers {
                 let Envelope { origin, target, .. } = offer.envelope;
