@@ -1,7 +1,7 @@
 //! Finds the transfers that several batches of the pool hold, or that a recent block has decided (D10).
 
+use ahash::HashMap;
 use delmora_types::{Batch, Hash, Outcome};
-use foldhash::HashMap;
 
 /// The first half of the hash of a transfer's body.
 pub(super) type BodyId = [u8; 16];

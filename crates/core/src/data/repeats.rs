@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
+use ahash::HashMap;
 use delmora_types::{MemberId, ValidatorIndex};
-use foldhash::HashMap;
 
 use super::backlog::{Backlog, Queued};
 use super::copies::{BodyId, CopyIndex, iter_body_ids};
