@@ -99,13 +99,8 @@ impl Ingress {
         membership: &Membership,
     ) -> Vec<(ValidatorIndex, Result<Verified<Message>, Rejection>)> {
         self.certificates.apply_membership(membership);
-        for (_, message) in &mut messages {
-            remove_unverifiable_envelope(message, membership);
-            if let Some(equivalent) = self.certificates.find_equivalent(message) {
-                *message = equivalent.clone();
-            }
-        }
         let validate = |(sender, message): &mut (ValidatorIndex, Message)| {
+            remove_unverifiable_envelope(message, membership);
             let validator = Validator::new(membership, &self.setup, &self.cache);
             match message.get_slot_and_view() {
                 Some((slot, _)) if slot <= membership.get_finalized() => Err(Rejection::Stale),
@@ -114,7 +109,13 @@ impl Ingress {
                     let received = mem::replace(message, Message::Unverifiable(slot));
                     validator.validate_unscheduled_message(*sender, slot, &received)
                 }
-                _ => validator.validate_message(*sender, message),
+                _ => match self.certificates.find_equivalent(message) {
+                    Some(verified) if *sender != self.setup.index => {
+                        *message = verified.clone();
+                        Ok(PendingChecks::default())
+                    }
+                    _ => validator.validate_message(*sender, message),
+                },
             }
         };
         let mut results: Vec<_> = messages.iter_mut().map(validate).collect();
