@@ -142,3 +142,61 @@ Commit `c26335b` ran the first check's schedule with 245 s of load, on four-core
 | 245 | The load ends | 0 of 3,720,320 unfinished. The largest RSS was 438 MB |
 
 Neither the checker nor the testbed reported a violation. No slot reached a coin view, so sampled views were checked independently only at 8 validators.
+
+## The third check
+
+Another model that wrote none of the product's code compared the list of promises with the manual, and added eight: saved proofs, stolen keys, streams, time ranges, the handover, isolation, clocks and memory.
+The checker now counts slots by deciding view. It also sends forged bodies past their deadline, which validators answer without a signature check, and requires the usual proofs for those answers.
+
+### The schedule
+
+The scripts were written again, for one-core machines: 4,000 transfers a second, and a window of 150 s.
+
+| Seconds | Event |
+|---|---|
+| 10 to 70 | us-east is killed, and loses a fifth of its disks |
+| 20 | 4% of the validators are replaced |
+| 120 to 165 | `f + 1` are frozen; 12% are killed at 145 s for 3 s |
+| 178 | One validator loses its disk, more than a window after the genesis |
+| 182 and 187 | Twice 18% restart with `max_leader_timeout_ms = 0`. The others join their timeouts, so coin views decide |
+| About 213 | Power loss of all, during those coin views. All restart with the default settings |
+| 250 | The load ends |
+
+### Local runs
+
+The machine was shared, at load averages of 40 to 100, so no timing is reported. A kill of all stands for the power loss. Each row is one run.
+"Short deadlines" has blocks of 100 kB, deadlines 5 s ahead, surges of two and three times the capacity, a kill and a halt of 12 s.
+
+| Commit | Schedule | Validators | Slots; in coin views | Transfers applied | The checker's violations | Fewest disks with one of the last 24 blocks |
+|---|---|---|---|---|---|---|
+| `f2b8740` | The above | 16 | 1,018; 90 | 1,014,119 | 0 | 15 |
+| `f2b8740` | The above, at 1,000 a second | 32 | 908; 51 | 254,283 | 0 | 32 |
+| `f2b8740` | Overload | 8 | 596; 0 | 223,235 | 0 | 8 |
+| `f2b8740` | Short deadlines | 8 | 525; 0 | 134,942 | 0 | 8 |
+| `f2b8740` | Coin views | 8 | 552; 552 | 192,893 | 0 | 7 |
+| `6b74cf7` | The above | 16 | 1,000; 101 | 1,012,052 | 0 | 16 |
+| `6b74cf7` | Overload | 8 | 639; 0 | 212,729 | 0 | 8 |
+| `6b74cf7` | Short deadlines | 8 | 546; 0 | 133,736 | 0 | 8 |
+| `6b74cf7` | Long halt | 8 | 645; 0 | 139,233 | 0 | 8 |
+
+- Every coin view was a sampled one. A run of 100 validators on 18 contended cores was abandoned: it had 15 slots after 80 s.
+- No accepted transfer broke the checker's rule under overload, also on `f2b8740`, which has no remedy for that. So these runs do not show that it is fixed.
+- The testbed reported one P6 in the second overload run: an id took effect in slots 20 and 324, 76 s apart with a window of 60 s. The second body was another one, which the checker had submitted as member 0.
+- Validators closed API connections for `max_connections` within a second of the end of a freeze. All local clients share one address, and so its limit of incomplete handshakes (not isolated).
+
+### The review of the data path
+
+Each cell has seeds 1 and 2 of `simulate bench healthy --duration-s 14 --validators 16 --misbehaviors transfer-flooder,false-demand`, at the full load. No invariant was violated.
+
+| Build | Unfinished with `--cpu-cost-factor 8`, thousands | Settled p99 in ms with `--machine-costs`, `silent-relay,abstainer,premature-timeouts` and `--placement paired` |
+|---|---|---|
+| `f2b8740` | 19, 14 | 6,553, 8,674 |
+| `6b74cf7`, whose credit shrinks while verification is saturated | 102, 105 | Infinite, 12,243 |
+| The same without that rule | 28, 23 | |
+| The rule leaves an origin six blocks of its own throughput | 80, 97 | |
+| The rule also shrinks what a pool accepts | 100, 102 | |
+| A draft: a proposer excludes an origin that sends beyond its pool's credit | 0, 0 | 1,088, 1,109 |
+| That draft, if another flooder forwards the offers | 82, 89 | |
+
+Flooders keep verification saturated, and only honest origins then seal less. The draft also excluded honest origins that had not been told a false demand:
+`overload` with `selective-demand` at 31 validators fell from 97% to 92 and 88% goodput.
