@@ -204,7 +204,7 @@ def test_a_merkle_path_determines_its_leaf_index(leaf_count):
 
 
 def test_validators_that_answer_but_never_finalize_are_polled_once(devnet, start_proxy):
-    """Such a validator is partitioned from its peers, or hears them and is not heard."""
+    """Such a validator is partitioned from its peers, in both directions or only for its own messages."""
     paths = []
 
     def answer_pending(path):

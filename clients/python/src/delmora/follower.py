@@ -30,7 +30,7 @@ StreamReader = Callable[[Iterator[bytes], float, int], Iterator[tuple[int, T]]]
 # The credit added for each proved slot, in slot intervals, and for each received byte.
 CREDIT_PER_SLOT = 1.5
 CREDIT_PER_BYTE_S = 1e-7
-# Exceeds what the bytes of a proof earn, so that repeating one cannot hold the follower.
+# Exceeds the credit that a proof's bytes add, so that repeated proofs cannot postpone the timeout.
 REDUNDANT_PROOF_COST_S = 0.1
 MAX_CREDIT_S = 64
 TIP_PROBE_COUNT = 3

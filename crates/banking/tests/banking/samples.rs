@@ -17,20 +17,21 @@ fn load_sample(version: &str) -> (PathBuf, Genesis) {
     (directory, genesis)
 }
 
-#[test]
-fn a_version_1_export_verifies() {
-    let (directory, genesis) = load_sample("v1");
+/// Returns the number of applied transfers in the export of `directory`.
+fn replay_export(directory: &Path, genesis: &Genesis) -> u64 {
     let options = AuditOptions {
         replay: true,
         ..AuditOptions::default()
     };
-    let reports = audit_chains(
-        &create_verifier(&genesis),
-        &[directory.join("export.jsonl")],
-        &options,
-    )
-    .unwrap();
-    assert_eq!(reports[0].coverage.applied_count, 6);
+    let paths = [directory.join("export.jsonl")];
+    let reports = audit_chains(&create_verifier(genesis), &paths, &options).unwrap();
+    reports[0].coverage.applied_count
+}
+
+#[test]
+fn a_version_1_export_verifies() {
+    let (directory, genesis) = load_sample("v1");
+    assert_eq!(replay_export(&directory, &genesis), 6);
 }
 
 #[test]
@@ -88,17 +89,7 @@ fn a_version_1_statement_verifies() {
 #[test]
 fn version_2_files_verify_across_a_change_of_the_validators() {
     let (directory, genesis) = load_sample("v2");
-    let options = AuditOptions {
-        replay: true,
-        ..AuditOptions::default()
-    };
-    let reports = audit_chains(
-        &create_verifier(&genesis),
-        &[directory.join("export.jsonl")],
-        &options,
-    )
-    .unwrap();
-    assert_eq!(reports[0].coverage.applied_count, 2);
+    assert_eq!(replay_export(&directory, &genesis), 2);
     let report = verify_receipts(
         &create_verifier(&genesis),
         &directory.join("receipts.jsonl"),

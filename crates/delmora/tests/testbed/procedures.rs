@@ -48,12 +48,12 @@ fn a_stalled_key_generation_is_cancelled_and_its_keys_join_later() {
     wait_until("only the joining validators are missing", || {
         run_successfully(path, "configuration show --config member.toml").find("missing: [4, 5]")
     });
-    let overtaken = approve_change(path, "overtaken", CANCEL, 0..3);
+    let superseded = approve_change(path, "superseded", CANCEL, 0..3);
     run_successfully(
         path,
         &approve_change(path, "other", "--suspend-member 1", 0..3),
     );
-    assert_fails_with(path, &overtaken, "nothing was cancelled");
+    assert_fails_with(path, &superseded, "nothing was cancelled");
     let cancel = approve_change(path, "cancel", CANCEL, 0..3);
     for _ in 0..2 {
         run_successfully(path, &cancel);

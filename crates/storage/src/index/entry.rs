@@ -13,7 +13,7 @@ const SLOT_OFFSET: usize = 13;
 const RETENTION_OFFSET: usize = 18;
 const FINGERPRINT_OFFSET: usize = 24;
 
-/// The secret that places keys. Members cannot predict a position, so positions are uniform.
+/// The secret that maps keys to positions. Members cannot predict those, so they are uniform.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct HashKey(pub [u64; 2]);
 

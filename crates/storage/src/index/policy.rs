@@ -155,7 +155,7 @@ impl<T: AsRef<Descriptor> + Clone> Policy<'_, T> {
         } = *self.options;
         let mut max_weight = table_entry_count / 2;
         if self.has_history || self.count_dead_entries(tables) > 0 {
-            // A table with most of a small index would double its disk use, and then die gradually.
+            // A table with most of a small index would double its disk use, and then expire gradually.
             max_weight = max_weight.min(
                 (count_entries(self.tree.iter_tables()) / 3)
                     .max(2 * merge_factor * flush_entry_count),

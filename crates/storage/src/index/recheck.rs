@@ -1,6 +1,6 @@
 //! Loads the dead entries of a version 2 index again (`journal/index-recheck.md`).
 //!
-//! Release 0.2.0 could close a gap without the entries that had died since the last flush, and its
+//! Release 0.2.0 could close a gap without the entries that had expired since the last flush, and its
 //! files do not show whether it has. Such an entry was dead when that release stopped.
 
 use std::ops::RangeInclusive;
@@ -77,7 +77,7 @@ impl Manifest {
 }
 
 impl DiskIndex {
-    /// States that no entry outside `retention_ms` has died before this start. An index of version 2
+    /// States that no entry outside `retention_ms` has expired before this start. An index of version 2
     /// confirms no absence until this call, and none within `retention_ms` until it has loaded that
     /// range again. Other indexes ignore it.
     pub fn limit_recheck(&self, retention_ms: RangeInclusive<u64>) {
