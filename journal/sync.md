@@ -88,3 +88,33 @@ In the last row, 24 of 25 laggards arrive by 2.7 s. The model's execution alone 
 
 That change also made a test of state sync fail, by a different schedule. A status echoed the clock of the validator's previous process, the first round trip was taken as 10 s, and a chain hash query that lacked
 one reply waited that long. Its retry now follows the current estimate, as the timeouts of downloads do.
+
+## 6.5 times real time at 100 validators
+
+In the [promise check](promise-check.md#100-machines-again) the last of 25 validators needed 10.9 s from 60 s behind. That run was not repeated, so its own limit is not identified. It also replayed a change of validators.
+
+`simulate bench-sync --cpu-cost-factor 3`, with the link rate set in the code, one run each. No request timed out, and no run fetched more than 1.03 copies. The table has seconds until the tip.
+
+| Validators | Outage, s | 1,000 Mbit/s | 500 | 300 | 200 |
+|---|---|---|---|---|---|
+| 4 | 60 | 2.7 | | 6.0 | |
+| 31 | 20 | 1.1 | | 2.3 | |
+| 31 | 60 | 2.6 | 3.4 | 5.7 | 8.9 |
+| 31 | 300 | | | 26.7 | |
+| 100 | 60 | 3.8 | | 6.2 | |
+
+The chain has 24 Mbit/s, so 300 Mbit/s allow 12.5 times real time, and the long outage reaches 12.2. Neither the download window nor the servers' budgets limit it. The target needs 360 Mbit/s.
+
+A local process, one of four validators and 60 s behind, needed 4.1 s in the only run in which it hardly waited for a core. Its recovery took 0.9 s and its first blocks came after 1.3 s.
+It then executed 95 slots a second, with 2.4 s of CPU on the ledger thread. The runs on four and eight machines imply a fixed 3.0 to 3.6 s beside their slot rates, which alone limits 60 s to 10 or 11 times real time.
+
+**Execution searched the index twice.** No prefetch precedes a synced block, and among 3,750 random ids one nearly always passes a filter. Execution then searched for all keys again, cached every result, and removed it at the insertion.
+It now repeats only the keys that need a read.
+
+| CPU time | Before | After |
+|---|---|---|
+| Lookup and insertion of one block, ms: means of 600 blocks, alternated in one process | 3.13, 2.98, 2.60 | 1.81, 1.83, 1.59 |
+| The ledger thread in a catch-up, s | 1.98, 1.54, 0.97 | 1.49, 1.43, 1.29 |
+
+The second row is inconclusive. At a load average of 86 to 142 the chains did not carry their load, and the catch-ups took 13.4, 8.4 and 12.7 s before, and 8.3, 9.0 and 13.0 s after.
+The ledger thread also flushes the memtable in a catch-up, because the background task pauses for 0.5 s. Waking that task was not tried.

@@ -182,12 +182,22 @@ impl TransferIndex for DiskIndex {
     type Error = StorageError;
 
     fn find_entries(&self, keys: &[TransferKey]) -> Result<Vec<Option<IndexEntry>>> {
-        if let Some(entries) = self.find_cached_entries(keys) {
+        let mut lookup = self.search_memory(keys)?;
+        let mut entries = decode_entries(&lookup.entries);
+        let probes = lookup.manifest.plan_probes(keys, &mut lookup.unresolved);
+        if probes.is_empty() {
             return Ok(entries);
         }
+        // Only the keys that need a read are searched again, since a prefetch may be reading them.
+        let mut indexes = Vec::from_iter(probes.iter().map(|probe| probe.key_index));
+        indexes.dedup();
+        let unread_keys = Vec::from_iter(indexes.iter().map(|index| keys[*index]));
         let _guard = self.read_lock.lock();
-        let (entries, read_count) = self.read_entries(keys)?;
+        let (read_entries, read_count) = self.read_entries(&unread_keys)?;
         self.context.counters.execution_read_count.add(read_count);
+        for (index, entry) in indexes.into_iter().zip(read_entries) {
+            entries[index] = entry;
+        }
         Ok(entries)
     }
 }

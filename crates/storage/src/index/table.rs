@@ -158,7 +158,7 @@ pub(super) fn get_page_entries(payload: &[u8]) -> &[[u8; ENTRY_BYTES]] {
 pub(super) struct Probe<'a> {
     table: &'a Table,
     page_number: u64,
-    key_index: usize,
+    pub key_index: usize,
     hash: KeyHash,
 }
 
