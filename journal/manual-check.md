@@ -27,7 +27,10 @@ The handshake limit and the history server now share one token bucket. These sta
 
 | Mechanism | Reason |
 |---|---|
-| The fair queues of the core and the API, and the history server's round robin | Merging them would change scheduling, which was not measured |
-| One backoff function in the core, one in each client, and three single expressions in the core | The three have their own factors or caps |
-| `rustc-hash` in the simulator | It iterates over a table, and needs the same order in every run |
-| `foldhash` in the core, `ahash` elsewhere | A change on the data path, which was not measured |
+| The fair queues of the core and the API, and the history server's round robin | The core's limits the rate of the `f` heaviest peers, on the caller's clock. The API's only orders, and nests connections in clients. The history server knows a request's cost only after serving it |
+| The client's retry budget, the disk's I/O budget and the pacing of restored blocks | None has both a fixed rate and a burst |
+| One backoff function in the core, one in each client, and single expressions in the core | The core counts milliseconds and the client `Duration`, and they would share one multiplication. The expressions have their own factors or caps |
+| `rustc-hash` in the simulator | It iterates over a table, and needs the same order in every run and on every processor. The product's fast tables use the keyed `ahash`, since clients and peers choose their keys |
+
+The import cycles that remain in `types` and `storage` join the files of one structure: the transfer index (11 files, from 22), the archive with its version 1 (two of 3), transfers and bundles (4), receipts (4),
+a configuration and its verifier (3), and governance and its executor (2). `banking` has none. What a search for copied lines still finds in these crates is field lists, attributes and test setup.
