@@ -225,12 +225,19 @@ impl Backlog {
         (self.entries.values().next()).map_or_else(EndpointSet::default, |entry| entry.holders)
     }
 
+    /// A full window opens only once an eighth of it is free. Otherwise each response would release
+    /// a request of its own size, and requests would only ever get smaller.
     fn get_free_bytes(&self, lane: Lane) -> usize {
-        match lane {
-            Lane::Timely => self.window_bytes.saturating_sub(self.open_bytes),
-            Lane::Late => (self.window_bytes / 2).saturating_sub(self.open_bytes),
-            Lane::Expired => EXPIRED_WINDOW_BYTES.saturating_sub(self.open_expired_bytes),
-        }
+        let (window_bytes, open_bytes) = match lane {
+            Lane::Timely => (self.window_bytes, self.open_bytes),
+            Lane::Late => (self.window_bytes / 2, self.open_bytes),
+            Lane::Expired => (EXPIRED_WINDOW_BYTES, self.open_expired_bytes),
+        };
+        let min_bytes = MAX_REQUEST_BYTES.min(window_bytes / 8);
+        let free_bytes = window_bytes.checked_sub(open_bytes);
+        free_bytes
+            .filter(|free_bytes| *free_bytes >= min_bytes)
+            .unwrap_or(0)
     }
 
     /// Returns the first transfer of the next request, if flow control permits one.

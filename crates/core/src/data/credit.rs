@@ -40,6 +40,10 @@ pub(super) struct Account {
 }
 
 impl Account {
+    fn get_demand_bytes(&self) -> usize {
+        self.pooled_bytes + self.announced_bytes
+    }
+
     /// Returns the bytes that a recent block applied for it, on average.
     pub fn get_throughput_bytes(&self) -> usize {
         self.applied_bytes / MAX_ACTIVE_SLOTS as usize
@@ -77,15 +81,27 @@ impl Accounts {
         CREDIT_BLOCKS * self.max_block_bytes
     }
 
+    /// Multiplies `value` by the fraction of the total credit that origins demand.
+    pub fn scale_by_demand(&self, value: u64) -> u64 {
+        let demand_bytes: usize = self
+            .accounts
+            .values
+            .iter()
+            .map(Account::get_demand_bytes)
+            .sum();
+        let total_bytes = self.get_total_credit_bytes().max(1);
+        value * demand_bytes.min(total_bytes) as u64 / total_bytes as u64
+    }
+
     /// Returns the credit of `origin`: its max-min fair share by the others' demands. No demand, true
     /// or false, lowers that below what recent blocks have applied for it.
-    pub fn compute_credit_bytes(&self, origin: ValidatorIndex, saturation: Saturation) -> usize {
+    fn compute_credit_bytes(&self, origin: ValidatorIndex, saturation: Saturation) -> usize {
         let (accounts, is_penalized) = (&self.accounts.values, self.is_penalized(origin));
         let demands = (accounts.iter().enumerate())
             .filter(|(index, account)| {
                 *index != origin.to_usize() && self.exceeds_waste_limit(account) == is_penalized
             })
-            .map(|(_, account)| account.pooled_bytes + account.announced_bytes);
+            .map(|(_, account)| account.get_demand_bytes());
         let scale_credit = |block_bytes, throughput_bytes| {
             saturation.interpolate_bytes(
                 CREDIT_BLOCKS * block_bytes,
@@ -98,6 +114,23 @@ impl Accounts {
         let own_bytes = self[origin].get_throughput_bytes();
         let floor_bytes = scale_credit(own_bytes, own_bytes).max(1);
         compute_share(demands, total_bytes / fraction).max(floor_bytes)
+    }
+
+    /// Returns the credit within which `origin` seals. Its `saturation` lowers that only as far as the
+    /// other origins follow, or those that ignore theirs would get all of the CPU.
+    pub fn compute_sealing_credit_bytes(
+        &self,
+        origin: ValidatorIndex,
+        saturation: Saturation,
+    ) -> usize {
+        let pooled_bytes = self
+            .accounts
+            .values
+            .iter()
+            .map(|account| account.pooled_bytes);
+        self.compute_credit_bytes(origin, saturation)
+            .max(pooled_bytes.max().unwrap_or(0) / POOL_CREDIT_FACTOR)
+            .min(self.compute_credit_bytes(origin, Saturation::default()))
     }
 
     /// Returns whether the pool accepts another offer of `origin`, whose saturation it cannot know.
@@ -179,10 +212,17 @@ mod tests {
         ] {
             saturation.record_state(now_ms, is_waiting);
             assert_eq!(
-                accounts.compute_credit_bytes(ORIGIN, saturation),
+                accounts.compute_sealing_credit_bytes(ORIGIN, saturation),
                 expected_bytes
             );
         }
+        saturation.record_state(8_000, true);
+        saturation.record_state(9_000, true);
+        accounts[ValidatorIndex(1)].pooled_bytes = POOL_CREDIT_FACTOR * BLOCK_BYTES;
+        assert_eq!(
+            accounts.compute_sealing_credit_bytes(ORIGIN, saturation),
+            BLOCK_BYTES
+        );
     }
 
     #[test]

@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 
 use delmora_types::MemberId;
 
+use super::credit::CREDIT_BLOCKS;
 use crate::fair_share::compute_share;
+
+/// A steady member's usage is what it sends in two slots, which is this fraction of its credit.
+const CREDIT_DIVISOR: usize = CREDIT_BLOCKS / 2;
 
 #[derive(Default)]
 struct Usage {
     /// The sealed bytes, halved with each block.
     recent_bytes: usize,
-    /// The bytes that have missed their target in batches that are not bulk. Bulk ones would keep a
-    /// member bulk because it was bulk.
+    /// The bytes that have missed their target.
     overdue_bytes: usize,
 }
 
@@ -28,13 +31,15 @@ impl MemberUsage {
         self.members.entry(member).or_default().recent_bytes += byte_count;
     }
 
-    pub fn record_overdue(&mut self, member: MemberId, byte_count: usize) {
-        self.members.entry(member).or_default().overdue_bytes += byte_count;
+    /// Bulk bytes wait longer, so at their full weight a member would stay bulk because it was bulk.
+    pub fn record_overdue(&mut self, member: MemberId, byte_count: usize, is_bulk: bool) {
+        let divisor = if is_bulk { CREDIT_DIVISOR } else { 1 };
+        self.members.entry(member).or_default().overdue_bytes += byte_count / divisor;
     }
 
     /// Call it for each block, before recording what is overdue after it.
-    pub fn close_block(&mut self, limit_bytes: usize) {
-        self.limit_bytes = limit_bytes;
+    pub fn close_block(&mut self, credit_bytes: usize) {
+        self.limit_bytes = credit_bytes / CREDIT_DIVISOR;
         self.members.retain(|_, usage| {
             (usage.recent_bytes, usage.overdue_bytes) = (usage.recent_bytes / 2, 0);
             usage.recent_bytes > 0

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use delmora_types::{Configuration, Slot, Transfer, TransferRef, find_invalid};
 
 use super::backlog::{Backlog, Queued};
+use super::credit::CREDIT_BLOCKS;
 use super::records::Records;
 use super::repeats::Repeats;
 use super::seal_clock::SealClock;
@@ -52,7 +53,7 @@ impl Origin {
                 .clone(),
             restored_through: None,
             backlog: Backlog::new(
-                context.get_parameters().max_block_bytes,
+                CREDIT_BLOCKS * context.get_parameters().max_block_bytes,
                 context.own_index.0.into(),
             ),
             repeats: Repeats::default(),

@@ -2,9 +2,8 @@
 //! batch waits until enough have gathered or until just before its slot's proposal is due.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
-use delmora_types::{Batch, Slot, ValidatorIndex};
+use delmora_types::{Slot, ValidatorIndex};
 
 use super::{DataStore, Pool};
 use crate::context::Context;
@@ -14,17 +13,14 @@ use crate::timers::Timer;
 use crate::{Event, Rejection, Stage, timing};
 
 const MAX_RUNNING_JOBS: usize = 2;
-/// A job stops growing at what a slot verifies, within this range, so that it cannot hold up an
-/// urgent one for long. A smaller one costs more per signature.
-const JOB_TRANSFERS: RangeInclusive<usize> = 1_024..=4_096;
+/// A job stops growing at this many transfers, so that it cannot hold up an urgent one for long.
+const MAX_JOB_TRANSFERS: usize = 4_096;
 /// This many newly logged bytes are fsynced at once, so that a vote's fsync stays small.
 const EARLY_SYNC_BYTES: usize = 128 * 1_024;
 
 #[derive(Default)]
 pub(crate) struct Verification {
     running_job_count: usize,
-    /// The transfers that a slot verifies at the speed of the last large job.
-    slot_transfer_count: Option<usize>,
     /// The origins of invalid batches, each with the lowest target. A later configuration may make them valid.
     suspects: BTreeMap<ValidatorIndex, Slot>,
 }
@@ -77,7 +73,7 @@ impl Verification {
             };
             let queued_count = store.pool.queued_transfer_count;
             if self.running_job_count > 0
-                && queued_count < *JOB_TRANSFERS.start()
+                && queued_count < MAX_JOB_TRANSFERS / 4
                 && !is_about_to_propose(context, store)
             {
                 return;
@@ -113,11 +109,10 @@ impl Verification {
             (**deadline_ms > due_ms, slot.is_none(), slot, rank)
         });
         let digests = Vec::from_iter(queue.into_iter().map(|(digest, _)| *digest));
-        let max_count = (self.slot_transfer_count.unwrap_or(usize::MAX))
-            .clamp(*JOB_TRANSFERS.start(), *JOB_TRANSFERS.end());
+        store.pool.queued_transfer_count = 0;
         let (mut batches, mut transfer_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
         for digest in digests {
-            if transfer_count >= max_count {
+            if transfer_count >= MAX_JOB_TRANSFERS {
                 break;
             }
             let is_banned = |origin| outbox.bans.are_batches_refused(origin, now_ms);
@@ -126,11 +121,6 @@ impl Verification {
                 batches.entry(source).or_default().push(batch);
             }
         }
-        let pool = &mut store.pool;
-        pool.queued_transfer_count = match pool.verification_queue.is_empty() {
-            true => 0,
-            false => pool.queued_transfer_count.saturating_sub(transfer_count),
-        };
         if !batches.is_empty() {
             self.running_job_count += 1;
             outbox.count_event(Event::VerificationStarted);
@@ -175,17 +165,7 @@ impl Verification {
         started_ms: u64,
     ) {
         self.running_job_count -= 1;
-        let duration_ms = context.now.monotonic_ms - started_ms;
-        outbox.observe_stage(Stage::Verification, duration_ms);
-        let batches = verdicts
-            .iter()
-            .filter_map(|verdict| pool.get_batch(&verdict.digest));
-        let transfer_count: usize = batches.map(Batch::get_transfer_count).sum();
-        if transfer_count >= *JOB_TRANSFERS.start() {
-            let interval_ms = context.get_parameters().slot_interval_ms as usize;
-            self.slot_transfer_count =
-                (transfer_count * interval_ms).checked_div(duration_ms as usize);
-        }
+        outbox.observe_stage(Stage::Verification, context.now.monotonic_ms - started_ms);
         let retain_through = context.get_retention_slot();
         let mut logged_bytes = 0;
         for verdict in verdicts {

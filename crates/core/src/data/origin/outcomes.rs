@@ -96,17 +96,19 @@ impl Origin {
             true
         });
         self.sealed.shrink_to_fit();
-        // A steady member's usage is what it sends in two slots.
-        let limit_bytes = 2 * pool.compute_own_credit_bytes(context) / CREDIT_BLOCKS;
         self.backlog.update_usage(|usage| {
-            usage.close_block(limit_bytes);
+            usage.close_block(pool.compute_own_credit_bytes(context));
             for Sealed {
                 offer, transfers, ..
             } in &self.sealed
             {
-                if offer.envelope.target <= header.slot && !offer.envelope.is_bulk {
+                if offer.envelope.target <= header.slot {
                     for queued in transfers {
-                        usage.record_overdue(queued.get_member(), queued.get_charged_size());
+                        usage.record_overdue(
+                            queued.get_member(),
+                            queued.get_charged_size(),
+                            offer.envelope.is_bulk,
+                        );
                     }
                 }
             }
