@@ -131,11 +131,10 @@ impl LoadGenerator {
                 config.max_pending_bytes = MAX_PENDING_BYTES;
             }
             let connected = Bank::start_clients(config, workload, &verifier)?;
-            connected
-                .client
-                .wait_until_connected()
-                .await
-                .context("no validator is ready")?;
+            // A task, so that the TLS handshakes of thousands of banks use every worker thread.
+            let client = connected.client.clone();
+            let connecting = tokio::spawn(async move { client.wait_until_connected().await });
+            connecting.await?.context("no validator is ready")?;
             anyhow::Ok((bank, Arc::new(connected)))
         };
         let connected_banks: BTreeMap<_, _> = stream::iter(banks)
