@@ -29,16 +29,13 @@ def test_each_status_and_the_receipt_verifies_offline(devnet):
             devnet.sign_transfer(id=transfer_id, amount_minor=1),
             devnet.sign_transfer(expires_at_ms=1),
         )
-        # A validator checks no signature after the deadline.
-        forged = [SignedTransfer(transfer.body, bytes(64)) for transfer in (devnet.sign_transfer(), expired)]
-        results = client.submit_transfers([original, conflicting, expired, *forged])
+        results = client.submit_transfers([original, conflicting, expired, SignedTransfer(expired.body, bytes(64))])
         lookups = client.look_up_transfers(0, [transfer_id, devnet.sign_transfer().decode_body().id])
     assert [result.status for result in results] == [
         Status.FINALIZED,
         Status.CONFLICT,
         Status.EXPIRED,
         Status.INDETERMINATE,
-        Status.EXPIRED,
     ]
     assert "not by the current key of debtor_member 0" in results[3].reason
     assert [(result.status, result.transfer) for result in lookups] == [

@@ -41,8 +41,6 @@ pub(crate) type Candidate = Result<Transfer, MalformedTransfer>;
 pub(super) enum Admission {
     Pending(Arc<PendingTransfer>),
     Overloaded(TransferKey, Overload),
-    /// It has expired, unless its key took effect.
-    PastDeadline(TransferKey),
     /// It was never valid.
     Malformed(Box<MalformedTransfer>),
     /// It is not valid now, with the reason, but its key may have taken effect.
@@ -54,7 +52,6 @@ impl Admission {
         match decision {
             Decision::Inserted(entry) | Decision::Attached(entry) => Self::Pending(entry),
             Decision::Refused(cause) => Self::Overloaded(key, cause),
-            Decision::PastDeadline => Self::PastDeadline(key),
         }
     }
 
@@ -94,7 +91,6 @@ impl Admission {
             Self::Overloaded(key, cause) => {
                 Answer::new(key, TransferStatus::Overloaded).with_reason(cause.get_reason())
             }
-            Self::PastDeadline(key) => Answer::new(key, TransferStatus::Expired).into_provisional(),
             Self::Refused(key, reason) => Answer::new(key, TransferStatus::Rejected)
                 .with_reason(reason)
                 .into_provisional(),

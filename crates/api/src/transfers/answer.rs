@@ -6,24 +6,6 @@ use delmora_types::{Fingerprints, IndexEntry, Outcome, ReceiptPaths, Slot, Trans
 /// The memory of one answer with its Merkle paths and its binary encoding, if it shares neither.
 pub(super) const ANSWER_BYTES: usize = size_of::<Answer>() + 2048;
 
-/// Returns whether `entry` can hide an earlier use of its id by a body with `deadline_ms`.
-pub(super) fn can_be_second_use(entry: &IndexEntry, deadline_ms: u64, window_ms: u64) -> bool {
-    entry.retain_until_ms > deadline_ms.saturating_add(window_ms)
-        && entry.retain_until_ms != IndexEntry::PERMANENT
-}
-
-/// Returns whether `entry` answers a `body` that is past `deadline_ms`. Otherwise it can have
-/// replaced the entry of that body, and only the history can tell.
-pub(super) fn is_own_entry(
-    entry: &IndexEntry,
-    body: &Fingerprints,
-    deadline_ms: u64,
-    window_ms: u64,
-) -> bool {
-    entry.classify_repeat(body) == Outcome::Duplicate
-        && !can_be_second_use(entry, deadline_ms, window_ms)
-}
-
 #[derive(Clone)]
 pub(super) struct Answer {
     pub result: TransferResult,

@@ -20,8 +20,9 @@ use prometheus_client::metrics::gauge::Gauge;
 use smallvec::SmallVec;
 use tokio::sync::{SetOnce, oneshot};
 
-use super::answer::{Answer, is_own_entry};
+use super::answer::Answer;
 use super::quota::{Overload, Quota};
+use super::search::can_be_second_use;
 use crate::limits::Limits;
 
 /// Bounds the linear search among pending transfers that have one key and different bodies.
@@ -94,8 +95,6 @@ pub(super) enum Decision {
     /// The same body is already pending.
     Attached(Arc<PendingTransfer>),
     Refused(Overload),
-    /// No block can apply it any more, so its answer does not depend on its signature.
-    PastDeadline,
 }
 
 pub(crate) struct PendingTable {
@@ -151,8 +150,9 @@ impl PendingTable {
         let inner = self.inner.lock();
         let screen = |identity: &TransferIdentity| match inner.find_entry(identity) {
             Some(entry) => (entry.identity == *identity).then(|| Decision::Attached(entry.clone())),
-            None if identity.deadline_ms < next_start_ms => Some(Decision::PastDeadline),
             None if !inner.has_capacity(identity) => Some(Decision::Refused(Overload::Bytes)),
+            // It will not be queued, and its client needs the proof of its expiry.
+            None if identity.deadline_ms < next_start_ms => None,
             None => {
                 let (member, deadline_ms) = (identity.key.debtor_member, identity.deadline_ms);
                 let is_timely = inner
@@ -204,12 +204,14 @@ impl PendingTable {
                     ..
                 } = entry.identity;
                 let is_past_deadline = deadline_ms < next_start_ms;
+                // Past the deadline, another body's entry can have replaced this one's.
                 let window_ms =
                     (inner.configuration.get_parameters()).get_deduplication_window_ms();
                 let applied = lookup.filter(|applied| {
                     applied.retain_until_ms >= deadline_ms
                         && (!is_past_deadline
-                            || is_own_entry(applied, &fingerprints, deadline_ms, window_ms))
+                            || applied.classify_repeat(&fingerprints) == Outcome::Duplicate
+                                && !can_be_second_use(applied, deadline_ms, window_ms))
                 });
                 if applied.is_none() && !is_past_deadline {
                     return inner.contains_entry(entry);

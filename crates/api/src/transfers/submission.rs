@@ -5,14 +5,14 @@ use std::time::Duration;
 use delmora_types::api::TransferStatus::{Expired, Finalized, Indeterminate, Overloaded};
 use delmora_types::api::{EvidenceVerifier, TransferResult};
 use delmora_types::{
-    AbsenceCertificate, AbsenceClaim, ChainState, Fingerprints, HistoryQuery, IndexEntry,
-    Parameters, SlotProof, TransferRef,
+    AbsenceCertificate, AbsenceClaim, ChainState, Fingerprints, HistoryQuery, Parameters,
+    SlotProof, TransferRef,
 };
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::absences::attach_absences;
 use super::admission::{Admission, Admissions, Candidate, RepeatPolicy};
-use super::answer::{ANSWER_BYTES, Answer, is_own_entry};
+use super::answer::{ANSWER_BYTES, Answer};
 use super::pending::PERSISTENCE_TIMEOUT;
 use super::receipts::attach_receipts;
 use super::search::{Finding, search_history, search_index};
@@ -164,16 +164,22 @@ impl Submission<'_> {
             let keys = transfers.iter().map(|(_, transfer)| transfer.get_key());
             let entries = search_index(state, caller, keys.collect()).await?;
             let tip = state.backend.get_chain_state();
-            let plans = Vec::from_iter(
-                (transfers.iter().zip(entries))
-                    .map(|((_, transfer), entry)| plan_search(&tip, *transfer, entry)),
-            );
-            let queries = Vec::from_iter(plans.iter().filter_map(|(_, query)| *query));
+            let build_query =
+                |(_, transfer): &(_, TransferRef<'_>)| find_history_query(&tip, *transfer);
+            let queries = Vec::from_iter(transfers.iter().filter_map(build_query));
             let mut history = search_history(state, caller, &queries).await?.into_iter();
-            let findings = plans
-                .into_iter()
-                .map(|(entry, query)| query.and_then(|_| history.next()).unwrap_or(Ok(entry)));
-            Ok::<Vec<Finding>, ApiError>(findings.collect())
+            let parameters = tip.get_configuration().get_parameters();
+            let mut findings: Vec<Finding> = Vec::new();
+            for (item, entry) in transfers.iter().zip(entries) {
+                let deadline_ms = AbsenceClaim::from(item.1).get_deadline_ms(parameters);
+                let entry = entry.filter(|entry| deadline_ms <= Some(entry.retain_until_ms));
+                findings.push(
+                    build_query(item)
+                        .and_then(|_| history.next())
+                        .unwrap_or(Ok(entry)),
+                );
+            }
+            Ok::<_, ApiError>(findings)
         };
         let findings = search.await;
         for (position, (index, transfer)) in transfers.into_iter().enumerate() {
@@ -239,31 +245,6 @@ impl Submission<'_> {
 fn iter_transfers(candidates: &[Candidate]) -> impl Iterator<Item = (usize, TransferRef<'_>)> {
     (candidates.iter().enumerate())
         .filter_map(|(index, candidate)| Some((index, candidate.as_ref().ok()?.as_ref())))
-}
-
-/// Returns the index `entry` if it covers the deadline of `transfer`, and the query whose finding
-/// replaces it, if one is needed.
-fn plan_search(
-    tip: &ChainState,
-    transfer: TransferRef<'_>,
-    entry: Option<IndexEntry>,
-) -> (Option<IndexEntry>, Option<HistoryQuery>) {
-    let parameters = tip.get_configuration().get_parameters();
-    let deadline_ms = AbsenceClaim::from(transfer).get_deadline_ms(parameters);
-    let entry = entry.filter(|entry| deadline_ms <= Some(entry.retain_until_ms));
-    let is_answered = entry.zip(deadline_ms).is_some_and(|(entry, deadline_ms)| {
-        let window_ms = parameters.get_deduplication_window_ms();
-        is_own_entry(
-            &entry,
-            &Fingerprints::compute(transfer),
-            deadline_ms,
-            window_ms,
-        )
-    });
-    (
-        entry,
-        find_history_query(tip, transfer).filter(|_| !is_answered),
-    )
 }
 
 fn find_history_query(tip: &ChainState, transfer: TransferRef<'_>) -> Option<HistoryQuery> {

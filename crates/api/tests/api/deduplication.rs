@@ -271,25 +271,6 @@ async fn expired_needs_attestations_only_if_receipts_are_requested() {
 }
 
 #[tokio::test]
-async fn a_transfer_past_its_deadline_needs_no_signature_check_and_no_quota() {
-    let limits = Limits {
-        max_member_pending_bytes: 0,
-        ..Limits::default()
-    };
-    let fixture = Fixture::start_with_limits(limits).await;
-    let [applied, expired] = [1, 2].map(|id| sign_payment(&fixture, id, 100, WINDOW_MS / 4));
-    let valid = sign_payment(&fixture, 3, 100, WINDOW_MS);
-    finalize_next(&fixture, &[&applied], 0);
-    advance_time(&fixture, WINDOW_MS / 2);
-    assert_eq!(submit_verified(&fixture, &applied).await.status, Finalized);
-    assert_eq!(fixture.backend.ledger.lock().history_query_count, 0);
-    assert_eq!(submit_verified(&fixture, &expired).await.status, Expired);
-    assert_eq!(submit_verified(&fixture, &valid).await.status, Overloaded);
-    assert_eq!(fixture.get_verified_count(), 0);
-    assert_eq!(fixture.get_submitted(), []);
-}
-
-#[tokio::test]
 async fn transfers_that_expire_together_share_attestations() {
     let fixture = Fixture::start().await;
     let transfers = Vec::from_iter((0..200).map(|id| sign_payment(&fixture, id, 100, 0)));
