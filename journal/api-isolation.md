@@ -27,3 +27,14 @@ legitimately carries a thousand banks, and health probes share that address.
 
 The HTTP/2 library decodes all that it can read before the first request is charged, and its tables of open and reset streams never shrink.
 512 stalled streams now take 88 MiB and 19 MiB of socket queues, and 4,096 idle connections 70 MiB.
+
+## Is the private executor needed?
+
+Yes. `h2load` kept 200 connections with 50 status requests each open at one of four validators, while two banks at another address sent it 1,000 transfers a second. Three alternating runs of 8 s:
+
+| | Task groups | `tokio::spawn` |
+|---|---|---|
+| The banks' p99, ms | 285, 282, 285 | 619, 631, 571 |
+| The flood's requests, thousands a second | 76, 78, 93 | 58, 58, 75 |
+
+With [a thousand banks](many-banks.md), the I/O thread took 0.38 and 0.27 cores with task groups, and 0.38 and 0.31 without.

@@ -59,6 +59,7 @@ Below, 1,000 equal banks sent 2,000 transfers a second to one of 4 validators, a
 | Receipts first | 341, 326, 309 | 381, 351, 332 | 0, 0, 0 | 0.29, 0.31, 0.31 |
 
 The debtor's gain is within the noise here, and the creditor pays 23 to 40 ms. It was chosen because it bounds the writes ahead of a receipt, and those are seven times larger at 100 validators.
+That bound did not hold for wake-ups from other threads; [many-banks.md](many-banks.md) has its replacement.
 Probes are about as many as submissions. They stay: without followers both together take a fifth of the thread, and a probe is what detects a dead validator within a slot.
 
 On 100 machines, one load generator with 2,500 followers collapsed. The client replaced a cached slot proof only in proof frames, so a start frame from another validator had its
