@@ -8,6 +8,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::oneshot;
 
 use crate::log_queue::{FLUSH_TIMEOUT, flush_log};
+use crate::threads::lower_thread_priority;
 use crate::{Config, Error, Validator};
 
 /// This long after SIGTERM or SIGINT the process exits with status 1, which is as safe as a crash.
@@ -23,6 +24,8 @@ pub fn run_validator(config: &Config) -> Result<(), Error> {
     let mut hangup = register_signal(&runtime, SignalKind::hangup())?;
     let result = runtime.block_on(async {
         let validator = Validator::start(config).await?;
+        // The chain's threads have started, so only those of the API inherit this.
+        lower_thread_priority();
         tokio::spawn(async move {
             while hangup.recv().await.is_some() {
                 tracing::info!("received SIGHUP");
@@ -56,7 +59,7 @@ fn build_runtime() -> Result<Runtime, Error> {
         .thread_name("api-blocking")
         // At a higher priority than the verification of blocks, admission would starve the chain
         // that it feeds (`journal/api-overload.md`).
-        .on_thread_start(crate::threads::lower_thread_priority)
+        .on_thread_start(lower_thread_priority)
         .build()
         .map_err(Error::for_resource("the async runtime"))
 }

@@ -1,17 +1,21 @@
 //! Named threads that are joined at shutdown.
 
 use std::panic;
+use std::sync::LazyLock;
 use std::thread::{self, JoinHandle};
+
+use rustix::process::{getpriority_process, setpriority_process};
 
 use crate::Error;
 
 const BACKGROUND_NICE_INCREMENT: i32 = 10;
 
-/// Lets other threads preempt the calling one.
+/// Lets other threads preempt the calling one. An inherited low priority is not lowered again.
 pub(crate) fn lower_thread_priority() {
+    static NORMAL_NICE: LazyLock<i32> = LazyLock::new(|| getpriority_process(None).unwrap_or(0));
     // Only Linux keeps a nice value for each thread. A failure costs nothing but speed.
     if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(BACKGROUND_NICE_INCREMENT);
+        let _ = setpriority_process(None, *NORMAL_NICE + BACKGROUND_NICE_INCREMENT);
     }
 }
 
