@@ -40,3 +40,16 @@ The limit of 2 s on a member's queue was removed again. It gained little, and a 
 
 Goodput at ten times the load is still 75% of its peak, and fairness costs about a quarter of the best goodput. The I/O thread takes 36 to 42% of the core at normal priority, for small requests, refusals and 650 status probes a second.
 A surge with deadlines of 10 s was run once, on the slow core: the chain stayed on time, but transfers expired until 19 s after the surge, against 17 s for 0.2.0 on the fast core. The deadline rule's gain is therefore not measured.
+
+## The I/O thread's priority
+
+The I/O thread now runs at nice 10 too. The scenario is `saturation` with six validators on two cores each, a base rate of 1,700 and 22 s, without AVX-512. Old and new ran side by side six times, and exchanged their cores.
+
+| | Nice 0 | Nice 10 |
+|---|---|---|
+| Mean time from a slot's start to its certificate, ms | 506, 497, 541, 509, 584, 547 | 469, 444, 443, 447, 476, 490 |
+| Goodput in the third surge, thousands a second | 10.8, 10.7, 10.6, 10.9, 10.9, 11.7 | 9.3, 10.3, 10.8, 11.8, 10.9, 8.3 |
+| In the last, which offers 51 | 11.6, 13.4, 13.5, 13.3, 10.9, 12.0 | 14.7, 12.4, 14.2, 13.1, 12.7, 12.8 |
+
+So consensus is faster, and the goodput is about equal. In each of these runs it peaked in the last surge. Small banks' latency was not compared, and 100 validators on one contended machine were inconclusive.
+On earlier builds, admission at nice 19 gained nothing more. Verification at nice 0 alone gave 661 and 721 ms, against 717 and 683.

@@ -73,3 +73,49 @@ One run with 16 validators, 2,600 banks and 4,000 transfers a second on the busy
 With 8 validators, 3,000 banks and less contention it was 526 against 555.
 
 All banks of the testbed present one certificate, so they are one client. Their 1,402 connections to that validator were charged 176 of the 179 MB that one client may hold.
+
+## Release 0.3.0 at the full load
+
+`delmora bench healthy --duration 14` on 32 cores with AVX-512 saturates the machine: 24.0 and 24.2 cores with bundles at a p99 of 2.7 and 5.2 s, and 27.1 with single signatures, which finalize 13,400 a second.
+Nearly empty blocks take 7.1 cores (one run, beside a compiler). A dependent load from 64 MB takes 360 to 710 ns there, so 100 validators mostly wait for cache and TLB misses.
+
+The limits are calculated for warm caches from the costs above and in [signature-verification.md](signature-verification.md), with about 1,000 bundles and 100 ns for a table operation. Figures are ms a second for each validator, with bundles.
+
+| Thread | Limit | Measured | Largest parts, % of the process |
+|---|---|---|---|
+| `network` and its lanes | 37 | 86 | Signatures 11; sockets and TLS 11; decoding 6; the signature cache 2 |
+| `consensus` | 5 for three table operations per transfer | 52 | The table of copies 5; polling the components 5; superseded batches 2 |
+| `ledger` | 8 for three table operations and the hashes | 27 | Index 4; fingerprints and statements 2 |
+| `jobs` | 6 with one job a slot; 45 with single signatures | 26; 64 | 30 jobs a second, which are too small to batch well |
+| `wal`, `archive-sync`, the index's threads, the API | Not calculated | 13, 11, 16, 13 | Statement checksums 3 |
+
+### Changes
+
+The shares are from one `perf` run of each build, on a contended machine.
+
+| Change | Functions | % before | % after |
+|---|---|---|---|
+| C: `Batch::prefetch_bytes`, and keys read by the job's worker | `resolve_block`, `SlotLocations::new`, `prefetch_keys` | 6.6 | 5.1 |
+| D: one loop for each table of the index | `search_memory` | 3.7 | 2.2 |
+| C and D | `execute_block` | 9.3 | 5.6 |
+| E: a retained certificate is not validated again | `validate_message` | 1.7 | 0.9 |
+| None; not explained | `CopyIndex` | 4.6 | 7.2 |
+
+Whole runs with bundles, alternated, of 10 or 11 s. They include the [limit on a lane's turn](network-io-design.md#votes-behind-batches). A † marks a contended host.
+
+| | Before | C and D | Also `lto = "fat"` and `codegen-units = 1` |
+|---|---|---|---|
+| Without AVX-512: cores | 24.2, 23.0, 22.5 | 20.3, 21.4, 22.7† | 19.7, 19.7, 20.4† |
+| p99, ms | 1,493, 980, 824 | 616, 713, 3,276† | 637, 591, 6,339† |
+| With AVX-512, E and a low API priority: cores | 24.2, 23.3, 16.4† | 23.7, 23.6, 15.6† | 23.6, 21.9†, 14.6† |
+| p99, s | 3.3, 4.6, 8.5† | 4.5, 2.0, 10.9† | 4.7, 3.5†, 11.8† |
+
+**The machine with AVX-512 stays saturated, and shows no gain.**
+
+### Not kept
+
+| Option | Result |
+|---|---|
+| Fat LTO | 3 and 8% in the two clean pairs above, which is too few, for a much longer build |
+| Huge pages; `SCHED_BATCH`; never returning pages | 24.3, 24.1 and 24.2 cores, all saturated, in one run each |
+| Splitting signature batches, so that the library's tables fit the cache | With cold caches, 6% less at 67 signatures and 26% at 180, in a microbenchmark. Most batches are smaller |

@@ -47,3 +47,15 @@ The remaining lever is fewer messages.
 
 The validator key also signs votes. TLS 1.3 signs 64 spaces and a context string, whereas a Delmora message starts
 with a length and a `delmora/` domain, so neither signature is valid as the other.
+
+## Votes behind batches
+
+A turn moved up to 128 KiB each way on every busy link before it polled the consensus lane again. The other lanes now yield after 512 KiB.
+`cargo bench -p delmora-network --bench mesh -- --tcp --validators 25 --group-size 24 --rate 1440 --batch-bytes 500000 --warmup-s 2 --duration-s 2` sends 240 MB a second from each validator.
+The runs alternated on 32 cores. The host was contended during the last one.
+
+| | Before | After |
+|---|---|---|
+| p99 of votes, ms | 5.4, 4.9, 7.0 | 1.5, 1.4, 15.7 |
+| p99 of all messages, ms | 20, 19, 26 | 19, 20, 104 |
+| Network thread, ms of CPU a second | 467, 451, 520 | 492, 490, 627 |

@@ -46,3 +46,32 @@ Ten validators on an idle 8-core machine, with a p99 of 640 ms and 17 to 24 CPU 
 
 The last option also cut the fetches of the simulator's `retry-storm --validators 31 --outage-s 20 --duration-s 45` from 153,000 to 101,000.
 Replays of distinct transfers that the pool no longer indexes are not recognized as copies, and were not measured.
+
+## Invalid offers
+
+`cargo bench -p delmora --bench flood -- --duration-s 8 BatchOffer` on 32 cores without AVX-512. With the flooders stopped, the p99 is 649 to 686 ms at 22 to 30 CPU seconds.
+
+| Option | p99, ms | CPU seconds |
+|---|---|---|
+| Release 0.3.0 | 873, 1,233, 1,121 | 48 to 50 |
+| Drop a banned peer's queued messages, which can make it look responsive. A wrong guess, not kept | 992, 919, 928 | 48 to 49 |
+| Exponential search for each origin's first invalid batch (chosen) | 674, 669, 692 | 34 to 36 |
+| The same, with the later changes to credit and priorities | 675, 673, 666, 674, 669, 716 | 33 to 39 |
+
+Bisection over the origins and then within each verified a failing job about five times (calculated), which delayed both the ban and the honest batches.
+The search now costs one pass, plus at most three times the number of valid batches before each origin's first invalid one. A flooder that puts that one last was not measured.
+
+## Valid offers are still costly
+
+Of 8 additional CPU seconds at one validator, 4.4 verify what the pool accepts (D7), and 3.4 receive and hash the lane's 32 MB a second, of which the pool refuses about nine tenths.
+
+| Option | p99, ms | CPU seconds |
+|---|---|---|
+| Release 0.3.0 | 1,514, 696, 846 | 76 to 82 |
+| With the search above | 1,139, 696, 1,605 | 84 to 86 |
+| Also count a replay as waste on arrival, and verify copies last. Not kept | 1,358, 1,718, 2,203 | 78 to 79 |
+| Instead, a peer without a status is unresponsive. Not kept: a flooder can send statuses, and invalid offers had 806 to 858 ms | 688, 699, 1,113 | 76 to 94 |
+| With the later changes to credit and priorities | 810, 786, 1,604, 685, 890, 1,471 | 78 to 86 |
+
+The slow runs had coin views or expired deadlines, since a flooder counts as a responsive leader and collector; that cause was not isolated.
+Charging a sender more for refused offers was not built, because a faulty origin could then throttle its honest relays.

@@ -15,7 +15,7 @@ A model that wrote none of the product then compared each with its original, at 
 | `475e6f1` | Recovery time against the chain's age | The mean and the maximum of 8 old recoveries, each within 1.5 times that of 16 chains that do not age | As strict |
 | `433db4c`, `c479b1f` | Mutations of the deduplication window | Each of two seeds must detect each mutation, but within 8 rounds instead of 4, and with a stronger attack | As strict: the length bounds no property of the product |
 | `0d47df8`, `fd8888e` | Rounds of the unmutated attack | 4 rounds, with four seeds | As strict |
-| `401ae5f` | Flood rates | Each limit follows from its lane's byte rate, which is 4,096 a second for two empty message types | Still weaker for those two |
+| `401ae5f` | Flood rates | Each limit follows from its lane's byte rate, which is 4,096 a second for two empty message types; the test now computes it from each kind's measured size | Still weaker for those two, and stricter for large messages |
 | `067cda5` | A forged proposal bans its sender | Only inside the window at first; `2d01807` checks the signature beyond it too | Restored |
 | `d2e3f33` | The reconfiguration's mutation | The schedule that detects it | As strict |
 | `6dc4108` | Duplicates during a rejoin | It asserts that no validator is ready when the round starts | Restored |
