@@ -53,13 +53,17 @@ impl Pipeline {
         if certified > previous {
             (self.last_active, self.activated_ms) = (certified, now.monotonic_ms);
         }
+        // A leader that lacks the previous block leaves most of a backlog for later slots (D3), so the
+        // wait for it includes the measured queueing.
+        let queueing_ms =
+            u64::from(context.is_behind()) * context.get_timing_with(0).allowance_ms / 2;
         loop {
             let next = self.last_active.next();
             let start_ms = context.get_start_ms(next);
             let is_within_limit = next <= certified + MAX_ACTIVE_SLOTS;
             let wait_ms = match is_within_limit {
                 true if has_block(self.last_active) => Some(0),
-                true => Some(interval_ms * 4 / 5),
+                true => Some(interval_ms * 4 / 5 + queueing_ms),
                 false => (context.peers.is_quorum_reachable()).then_some(4 * interval_ms),
             };
             let mut is_due = |time_ms: Option<u64>| {

@@ -7,7 +7,6 @@ use super::{Origin, Sealed};
 use crate::context::Context;
 use crate::data::Pool;
 use crate::data::copies::{is_decisive, iter_body_ids};
-use crate::data::credit::CREDIT_BLOCKS;
 use crate::data::pool::{OFFER_LIFETIME_SLOTS, iter_batch_outcomes};
 use crate::outbox::Outbox;
 use crate::{Event, timing};
