@@ -44,3 +44,7 @@ One pass over blocks would find a deleted object as slowly as a flipped bit, so 
 
 - Uploads first refused a file with a bad sector. Random fault injection put one into unused space, and that segment could never be evicted. Bad sectors now read as zeros, and checksums decide.
 - Eviction first rewrote the table and converted version 1 files before an upload, which cannot work on a full disk. An intact file is now uploaded as it is.
+- Eviction treated every local file of a cold segment as a repair, and so replaced intact objects: after a restart from an old disk, whose last segment is partial, and when peers
+  filled a gap before the adoption step. `validator_recovers_from_peers_and_adopts_its_cold_store` failed once under load; both cases reproduce without threads. No block was lost.
+  Making peers wait for the adoption would fix only the second case, and would make repairs depend on the cold store. Eviction now verifies an existing object and keeps it, at the cost
+  of one read and one access check for each new segment. An object with the local file's own table is still uploaded again, since it may be an upload that failed before its last fsync.

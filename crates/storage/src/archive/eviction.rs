@@ -7,7 +7,7 @@ use delmora_types::{FinalizedBlock, Slot};
 use super::layout::Version;
 use super::segment::Segment;
 use super::table::SlotTable;
-use super::{Archive, Tier};
+use super::{Archive, Source, Tier};
 use crate::{ColdStore, OpenMode, Result};
 
 /// The WAL can refer to batches that are staged in these newest segments.
@@ -72,13 +72,19 @@ impl Archive {
         if has_gap() {
             return Ok(false);
         }
-        let Some((version, table)) = self.prepare_upload(number)? else {
+        // An object that cannot be read is replaced. The upload reports an outage.
+        let (version, table) = if let Ok(Some(table)) = self.find_redundant_file(store, number) {
+            (Version::Two, table)
+        } else if let Some((version, table)) = self.prepare_upload(number)? {
+            let name = layout.format_name(version, number);
+            store
+                .upload_file(&name, &reader.directory.open_file(&name, OpenMode::Read)?)
+                .inspect_err(|_| reader.invalidate_cold_tables(number))?;
+            (version, table)
+        } else {
             return Ok(false);
         };
-        let name = layout.format_name(version, number);
-        let result = store.upload_file(&name, &reader.directory.open_file(&name, OpenMode::Read)?);
         reader.invalidate_cold_tables(number);
-        result?;
         for other in reader
             .iter_versions(number)
             .filter(|other| *other != version)
@@ -100,8 +106,37 @@ impl Archive {
                 .directory
                 .remove_file(&layout.format_name(version, number))?;
         }
+        let name = layout.format_name(version, number);
         tracing::info!(segment = name, "moved an archive segment to the cold store");
         result.map(|()| true)
+    }
+
+    /// Returns the table of the local version 2 file of segment `number` if `store` already holds the
+    /// whole segment intact. Such a file is from an old disk, or peers filled it before the adoption.
+    fn find_redundant_file(&self, store: &ColdStore, number: u64) -> Result<Option<SlotTable>> {
+        let layout = &self.reader.layout;
+        let source = Source::Cold(store.clone(), layout.format_name(Version::Two, number));
+        let (Some(file), Some(object)) = (
+            self.reader.open_local(Version::Two, number)?,
+            Segment::open(source, layout, Version::Two, number)?,
+        ) else {
+            return Ok(None);
+        };
+        let last_slot = layout.get_last_slot(number);
+        // With equal tables the object may be an interrupted upload, which need not be durable.
+        if object.get_table() == file.get_table()
+            || object.has_outdated_table()
+            || object.read_summary(last_slot)?.map(|summary| summary.link)
+                != Some(self.read_summary(last_slot)?.link)
+        {
+            return Ok(None);
+        }
+        for slot in layout.iter_slots(number, last_slot) {
+            if object.read_record(slot)?.is_none() {
+                return Ok(None);
+            }
+        }
+        Ok(Some(file.get_table().clone()))
     }
 
     /// Returns the version and the table of a local file that holds all of segment `number` intact.

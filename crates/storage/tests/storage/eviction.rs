@@ -1,15 +1,17 @@
 //! The archive with a simulated cold store: bounded local files, repair of objects, and adoption.
 
+use std::sync::LazyLock;
+
 use delmora_storage::{
     BackgroundTask, DiskFault, IndexOptions, Ledger, MemoryFileSystem, StorageError,
 };
-use delmora_types::Slot;
+use delmora_types::{Parameters, Slot};
 use strum::VariantArray;
 
 use crate::fixture::assert_corrupt;
 use crate::simulated::{
-    CHAIN, Machine, OTHER_CHAIN, TABLE_BYTES, get_object_name, get_segment_path, invert_byte,
-    list_block_gaps, read_file, run_tasks, scrub_ledger, write_file,
+    CHAIN, Machine, ModelChain, OTHER_CHAIN, TABLE_BYTES, get_object_name, get_segment_path,
+    invert_byte, list_block_gaps, read_file, run_tasks, scrub_ledger, write_file,
 };
 
 fn prepare_ledger(last_slot: u64) -> (Machine, MemoryFileSystem, Ledger) {
@@ -229,4 +231,68 @@ fn empty_disk_adopts_its_cold_store() {
     );
     assert!(read_file(&cold_disk, &get_object_name(401)) == object);
     assert_eq!(count_local_segments(&machine), 2);
+}
+
+#[test]
+fn partial_segment_of_an_old_disk_does_not_replace_its_object() {
+    let (mut machine, cold_disk, _) = prepare_ledger(80);
+    let object = read_file(&cold_disk, &get_object_name(1));
+    machine.disk = MemoryFileSystem::new(2);
+    let mut ledger = machine.fill_ledger(3);
+    CHAIN.install_state(&mut ledger, 90).unwrap();
+    machine.repair_ledger(&ledger);
+    assert!(read_file(&cold_disk, &get_object_name(1)) == object);
+    assert_eq!(count_local_segments(&machine), 2);
+}
+
+/// Replaces the disk, and lets peers restore segment 0 before the first adoption step.
+fn restore_first_segment_from_peers(machine: &mut Machine) {
+    machine.disk = MemoryFileSystem::new(2);
+    let mut ledger = machine.open_ledger().unwrap();
+    CHAIN.install_state(&mut ledger, 9).unwrap();
+    (0..3).for_each(|_| CHAIN.serve_gaps(&ledger.get_reader()).unwrap());
+    assert_eq!(ledger.get_reader().get_status().restored_slot_count, 8);
+    CHAIN.append_through(&mut ledger, 80).unwrap();
+    machine.repair_ledger(&ledger);
+    assert_eq!(count_local_segments(machine), 2);
+}
+
+#[test]
+fn segment_from_peers_does_not_replace_an_intact_object() {
+    let (mut machine, cold_disk, _) = prepare_ledger(40);
+    let object = read_file(&cold_disk, &get_object_name(1));
+    restore_first_segment_from_peers(&mut machine);
+    assert!(read_file(&cold_disk, &get_object_name(1)) == object);
+}
+
+#[test]
+fn objects_of_another_chain_with_the_same_genesis_are_replaced() {
+    static FORK: LazyLock<ModelChain> = LazyLock::new(|| {
+        ModelChain::generate_fork(1, 40, Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS, 1)
+    });
+    let mut machine = Machine::new(MemoryFileSystem::new(1), true);
+    machine.chain = &FORK;
+    machine.fill_ledger(40);
+    machine.chain = &CHAIN;
+    restore_first_segment_from_peers(&mut machine);
+}
+
+#[test]
+fn interrupted_upload_is_repeated_although_its_object_is_readable() {
+    for operation_count in 0.. {
+        let (_, cold_disk, mut ledger) = prepare_ledger(8);
+        CHAIN.append_through(&mut ledger, 24).unwrap();
+        ledger.sync_archive().unwrap();
+        while ledger.run_step(BackgroundTask::IndexMaintain).unwrap() {}
+        cold_disk.fail_after_operations(Some(operation_count));
+        let _ = ledger.run_step(BackgroundTask::ArchiveEvict);
+        let reader = ledger.get_reader();
+        if !reader.is_slot_local(Slot(1)) {
+            break;
+        }
+        cold_disk.fail_after_operations(None);
+        ledger.run_step(BackgroundTask::ArchiveEvict).unwrap();
+        let object_bytes = read_file(&cold_disk, &get_object_name(1)).len() as u64;
+        assert!(reader.get_status().cold_store.unwrap().uploaded_bytes >= object_bytes);
+    }
 }

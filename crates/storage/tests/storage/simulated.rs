@@ -38,6 +38,16 @@ pub struct ModelChain {
 
 impl ModelChain {
     pub fn generate(seed: u64, slot_count: u64, deduplication_window_ms: u64) -> Self {
+        Self::generate_fork(seed, slot_count, deduplication_window_ms, 0)
+    }
+
+    /// Chains that differ only in `time_offset_ms` share their genesis and no block.
+    pub fn generate_fork(
+        seed: u64,
+        slot_count: u64,
+        deduplication_window_ms: u64,
+        time_offset_ms: u64,
+    ) -> Self {
         let parameters = Parameters {
             window: 4,
             deduplication_window_ms: Some(deduplication_window_ms),
@@ -48,7 +58,7 @@ impl ModelChain {
             .genesis;
         let mut ledger = MemoryLedger::new(&genesis);
         let append_block = |slot: u64| {
-            let timestamp_ms = GENESIS_TIME_MS + 250 * slot;
+            let timestamp_ms = GENESIS_TIME_MS + 250 * slot + time_offset_ms;
             let bodies = [4 * slot, 4 * slot + 1, 4 * slot + 2, 4 * (slot / 2)].map(|id| {
                 let mut body = build_body(0, id.into());
                 body.expires_at_ms = timestamp_ms + 1_000;
