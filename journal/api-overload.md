@@ -53,3 +53,26 @@ The I/O thread now runs at nice 10 too. The scenario is `saturation` with six va
 
 So consensus is faster, and the goodput is about equal. In each of these runs it peaked in the last surge. Small banks' latency was not compared, and 100 validators on one contended machine were inconclusive.
 On earlier builds, admission at nice 19 gained nothing more. Verification at nice 0 alone gave 661 and 721 ms, against 717 and 683.
+
+## Where the time goes
+
+Four validators shared two cores, and 200 banks offered 80,000 transfers a second for 12 s, with deadlines of 10 s. The clients still sent in order of arrival, and the I/O thread ran at nice 0. In one profiled run of 30 s, a validator
+answered 83,000 `finalized`, 127,000 `expired` and 265,000 `overloaded`. Of its 0.5 cores:
+
+| Work | Cores |
+|---|---|
+| The I/O thread | 0.16 |
+| Admission: signatures | 0.07 |
+| Admission: the table and the index | 0.02 |
+| Admission: the checks before the signature, which decide refusals and copies | 0.02 |
+| Checking assertions | 0.02 |
+
+A refusal thus takes about 1 microsecond in admission. Requests are the cost: overloaded banks of medium size each sent 34 to 42 a second, with a median of 7 to 9 transfers.
+
+| Change | Result | Kept |
+|---|---|---|
+| Four full attestation requests of a client at once, instead of one | Two banks offered 150,000 expired transfers in 5 s, over the reference delays. The proofs took 5.1, 5.1 and 5.1 s, against 8.8, 9.3 and 8.4 | Yes |
+| No signature check past the deadline | One run, together with the first change, answered 287,000 `expired` against 146,000. But a forged transfer was then `expired`, where the checker and a test require `rejected` | No |
+| Refuse after exactly 2 s, on the I/O thread | The largest banks' p99 wait for admission fell from 17.5, 19.1 and 16.6 s to 3.1, 3.3 and 3.6. But the small banks' p99 rose from 4.0, 1.4 and 1.4 s to 4.1, 5.0 and 7.4 | No |
+
+So a refusal still waits for its client's turn in the queue. Every peer checks every assertion and then pauses, which by calculation limits a whole network to 250 assertions a second.

@@ -42,4 +42,4 @@ Where those were traced, the delays hit other validators as much or more.
 ## What remains
 
 Statements take 118 of the shared validator's 145 Mbit/s, nearly all for slot proofs. By calculation, the machine with 3,250 banks receives about 420 Mbit/s in bursts, which no real bank shares.
-The I/O thread takes 0.35 cores, and 0.2 without followers. The scenario was not run again on 100 machines.
+The I/O thread takes 0.35 cores, and 0.2 without followers. The scenario was not run again on 100 machines. All of these runs had the I/O thread at nice 0.
