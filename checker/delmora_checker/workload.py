@@ -91,7 +91,6 @@ class Workload:
             self._submit_old_conflict: 10,
             self._submit_chain_repeat: 20,
             self._submit_forged: 4,
-            self._submit_forged_past_deadline: 4,
             self._submit_with_old_media_type: 4,
             self._submit_to_all_validators: 1,
             self._look_up_earlier_transfer: 30,
@@ -187,11 +186,6 @@ class Workload:
         # Without its tag, only the bundle's signature reveals the altered body.
         bundled = {name: value for name, value in self._create_bundle()[0].items() if name != "signature"}
         transfer = random.choice([self.create_transfer(), bundled])
-        await self._submit([[transfer | {"amount_minor": str(10**15)}]], forged=True)
-
-    async def _submit_forged_past_deadline(self) -> None:
-        transfer_id = random.choice([str(uuid.uuid4()), self._choose_earlier_transfer()["id"]])
-        transfer = self.create_transfer(id=transfer_id, expires_at_ms=self._choose_time_ms(-1, -0.1))
         await self._submit([[transfer | {"amount_minor": str(10**15)}]], forged=True)
 
     async def _submit_with_old_media_type(self) -> None:

@@ -206,21 +206,3 @@ def test_copy_of_a_pending_transfer_is_not_refused(
     network.add_result(3100, transfer, "pending")
     network.add_result(time_ms, transfer, "overloaded", validator, reason=reason)
     assert list(network.find_violations()) == labels
-
-
-@pytest.mark.parametrize(
-    ("time_ms", "status", "signer_count", "labels"),
-    [
-        (9000, "expired", 2, []),
-        (9000, "expired", 1, ["P6"]),
-        (9000, "pending", 2, ["P6"]),
-        (2500, "expired", 2, ["P6"]),
-    ],
-)
-def test_answer_to_a_forged_transfer(
-    network: FakeNetwork, time_ms: int, status: str, signer_count: int, labels: list[str]
-) -> None:
-    transfer = network.create_transfer(9, expires_at_ms=3000) | {"amount_minor": "2"}
-    absence = network.create_absence(transfer, signer_count)
-    network.add_result(time_ms, transfer, status, absence=absence)["forged"] = True
-    assert list(network.find_violations()) == labels

@@ -91,10 +91,7 @@ class ResultChecker:
             self.report.check_condition(
                 encode_key(result) == encode_key(transfer), "api", "it names another key"
             )
-            # Past its deadline a body is answered like a lookup, whatever its signature.
-            is_past_deadline = 0 < history.deadline_ms < event["time_ms"]
-            is_from_history = is_past_deadline and status in ("conflict", "expired", "indeterminate")
-            if event.get("forged") and not is_from_history:
+            if event.get("forged"):
                 self.report.check_condition(
                     status in ("rejected", "overloaded"), "P6", "its signature is forged"
                 )
