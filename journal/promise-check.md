@@ -146,7 +146,7 @@ Neither the checker nor the testbed reported a violation. No slot reached a coin
 ## The third check
 
 Another model that wrote none of the product's code compared the list of promises with the manual, and added eight: saved proofs, stolen keys, streams, time ranges, the handover, isolation, clocks and memory.
-The checker now counts slots by deciding view. It also sends forged bodies past their deadline, which validators answer without a signature check, and requires the usual proofs for those answers.
+The checker now counts slots by deciding view. On `6b74cf7` and `7988a88`, which answered a body past its deadline without a signature check, it also sent forged ones and verified the answers' proofs. Both were reverted.
 
 ### The schedule
 
@@ -178,9 +178,13 @@ The machine was shared, at load averages of 40 to 100, so no timing is reported.
 | `6b74cf7` | Overload | 8 | 639; 0 | 212,729 | 0 | 8 |
 | `6b74cf7` | Short deadlines | 8 | 546; 0 | 133,736 | 0 | 8 |
 | `6b74cf7` | Long halt | 8 | 645; 0 | 139,233 | 0 | 8 |
+| `7988a88` | The above | 16 | 997; 101 | 1,013,930 | 0 | 16 |
+| `7988a88` | Overload | 8 | 622; 0 | 220,260 | **1, of accepted transfers** | 8 |
+| `7988a88` | Short deadlines | 8 | 523; 0 | 135,747 | 0 | 8 |
 
 - Every coin view was a sampled one. A run of 100 validators on 18 contended cores was abandoned: it had 15 slots after 80 s.
-- No accepted transfer broke the checker's rule under overload, also on `f2b8740`, which has no remedy for that. So these runs do not show that it is fixed.
+- **An accepted transfer still expired under overload,** one of 2,537. Validator 0 received it at 16.3 s, with a deadline at 32.1 s, while its member's queue grew; transfers of 14.5 s waited for 12 s or more.
+  The order is still not kept: most of those of 16 to 22 s were not included before the halt at 45 s, and some of 26.4 s were included at 29.5 s. No answer was wrong.
 - The testbed reported one P6 in the second overload run: an id took effect in slots 20 and 324, 76 s apart with a window of 60 s. The second body was another one, which the checker had submitted as member 0.
 - Validators closed API connections for `max_connections` within a second of the end of a freeze. All local clients share one address, and so its limit of incomplete handshakes (not isolated).
 
@@ -195,6 +199,7 @@ Each cell has seeds 1 and 2 of `simulate bench healthy --duration-s 14 --validat
 | The same without that rule | 28, 23 | |
 | The rule leaves an origin six blocks of its own throughput | 80, 97 | |
 | The rule also shrinks what a pool accepts | 100, 102 | |
+| `7988a88`: the rule leaves an origin a third of the largest origin's pooled bytes | 36, 31 | Infinite, infinite |
 | A draft: a proposer excludes an origin that sends beyond its pool's credit | 0, 0 | 1,088, 1,109 |
 | That draft, if another flooder forwards the offers | 82, 89 | |
 
