@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::data::BlockStore;
 use crate::outbox::Outbox;
 use crate::timers::Timer;
+use crate::timing::BEHIND_ALLOWANCE_MS;
 
 /// At most this many slots after the certified prefix are active.
 pub(crate) const MAX_ACTIVE_SLOTS: u64 = 8;
@@ -54,9 +55,9 @@ impl Pipeline {
             (self.last_active, self.activated_ms) = (certified, now.monotonic_ms);
         }
         // A leader that lacks the previous block leaves most of a backlog for later slots (D3), so the
-        // wait for it includes the measured queueing.
-        let queueing_ms =
-            u64::from(context.is_behind()) * context.get_timing_with(0).allowance_ms / 2;
+        // wait for it grows with any queueing beyond that of an ordinary backlog.
+        let excess_ms = (context.get_timing().allowance_ms).saturating_sub(BEHIND_ALLOWANCE_MS);
+        let queueing_ms = u64::from(context.is_behind()) * excess_ms / 2;
         loop {
             let next = self.last_active.next();
             let start_ms = context.get_start_ms(next);

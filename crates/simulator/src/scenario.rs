@@ -313,6 +313,11 @@ impl Scenario {
                     .push((validator, Misbehavior::SampleAttacker));
             }
         }
+        if seed % 16 == 7
+            && let Some(&(validator, _)) = scenario.misbehaviors.first()
+        {
+            (scenario.misbehaviors).push((validator, Misbehavior::OfferReplayer));
+        }
         if seed % 3 == 1 {
             // Short outages then end in a state sync (R11).
             (scenario.configs.iter_mut()).for_each(|config| config.max_replayed_slots = 0);

@@ -119,6 +119,10 @@ pub(super) const CASES: &[Case] = &[
         "bench healthy --duration-s 12 --misbehaviors repeat-flooder --validators 10 --machine-costs",
         &[Limit(SettledP99Ms, 800.0), COMPLETION],
     ),
+    // At the full load, a flood of new transfers also takes much of the CPU.
+    use_targets(
+        "bench healthy --duration-s 14 --misbehaviors transfer-flooder,false-demand,silent-relay,abstainer,premature-timeouts --placement paired --validators 16 --machine-costs",
+    ),
     // Smaller networks, with limits that the quick tests cannot require yet.
     use_targets("bench overload --duration-s 10 --validators 13"),
     use_targets(
