@@ -24,7 +24,7 @@ A model that wrote none of the product then compared each with its original, at 
 | `0da1dff` | An invalid peer index | Only 65,536, since any lower index can join | Still weaker, by design |
 | `5f292c8` | `BoundedState` | Every step | Restored |
 | `475e6f1`, `9e28299` | Pool bytes after a halt | All of them | Restored |
-| `2501279` | State sync from a Byzantine peer | 12 wipes and exactly 12 installed states, without a retry. It requires 2 rejected replies a wipe; the original required a mean of 3 | Still weaker: see below |
+| `2501279` | State sync from a Byzantine peer | 12 wipes and exactly 12 installed states, without a retry. **It requires 3 rejected replies in each wipe instead of 2**; the original required a mean of 3 | Restored: see below |
 | `2501279` | Copies that reach the ledger | Exactly `n`, `2n` and `3n`, if they are not concurrent | Restored |
 | `ff75d97` | A hung archive is named | The data directory, then the archive | Restored |
 | `a7c8c3f` | The censoring leader | A script that asserts its branch | As strict |
@@ -35,8 +35,20 @@ A model that wrote none of the product then compared each with its original, at 
 | None | The onset of a regional failure, in the client | 850 ms if frozen, but 1,600 ms if cut off; the review saw 1,350 for a strategy that is now removed | Still weaker |
 | None | One connected endpoint of ten | 10 s; the original limit was never committed | Still weaker |
 
-With the original mean of 3, the state sync test fails: 12 wipes yield 27 rejected replies, not 36. A wipe has three downloads that the peer can forge: the state, the key lists and the blocks.
-Which of them is no longer rejected each time was not isolated. No forged reply is accepted, and the schedule still detects its five mutations.
+With the original mean of 3, the state sync test failed: 12 wipes yielded 27 rejected replies, not 36. A wipe has three downloads that the peer can forge: the state, the key lists and the blocks.
+Later the schedule also stopped detecting `skip-state-check`. It assumed that the nearest peer is asked first, but peers without a measured round trip all count as 100 ms away, and a random weight chooses among them.
+Half of the forged states keep the chain hash, and only those reach the state check.
+
+The schedule now holds the honest peers' messages for 1,000 ms after each wipe, so that the Byzantine peer's round trip is measured before `f + 1` statuses start the state sync. The seed is unchanged.
+Dropping only the sync requests was not possible, since they have no message class. The cause is inferred from the code and these counts; requests were not traced.
+
+| Hold, ms | Rejected replies | Wipes with at least 3 | Wipe that detects `skip-state-check` |
+|---|---|---|---|
+| 0 | 30 | 5 | None |
+| 500 | 36 | 12 | 3 |
+| **1,000** | 36 | 12 | 2 |
+| 2,000 | 38 | 12 | 3 |
+| 3,000 | 36 | 12 | 4 |
 
 ## Limits at a figure or a size that passed
 

@@ -27,16 +27,26 @@ fn wait_until_ready(simulation: &mut Simulation) -> Verdict<u64> {
     })
 }
 
-/// The only peer in the laggard's region lies, and so is asked first. Each wipe samples other lies.
+/// The only peer in the laggard's region forges the state, the key lists and the blocks. Each wipe
+/// samples other forgeries.
 pub fn restore_from_a_lying_neighbour(scenario: Scenario) -> Verdict {
     let mut scenario = shorten_windows(scenario);
     scenario.region_count = 2;
     scenario.local_budget_bytes = None;
-    scenario.misbehaviors = vec![(ValidatorIndex(2), Misbehavior::FalseHistory)];
+    let byzantine_peer = ValidatorIndex(2);
+    scenario.misbehaviors = vec![(byzantine_peer, Misbehavior::FalseHistory)];
     let mut simulation = start_network(scenario, 8 * WINDOW_MS)?;
     for wipe_count in 1..=12 {
         let rejected_count = simulation.get_event_count(Event::SyncReplyRejected);
         simulation.lose_disk(LAGGARD, DiskLoss::Wipe)?;
+        // State sync needs `f + 1` statuses. Holding the honest ones lets the laggard measure the
+        // round trip to `byzantine_peer` first, which makes it the preferred source.
+        let hold = Fault::Link {
+            from: simulation.get_all() - byzantine_peer.into(),
+            to: LAGGARD.into(),
+            effect: LinkEffect::Hold,
+        };
+        simulation.run_with_fault(hold, 1_000)?;
         // Range sync runs beside state sync. Over a link of 1 ms it can replay this short chain first.
         simulation.start_fault(Fault::Link {
             from: simulation.get_all(),
@@ -52,7 +62,7 @@ pub fn restore_from_a_lying_neighbour(scenario: Scenario) -> Verdict {
             simulation.get_event_count(Event::StateInstalled),
             wipe_count
         );
-        assert!(simulation.get_event_count(Event::SyncReplyRejected) >= rejected_count + 2);
+        assert!(simulation.get_event_count(Event::SyncReplyRejected) >= rejected_count + 3);
     }
     Ok(())
 }
