@@ -214,3 +214,70 @@ Earlier builds, one run each unless listed:
 | Later, four-core machines from here on | 395 / 564, 385 / 557 | 10.0 s, or 8.1 with a credit of eight blocks | `max-faults` 896; `fallback-storm` 6.1 s; `asynchrony` 1,282 at 0.39 cores; `laggards` 1.5 s; `gray-failure` 3.2 s; `full-blocks` 730, 726 |
 | Shortly before `a9dcd96` | | | `saturation` 9,148 to 9,583 a second, small banks 4.5 to 6.9 s; `repeated-halts` 8.2 s; `reconfiguration` 642, stall 469; `region-return` 8 times; `region-outage` 714, at most 1,545; `overload` 94% and 1,081; `expiring-backlog` 6.8% |
 | `a9dcd96` | 390 / 573 | 10.7 s, 3.1% repeats | `overload` 99% and 698; `full-blocks` 705; `expiring-backlog` 2.5% and 18.2 s; `region-outage` 709, at most 1,945 |
+
+## After release 0.3.0
+
+[client-deadlines.md](client-deadlines.md) has the cause of `expiring-backlog`: the client, and no penalty. Figures below are from the simulator with `--machine-costs`, one run for each seed, unless they name processes.
+
+### Saturation
+
+The credit was in bytes of the nominal capacity, so at 9,000 transfers a second it was a queue of 7 s. And members below half a block filled the batches of the small ones.
+"Processes" are ten throttled validators without AVX-512, with a third of their capacity as the base rate; the figures are the small banks' p99 in the four surges, in s.
+
+| Variant, each added to the one before unless stated | Simulator, 16 validators, s | Processes |
+|---|---|---|
+| Release 0.3.0 | 6.7 | 2.4, 6.8, 10.8, 13.8 |
+| Bulk by max-min share of the origin's credit, counting all overdue bytes | 6.4 | |
+| Instead by recent bytes, with three sizes of the share | 7.4, 7.6, 10.1 | |
+| The credit shrinks while any job runs | 3.7 to 5.3 | Goodput fell to about 4,000 a second, on a contended machine |
+| Instead, while a batch waits for both jobs (chosen) | 4.0 | 2.4, 4.7, 5.8, 6.6 |
+| Jobs limited to one slot's duration; not kept, since `laggards` rose from 917 to 1,182 ms | 4.1 | 1.9, 2.9, 6.2, infinite; 1.6, 2.6, 6.0, 10.1 |
+| Jobs limited to half of that; not kept | 4.0 | 1.3, 2.5, 5.0, 10.7 |
+
+At ten times the load the small banks offer about their whole fair share (calculated), so they queue behind themselves. Ignoring overdue bulk bytes raised `overload` at 13 validators to 1,138 ms; a third of them gives 534.
+
+**This is a trade-off.** Flooders ignore their saturation and keep the others' at 1, as [an independent review](promise-check.md#the-review-of-the-data-path) found. A floor at a third of the largest origin's pooled bytes removes most of that loss, but not all.
+A floor in proportion to that origin's pool limit left 24,056, 701 and 231 transfers unfinished, against 3,266 and 6,027, and was not kept. Ageing bulk batches in the verification queue changed nothing there. Release 0.3.0 misses the target under that flood too.
+
+### Floods through relays
+
+`repeat-flooder,silent-relay,abstainer,premature-timeouts` at 31 validators, seeds 1 to 12. Relays could send twice what the batch lane admits, so the flood queued on their links, where nothing separates origins.
+
+| A relay's egress, in chain capacities | Proposers also skip an origin that exceeded its credit | p99, ms | Maximum, s |
+|---|---|---|---|
+| 8 | No | 1,066 to 15,619 | 6.2 to 19.9 |
+| 8 | Yes | 1,418 to infinite | 9.2 to infinite |
+| 4, the lane's rate (chosen) | No | 901 to 1,389 | 3.2 to 5.6 |
+| 4 | Yes | 857 to 1,055 | 3.6 to 7.2 |
+| 2 | No | 876 to 1,330 | 3.0 to 5.0 |
+
+Skipping was the first guess. One accomplice evades it, and a false demand turns it against an honest origin. An egress of 2 would leave a backlog no margin (calculated).
+
+### Replayed offers
+
+A pool forgot a finalized batch after 32 slots, but accepted its offer for 64. Anyone could replay it in between, and its honest origin was charged for the repeats. This was found by reading.
+With the new mock `offer-replayer`, the p99 was 2,404 ms; it is now 560.
+
+### The backlog of a halt
+
+With withheld batches the backlog cleared in about 11 s, but the chain stayed behind, since each fetch first waited 300 ms. `retry-storm` with `silent-relay,leader-only-origin,late-leader`, seconds to clear, seeds 1 to 7:
+
+| Variant | Mean | Range |
+|---|---|---|
+| Release 0.3.0 | 14.0 | 9.0 to 19.8 |
+| With the changes above | 15.7 | 10.5 to 20.1 |
+| The fetch allowance follows the demand | 11.9 | 8.9 to 16.7 |
+| Also, a slot waits half the measured allowance longer for its predecessor's proposal | 13.0 | 7.8 to 17.8 |
+| Instead, half of what exceeds 300 ms (chosen) | 11.7 | 8.9 to 15.5 |
+
+That wait is for slow disks. On 16 processes with fsyncs of 60 to 90 ms, proposals took over 200 ms, so batches waited four to eight slots for their turn, and about every second block was nearly empty.
+With the first form of the wait, 23 of the first 25 fresh blocks were over 80% full (one run each; the chosen form was not traced). Neither run cleared its backlog: the API then refused transfers that had waited for admission,
+or for receipts from archived blocks. Release 0.3.0 took 33.5 s there in one run, and builds in between 39 and 46 s, all on a contended machine. That limit remains.
+
+Early fetches competed with range sync: `bench-sync` rose from 2,840 to 3,370 ms, so a validator whose peers are ahead keeps the whole allowance. It now has 3,010 ms, **a new miss** of the limit of 3,000.
+Seeds 2 to 5 of release 0.3.0 have 3,060, 3,030, 3,140 and 2,900.
+
+### `max-faults`
+
+Over 10 s, six seeds had a p99 of 817 to 1,500 ms. The two worst had a slot with two frozen leaders that had already sent their beacons, and each costs a deadline and a round of timeouts, about 430 ms.
+A second beacon after a timeout would save about 100 ms (calculated), and was not built.

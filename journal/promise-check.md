@@ -205,3 +205,10 @@ Each cell has seeds 1 and 2 of `simulate bench healthy --duration-s 14 --validat
 
 Flooders keep verification saturated, and only honest origins then seal less. The draft also excluded honest origins that had not been told a false demand:
 `overload` with `selective-demand` at 31 validators fell from 97% to 92 and 88% goodput.
+
+### On 100 machines
+
+The schedule ran once on `0097d4d`: 96 one-core and four two-core validator machines, 60,000-byte packets, the reference delays and 4,000 transfers a second. Both audits finished, with no violation, and no transfer of the load was unfinished or expired.
+Of 1,029 slots, 70 were decided in backup views and 54 in sampled coin views. After the power loss, each of the last 24 blocks was on all 100 active disks. The model that changed the core started the scripts.
+
+It missed speed targets that were not its subject: the region caught up at 7.5 times real time, the longest stall with a quorum was 3.6 s, and repeats took 8.2% of the bytes from the halt to the last restart.

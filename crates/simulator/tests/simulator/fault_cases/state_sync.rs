@@ -56,7 +56,7 @@ pub fn restore_from_a_lying_neighbour(scenario: Scenario) -> Verdict {
                 delay_ms: 100..=100,
             },
         })?;
-        simulation.wait_for_signing(LAGGARD.into(), 20_000)?;
+        simulation.wait_for_signing(LAGGARD.into(), 19_000)?;
         simulation.require_full_recovery()?;
         assert_eq!(
             simulation.get_event_count(Event::StateInstalled),
