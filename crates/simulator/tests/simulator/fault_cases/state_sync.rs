@@ -30,6 +30,15 @@ fn wait_until_ready(simulation: &mut Simulation) -> Verdict<u64> {
 /// The only peer in the laggard's region forges the state, the key lists and the blocks. Each wipe
 /// samples other forgeries.
 pub fn restore_from_a_lying_neighbour(scenario: Scenario) -> Verdict {
+    restore_after_wipes(scenario, 1_000, 3)
+}
+
+#[test]
+fn forged_history_is_rejected_if_the_first_source_is_random() -> Verdict {
+    restore_after_wipes(create_scenario(), 0, 2)
+}
+
+fn restore_after_wipes(scenario: Scenario, hold_ms: u64, min_rejected_count: u64) -> Verdict {
     let mut scenario = shorten_windows(scenario);
     scenario.region_count = 2;
     scenario.local_budget_bytes = None;
@@ -46,7 +55,9 @@ pub fn restore_from_a_lying_neighbour(scenario: Scenario) -> Verdict {
             to: LAGGARD.into(),
             effect: LinkEffect::Hold,
         };
-        simulation.run_with_fault(hold, 1_000)?;
+        if hold_ms > 0 {
+            simulation.run_with_fault(hold, hold_ms)?;
+        }
         // Range sync runs beside state sync. Over a link of 1 ms it can replay this short chain first.
         simulation.start_fault(Fault::Link {
             from: simulation.get_all(),
@@ -56,13 +67,16 @@ pub fn restore_from_a_lying_neighbour(scenario: Scenario) -> Verdict {
                 delay_ms: 100..=100,
             },
         })?;
-        simulation.wait_for_signing(LAGGARD.into(), 19_000)?;
+        simulation.wait_for_signing(LAGGARD.into(), 20_000 - hold_ms)?;
         simulation.require_full_recovery()?;
         assert_eq!(
             simulation.get_event_count(Event::StateInstalled),
             wipe_count
         );
-        assert!(simulation.get_event_count(Event::SyncReplyRejected) >= rejected_count + 3);
+        assert!(
+            simulation.get_event_count(Event::SyncReplyRejected)
+                >= rejected_count + min_rejected_count
+        );
     }
     Ok(())
 }
