@@ -265,13 +265,15 @@ With withheld batches the backlog cleared in about 11 s, but the chain stayed be
 | Variant | Mean | Range |
 |---|---|---|
 | Release 0.3.0 | 14.0 | 9.0 to 19.8 |
+| With the changes above and jobs of one slot's duration, seeds 1 to 3 | 18.8 | 9.2 to 24.1 |
 | With the changes above | 15.7 | 10.5 to 20.1 |
 | The fetch allowance follows the demand | 11.9 | 8.9 to 16.7 |
+| The same by announced bytes alone; not kept | 12.8 | 8.7 to 16.3 |
 | Also, a slot waits half the measured allowance longer for its predecessor's proposal | 13.0 | 7.8 to 17.8 |
 | Instead, half of what exceeds 300 ms (chosen) | 11.7 | 8.9 to 15.5 |
 
 That wait is for slow disks. On 16 processes with fsyncs of 60 to 90 ms, proposals took over 200 ms, so batches waited four to eight slots for their turn, and about every second block was nearly empty.
-With the first form of the wait, 23 of the first 25 fresh blocks were over 80% full (one run each; the chosen form was not traced). Neither run cleared its backlog: the API then refused transfers that had waited for admission,
+With the first form of the wait, 24 of the first 25 fresh blocks were over 80% full (one run each; the chosen form was not traced). Neither run cleared its backlog: the API then refused transfers that had waited for admission,
 or for receipts from archived blocks. Release 0.3.0 took 33.5 s there in one run, and builds in between 39 and 46 s, all on a contended machine. That limit remains.
 
 Early fetches competed with range sync: `bench-sync` rose from 2,840 to 3,370 ms, so a validator whose peers are ahead keeps the whole allowance. It now has 3,010 ms, **a new miss** of the limit of 3,000.
