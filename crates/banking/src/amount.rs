@@ -37,11 +37,12 @@ impl DecimalSeparator {
         }
     }
 
-    /// Returns the separator of `text` if it can only mark decimals, as in `0.500` but not in `1.500`.
+    /// Returns the only decimal separator with which `text` is valid: the point for `0.500`, the
+    /// comma for `1.500.000`, and none for `1.500`.
     pub(crate) fn find_in_amount(text: &str) -> Option<Self> {
         match (split_number(text, '.'), split_number(text, ',')) {
-            (Some((_, fraction)), None) if !fraction.is_empty() => Some(Self::Point),
-            (None, Some((_, fraction))) if !fraction.is_empty() => Some(Self::Comma),
+            (Some(_), None) => Some(Self::Point),
+            (None, Some(_)) => Some(Self::Comma),
             _ => None,
         }
     }
@@ -55,9 +56,7 @@ pub fn parse_amount(
     decimal_count: usize,
     separator: Option<DecimalSeparator>,
 ) -> Result<u64, String> {
-    let is_allowed =
-        |character: char| character.is_ascii_digit() || GROUP_SEPARATORS.contains(&character);
-    if !text.chars().all(is_allowed)
+    if !text.chars().all(is_number_character)
         || !text.ends_with(|character: char| character.is_ascii_digit())
     {
         return Err(format!(
@@ -81,6 +80,18 @@ Some(separator) => split_number(text, separator.get_character()),
     format!("{integer_digits}{fraction:0<decimal_count$}")
         .parse()
         .map_err(|_| format!("{text:?} exceeds the maximum of {} minor units", u64::MAX))
+}
+
+/// Returns whether `text` is an unsigned number with either decimal separator and optional grouping.
+pub(crate) fn is_decimal_number(text: &str) -> bool {
+    text.chars().all(is_number_character)
+        && ['.', ',']
+            .into_iter()
+            .any(|separator| split_number(text, separator).is_some())
+}
+
+fn is_number_character(character: char) -> bool {
+    character.is_ascii_digit() || GROUP_SEPARATORS.contains(&character)
 }
 
 /// Splits `text` into ungrouped integer digits and fraction digits, if it is valid with `decimal_separator`.

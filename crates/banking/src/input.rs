@@ -9,6 +9,8 @@ mod identity;
 mod json_lines;
 mod options;
 mod row;
+mod spreadsheet;
+mod truncation;
 
 use std::borrow::Cow;
 use std::path::Path;
@@ -19,6 +21,7 @@ use delmora_types::Configuration;
 use self::collector::RowCollector;
 pub use self::column::Column;
 pub(crate) use self::column::NUMBER_COLUMN;
+pub use self::control::check_totals;
 pub use self::date::compute_expiry_ms;
 pub use self::identity::parse_id;
 pub(crate) use self::identity::{iter_content_ids, normalize_text};

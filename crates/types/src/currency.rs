@@ -10,6 +10,8 @@ use crate::{Error, Result};
 pub fn check_currency_code(code: &str) -> Result<()> {
     let reason = match Currency::from_code(code).map(Currency::is_superseded) {
         Some(None) => return Ok(()),
+        // `iso_currency` lists VED as its successor, but ISO 4217 has both.
+        Some(_) if code == "VES" => return Ok(()),
         Some(Some(successor)) => format!("ISO 4217 replaced {code:?} with {}", successor.code()),
         None => format!("{code:?} is not an ISO 4217 code"),
     };
@@ -27,7 +29,7 @@ mod tests {
 
     #[test]
     fn accepts_only_current_codes() {
-        for code in ["EUR", "JPY", "KWD", "XAU", "XCG"] {
+        for code in ["EUR", "JPY", "KWD", "XAU", "XCG", "VES", "VED"] {
             assert_eq!(check_currency_code(code), Ok(()));
         }
         for code in ["ERU", "eur", "", "EURO", "HRK"] {

@@ -33,14 +33,18 @@ def compute_expiry_ms(genesis: Genesis, value_date: date | datetime) -> int:
 
     A transfer that is always signed with the same expiry never takes effect twice, however late it is repeated.
     So take `value_date` from the payment's record, never from the clock.
+    A `value_date` in the future raises ValueError, because a signed transfer can take effect at once.
     """
     if not isinstance(value_date, datetime):
         value_date = datetime(value_date.year, value_date.month, value_date.day, tzinfo=UTC)
     if value_date.utcoffset() is None:
         raise ValueError(f"value_date is {value_date}, expected a time with a UTC offset")
+    date_ms = (value_date - UNIX_EPOCH) // timedelta(milliseconds=1)
+    if date_ms > get_time_ms():
+        raise ValueError(f"value_date {value_date} is in the future; sign the transfer at or after that time")
     if genesis.configuration.protocol_version == 1:
         genesis.assumed_window_ms = genesis.deduplication_window_ms
-    return compute_dated_deadline_ms(genesis, (value_date - UNIX_EPOCH) // timedelta(milliseconds=1))
+    return compute_dated_deadline_ms(genesis, date_ms)
 
 
 def check_deadline(genesis: Genesis, deadline_ms: int) -> None:

@@ -56,6 +56,7 @@ def derive_transfer_id(reference: str, *, ignore_leading_zeros: bool = False) ->
     """Return the id that `delmora transfer` gives to a value of the `id` column: a UUID itself, or a hash.
 
     "0777" and "777" have one id, so the first is refused unless `ignore_leading_zeros`.
+    So is a reference whose id would depend on the client or on its Unicode version.
     """
     text = unicodedata.normalize("NFC", " ".join(filter(None, re.split(r"[^\S\x1c-\x1f]", reference))))
     if not text:
@@ -66,11 +67,22 @@ def derive_transfer_id(reference: str, *, ignore_leading_zeros: bool = False) ->
         if not ignore_leading_zeros:
             raise ValueError(
                 f"reference {reference!r} is ambiguous: leading zeros are not part of an id. If that is intended, "
-                "as for a reference that was used before, pass ignore_leading_zeros=True; otherwise add a prefix"
+                "as for a reference that was used before, pass ignore_leading_zeros=True; "
+                "only if it was never submitted, add a prefix"
             )
         text = text.lstrip("0") or "0"
     digest = int.from_bytes(compute_hash(encode_text("delmora/v1/reference-id") + text.encode())[:16])
-    return UUID(int=digest & ~(15 << 76 | 3 << 62) | 8 << 76 | 2 << 62)
+    id = UUID(int=digest & ~(15 << 76 | 3 << 62) | 8 << 76 | 2 << 62)
+    if UUID_PATTERN.fullmatch(text.lower()):
+        cause = "its urn:uuid: prefix is not in lower case"
+    elif unassigned := [character for character in text if unicodedata.category(character) == "Cn"]:
+        cause = f"U+{ord(unassigned[0]):04X} is not assigned in Unicode {unicodedata.unidata_version}"
+    else:
+        return id
+    raise ValueError(
+        f"reference {reference!r} may have another id in `delmora transfer`, because {cause}; "
+        f"use the UUID under which it was first submitted, which for this interpreter is {id}"
+    )
 
 
 @dataclass(frozen=True, kw_only=True, slots=True)

@@ -9,15 +9,17 @@ use uuid::Uuid;
 
 use super::date::{compute_expiry_ms, parse_date};
 use super::identity::{
-    ContentIds, check_leading_zeros, is_rewritable, is_scientific_notation, parse_id,
+    ContentIds, ID_COLUMN_HINT, check_leading_zeros, check_portability, is_integer, is_rewritable,
+    is_scientific_notation, parse_id,
 };
+use super::spreadsheet::is_convertible;
 use super::{Column, InputOptions, Row, TransferFile};
 use crate::amount::{DecimalSeparator, parse_amount};
 use crate::range::TimeMs;
 
 const MAX_LISTED_ERROR_COUNT: usize = 20;
 const DIGIT_GROUP_LENGTH: usize = 3;
-const TEXT_COLUMNS: [Column; 3] = [
+pub(super) const TEXT_COLUMNS: [Column; 3] = [
     Column::DebtorAccount,
     Column::CreditorAccount,
     Column::Remittance,
@@ -56,6 +58,8 @@ impl<'a> Fields<'a> {
 pub(super) struct RowCollector<'a> {
     configuration: &'a Configuration,
     pub options: &'a InputOptions,
+    /// Set for the CSV of `blocks` and `statement`, whose text is as other members sent it.
+    pub is_export: bool,
     /// Set for CSV, which a spreadsheet may have saved or may save again.
     pub csv_delimiter: Option<u8>,
     /// The decimal separators of the unambiguous amounts, collected only if an amount needs them.
@@ -111,6 +115,7 @@ impl<'a> RowCollector<'a> {
         Self {
             configuration,
             options,
+            is_export: false,
             csv_delimiter: None,
             observed_separators: None,
             inferred_separator: None,
@@ -288,11 +293,16 @@ impl<'a> RowCollector<'a> {
     }
 
     fn is_rewritable(&self, text: &str) -> bool {
-        self.csv_delimiter.is_some() && is_rewritable(text)
+        let is_changed = if self.options.is_lookup {
+            Uuid::try_parse(text).is_err() && is_rewritable(text)
+        } else {
+            is_convertible(text)
+        };
+        self.csv_delimiter.is_some() && is_changed
     }
 
     fn parse_text(&self, text: &str) -> Result<String, String> {
-        if self.csv_delimiter.is_some() && is_scientific_notation(text) {
+        if self.csv_delimiter.is_some() && !self.is_export && is_scientific_notation(text) {
             return Err(format!(
                 "{text:?} is a number that a spreadsheet has rounded; format the column as text and restore its digits"
             ));
@@ -301,10 +311,19 @@ impl<'a> RowCollector<'a> {
     }
 
     fn parse_reference(&self, text: &str) -> Result<[u8; 16], String> {
-        if Uuid::try_parse(text).is_err() && self.is_rewritable(text) {
+        // A spreadsheet removes the leading zeros of 32 digits too, which are read as a UUID.
+        let is_numeric_uuid = self.csv_delimiter.is_some()
+            && !self.options.is_lookup
+            && is_integer(text)
+            && Uuid::try_parse(text).is_ok();
+        if is_numeric_uuid || self.is_rewritable(text) {
             return Err(format!(
-                "{text:?} looks like a date or number that a spreadsheet would rewrite into another id; add a prefix such as REF-, or use JSON Lines"
+                "{text:?} looks like a date, number or formula that a spreadsheet would rewrite into another id. If a spreadsheet has already changed it, restore the original. Otherwise replace it with {}, which is the same id, or use a string in JSON Lines",
+                Uuid::from_bytes(parse_id(text, true)?)
             ));
+        }
+        if !self.options.is_lookup {
+            check_portability(text)?;
         }
         parse_id(text, self.options.ignores_leading_zeros)
     }
@@ -353,7 +372,7 @@ impl<'a> RowCollector<'a> {
         {
             let (name, text) = (column.get_name(), fields.get_text(column));
             return Err(format!(
-                "{name}: a spreadsheet would rewrite {text:?}, and the saved row would be paid again; add an id column"
+                "{name}: a spreadsheet would rewrite {text:?}, and the saved row would be paid again; {ID_COLUMN_HINT}"
             ));
         }
         let batch_id = self.options.batch_id.as_deref().unwrap_or_default();

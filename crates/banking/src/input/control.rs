@@ -7,7 +7,7 @@ use super::{InputOptions, Row};
 use crate::amount::{format_amount, parse_amount};
 
 /// Fails unless `rows` match `expected_row_count` and `control_sum`.
-pub(super) fn check_totals(rows: &[Row], options: &InputOptions) -> Result<()> {
+pub fn check_totals(rows: &[Row], options: &InputOptions) -> Result<()> {
     if let Some(expected_count) = options.expected_row_count {
         ensure!(
             rows.len() == expected_count,

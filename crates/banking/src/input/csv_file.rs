@@ -5,6 +5,8 @@ use csv::{Reader, ReaderBuilder, StringRecord};
 
 use super::Column;
 use super::collector::RowCollector;
+use super::identity::is_integer;
+use super::truncation::TruncationDetector;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How many lines are searched for the header.
@@ -27,6 +29,19 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
         .filter(|(_, name)| !name.trim().is_empty())
         .last()
         .map_or(0, |(index, _)| index + 1);
+    collector.is_export =
+        collector.options.is_lookup && header.iter().take(2).eq(["slot", "timestamp"]);
+    let find_column = |column| columns.iter().position(|other| *other == Some(column));
+    let [amount_index, currency_index] = [Column::Amount, Column::Currency].map(find_column);
+    let last_column = columns[named_count - 1];
+    // An unquoted delimiter shifts the later values to the right. That is always detected if it
+    // moves the currency, or moves a required value out of the named columns.
+    let can_hide_shift = currency_index.is_none_or(|index| index + 2 < named_count)
+        && !matches!(
+            last_column,
+            Some(Column::CreditorMember | Column::Amount | Column::AmountMinor)
+        );
+    let (mut first_field_count, mut truncation) = (None, TruncationDetector::default());
     while reader.read_record(&mut record)? {
         if count_filled_fields(&record) == 0 {
             continue;
@@ -39,12 +54,34 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
             + source.bytes().take_while(|byte| *byte == b'\n').count() as u64;
         let is_unnamed = |index: usize| header.get(index).is_none_or(|name| name.trim().is_empty());
         let is_multiline = record.as_slice().contains('\n');
+        let get_field = |index: Option<usize>| record.get(index?).map(str::trim);
+        let expected_count = *first_field_count.get_or_insert(if record.len() == named_count {
+            named_count
+        } else {
+            header.len()
+        });
+        let last_value = get_field(Some(named_count - 1)).unwrap_or_default();
+        let is_value_short = last_column.is_some_and(|column| {
+            truncation.observe_value(
+                column,
+                last_value,
+                get_field(currency_index).unwrap_or_default(),
+            )
+        });
         let result = if is_multiline && source.matches('"').count() % 2 == 1 {
             Err("a quotation mark is not closed".into())
-        } else if is_multiline && count_row_lines(source, delimiter, named_count) > 1 {
+        } else if is_multiline
+            && !collector.is_export
+            && count_row_lines(source, delimiter, named_count) > 1
+        {
             Err(format!(
                 "a quoted value runs through line {} and contains what looks like another row; remove the stray quotation mark, or use JSON Lines for such text",
                 line + record.as_slice().matches('\n').count() as u64
+            ))
+        } else if let Some(index) = find_misquoted_field(source, &record) {
+            Err(format!(
+                "field {} starts with a quotation mark but does not end with its closing one; quote the whole value, and double each quotation mark in it",
+                index + 1
             ))
         } else if let Some((index, value)) = record
             .iter()
@@ -61,6 +98,27 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
                 "expected {named_count} fields, found {}",
                 record.len()
             ))
+        } else if can_hide_shift && record.len() != expected_count {
+            Err(format!(
+                "expected {expected_count} fields, found {}; quote values that contain {:?}, and give the header and every row the same number of fields",
+                record.len(),
+                char::from(delimiter)
+            ))
+        } else if let Some(amount) = amount_index
+            .filter(|_| delimiter == b',')
+            .and_then(|index| find_split_amount(&record, index))
+        {
+            Err(format!(
+                "amount: {amount} may be one amount or two fields; quote it, or write the amount with its decimals"
+            ))
+        } else if is_value_short
+            && record.len() == named_count
+            && !source.ends_with(['\n', '"'])
+            && (last_column == Some(Column::Date) || collector.options.control_sum.is_none())
+        {
+            Err(format!(
+                "the file may be truncated: it ends without a newline in {last_value:?}, which has fewer digits than expected; if it is complete, add a final newline"
+            ))
         } else {
             collector.add_fields(
                 line,
@@ -75,13 +133,44 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
     Ok(())
 }
 
+/// Returns the index of a field such as `"12"34`, which the reader joins, or `"12`, which it closes.
+fn find_misquoted_field(source: &str, record: &StringRecord) -> Option<usize> {
+    let mut rest = source.trim_start_matches('\n');
+    for (index, value) in record.iter().enumerate() {
+        let mut length = value.len();
+        if let Some(quoted) = rest.strip_prefix('"') {
+            let tail = quoted.strip_prefix(&value.trim_end().replace('"', "\"\""));
+            if !tail.is_some_and(|tail| tail.trim_start().starts_with('"')) {
+                return Some(index);
+            }
+            length += value.matches('"').count() + 2;
+        }
+        rest = rest.get(length + 1..).unwrap_or_default();
+    }
+    None
+}
+
+/// Returns an amount such as `1,250.00` that occupies the field `index` and the next one.
+fn find_split_amount(record: &StringRecord, index: usize) -> Option<String> {
+    let (head, tail) = (
+        record.get(index)?.trim_start(),
+        record.get(index + 1)?.trim_end(),
+    );
+    let (group, fraction) = tail.split_once('.')?;
+    let is_split = [head, group, fraction].into_iter().all(is_integer)
+        && head.len() <= 3
+        && group.len() == 3
+        && fraction.len() <= 3;
+    is_split.then(|| format!("{head},{tail}"))
+}
+
 /// Counts the lines of one record that could be rows if its quotation marks were text: they have
 /// enough fields, and a number among them.
 fn count_row_lines(source: &str, delimiter: u8, field_count: usize) -> usize {
     let is_row = |line: &&str| {
         let mut fields = line.split(char::from(delimiter));
         fields.clone().count() >= field_count
-            && fields.any(|field| field.trim_matches([' ', '"']).parse::<u32>().is_ok())
+            && fields.any(|field| field.trim_matches([' ', '\t', '"']).parse::<u32>().is_ok())
     };
     source.lines().filter(is_row).count()
 }

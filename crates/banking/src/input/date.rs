@@ -7,10 +7,11 @@ use jiff::civil::Date;
 
 use crate::range::TimeMs;
 
+const COMPACT_FORMAT: &str = "%Y%m%d";
 /// The forms into which spreadsheets rewrite a date.
 const SPREADSHEET_FORMATS: [&str; 11] = [
     "%Y/%m/%d",
-    "%Y%m%d",
+    COMPACT_FORMAT,
     "%Y-%m-%d 00:00:00",
     "%d.%m.%Y",
     "%d/%m/%Y",
@@ -36,6 +37,8 @@ pub(super) fn parse_date(text: &str) -> Result<u64, String> {
     let time = text.parse::<TimeMs>().or_else(|reason| {
         let mut dates = SPREADSHEET_FORMATS
             .iter()
+            // `strptime` accepts unpadded numbers, which are ambiguous without separators.
+            .filter(|format| **format != COMPACT_FORMAT || text.len() == "YYYYMMDD".len())
             .filter_map(|format| Date::strptime(format, text).ok())
             .filter(|date| date.year() >= 1970);
         let date = dates.next().ok_or_else(|| format!("{text:?}: {reason}"))?;

@@ -6,8 +6,11 @@ use std::collections::HashMap;
 
 use delmora_types::{Hash, TransferBody};
 use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::is_public_assigned;
 use uuid::Uuid;
 
+/// The advice for rows whose derived ids are unsafe. New ids for submitted rows would pay them again.
+pub(super) const ID_COLUMN_HINT: &str = "add an id column. Rows that were submitted before need the ids that `transfer status --output` lists for the submitted file";
 /// The significant digits that spreadsheets keep.
 const MAX_EXACT_DIGITS: usize = 15;
 const MONTHS: [&str; 12] = [
@@ -41,12 +44,34 @@ pub fn parse_id(text: &str, ignores_leading_zeros: bool) -> Result<[u8; 16], Str
     )))
 }
 
+/// Refuses a reference whose id differs between the clients or between Unicode versions.
+pub(super) fn check_portability(text: &str) -> Result<(), String> {
+    let is_private_use = |character| matches!(character, '\u{e000}'..='\u{f8ff}' | '\u{f0000}'..);
+    let is_unassigned =
+        |character: &char| !is_public_assigned(*character) && !is_private_use(*character);
+    let is_urn = text.contains(':') && Uuid::try_parse(text).is_ok();
+    let cause = if is_urn && !text.starts_with("urn:uuid:") {
+        "its urn:uuid: prefix is not in lower case".into()
+    } else if let Some(character) = text.chars().find(is_unassigned) {
+        format!(
+            "U+{:04X} is not an assigned Unicode character",
+            u32::from(character)
+        )
+    } else {
+        return Ok(());
+    };
+    Err(format!(
+        "{text:?} may have another id in the Python client, because {cause}; replace it with the UUID under which it was first submitted, which for these commands is {}",
+        Uuid::from_bytes(parse_id(text, true)?)
+    ))
+}
+
 pub(super) fn check_leading_zeros(text: &str) -> Result<(), String> {
     if !(is_integer(text) && text.len() > 1 && text.starts_with('0')) {
         return Ok(());
     }
     Err(format!(
-        "{text:?} is ambiguous: leading zeros are not part of an id, so it names the same payment as {:?}. If that is intended, as for a file that was submitted before, pass --ignore-leading-zeros; otherwise add a prefix such as REF-",
+        "{text:?} is ambiguous: leading zeros are not part of an id, so it names the same payment as {:?}. If that is intended, as for a file that was submitted before, pass --ignore-leading-zeros; only if it was never submitted, add a prefix such as REF-",
         normalize_text(text)
     ))
 }
@@ -71,7 +96,9 @@ impl ContentIds {
             self.occurrences.entry(content_hash).or_insert((0, date_ms));
         // Reordering such rows would give a paid id a later deadline.
         if *first_date_ms != date_ms {
-            return Err("an earlier row differs only in its date; add an id column".into());
+            return Err(format!(
+                "an earlier row differs only in its date; {ID_COLUMN_HINT}"
+            ));
         }
         *occurrence_count += 1;
         Ok(build_content_id(&content_hash, *occurrence_count))
@@ -132,7 +159,7 @@ pub(crate) fn normalize_text(text: &str) -> String {
     }
 }
 
-fn is_integer(text: &str) -> bool {
+pub(super) fn is_integer(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 

@@ -7,7 +7,10 @@ use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::Column;
-use super::collector::RowCollector;
+use super::collector::{RowCollector, TEXT_COLUMNS};
+
+/// The largest integer that every JSON tool keeps, since many read numbers as 64-bit floats.
+const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
 
 /// Keeps repeated keys, so that they are reported, and the text of numbers, so that none becomes a float.
 struct EntryVisitor;
@@ -34,6 +37,11 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) {
     }
 }
 
+fn is_safe_integer(number: &str) -> bool {
+    number != "-0"
+        && (number.parse()).is_ok_and(|value: i64| value.unsigned_abs() <= MAX_SAFE_INTEGER)
+}
+
 fn read_row(line: u64, source: &str, collector: &mut RowCollector<'_>) -> Result<(), String> {
     let mut deserializer = serde_json::Deserializer::from_str(source);
     let entries = deserializer
@@ -50,6 +58,7 @@ fn read_row(line: u64, source: &str, collector: &mut RowCollector<'_>) -> Result
         collector.options,
     )?;
     let mut fields = Vec::with_capacity(entries.len());
+    let mut inexact_numbers = Vec::new();
     for (column, (name, value)) in columns.into_iter().zip(&entries) {
         let Some(column) = column else { continue };
         let value = value.get();
@@ -67,7 +76,12 @@ fn read_row(line: u64, source: &str, collector: &mut RowCollector<'_>) -> Result
             {
                 format!("{value}0").into()
             }
-            b'-' | b'0'..=b'9' => value.into(),
+            b'-' | b'0'..=b'9' => {
+                if !is_safe_integer(value) {
+                    inexact_numbers.push((column, value));
+                }
+                value.into()
+            }
             _ => {
                 return Err(format!(
                     "{name}: expected a string or a number, found {value}"
@@ -75,6 +89,19 @@ fn read_row(line: u64, source: &str, collector: &mut RowCollector<'_>) -> Result
             }
         };
         fields.push((column, text));
+    }
+    if !collector.options.is_lookup {
+        let has_id =
+            (fields.iter()).any(|(column, text)| *column == Column::Id && !text.trim().is_empty());
+        let id_columns: &[Column] = if has_id { &[Column::Id] } else { &TEXT_COLUMNS };
+        if let Some((column, value)) =
+            (inexact_numbers.iter()).find(|(column, _)| id_columns.contains(column))
+        {
+            return Err(format!(
+                "{}: a JSON tool can rewrite the number {value}, and the saved row would be paid again; write it as a string, exactly as it was first submitted",
+                column.get_name()
+            ));
+        }
     }
     collector.add_fields(
         line,

@@ -1,6 +1,7 @@
 //! Transfer files, and the banking commands against a mock network.
 
 mod files;
+mod misreads;
 mod payments;
 mod repeats;
 mod samples;
@@ -34,7 +35,7 @@ fn get_batch_options(batch_id: &str) -> InputOptions {
 
 /// Parses a file whose first column is `id`, or else one with a batch id.
 fn parse_text(genesis: &Genesis, text: &str) -> TransferFile {
-    let options = if text.starts_with("id") {
+    let options = if text.trim_start_matches(['{', '"']).starts_with("id") {
         get_default_options()
     } else {
         get_batch_options("january")

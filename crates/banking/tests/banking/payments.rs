@@ -316,7 +316,7 @@ async fn a_receipts_file_only_grows_and_each_payment_counts_once() {
         results: Some(results.clone()),
         receipts: Some(path.clone()),
     };
-    let text = "id,creditor_member,amount,currency\n=A,1,5,EUR";
+    let text = r#"{"id":"=A","creditor_member":1,"amount":5,"currency":"EUR"}"#;
     submit_text(&network, text, &paths).await.unwrap();
     assert!(
         std::fs::read_to_string(&results)
@@ -339,9 +339,13 @@ async fn a_receipts_file_only_grows_and_each_payment_counts_once() {
         format!("{saved}{}", &saved[..50]),
     ] {
         std::fs::write(&path, content).unwrap();
-        submit_text(&network, &format!("{text}\nB,1,7,EUR"), &paths)
-            .await
-            .unwrap();
+        submit_text(
+            &network,
+            &format!("{text}\n{}", text.replace("=A", "B").replace('5', "7")),
+            &paths,
+        )
+        .await
+        .unwrap();
         let extended = std::fs::read_to_string(&path).unwrap();
         assert!(extended.starts_with(&saved) && extended.lines().count() == 2);
         std::fs::write(&path, extended + &saved).unwrap();

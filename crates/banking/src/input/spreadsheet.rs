@@ -1,0 +1,68 @@
+//! Text that a spreadsheet converts to another type when it opens a CSV file, and saves differently.
+
+use unicode_normalization::UnicodeNormalization;
+use uuid::Uuid;
+
+use super::identity::{is_integer, is_rewritable};
+use crate::amount::is_decimal_number;
+
+/// A leading apostrophe marks a cell as text and may be removed. The others start a formula.
+const CELL_PREFIXES: [char; 5] = ['=', '+', '-', '@', '\''];
+const NUMBER_AFFIXES: &str = "+-%() $¢£¥€₹₩₽₺₪₫฿₱₴₦";
+/// The month names and irregular abbreviations of English, German, French, Spanish, Italian,
+/// Portuguese and Dutch. A spreadsheet also accepts a prefix of at least three letters.
+const MONTH_NAMES: &str = "january february march april may june july august september october \
+    november december januar jänner februar märz mrz mai juni juli oktober dezember janvier \
+    février mars avril juin juillet août septembre octobre novembre décembre enero febrero marzo \
+    abril mayo junio julio agosto septiembre octubre noviembre diciembre gennaio febbraio aprile \
+    maggio giugno luglio settembre ottobre dicembre janeiro fevereiro março maio junho julho \
+    setembro outubro novembro dezembro januari februari maart mrt mei augustus";
+const MIN_YEAR: u32 = 1900;
+
+/// Returns whether a spreadsheet can change `text`. It extends [`is_rewritable`] by the forms that
+/// earlier releases paid, and that lookups therefore still accept.
+pub(super) fn is_convertible(text: &str) -> bool {
+    let is_dropped = |character: char| {
+        character == '\u{feff}' || (character.is_control() && !character.is_whitespace())
+    };
+    // Spreadsheets read full-width digits and signs like their ASCII forms.
+    let folded = text.nfkc().collect::<String>().to_lowercase();
+    // A UUID such as `12345e78…` has an exponent that no spreadsheet reads.
+    (is_rewritable(text) && Uuid::try_parse(text).is_err())
+        || text.contains(is_dropped)
+        || (folded.len() > 1 && folded.starts_with(CELL_PREFIXES))
+        || matches!(folded.as_str(), "true" | "false")
+        || (!is_integer(text) && is_formatted_number(&folded))
+        || is_date_or_time(&folded)
+}
+
+fn is_formatted_number(text: &str) -> bool {
+    let number = text.trim_matches(|character| NUMBER_AFFIXES.contains(character));
+    is_decimal_number(number) || (number.replace(',', "").parse()).is_ok_and(f64::is_finite)
+}
+
+/// Recognizes dates and times that contain a word, such as `1jan`, `okt-27` and `12 am`.
+fn is_date_or_time(text: &str) -> bool {
+    let is_separator = |character: char| "-/.,: ".contains(character);
+    let numbers = text.split(|character: char| !character.is_ascii_digit());
+    let numbers = Vec::from_iter(numbers.filter(|number| !number.is_empty()));
+    let words = text.split(|character: char| character.is_ascii_digit() || is_separator(character));
+    let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
+    let is_date_number = |number: &&str| {
+        number.len() <= 2
+            || (number.len() == 4 && number.parse().is_ok_and(|year: u32| year >= MIN_YEAR))
+    };
+    let is_date_word = |word: &&str| match *word {
+        "am" | "pm" => text.ends_with(word),
+        "a" | "p" => text.strip_suffix(word).is_some_and(|time| {
+            time.ends_with(' ') && numbers[0].parse().is_ok_and(|hour: u32| hour <= 12)
+        }),
+        "t" => numbers.len() >= 5 && text.contains(':'),
+        "年" | "月" | "日" => numbers.len() >= 2,
+        _ => word.chars().count() >= 3 && MONTH_NAMES.split(' ').any(|name| name.starts_with(word)),
+    };
+    !numbers.is_empty()
+        && !words.is_empty()
+        && numbers.iter().all(is_date_number)
+        && words.iter().all(is_date_word)
+}

@@ -1,0 +1,267 @@
+//! Input that would be paid with another amount, account, date or id than its author meant.
+
+use delmora_banking::input::{Row, parse_id};
+use uuid::Uuid;
+
+use super::files::GENESIS;
+use super::*;
+
+fn parse_rows(text: &str, options: &InputOptions) -> Result<Vec<Row>, String> {
+    TransferFile::parse(text.as_bytes(), &GENESIS, options)
+        .map(|file| file.rows)
+        .map_err(|error| error.to_string())
+}
+
+fn parse_amounts(text: &str) -> Result<Vec<u64>, String> {
+    let rows = parse_rows(text, &get_default_options())?;
+    Ok(Vec::from_iter(
+        rows.iter()
+            .map(|row| row.unsigned.as_ref().get_amount_minor()),
+    ))
+}
+
+#[track_caller]
+fn assert_refused(text: &str, expected: &str) {
+    let error = parse_amounts(text).expect_err(text);
+    assert!(
+        error.contains(expected),
+        "expected {expected:?} in {error:?}"
+    );
+}
+
+fn get_lookup_options() -> InputOptions {
+    InputOptions {
+        is_lookup: true,
+        ..get_default_options()
+    }
+}
+
+fn format_reference_file(reference: &str) -> String {
+    let quoted = reference.replace('"', "\"\"");
+    format!("id,creditor_member,amount,currency\n\"{quoted}\",1,5,EUR\n")
+}
+
+#[test]
+fn an_unquoted_delimiter_never_shifts_a_value() {
+    let header = "id,creditor_member,currency,amount,remittance";
+    for rows in [
+        "\nA,1,EUR,1,250.00,\n",
+        "\nA,1,EUR,12,50,\n",
+        "\nA,1,EUR,5,Rent\nB,1,EUR,12,50,\n",
+        ",\nA,1,EUR,12,50,,\n",
+        ",\nA,1,EUR,5,Rent\nB,1,EUR,12,50,\n",
+        ",,\nA,1,EUR,12,50,\n",
+    ] {
+        assert_refused(&format!("{header}{rows}"), "quote values that contain ','");
+    }
+    assert_refused(
+        &format!("{header}\nA,1,EUR,1,250.00\n"),
+        "1,250.00 may be one amount",
+    );
+    assert_refused(
+        "id,creditor_member,amount,currency,debtor_account,creditor_account,remittance\nA,1,5,EUR,Doe, Jo,FR76,\n",
+        "line 2: expected 7 fields, found 8",
+    );
+}
+
+#[test]
+fn padding_that_cannot_hide_a_shift_is_accepted() {
+    for text in [
+        "id,creditor_member,currency,amount,remittance,,\nA,1,EUR,5,Rent,,\n",
+        "id,creditor_member,currency,amount,remittance,\nA,1,EUR,5,Rent\n",
+        "id,creditor_member,amount,currency,remittance\nA,1,5,EUR,Rent,\n",
+        "id,currency,creditor_member,amount\nA,EUR,1,5,,\n",
+    ] {
+        assert_eq!(parse_amounts(text), Ok(vec![500]), "{text}");
+    }
+}
+
+#[test]
+fn text_after_a_closing_quotation_mark_is_refused() {
+    let header = "id,creditor_member,amount,currency,remittance\n";
+    assert_refused(
+        &format!("{header}A,1,\"12\"34,EUR,\n"),
+        "field 3 starts with a quotation mark",
+    );
+    assert_refused(
+        &format!("{header}A,1,5,EUR,\"Ren"),
+        "field 5 starts with a quotation mark",
+    );
+    assert_refused(
+        &format!("{header}A,1,5,EUR,\"x\nB,\t1,\t5,EUR,y\"\n"),
+        "what looks like another row",
+    );
+    let text = format!("{header}\n\"A\"\"é\" ,\"1\",\"12 \",EUR,27\" screen\nB,1,5,EUR,\"\"");
+    assert_eq!(parse_amounts(&text), Ok(vec![1200, 500]));
+}
+
+#[test]
+fn a_cut_in_the_last_amount_is_refused_only_with_evidence() {
+    let complete =
+        "id,creditor_member,currency,amount\nA,1,EUR,980.00\nB,1,JPY,7\nC,1,EUR,12500.75";
+    assert_eq!(parse_amounts(complete), Ok(vec![98_000, 7, 1_250_075]));
+    for cut_byte_count in 1..="12500.75".len() {
+        let text = &complete[..complete.len() - cut_byte_count];
+        assert_refused(text, "line 4: the file may be truncated");
+    }
+    for rows in [
+        "A,1,EUR,980.00\nB,1,EUR,125\n",
+        "A,1,EUR,980.5\nB,1,EUR,125",
+        "A,1,EUR,980.55\nB,1,JPY,125",
+        "A,1,EUR,980.55\nB,1,EUR,\"125\"",
+        "A,1,EUR,125",
+    ] {
+        parse_amounts(&format!("id,creditor_member,currency,amount\n{rows}")).unwrap();
+    }
+}
+
+#[test]
+fn dates_with_missing_digits_are_refused() {
+    let options = InputOptions {
+        date_ms: None,
+        ..get_default_options()
+    };
+    let parse_date = |date: &str| {
+        let text = format!("id,creditor_member,amount,currency,date\nA,1,5,EUR,{date}");
+        parse_rows(&text, &options).map(|rows| rows[0].date_ms)
+    };
+    for date in ["2027111\n", "8012027\n", "202711\n", "2027-01-1"] {
+        assert!(parse_date(date).is_err(), "{date}");
+    }
+    assert_eq!(
+        parse_date("20270111").unwrap(),
+        parse_date("2027-1-11").unwrap()
+    );
+}
+
+#[test]
+fn a_thousands_separator_is_not_taken_for_the_decimal_one() {
+    let header = "id,creditor_member,amount,currency\n";
+    assert_refused(
+        &format!("{header}A,1,1.250.000,JOD\nB,1,1.250,JOD\n"),
+        "line 3: amount: \"1.250\" is ambiguous",
+    );
+    let text = format!("{header}A,1,\"1,250,000\",JOD\nB,1,1.250,JOD\n");
+    assert_eq!(parse_amounts(&text), Ok(vec![1_250_000_000, 1250]));
+}
+
+#[test]
+fn a_reference_that_can_change_is_refused_with_its_unchanged_id() {
+    let padded_number = format!("{:032}", 778);
+    for reference in [
+        "=\"12345\"",
+        "=\"INV-2\"",
+        "+INV",
+        "'123",
+        &padded_number,
+        "12345678901234567890123456789e12",
+        "1,234,567",
+        "1.234.567",
+        "1 234",
+        "12,34,567",
+        "$100",
+        "100 €",
+        "(5)",
+        "100-",
+        "１２３",
+        "true",
+        "12 AM",
+        "3:30pm",
+        "SEPT2",
+        "1Jan",
+        "OKT-27",
+        "2027-01-05T10:00",
+        "2027年01月05日",
+        "\u{feff}INV-1",
+        "INV\u{0}1",
+        "URN:UUID:1194C1A0-7E5B-4C3E-9F10-3D2A5B6C7D8E",
+        "INV-\u{50000}",
+    ] {
+        let text = format_reference_file(reference);
+        let id = parse_id(reference, true).unwrap();
+        let uuid = Uuid::from_bytes(id).to_string();
+        assert_refused(&text, &uuid);
+        // The advice in the error and a lookup both reach the id that an earlier release paid.
+        for (text, options) in [
+            (format_reference_file(&uuid), get_default_options()),
+            (text, get_lookup_options()),
+        ] {
+            assert_eq!(parse_rows(&text, &options).unwrap()[0].get_key().id, id);
+        }
+    }
+}
+
+#[test]
+fn ordinary_references_stay_valid() {
+    for reference in [
+        "INV(2)",
+        "A+B",
+        "Счёт-7",
+        "請求書12",
+        "فاتورة٣",
+        "INV-27",
+        "2027-0001",
+        "123456789012345",
+        "#1001",
+        "12A",
+        "A-12",
+        "PM-12",
+        "T-1",
+        "OUT-1001",
+        "May",
+        "1234 5678 90",
+        "a@b.example",
+        "E1",
+        "inf",
+        "0194c1a07e5b4c3e9f103d2a5b6c7d8e",
+        "12345e78901234567890123456789012",
+        "urn:uuid:1194C1A0-7E5B-4C3E-9F10-3D2A5B6C7D8E",
+    ] {
+        assert_eq!(
+            parse_amounts(&format_reference_file(reference)),
+            Ok(vec![500]),
+            "{reference}"
+        );
+    }
+}
+
+#[test]
+fn text_that_determines_an_id_follows_the_rules_of_references() {
+    for text in [
+        "creditor_member,amount,currency,remittance\n1,5,EUR,\"1,234,567\"\n",
+        "creditor_member,amount,currency,creditor_account\n1,5,EUR,=\"0042\"\n",
+        r#"{"creditor_member":1,"amount":5,"currency":"EUR","creditor_account":202701080000012345}"#,
+    ] {
+        let mut options = get_batch_options("january");
+        let error = parse_rows(text, &options).unwrap_err();
+        assert!(error.contains("would be paid again"), "{error}");
+        options.is_lookup = true;
+        parse_rows(text, &options).unwrap();
+    }
+}
+
+#[test]
+fn a_json_number_is_an_id_only_if_a_float_keeps_it() {
+    let format_line =
+        |id| format!(r#"{{"id":{id},"creditor_member":1,"amount":5.5,"currency":"EUR"}}"#);
+    for id in [
+        "202701080000012345",
+        "9007199254740992",
+        "1001.0",
+        "1e3",
+        "-0",
+    ] {
+        assert_refused(&format_line(id), "id: a JSON tool can rewrite the number");
+        parse_rows(&format_line(id), &get_lookup_options()).unwrap();
+    }
+    for id in ["1001", "9007199254740991", "\"202701080000012345\""] {
+        assert_eq!(parse_amounts(&format_line(id)), Ok(vec![550]));
+    }
+}
+
+#[test]
+fn an_export_is_read_whatever_text_its_transfers_have() {
+    let text = "slot,timestamp,id,creditor_member,amount_minor,currency,remittance\n\
+        1,,A,1,5,EUR,1.23457E+17\n1,,B,1,5,EUR,\"x\n1,2,3,4,5,6,7\"\n";
+    assert_eq!(parse_rows(text, &get_lookup_options()).unwrap().len(), 2);
+}

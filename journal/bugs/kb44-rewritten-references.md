@@ -1,0 +1,17 @@
+# KB44: a rewritten reference was paid again
+
+**Found by** three model testers. A file was paid, saved by a spreadsheet or a JSON tool, and paid again under new ids: `="12345"`, `1,234,567`, 32 digits with leading zeros, and the JSON numbers `1001.0` and `202701080000012345`.
+Python and the commands also derived different ids from `URN:UUID:…`, and from characters whose composition is newer than the interpreter's Unicode tables.
+
+**Cause.** The check knew only plain numbers and English dates, ran only on CSV, and came after the UUID parser. The error advised a prefix, which itself pays a submitted row again.
+
+**Fix.** No derivation changes. A file that is to be paid is refused for text that a spreadsheet converts (`input/spreadsheet.rs`), a JSON number that a float does not keep, and the two forms on which the clients disagree, which Python refuses too.
+The rules also cover the text of rows without ids. The error names the UUID of the reference, so following it keeps the id. Lookups skip the new rules, so paid files can still be checked.
+
+**Rejected.** An allow-list of characters: it refuses `INV(2)` and `A+B`, which no tool changes, and `MAR-27` has the shape of `INV-27` anyway.
+
+**Tests.** `misreads.rs`: `a_reference_that_can_change_is_refused_with_its_unchanged_id`, `ordinary_references_stay_valid`, `a_json_number_is_an_id_only_if_a_float_keeps_it`; Python's `test_input.py`. The testers' three scripts pass.
+
+**Cost.** References such as `OUT-27` and `SET-1`, which are months in Portuguese, need their UUID or JSON Lines.
+
+**Remains.** The list follows spreadsheets' known conversions and was not run against Excel. It has the months of seven languages, and no currency that is written in letters, such as `100 kr`.
