@@ -120,8 +120,9 @@ def start_proxy(devnet):
                     self.command, url, content=body, headers=headers, trust_env=False
                 )
                 self.send_response(response.status_code)
-                if "Retry-After" in response.headers:
-                    self.send_header("Retry-After", response.headers["Retry-After"])
+                for name in {"Retry-After", "Location", "Set-Cookie"}:
+                    if name in response.headers:
+                        self.send_header(name, response.headers[name])
                 self.end_headers()
                 rewritten = rewrite_body(response.content)
                 try:

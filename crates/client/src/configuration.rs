@@ -33,6 +33,13 @@ impl Pool {
         }
     }
 
+    /// A failure is only logged: a full disk must not hide the outcome of a payment.
+    fn store_proofs(&self) {
+        if let Err(error) = self.verifier.store_proofs() {
+            tracing::warn!("cannot store the configuration: {error}");
+        }
+    }
+
     /// Verifies and stores the proofs that `endpoint` has beyond the latest known configuration.
     pub async fn update_configuration(&self, endpoint: EndpointIndex) -> Result<(), RequestError> {
         loop {
@@ -44,10 +51,7 @@ impl Pool {
             if self.verifier.get_configuration().get_number() == known_number {
                 return Ok(());
             }
-            // A full disk must not hide the outcome of a payment.
-            if let Err(error) = self.verifier.store_proofs() {
-                tracing::warn!("cannot store the configuration: {error}");
-            }
+            self.store_proofs();
             if !page.has_more {
                 return Ok(());
             }
@@ -99,9 +103,7 @@ impl Pool {
     pub async fn fetch_configuration(&self) -> Result<Configuration, Error> {
         self.read_from_several(|endpoint| self.update_configuration(endpoint))
             .await?;
-        let stored = self.verifier.store_proofs();
-        stored
-            .map_err(|error| Error::Config(format!("state_directory is not writable: {error}")))?;
+        self.store_proofs();
         Ok(self.verifier.get_configuration())
     }
 }

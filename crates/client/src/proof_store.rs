@@ -31,9 +31,15 @@ impl ProofStore {
 
     pub fn load_proofs(&self) -> Result<Vec<ConfigurationProof>> {
         let paths = self.iter_paths().take_while(|path| path.exists());
-        paths
-            .map(|path| load_json(&path).map(|file: ProofFile<_>| file.proof))
-            .collect()
+        let load_proof = |path: PathBuf| match load_json::<ProofFile<_>>(&path) {
+            Ok(file) => Ok(file.proof),
+            Err(Error::File { path, reason }) => Err(Error::File {
+                path,
+                reason: format!("{reason}; delete the file to fetch it again"),
+            }),
+            Err(error) => Err(error),
+        };
+        paths.map(load_proof).collect()
     }
 
     /// Writes the missing ones of `proofs`, which start at configuration 1.

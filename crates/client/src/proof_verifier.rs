@@ -118,8 +118,10 @@ impl ProofVerifier {
     /// ones are skipped.
     pub fn add_proofs(&self, proofs: &[ConfigurationProof]) -> Result<()> {
         let mut known = self.proofs.lock();
-        let last_slot = known.last().map(|last| last.header.slot);
-        let new_proofs = (proofs.iter()).skip_while(|proof| Some(proof.header.slot) <= last_slot);
+        // Unlike the header's slot, `first_slot` is the same in every proof of a configuration.
+        let last_slot = known.last().map(|last| last.amendment.first_slot);
+        let new_proofs =
+            (proofs.iter()).skip_while(|proof| Some(proof.amendment.first_slot) <= last_slot);
         let mut history = self.get_history();
         for proof in new_proofs.clone() {
             Arc::make_mut(&mut history).append_proof(proof)?;
@@ -307,6 +309,10 @@ impl ProofVerifier {
 impl EvidenceVerifier for ProofVerifier {
     fn get_parameters(&self) -> Parameters {
         self.history.read().get_parameters()
+    }
+
+    fn get_highest_max_block_bytes(&self) -> usize {
+        self.history.read().get_highest_max_block_bytes()
     }
 
     fn verify_slot_proof(&self, proof: &SlotProof) -> Result<()> {

@@ -19,6 +19,7 @@ from .merkle import (
 from .transfer import SignedTransfer
 
 RECORD_PREFIX, RECORD_TAG = bytes(35), b"\x0b"
+INDEX_UPDATE_SIZE = 52
 
 
 def compute_digest(batch: list[SignedTransfer]) -> bytes:
@@ -41,7 +42,11 @@ def read_batch(reader: Reader) -> tuple[bytes, list[SignedTransfer]]:
         return compute_hash(RECORD_TAG + batch.data.removeprefix(RECORD_PREFIX)), []
     transfers = SignedTransfer.read_item(batch)
     while not batch.is_finished():
-        transfers += SignedTransfer.read_item(batch)
+        run = SignedTransfer.read_item(batch)
+        last, first = transfers[-1], run[0]
+        is_continuation = last.bundle and first.bundle and last.bundle.id == first.bundle.id
+        require(not is_continuation or first.bundle_index <= last.bundle_index, "a run continues the previous one")
+        transfers += run
     return compute_digest(transfers), transfers
 
 
@@ -67,13 +72,16 @@ class Block:
         digests, batches = [digest for digest, _ in contents], [batch for _, batch in contents]
         batches_root = compute_root([hash_batch_leaf(digest) for digest in digests], BATCH_TAG)
         require(slot == header.slot and batches_root == header.batches_root, "batches do not match")
-        if reader.read_byte():
+        if reader.read_flag():
             summary = reader.read_bytes(SUMMARY_SIZE)
+            # A `Block` does not expose the index extensions, so they are not compared with `index_hash`.
+            reader.read_bytes(INDEX_UPDATE_SIZE * reader.read_integer(4))
             require(summary.startswith(compute_outcomes_root(batches, digests, outcomes)), "outcomes do not match")
             genesis.record_commitment(slot, summary[CONFIGURATION_HASH])
             result = encode_step_result(summary)
         else:
             result = b"\0" + compute_hash(outcomes)
+        reader.require_end()
         step = header.compute_block_hash() + window_start + result
         require(compute_chain_hash(parent_chain_hash, step) == chain_hash, "chain_hash does not match")
         transfers = [transfer for batch in batches for transfer in batch]

@@ -52,20 +52,19 @@ class Bundle:
         return bundle, bodies
 
     def add_leaf(self, index: int, body: bytes, proof: bytes) -> None:
-        """Add the path of `body` up to the first known node, which it must equal. `proof` has its siblings."""
+        """Add the path of `body`, whose siblings are in `proof`. It must agree with the known nodes."""
         require(index < self.transfer_count, f"a bundle's index {index} is out of range")
-        node, offset, new_nodes = compute_hash(body), 0, []
+        node, offset, path_nodes = compute_hash(body), 0, []
         for height, nodes in enumerate(self.levels):
-            if index in nodes:
-                require(nodes[index] == node, "a bundle's bodies and proof do not lead to its root")
-                break
-            new_nodes.append((nodes, index, node))
+            path_nodes.append((nodes, index, node))
             if index ^ 1 <= self.transfer_count - 1 >> height:
                 sibling, offset = proof[offset : offset + 32], offset + 32
-                new_nodes.append((nodes, index ^ 1, sibling))
+                path_nodes.append((nodes, index ^ 1, sibling))
                 node = compute_hash(NODE_TAG + (sibling + node if index & 1 else node + sibling))
             index //= 2
-        for nodes, index, node in new_nodes:
+        is_linked = offset == len(proof) and node == self.get_root()
+        require(is_linked, "a bundle's bodies and proof do not lead to its root")
+        for nodes, index, node in path_nodes:
             nodes[index] = node
 
     def get_root(self) -> bytes:

@@ -9,6 +9,8 @@ from .configuration import ValidatorSet
 from .genesis import Genesis
 from .verification_cache import cache_verification
 
+MAX_BITMAP_BYTES = 8192
+
 
 @dataclass(frozen=True)
 class Header:
@@ -32,11 +34,18 @@ class Header:
         return compute_domain_hash("delmora/v1/header", self.encoding)
 
 
+def read_signer_bitmap(reader: Reader) -> int:
+    bitmap = reader.read_prefixed()
+    require(len(bitmap) <= MAX_BITMAP_BYTES, f"a signer bitmap exceeds {MAX_BITMAP_BYTES} bytes")
+    require(not bitmap.endswith(b"\0"), "the last byte of a signer bitmap is zero")
+    return int.from_bytes(bitmap, "little")
+
+
 def read_signed_statement(reader: Reader, statement_size: int) -> bytes:
     """Return a statement of `statement_size` bytes with the signature set that follows it."""
     start = reader.offset
     reader.read_bytes(statement_size)
-    reader.read_bytes(64 * int.from_bytes(reader.read_prefixed()).bit_count())
+    reader.read_bytes(64 * read_signer_bitmap(reader).bit_count())
     return reader.data[start : reader.offset]
 
 
@@ -46,9 +55,9 @@ def read_certificate(reader: Reader) -> bytes:
 
 def read_chain_proof(reader: Reader) -> bytes:
     """Return an anchor or a checkpoint, without its tag."""
-    tag = reader.read_byte()
-    require(tag <= 1, f"chain proof type {tag} is unknown")
-    return Header.read(reader).encoding + read_certificate(reader) if tag else read_signed_statement(reader, 40)
+    if reader.read_flag():
+        return Header.read(reader).encoding + read_certificate(reader)
+    return read_signed_statement(reader, 40)
 
 
 def verify_signed_statement(
@@ -57,7 +66,7 @@ def verify_signed_statement(
     """Require the signatures of f + 1 validators, or of a quorum, and return the signers."""
     reader, threshold = Reader(data), signers.quorum if needs_quorum else signers.max_faults + 1
     message = encode_text(domain) + signers.network_id + reader.read_bytes(statement_size)
-    bitmap = int.from_bytes(reader.read_prefixed(), "little")
+    bitmap = read_signer_bitmap(reader)
     keys = {index: key for index, key in signers.keys.items() if bitmap & 1 << index}
     require(len(keys) == bitmap.bit_count(), "a signer is not in the known configuration", SignerError)
     require(len(keys) >= threshold, f"{len(keys)} signatures are fewer than {threshold}", SignerError)
@@ -90,12 +99,14 @@ def verify_certificate(genesis: Genesis, header: Header, certificate: bytes) -> 
 
 
 def verify_chain_proof(genesis: Genesis, reader: Reader) -> tuple[int, bytes]:
-    """Return the slot and chain hash that an anchor or a checkpoint proves."""
-    if reader.read_byte():
-        header = Header.read(reader)
-        verify_certificate(genesis, header, read_certificate(reader))
+    """Return the slot and chain hash that the rest of `reader`, an anchor or a checkpoint, proves."""
+    if reader.read_flag():
+        header, certificate = Header.read(reader), read_certificate(reader)
+        reader.require_end()
+        verify_certificate(genesis, header, certificate)
         return max(header.slot - genesis.window, 0), header.anchor
     checkpoint = read_signed_statement(reader, 40)
+    reader.require_end()
     slot = int.from_bytes(checkpoint[:8])
     verify_attested_statement(genesis, genesis.get_signers(slot), "delmora/v1/checkpoint", checkpoint, 40)
     return slot, checkpoint[8:40]

@@ -1,5 +1,6 @@
 """Primitives of docs/encodings.md."""
 
+import json
 from collections.abc import Callable
 from hashlib import sha256
 from typing import Any, TypeVar
@@ -45,8 +46,19 @@ def is_signature_valid(public_key: bytes, message: bytes, signature: bytes) -> b
 
 def decode_hex(text: str, size: int) -> bytes:
     data = bytes.fromhex(text)
-    require(len(data) == size, f"{text!r} has {len(data)} bytes, expected {size}")
+    # `fromhex` skips white space.
+    require(2 * len(data) == len(text) == 2 * size, f"{text[:200]!r} is not {2 * size} hex digits")
     return data
+
+
+def decode_json(data: bytes) -> Any:
+    """Parse UTF-8, and refuse a repeated key, whose value depends on the parser."""
+
+    def build_object(entries: list[tuple[str, Any]]) -> dict[str, Any]:
+        require(len(document := dict(entries)) == len(entries), "a JSON object repeats a key")
+        return document
+
+    return json.loads(data.decode(), object_pairs_hook=build_object)
 
 
 class Reader:
@@ -71,6 +83,11 @@ class Reader:
             raise VerificationError(f"data ends at {len(self.data)} bytes, before a field")
         self.offset = offset + 1
         return self.data[offset]
+
+    def read_flag(self) -> bool:
+        """Read a boolean, or the tag of an optional value or of one of two variants."""
+        require((tag := self.read_byte()) <= 1, f"the tag {tag} is neither 0 nor 1")
+        return tag == 1
 
     def read_integer(self, size: int) -> int:
         return int.from_bytes(self.read_bytes(size))

@@ -53,7 +53,6 @@ def encode_step_result(summary: bytes) -> bytes:
 
 def compute_chain_hash(parent_chain_hash: bytes, step: bytes) -> bytes:
     """`step` holds the block hash, the window start, an index in CHAIN_DOMAINS and the hash of the result."""
-    require(step[40] < len(CHAIN_DOMAINS), "a chain step has an unknown version")
     return compute_domain_hash(CHAIN_DOMAINS[step[40]], parent_chain_hash + step[:40] + step[41:])
 
 
@@ -70,7 +69,8 @@ def read_execution_proof(reader: Reader) -> bytes:
             read_signed_statement(reader, COMMITMENT_SIZE)
         case ProofType.CHAIN:
             reader.read_bytes(COMMITMENT_SIZE)
-            reader.read_bytes(CHAIN_STEP_SIZE * reader.read_integer(4))
+            versions = reader.read_bytes(CHAIN_STEP_SIZE * reader.read_integer(4))[40::CHAIN_STEP_SIZE]
+            require(max(versions, default=0) < len(CHAIN_DOMAINS), "a chain step has an unknown version")
             read_chain_proof(reader)
         case ProofType.ATTESTATION:
             read_signed_statement(reader, 32)

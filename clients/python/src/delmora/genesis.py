@@ -24,6 +24,8 @@ class Genesis:
         self.window: int = configuration.document["parameters"]["window"]
         self.genesis_time_ms: int = configuration.document["parameters"]["genesis_time_ms"]
         self.slot_interval_ms: int = configuration.document["parameters"]["slot_interval_ms"]
+        # The highest value of any known configuration.
+        self.highest_max_block_bytes: int = configuration.document["parameters"]["max_block_bytes"]
         self.validator_sets = [ValidatorSet(self.network_id, configuration.validator_keys, 0)]
         # f + 1 signers must belong to one of the sets from this index on. Only a saved file's proofs leave it behind.
         self.attester_index = 0

@@ -1,23 +1,43 @@
 """Verifies and stores the proofs that lead from one configuration to the next."""
 
 import json
+import logging
 import os
 import threading
 from collections.abc import Iterable
+from contextlib import suppress
 from itertools import count, takewhile
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 
 from .certificate import Header, verify_commit
-from .codec import JSON_ERRORS, Reader, VerificationError, decode_hex, require
+from .codec import JSON_ERRORS, Reader, VerificationError, decode_hex, decode_json, require
 from .configuration import Configuration, ValidatorSet
 from .execution import CONFIGURATION_HASH, compute_committed_hash
 from .genesis import Genesis
-from .json_form import CERTIFICATE, COMMITMENT, HEADER, Json
+from .json_form import CERTIFICATE, COMMITMENT, CONFIGURATION_PROOF, HEADER, Json, require_type
 from .verification_cache import clear_verification_caches
 
 FILE_VERSION = 1
 lock = threading.Lock()
+logger = logging.getLogger("delmora")
+
+
+def normalize_proof(proof: Json) -> Json:
+    """Return `proof` as the Rust client writes it, so that no other text of a validator is stored."""
+    document: Json = CONFIGURATION_PROOF.read_json(Reader(CONFIGURATION_PROOF.encode_json(proof)))
+    return document
+
+
+def decode_proof_page(body: bytes) -> tuple[list[Json], bool]:
+    """Return the unverified proofs of a response, and whether more follow."""
+    try:
+        page = decode_json(body)
+        proofs, has_more = [*map(normalize_proof, require_type(page["proofs"], list))], page["has_more"]
+        require_type(has_more, bool)
+    except JSON_ERRORS as error:
+        raise VerificationError(f"the configuration proofs are malformed: {error!r}") from error
+    return proofs, has_more and bool(proofs)
 
 
 def append_proof(genesis: Genesis, proof: Json) -> None:
@@ -32,6 +52,7 @@ def append_proof(genesis: Genesis, proof: Json) -> None:
     if (keys := configuration.validator_keys) != genesis.configuration.validator_keys:
         genesis.validator_sets.append(ValidatorSet(genesis.network_id, keys, configuration.first_slot))
     genesis.configuration, genesis.outdated_slots = configuration, None
+    genesis.highest_max_block_bytes = max(genesis.highest_max_block_bytes, proof["amendment"]["max_block_bytes"])
     genesis.configuration_proofs.append(proof)
 
 
@@ -44,8 +65,8 @@ def check_trusted_hash(genesis: Genesis, configuration: Configuration) -> None:
 def append_new_proofs(genesis: Genesis, proofs: Iterable[Json]) -> None:
     known = genesis.configuration_proofs
     try:
-        for proof in proofs:
-            if not known or known[-1]["header"]["slot"] < proof["header"]["slot"]:
+        for proof in map(normalize_proof, proofs):
+            if not known or genesis.configuration.first_slot < proof["amendment"]["first_slot"]:
                 append_proof(genesis, proof)
     except JSON_ERRORS as error:
         raise VerificationError(f"the proof of configuration {len(known) + 1} is invalid: {error!r}") from error
@@ -96,12 +117,12 @@ def load_configurations(genesis: Genesis, state_directory: str | os.PathLike[str
     paths = takewhile(Path.exists, (directory / f"{number}.json" for number in count(1)))
     for path in paths:
         try:
-            document = json.loads(path.read_bytes())
+            document = decode_json(path.read_bytes())
             require(document["version"] == FILE_VERSION, f"version {document['version']!r} is not supported")
             with lock:
                 append_new_proofs(genesis, [document["proof"]])
         except JSON_ERRORS as error:
-            raise VerificationError(f"{path}: {error!r}") from error
+            raise VerificationError(f"{path}: {error!r}; delete the file to fetch it again") from error
     void_ended_sets(genesis)
     return genesis
 
@@ -110,11 +131,21 @@ def store_proofs(genesis: Genesis) -> None:
     """Write one file for each configuration number, so that concurrent processes can only extend the directory."""
     if (directory := genesis.proof_directory) is None:
         return
-    for number, proof in enumerate(genesis.configuration_proofs, 1):
-        if not (path := directory / f"{number}.json").exists():
-            directory.mkdir(parents=True, exist_ok=True)
-            with NamedTemporaryFile("w", dir=directory, delete=False) as file:
-                json.dump({"version": FILE_VERSION, "proof": proof}, file)
-                file.flush()
-                os.fsync(file.fileno())
-            os.replace(file.name, path)
+    try:
+        for number, proof in enumerate(genesis.configuration_proofs, 1):
+            if not (path := directory / f"{number}.json").exists():
+                write_proof(path, proof)
+    except OSError as error:
+        # A full disk must not hide the outcome of a payment.
+        logger.warning("cannot store the configuration: %s", error)
+
+
+def write_proof(path: Path, proof: Json) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with NamedTemporaryFile("w", dir=path.parent) as file, suppress(FileExistsError):
+        json.dump({"version": FILE_VERSION, "proof": proof}, file)
+        file.flush()
+        # Other users may share the directory.
+        os.fchmod(file.fileno(), 0o644)
+        os.fsync(file.fileno())
+        os.link(file.name, path)

@@ -3,7 +3,8 @@
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from .codec import Reader, decode_hex, require
+from .certificate import read_signer_bitmap
+from .codec import Reader, decode_hex, encode_text, require
 from .execution import SUMMARY_FIELDS, Outcome
 
 Json = dict[str, Any]
@@ -15,8 +16,14 @@ class Layout(NamedTuple):
     encode_json: Callable[[Any], bytes]
 
 
+def require_type(value: Any, expected: type) -> Any:
+    """Return `value`. A subclass is refused, since `True` is an `int`."""
+    require(type(value) is expected, f"expected a JSON {expected.__name__}, found {type(value).__name__}")
+    return value
+
+
 def define_integer(size: int) -> Layout:
-    return Layout(lambda reader: reader.read_integer(size), lambda value: value.to_bytes(size))
+    return Layout(lambda reader: reader.read_integer(size), lambda value: require_type(value, int).to_bytes(size))
 
 
 def define_hex(size: int) -> Layout:
@@ -26,7 +33,7 @@ def define_hex(size: int) -> Layout:
 def define_list(item: Layout, count_size: int = 4) -> Layout:
     return Layout(
         lambda reader: [item.read_json(reader) for _ in range(reader.read_integer(count_size))],
-        lambda items: len(items).to_bytes(count_size) + b"".join(map(item.encode_json, items)),
+        lambda items: len(require_type(items, list)).to_bytes(count_size) + b"".join(map(item.encode_json, items)),
     )
 
 
@@ -34,6 +41,32 @@ def define_object(**fields: Layout) -> Layout:
     return Layout(
         lambda reader: {name: field.read_json(reader) for name, field in fields.items()},
         lambda document: b"".join([field.encode_json(document[name]) for name, field in fields.items()]),
+    )
+
+
+def close_object(layout: Layout, names: set[str]) -> Layout:
+    """Refuse a field that is not in `names`."""
+
+    def encode_json(document: Json) -> bytes:
+        require(document.keys() <= names, f"an object has a field other than {sorted(names)}")
+        return layout.encode_json(document)
+
+    return Layout(layout.read_json, encode_json)
+
+
+def define_optional(name: str, item: Layout) -> Layout:
+    """An object whose only field may be null or absent."""
+    return Layout(
+        lambda reader: {name: item.read_json(reader) if reader.read_flag() else None},
+        lambda document: b"\0" if document.get(name) is None else b"\1" + item.encode_json(document[name]),
+    )
+
+
+def define_flag(name: str) -> Layout:
+    """An object whose only field is absent unless it is true."""
+    return Layout(
+        lambda reader: {name: True} if reader.read_flag() else {},
+        lambda document: bytes([require_type(document.get(name, False), bool)]),
     )
 
 
@@ -52,14 +85,14 @@ def define_union(**variants: Layout) -> Layout:
 
 def define_tagged_hash(first_name: str, second_name: str) -> Layout:
     """A tag byte selects the name of a hash."""
-    return Layout(
-        lambda reader: {second_name if reader.read_byte() else first_name: reader.read_bytes(32).hex()},
-        lambda value: (
-            b"\0" + decode_hex(value[first_name], 32)
-            if first_name in value
-            else b"\1" + decode_hex(value[second_name], 32)
-        ),
-    )
+    names = first_name, second_name
+
+    def encode_json(value: Json) -> bytes:
+        require((first_name in value) != (second_name in value), f"expected either {first_name} or {second_name}")
+        tag = second_name in value
+        return bytes([tag]) + decode_hex(value[names[tag]], 32)
+
+    return Layout(lambda reader: {names[reader.read_flag()]: reader.read_bytes(32).hex()}, encode_json)
 
 
 def join_objects(first: Layout, second: Layout) -> Layout:
@@ -70,13 +103,14 @@ def join_objects(first: Layout, second: Layout) -> Layout:
 
 
 def read_signatures(reader: Reader) -> list[Json]:
-    bitmap = int.from_bytes(reader.read_prefixed(), "little")
+    bitmap = read_signer_bitmap(reader)
     signers = (index for index in range(bitmap.bit_length()) if bitmap >> index & 1)
     return [{"validator": index, "signature": reader.read_bytes(64).hex()} for index in signers]
 
 
 def encode_signatures(entries: list[Json]) -> bytes:
-    signatures = {entry["validator"]: entry["signature"] for entry in entries}
+    signatures = {require_type(entry["validator"], int): entry["signature"] for entry in entries}
+    require(len(signatures) == len(entries), "a validator is listed twice")
     require(max(signatures) <= MAX_VALIDATOR_INDEX, f"a signer exceeds {MAX_VALIDATOR_INDEX}")
     bitmap = sum(1 << index for index in signatures).to_bytes(max(signatures) // 8 + 1, "little")
     return (
@@ -85,8 +119,9 @@ def encode_signatures(entries: list[Json]) -> bytes:
 
 
 U16, U32, U64, HASH = define_integer(2), define_integer(4), define_integer(8), define_hex(32)
+OUTCOMES = {outcome.name.lower(): outcome for outcome in Outcome}
 SIGNATURES = Layout(read_signatures, encode_signatures)
-OUTCOME = Layout(lambda reader: Outcome(reader.read_byte()).name.lower(), lambda name: bytes([Outcome[name.upper()]]))
+OUTCOME = Layout(lambda reader: Outcome(reader.read_byte()).name.lower(), lambda name: bytes([OUTCOMES[name]]))
 PATH = define_list(define_tagged_hash("left", "right"), 1)
 HEADER = define_object(slot=U64, proposer=U16, timestamp_ms=U64, batches_root=HASH, anchor=HASH)
 CERTIFICATE = define_object(slot=U64, view=U32, block_hash=HASH, signatures=SIGNATURES)
@@ -112,3 +147,29 @@ RECEIPT_PATHS = define_object(
     outcome=define_object(transfer_count=U32, skipped=define_list(define_object(index=U32, reason=OUTCOME)), path=PATH),
 )
 RECEIPT = join_objects(RECEIPT_PATHS, SLOT_PROOF)
+TEXT = Layout(lambda reader: reader.read_prefixed(1).decode(), encode_text)
+MEMBER = close_object(
+    join_objects(define_object(id=U32, public_key=HASH), define_flag("is_suspended")),
+    {"id", "public_key", "is_suspended"},
+)
+VALIDATOR_FIELDS = {
+    "index": U16,
+    "public_key": HASH,
+    "region": TEXT,
+    "address": TEXT,
+    "coin_public_share": define_hex(96),
+}
+VALIDATOR = close_object(define_object(**VALIDATOR_FIELDS), set(VALIDATOR_FIELDS))
+AMENDMENT = join_objects(
+    define_object(
+        first_slot=U64,
+        protocol_version=U32,
+        max_block_bytes=U64,
+        deduplication_window_ms=U64,
+        members=define_list(MEMBER),
+    ),
+    define_optional("validator_set", define_object(coin_public_key=define_hex(96), validators=define_list(VALIDATOR))),
+)
+CONFIGURATION_PROOF = define_object(
+    amendment=AMENDMENT, block_hash=HASH, commitment=COMMITMENT, header=HEADER, certificate=CERTIFICATE
+)

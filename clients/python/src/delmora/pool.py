@@ -1,6 +1,5 @@
 """The validators of one client, and HTTP requests to them."""
 
-import json
 import logging
 import re
 import ssl
@@ -13,9 +12,9 @@ from contextlib import contextmanager, suppress
 import httpx
 
 from .backoff import AVOIDANCE_BACKOFF, MAX_RETRY_AFTER_S, RETRY_BACKOFF, RETURN_BACKOFF, BackoffTimer, RetryBudget
-from .codec import JSON_ERRORS, SignerError, VerificationError, require
+from .codec import SignerError, VerificationError, require
 from .genesis import Genesis
-from .history import add_proofs, store_proofs, void_ended_sets
+from .history import add_proofs, decode_proof_page, store_proofs, void_ended_sets
 from .json_form import Json
 from .response import decode_reason
 from .transfer import SignedTransfer
@@ -62,6 +61,15 @@ class OverloadedError(VerificationError):
     retry_after_s = 0
 
 
+class HeaderFilteringTransport(httpx.HTTPTransport):
+    """Keeps only Retry-After. httpx would parse a validator's Location and cookies, and raise for invalid ones."""
+
+    def handle_request(self, request: httpx.Request) -> httpx.Response:
+        response = super().handle_request(request)
+        response.headers = httpx.Headers([item for item in response.headers.raw if item[0].lower() == b"retry-after"])
+        return response
+
+
 class Pool:
     """An endpoint is an index into `urls`. `preferred_endpoint` is the last one that gave a verified answer."""
 
@@ -82,8 +90,9 @@ class Pool:
         self._trial_lock = threading.Lock()
         self._trial_timer, self._return_timer = BackoffTimer(AVOIDANCE_BACKOFF), BackoffTimer(RETURN_BACKOFF)
         # An empty context trusts nobody, and spares plain HTTP the loading of a CA bundle.
+        context = tls or ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._http = httpx.Client(
-            verify=tls or ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
+            transport=HeaderFilteringTransport(verify=context, trust_env=False),
             headers={"Accept": f"{RESULTS_TYPE}, {BINARY_TYPE}", "Content-Type": BINARY_TYPE},
             trust_env=False,
         )
@@ -150,12 +159,8 @@ class Pool:
         proofs: list[Json] = []
         while True:
             body = self.fetch_body(endpoint, f"/v1/configuration/proofs?after={after + len(proofs)}")
-            try:
-                page = json.loads(body)
-                proofs += page["proofs"]
-                has_more = bool(page["has_more"] and page["proofs"])
-            except JSON_ERRORS as error:
-                raise VerificationError(f"the configuration proofs are malformed: {error!r}") from error
+            page, has_more = decode_proof_page(body)
+            proofs += page
             if not has_more or after + len(proofs) >= self.genesis.trusted_configuration[0]:
                 return proofs, has_more
 
@@ -165,11 +170,7 @@ class Pool:
             known_number = self.genesis.configuration.number
             proofs, has_more = self._fetch_proofs(endpoint, known_number)
             add_proofs(self.genesis, proofs)
-            try:
-                store_proofs(self.genesis)
-            except OSError as error:
-                # A full disk must not hide the outcome of a payment.
-                logger.warning("cannot store the configuration: %s", error)
+            store_proofs(self.genesis)
             if not has_more or self.genesis.configuration.number == known_number:
                 return self.genesis.configuration.number
 

@@ -26,20 +26,32 @@ from .verification_cache import cache_verification
 SKIPPED_TRANSFER_SIZE = 5
 
 
+def find_path_end(data: bytes, offset: int) -> int:
+    """Return the end of the Merkle path at `offset`, or raise IndexError."""
+    end = offset + 1 + STEP_SIZE * data[offset]
+    if data[offset + 1 : end : STEP_SIZE].strip(b"\0\1"):
+        raise VerificationError("the side of a Merkle path's step is neither 0 nor 1")
+    return end
+
+
 def read_path(reader: Reader) -> bytes:
-    return reader.read_bytes(STEP_SIZE * reader.read_byte())
+    start, path = reader.offset, reader.read_bytes(STEP_SIZE * reader.read_byte())
+    find_path_end(reader.data, start)
+    return path
 
 
 def find_paths_end(data: bytes, offset: int) -> int:
     """Return the end of the signature, paths and outcome proof at `offset`, or raise IndexError."""
-    return find_batch_paths_end(data, offset + 65 + STEP_SIZE * data[offset + 64])
+    return find_batch_paths_end(data, find_path_end(data, offset + 64))
 
 
 def find_batch_paths_end(data: bytes, offset: int) -> int:
     """Return the end of the batch path and outcome proof at `offset`, or raise IndexError."""
-    offset += 9 + STEP_SIZE * data[offset]
-    offset += SKIPPED_TRANSFER_SIZE * int.from_bytes(data[offset - 4 : offset])
-    return offset + 1 + STEP_SIZE * data[offset]
+    start = find_path_end(data, offset) + 8
+    end = start + SKIPPED_TRANSFER_SIZE * int.from_bytes(data[start - 4 : start])
+    if end > start and max(data[start + 4 : end : SKIPPED_TRANSFER_SIZE], default=0) > max(Outcome):
+        raise VerificationError("a skipped transfer has an unknown outcome")
+    return find_path_end(data, end)
 
 
 def read_slot_proof(reader: Reader) -> tuple[Header, bytes, bytes]:

@@ -10,7 +10,7 @@ from typing import TextIO
 from uuid import UUID
 
 from .bundle import Bundle
-from .codec import JSON_ERRORS, Reader, VerificationError, decode_hex, require
+from .codec import JSON_ERRORS, Reader, VerificationError, decode_hex, decode_json, require
 from .genesis import Genesis
 from .history import add_proofs
 from .json_form import RECEIPT, Json
@@ -127,7 +127,7 @@ def read_receipts(genesis: Genesis, path: str | PathLike[str]) -> Iterator[Proof
             if not line.strip():
                 continue
             try:
-                document = json.loads(line)
+                document = decode_json(line)
                 add_proofs(genesis, document.get("configuration_proofs", ()), is_carried=True)
                 if document["version"] == INCLUSION_VERSION:
                     unreplaced_lines.setdefault(get_undated_body(parse_transfer(document["transfer"])), line_number)

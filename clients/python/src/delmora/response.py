@@ -51,6 +51,7 @@ def read_receipt_reference(data: bytes, offset: int) -> tuple[ReceiptReference, 
     """Return the present receipt at `offset`, and its end."""
     if data[offset] == ROW_TAG:
         return int.from_bytes(data[offset + 1 : offset + 5]), offset + 5
+    require(data[offset] == 1, "a receipt has an unknown tag")
     end = find_paths_end(data, offset + 9)
     return (data[offset + 1 : offset + 9], data[offset + 9 : end]), end
 
@@ -65,30 +66,41 @@ def decode_answers(data: bytes, expected_count: int, configuration_proofs: Seque
         for _ in range(count):
             status = STATUSES[data[offset]]
             # Results are matched by their order, so debtor_member and id are skipped.
-            offset += 6 if data[offset + 1] else 2
-            offset += 17 if data[offset] else 1
-            start, offset = offset + 1, offset + (9 if data[offset] else 1)
+            # Indexing the sizes by an optional field's tag raises IndexError for a tag above 1.
+            offset += (2, 6)[data[offset + 1]]
+            offset += (1, 17)[data[offset]]
+            start, offset = offset + 1, offset + (1, 9)[data[offset]]
             slot = int.from_bytes(data[start:offset])
             paths, offset = read_receipt_reference(data, offset) if data[offset] else (None, offset + 1)
             transfer: SignedTransfer | int | None = None
             if data[offset] == ROW_TAG and isinstance(paths, int):
                 transfer = paths
             elif data[offset]:
-                reader.offset = offset + 5
-                transfer, offset = SignedTransfer.read(reader), reader.offset - 1
+                require(data[offset] == 1, "a transfer has an unknown tag, or no row")
+                reader.offset = offset + 1
+                end = reader.read_integer(4) + reader.offset
+                transfer, offset = SignedTransfer.read(reader), end - 1
+                require(reader.offset == end, "a transfer does not have its stated length")
             offset += 1
             repeat_paths, offset = read_receipt_reference(data, offset) if data[offset] else (None, offset + 1)
             reader.offset = offset + 1
-            absence = (reader.read_integer(4), read_path(reader)) if data[offset] else None
+            absence = (reader.read_integer(4), read_path(reader)) if (False, True)[data[offset]] else None
             start = reader.offset + 4
             offset = start + int.from_bytes(data[start - 4 : start])
-            results.append((status, slot, paths, transfer, repeat_paths, absence, data[start:offset]))
+            results.append((status, slot, paths, transfer, repeat_paths, absence, data[start:offset].decode()))
         reader.offset = offset
-        slot_proofs = {
-            proof[0].encoding[:8]: (*proof, configuration_proofs) for proof in reader.read_list(read_slot_proof)
-        }
+        proofs = reader.read_list(read_slot_proof)
+        slot_proofs = {proof[0].encoding[:8]: (*proof, configuration_proofs) for proof in proofs}
+        require(len(slot_proofs) == len(proofs), "a slot has two proofs")
         attestations = reader.read_list(lambda reader: read_signed_statement(reader, 0))
-        rows: list[Row] = [] if reader.is_finished() else read_table(reader)
+        has_table = any(isinstance(result[2], int) or isinstance(result[4], int) for result in results)
+        rows: list[Row] = read_table(reader) if has_table else []
+        reader.require_end()
+
+        def get_row_transfer(index: int) -> SignedTransfer:
+            if (transfer := rows[index].transfer) is None:
+                raise VerificationError(f"row {index} has no transfer")
+            return transfer
 
         def build_receipt(reference: ReceiptReference) -> Receipt:
             encoded_slot, paths = rows[reference][:2] if isinstance(reference, int) else reference
@@ -99,12 +111,12 @@ def decode_answers(data: bytes, expected_count: int, configuration_proofs: Seque
                 status,
                 slot,
                 None if paths is None else build_receipt(paths),
-                rows[transfer].transfer if isinstance(transfer, int) else transfer,
+                get_row_transfer(transfer) if isinstance(transfer, int) else transfer,
                 None if repeat_paths is None else build_receipt(repeat_paths),
                 (absence[1], attestations[absence[0]]) if absence else None,
-                decode_reason(reason) if reason else "",
+                decode_reason(reason.encode()) if reason else "",
             )
             for status, slot, paths, transfer, repeat_paths, absence, reason in results
         ]
-    except LookupError as error:
+    except (LookupError, UnicodeDecodeError) as error:
         raise VerificationError(f"the response is malformed: {error!r}") from None

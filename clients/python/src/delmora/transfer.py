@@ -15,7 +15,7 @@ from uuid import UUID
 from iso4217 import Currency
 from nacl.signing import SigningKey
 
-from .bundle import MAX_BUNDLE_TRANSFERS, Bundle, is_run
+from .bundle import MAX_BUNDLE_TRANSFERS, TAG_SUFFIX, Bundle, is_run
 from .codec import Reader, VerificationError, compute_hash, encode_text, is_signature_valid, require
 from .deadline import check_deadline, compute_deadline_ms
 from .genesis import Genesis
@@ -157,7 +157,16 @@ def find_body_end(data: bytes, offset: int) -> int:
 
 
 def read_body(reader: Reader) -> bytes:
-    return reader.read_bytes(find_body_end(reader.data, reader.offset) - reader.offset)
+    body = reader.read_bytes(find_body_end(reader.data, reader.offset) - reader.offset)
+    if not (body[32:35].isalpha() and body[32:35].isupper()):
+        raise VerificationError(f"currency {body[32:35]!r} is not three capital letters")
+    # A short body whose texts and their lengths are ASCII is valid.
+    if len(body) > MAX_TEXT_BYTES["remittance"] or not body[FIXED_FIELDS.size :].isascii():
+        try:
+            EncodedBody(body).decode_body().encode()
+        except ValueError as error:
+            raise VerificationError(f"a transfer is malformed: {error}") from None
+    return body
 
 
 @dataclass(frozen=True, slots=True)
@@ -238,7 +247,9 @@ class SignedTransfer(EncodedBody):
     def read_item(cls, reader: Reader) -> list[Self]:
         """Read a singly signed transfer, or a run of a bundle."""
         if not is_run(reader):
-            return [cls(read_body(reader), reader.read_bytes(64))]
+            transfer = cls(read_body(reader), reader.read_bytes(64))
+            require(not transfer.signature.endswith(TAG_SUFFIX), "a single transfer's signature is a bundle tag")
+            return [transfer]
         bundle, bodies = Bundle.read_run(reader, read_body)
         return [cls.from_bundle(bundle, index, body) for index, body in bodies.items()]
 

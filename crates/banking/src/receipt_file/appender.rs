@@ -55,7 +55,9 @@ impl ReceiptAppender {
                 }
                 result => result.with_context(describe_error)?,
             };
-            proof_slots.extend((stored.configuration_proofs.iter()).map(|proof| proof.header.slot));
+            proof_slots.extend(
+                (stored.configuration_proofs.iter()).map(|proof| proof.amendment.first_slot),
+            );
             let proves_effect = stored.version != INCLUSION_VERSION;
             let transfers = stored.into_transfers().with_context(describe_error)?;
             if proves_effect {

@@ -187,3 +187,14 @@ fn a_version_3_export_verifies_with_its_omitted_block() {
     assert_eq!(coverage.block_count, last_slot.0 - first_slot.0);
     assert_eq!(coverage.applied_count, 2);
 }
+
+/// Release 0.3.1 could store a proof with a later header of the previous set, and copy it into files.
+#[test]
+fn a_known_configuration_is_recognized_whichever_header_proves_it() {
+    let (directory, genesis) = load_sample("v2");
+    let verifier = ProofVerifier::open(genesis, &directory.join("state")).unwrap();
+    let mut proofs = verifier.list_proofs(0);
+    let last = proofs.last_mut().unwrap();
+    last.header.slot = last.header.slot + 4;
+    assert_eq!(verifier.add_proofs(&proofs), Ok(()));
+}

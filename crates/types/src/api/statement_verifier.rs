@@ -141,7 +141,7 @@ impl StatementVerifier {
             }
             _ => None,
         };
-        let limit = MAX_UNPROVED_BLOCK_COUNT * verifier.get_parameters().max_block_bytes
+        let limit = MAX_UNPROVED_BLOCK_COUNT * verifier.get_highest_max_block_bytes()
             + MAX_UNPROVED_EXTRA_BYTES;
         ensure!(
             self.frame_bytes <= limit,

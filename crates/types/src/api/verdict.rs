@@ -12,6 +12,11 @@ pub trait EvidenceVerifier {
     /// The parameters of the latest known configuration.
     fn get_parameters(&self) -> Parameters;
 
+    /// The highest `max_block_bytes` of any known configuration, which bounds the blocks of any slot.
+    fn get_highest_max_block_bytes(&self) -> usize {
+        self.get_parameters().max_block_bytes
+    }
+
     /// See [`SlotProof::verify`].
     fn verify_slot_proof(&self, proof: &SlotProof) -> Result<()>;
 

@@ -153,7 +153,8 @@ pub struct ConfigurationProof {
     pub block_hash: Hash,
     /// The commitment of that block's slot, which has the new `configuration_hash`.
     pub commitment: SlotCommitment,
-    /// The header that anchors that slot. It is the last before the new configuration.
+    /// The header that anchors that slot. Validators send the last before the new configuration, but
+    /// a later one verifies too, so only `amendment.first_slot` identifies a proof.
     pub header: Header,
     /// The commit certificate of `header`.
     pub certificate: CommitCertificate,

@@ -44,6 +44,7 @@ pub struct ConfigurationHistory {
     trusted: TrustedConfiguration,
     /// `f + 1` signatures count in the sets from that of this configuration on. `None` is the latest.
     pinned_number: Option<u64>,
+    highest_max_block_bytes: usize,
 }
 
 impl ConfigurationHistory {
@@ -53,6 +54,7 @@ impl ConfigurationHistory {
             verifiers: vec![GenesisVerifier::new(genesis)],
             trusted: TrustedConfiguration::from(&**genesis),
             pinned_number: None,
+            highest_max_block_bytes: genesis.get_parameters().max_block_bytes,
         }
     }
 
@@ -113,6 +115,8 @@ impl ConfigurationHistory {
         self.check_trusted_hash(&configuration)?;
         (self.verifiers)
             .dedup_by_key(|verifier| verifier.get_configuration().get_coin_public_key());
+        let max_block_bytes = configuration.get_parameters().max_block_bytes;
+        self.highest_max_block_bytes = self.highest_max_block_bytes.max(max_block_bytes);
         self.verifiers.push(GenesisVerifier::new(&configuration));
         Ok(())
     }
@@ -182,6 +186,10 @@ impl ConfigurationHistory {
 impl EvidenceVerifier for ConfigurationHistory {
     fn get_parameters(&self) -> Parameters {
         self.get_latest().get_parameters().clone()
+    }
+
+    fn get_highest_max_block_bytes(&self) -> usize {
+        self.highest_max_block_bytes
     }
 
     fn verify_slot_proof(&self, proof: &SlotProof) -> Result<()> {

@@ -6,4 +6,5 @@ mod changes;
 mod common;
 mod key_generation;
 mod privacy;
+mod statement_limit;
 mod trust;
