@@ -4,7 +4,7 @@ use std::mem;
 
 use delmora_types::ValidatorIndex;
 
-use crate::local_clock::get_wall_offset_ms;
+use crate::local_clock::{get_wall_offset_ms, is_step};
 use crate::validator_table::ValidatorTable;
 use crate::{Committee, Now, timing};
 
@@ -54,6 +54,23 @@ impl CalibratedClock {
         is_corrected
     }
 
+    /// Returns whether the local clocks of `f + 1` peers agree with the wall clock `now.wall_ms`.
+    pub fn is_confirmed_by_peers(&self, now: Now, committee: &Committee) -> bool {
+        let wall_offset_ms = get_wall_offset_ms(now.wall_ms, now.monotonic_ms);
+        let agreeing = (self.iter_fresh_offsets_ms(now, committee))
+            .filter(|offset_ms| !is_step(*offset_ms, wall_offset_ms));
+        agreeing.count() > committee.get_max_faults()
+    }
+
+    fn iter_fresh_offsets_ms(&self, now: Now, committee: &Committee) -> impl Iterator<Item = i64> {
+        let max_age_ms = timing::CLOCK_SAMPLE_PERIODS
+            * timing::get_status_period_ms(committee.get_validator_count());
+        (committee.iter_validators())
+            .filter_map(|peer| self.samples[peer])
+            .filter(move |(_, sampled_ms)| now.monotonic_ms - sampled_ms <= max_age_ms)
+            .map(|(offset_ms, _)| offset_ms)
+    }
+
     /// The median of `2f + 1` or more clocks lies between two honest clocks.
     fn estimate_offset_ms(
         &mut self,
@@ -62,15 +79,8 @@ impl CalibratedClock {
         own_index: ValidatorIndex,
     ) -> i64 {
         let own_offset_ms = get_wall_offset_ms(now.wall_ms, now.monotonic_ms);
-        let max_age_ms = timing::CLOCK_SAMPLE_PERIODS
-            * timing::get_status_period_ms(committee.get_validator_count());
         let min_sample_count = 2 * committee.get_max_faults() + 1;
-        let samples = committee
-            .iter_validators()
-            .filter_map(|peer| self.samples[peer]);
-        let fresh_samples =
-            samples.filter(|(_, sampled_ms)| now.monotonic_ms - sampled_ms <= max_age_ms);
-        let mut offsets_ms: Vec<_> = fresh_samples.map(|(offset_ms, _)| offset_ms).collect();
+        let mut offsets_ms: Vec<_> = self.iter_fresh_offsets_ms(now, committee).collect();
         offsets_ms.extend(committee.has_validator(own_index).then_some(own_offset_ms));
         let current_ms = self.offset_ms;
         if offsets_ms.len() < min_sample_count {
@@ -82,8 +92,7 @@ impl CalibratedClock {
         }
         let middle = offsets_ms.len() / 2;
         let median_ms = *offsets_ms.select_nth_unstable(middle).1;
-        let is_distant =
-            |offset_ms: i64| offset_ms.abs_diff(current_ms) > timing::MAX_MEDIAN_CORRECTION_MS;
+        let is_distant = |offset_ms: i64| is_step(offset_ms, current_ms);
         let support_count = (offsets_ms.into_iter())
             .filter(|offset_ms| is_distant(*offset_ms))
             .count();

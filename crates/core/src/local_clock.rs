@@ -7,36 +7,66 @@ pub(crate) fn get_wall_offset_ms(wall_ms: u64, monotonic_ms: u64) -> i64 {
     wall_ms.min(i64::MAX as u64 / 2) as i64 - monotonic_ms as i64
 }
 
-pub(crate) struct LocalClock {
+pub(crate) fn is_step(offset_ms: i64, previous_offset_ms: i64) -> bool {
+    offset_ms.abs_diff(previous_offset_ms) > timing::MAX_MEDIAN_CORRECTION_MS
+}
+
+/// A wall clock whose forward steps take effect only after they have lasted.
+pub struct LocalClock {
     /// The wall clock minus the monotonic clock, before any step that is still on hold.
     accepted_offset_ms: i64,
-    /// The monotonic time at which the wall clock stepped away from that offset.
-    stepped_ms: Option<u64>,
+    /// The time just after the latest step, while the wall clock is away from that offset.
+    held_step: Option<Now>,
     /// A time that the chain had reached, and the monotonic time at which it had.
     floor: Now,
 }
 
 impl LocalClock {
+    /// Accepts `now.wall_ms` without a hold.
     pub fn new(now: Now) -> Self {
         Self {
             accepted_offset_ms: get_wall_offset_ms(now.wall_ms, now.monotonic_ms),
-            stepped_ms: None,
+            held_step: None,
             floor: Now { wall_ms: 0, ..now },
         }
     }
 
+    /// Starts, restarts or ends the hold of a step.
     pub fn observe_wall_clock(&mut self, now: Now) {
         let offset_ms = get_wall_offset_ms(now.wall_ms, now.monotonic_ms);
-        let is_step =
-            offset_ms.abs_diff(self.accepted_offset_ms) > timing::MAX_MEDIAN_CORRECTION_MS;
-        let stepped_ms = *self.stepped_ms.get_or_insert(now.monotonic_ms);
-        if !is_step || now.monotonic_ms - stepped_ms >= timing::CLOCK_STEP_HOLD_MS {
-            (self.accepted_offset_ms, self.stepped_ms) = (offset_ms, None);
+        let is_same_step = |step: &Now| {
+            !is_step(
+                offset_ms,
+                get_wall_offset_ms(step.wall_ms, step.monotonic_ms),
+            )
+        };
+        let step = self.held_step.filter(is_same_step).unwrap_or(now);
+        self.held_step = Some(step);
+        if !is_step(offset_ms, self.accepted_offset_ms)
+            || now.monotonic_ms - step.monotonic_ms >= timing::CLOCK_STEP_HOLD_MS
+        {
+            self.accept_wall_clock(now);
         }
     }
 
+    /// Returns whether a step is on hold.
+    pub fn has_held_step(&self) -> bool {
+        self.held_step.is_some()
+    }
+
+    pub(crate) fn accept_wall_clock(&mut self, now: Now) {
+        self.accepted_offset_ms = get_wall_offset_ms(now.wall_ms, now.monotonic_ms);
+        self.held_step = None;
+    }
+
+    /// Returns the time that the wall clock would show without the step on hold.
+    pub fn get_accepted_ms(&self, now: Now) -> u64 {
+        now.monotonic_ms
+            .saturating_add_signed(self.accepted_offset_ms)
+    }
+
     /// Records that a finalized block is stamped `timestamp_ms` or later.
-    pub fn raise_floor(&mut self, timestamp_ms: u64, now: Now) {
+    pub(crate) fn raise_floor(&mut self, timestamp_ms: u64, now: Now) {
         let wall_ms = timestamp_ms.saturating_sub(timing::CLOCK_FLOOR_MARGIN_MS);
         if wall_ms > self.get_floor_ms(now) {
             self.floor = Now { wall_ms, ..now };
@@ -50,10 +80,8 @@ impl LocalClock {
             .saturating_add(elapsed_ms - elapsed_ms / timing::CLOCK_SLEW_DIVISOR)
     }
 
-    pub fn get_time_ms(&self, now: Now) -> u64 {
-        let accepted_ms = now
-            .monotonic_ms
-            .saturating_add_signed(self.accepted_offset_ms);
+    pub(crate) fn get_time_ms(&self, now: Now) -> u64 {
+        let accepted_ms = self.get_accepted_ms(now);
         now.wall_ms.min(accepted_ms).max(self.get_floor_ms(now))
     }
 }
@@ -92,6 +120,20 @@ mod tests {
                 expected_ms,
                 "at {monotonic_ms} ms"
             );
+        }
+    }
+
+    #[test]
+    fn each_step_is_held_for_five_minutes_of_its_own() {
+        for first_offset_ms in [HOUR_MS - 1_500, HOUR_MS + 1_500] {
+            let mut clock = LocalClock::new(Now {
+                monotonic_ms: 0,
+                wall_ms: HOUR_MS,
+            });
+            read_offset_ms(&mut clock, 1_000, first_offset_ms);
+            let offsets_ms = [295_000, 310_000, 594_999, 595_000]
+                .map(|monotonic_ms| read_offset_ms(&mut clock, monotonic_ms, 2 * HOUR_MS));
+            assert_eq!(offsets_ms, [HOUR_MS, HOUR_MS, HOUR_MS, 2 * HOUR_MS]);
         }
     }
 

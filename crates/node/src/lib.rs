@@ -13,6 +13,7 @@
 mod attester;
 mod backend;
 mod clock;
+mod clock_record;
 mod config;
 mod consensus;
 mod disk_health;

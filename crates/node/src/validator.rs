@@ -14,6 +14,7 @@ use parking_lot::RwLock;
 use crate::attester::start_attester;
 use crate::backend::RuntimeBackend;
 use crate::clock::Clock;
+use crate::clock_record::ClockRecorder;
 use crate::consensus::{ConsensusLoop, Sinks, build_topology};
 use crate::history::HistoryServer;
 use crate::inbox::{Command, Inbox};
@@ -36,6 +37,7 @@ pub struct Validator {
     threads: Threads,
     state: Arc<SharedState>,
     inbox: Inbox,
+    clock_recorder: ClockRecorder,
 }
 
 impl Validator {
@@ -79,6 +81,7 @@ impl Validator {
         let (inbox, commands) = Inbox::new();
 
         let clock = Clock::new();
+        let (clock_recorder, start_time) = ClockRecorder::open(directory.get_root(), clock);
         let Recovered {
             replica,
             wal,
@@ -89,7 +92,7 @@ impl Validator {
             &directory,
             &ledger,
             WalOptions::default(),
-            clock.get_now(),
+            start_time,
             |_| {},
         )?;
         let tip = ledger.get_reader().get_state().get_link();
@@ -162,6 +165,7 @@ impl Validator {
             threads,
             state,
             inbox,
+            clock_recorder,
         })
     }
 
@@ -180,11 +184,13 @@ impl Validator {
             threads,
             state,
             inbox,
+            clock_recorder,
         } = self;
         let shutdown = async {
             tokio::select! {
                 () = shutdown => {}
                 _ = state.stop_reason.wait() => {}
+                () = clock_recorder.record_changes() => {}
             }
         };
         server.serve(api, shutdown).await;

@@ -44,6 +44,7 @@ mod soak;
 mod storage_driver;
 mod submissions;
 mod summary;
+mod suspension;
 mod sync_benchmark;
 mod sync_driver;
 mod target_check;

@@ -101,3 +101,20 @@ fn the_chain_continues_while_all_clocks_are_an_hour_behind() -> Verdict {
     require_slewed_slots(&mut simulation)?;
     simulation.require_full_recovery()
 }
+
+#[test]
+fn the_chain_resumes_after_a_suspension_of_hosts_that_the_quorum_needs() -> Verdict {
+    for is_minority_down in [false, true] {
+        let mut simulation = start_default_network()?;
+        let (minority, mut suspended) = (simulation.get_minority(0), simulation.get_minority(1));
+        if is_minority_down {
+            simulation.start_fault(Fault::Crash(minority, Crash::Kill))?;
+        } else {
+            suspended = suspended | minority;
+        }
+        simulation.suspend_hosts(suspended, 60_000)?;
+        simulation.run_for(10_000)?;
+        require_steady_slots(&mut simulation)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,14 @@
+# KB68: a halt of five minutes after a suspension
+
+Two model testers suspended hosts that the quorum needed. `CLOCK_MONOTONIC` excludes a suspend, so the correct wall clock looked like a forward step and was ignored for five minutes.
+The validator withheld its prepare votes for as long as it had slept.
+
+- The node reads `CLOCK_BOOTTIME`, which covers suspend to RAM.
+- A paused virtual machine stops that clock too. So a hold ends once the local clocks of `f + 1` peers agree with the own wall clock. After a step of all clocks the honest peers hold it too, and do not agree.
+
+If at most `f` validators kept running, a pause cannot be told from a step of all clocks: the chain's time then lags for five minutes.
+
+Test: `the_chain_resumes_after_a_suspension_of_hosts_that_the_quorum_needs`, in the simulator, which fails without the second rule. The first has no test of its own.
+Both variants of the tester's script pass: the next block came 0.1 s after the resumption.
+
+Cost: `f` Byzantine validators and one honest host that boots during a step of all clocks can end the hold.
