@@ -15,6 +15,37 @@ from delmora_checker.disk import STAGED_BATCH_TAG, TABLE_BYTES, find_stored_slot
 from delmora_checker.durability import parse_blocks
 from delmora_checker.record import get_time_ms
 
+EXPECTED_EVENTS = (
+    "submissions finalized",
+    "submissions conflict",
+    "submissions pending",
+    "submissions expired",
+    "submissions rejected",
+    "transfers duplicate",
+    "slots decided in fast views",
+    "slots decided in backup views",
+    "lookups finalized",
+    "slot lookups finalized",
+    "slot lookups unknown",
+    "time searches",
+    "slot proof responses",
+    "submissions for the old media type: HTTP 406",
+    "statement transfers",
+    "configuration responses",
+    "repeat receipts",
+    "index extensions",
+    "ids applied again after their retention",
+)
+
+
+def parse_counts(verify_output: str) -> dict[str, int]:
+    """Skips the last line, which is the verdict."""
+    return json.loads(verify_output.rstrip().rpartition("\n")[0])["counts"]
+
+
+def list_missing_events(counts: dict[str, int]) -> list[str]:
+    return [name for name in EXPECTED_EVENTS if not counts.get(name)]
+
 
 @pytest.fixture
 def devnet(tmp_path: Path) -> Iterator[Devnet]:
@@ -85,6 +116,11 @@ def test_promises_hold_under_faults(devnet: Devnet, tmp_path: Path) -> None:
     devnet.restart_validators(*range(VALIDATOR_COUNT))
     wait_until(lambda: devnet.get_status_field(0, "state") == "ready", "validator 0 is ready")
     devnet.wait_for_slots(16)
+    # The workload is random, and a loaded machine starts fewer operations in the same slots.
+    wait_until(
+        lambda: not list_missing_events(parse_counts(run_checker("verify", record).stdout)),
+        "the record has every expected event",
+    )
 
     load.kill()
     recorder.terminate()
@@ -97,26 +133,9 @@ def test_promises_hold_under_faults(devnet: Devnet, tmp_path: Path) -> None:
     print(verdict.stdout)
     assert verdict.returncode == 0
 
-    counts = json.loads(verdict.stdout.removesuffix("PASSED\n"))["counts"]
+    counts = parse_counts(verdict.stdout)
     assert counts["validators at the tip"] == VALIDATOR_COUNT
-    for status in ("finalized", "conflict", "pending", "expired", "rejected"):
-        assert counts[f"submissions {status}"] > 0
-    assert counts["transfers duplicate"] > 0
-    assert counts["slots decided in fast views"] > 0 and counts["slots decided in backup views"] > 0
-    for name in (
-        "lookups finalized",
-        "slot lookups finalized",
-        "slot lookups unknown",
-        "time searches",
-        "slot proof responses",
-        "submissions for the old media type: HTTP 406",
-        "statement transfers",
-        "configuration responses",
-        "repeat receipts",
-        "index extensions",
-        "ids applied again after their retention",
-    ):
-        assert counts[name] > 0
+    assert list_missing_events(counts) == []
 
 
 def test_disk_reader_follows_staged_batches(devnet: Devnet, tmp_path: Path) -> None:
