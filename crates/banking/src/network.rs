@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use delmora_client::{Client, ClientConfig, Devnet, Endpoint, ProofVerifier, TlsConfig};
-use delmora_types::file::check_secret_mode;
 use delmora_types::governance::TrustedConfiguration;
-use delmora_types::{Configuration, Genesis, MemberId, MemberKey, print_diagnostic};
+use delmora_types::{Configuration, Genesis, MemberId, MemberKey};
 use serde::Deserialize;
 
 /// The state directory of a devnet, and of a user without a home directory.
@@ -81,11 +80,7 @@ impl Network {
             .context("genesis_file")?;
         let load_key = |relative| {
             let path = resolve_path("key_file", relative)?;
-            let key = MemberKey::load(&path).context("key_file")?;
-            if let Err(error) = check_secret_mode(&path) {
-                print_diagnostic!("warning: key_file: {error}");
-            }
-            anyhow::Ok(key)
+            MemberKey::load(&path).context("key_file")
         };
         let member_key = file.key_file.map(load_key).transpose()?;
         let resolve_tls = |tls: TlsConfig| {

@@ -233,7 +233,11 @@ fn stored_ceremony_files_yield_their_genesis_and_keys() {
                 load_json::<Value>(&sample.join(name)).unwrap()
             );
         }
-        let member = MemberKey::load(sample.join("member-key.json")).unwrap();
+        // A checkout does not keep the sample's mode.
+        let member_file = tempfile::NamedTempFile::new().unwrap();
+        let content = std::fs::read(sample.join("member-key.json")).unwrap();
+        std::fs::write(&member_file, content).unwrap();
+        let member = MemberKey::load(&member_file).unwrap();
         assert_eq!(
             genesis.get_members()[0].public_key,
             member.secret_key.get_public_key()

@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
+use delmora_types::pem::separate_sections;
 use parking_lot::Mutex;
 use rustls::AlertDescription;
 use rustls::pki_types::pem::PemObject;
@@ -89,7 +90,7 @@ impl Credentials {
                 .add(certificate)
                 .map_err(|error| build_file_error(&files.ca_file, error))?;
         }
-        let key = PrivateKeyDer::from_pem_slice(key)
+        let key = PrivateKeyDer::from_pem_slice(&separate_sections(key))
             .map_err(|error| build_file_error(&files.key_file, error))?;
         let chain = parse_certificates(&files.certificate_file, chain)?;
         let (_, certificate) = x509_parser::parse_x509_certificate(&chain[0])
@@ -149,7 +150,7 @@ fn diagnose_error(error: &io::Error) -> RequestError {
 }
 
 fn parse_certificates(path: &Path, pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, Error> {
-    let certificates = CertificateDer::pem_slice_iter(pem)
+    let certificates = CertificateDer::pem_slice_iter(&separate_sections(pem))
         .collect::<Result<Vec<_>, _>>()
         .map_err(|error| build_file_error(path, error))?;
     if certificates.is_empty() {

@@ -150,9 +150,11 @@ struct MemberKeyFile {
 }
 
 impl MemberKey {
-    /// Reads a key file: `{"version": 1, "id", "secret_key"}`.
+    /// Reads a key file: `{"version": 1, "id", "secret_key"}`. Fails if every user may read it.
     pub fn load(path: impl AsRef<Path>) -> Result<Self> {
-        load_json(path.as_ref()).map(|file: MemberKeyFile| file.key)
+        let file: MemberKeyFile = load_json(path.as_ref())?;
+        crate::file::check_secret_mode(path.as_ref())?;
+        Ok(file.key)
     }
 
     /// Creates a key file with mode 0600. Fails if `path` exists.

@@ -36,6 +36,7 @@ mod multiproof;
 pub mod mutation;
 mod outcomes;
 mod parameters;
+pub mod pem;
 mod primitives;
 mod receipt;
 pub mod salt;

@@ -118,3 +118,18 @@ fn debug_output_omits_secrets() {
         assert!(!output.contains(json[field].as_str().unwrap()), "{field}");
     }
 }
+
+#[test]
+fn a_member_key_that_every_user_can_read_is_refused() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let text = format!(
+        r#"{{"version": 1, "id": 7, "secret_key": "{}"}}"#,
+        "11".repeat(32)
+    );
+    std::fs::write(&file, text).unwrap();
+    for (mode, is_accepted) in [(0o600, true), (0o640, true), (0o644, false)] {
+        let permissions = std::os::unix::fs::PermissionsExt::from_mode(mode);
+        std::fs::set_permissions(&file, permissions).unwrap();
+        assert_eq!(MemberKey::load(&file).is_ok(), is_accepted, "mode {mode:o}");
+    }
+}

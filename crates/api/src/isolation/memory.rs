@@ -3,8 +3,10 @@
 //! A client may hold a multiple of what remains free, and a connection a multiple of what remains
 //! of its client's share. So the largest consumer is refused first, and a small one is admitted.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use crate::error::ApiError;
 
@@ -16,6 +18,8 @@ const GUARANTEED_REQUEST_BYTES: usize = 16 << 10;
 const STREAM_ENTRY_BYTES: usize = 1024;
 /// The streams that HTTP/2 remembers after it has reset them.
 const MAX_RESET_STREAMS: usize = 8192;
+/// How long it remembers each.
+const RESET_STREAM_RETENTION: Duration = Duration::from_secs(5);
 
 /// What memory is for. The value is the multiple of the free memory that a client may hold.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -96,12 +100,14 @@ struct Usage {
     kernel_bytes: usize,
     open_count: usize,
     peak_open_count: usize,
-    reset_count: usize,
+    /// The times of the resets that HTTP/2 still remembers.
+    reset_times: VecDeque<Instant>,
+    peak_reset_count: usize,
 }
 
 impl Usage {
     fn get_total_bytes(&self) -> usize {
-        let entry_count = self.peak_open_count + self.reset_count.min(MAX_RESET_STREAMS);
+        let entry_count = self.peak_open_count + self.peak_reset_count;
         CONNECTION_BYTES
             + entry_count * STREAM_ENTRY_BYTES
             + self.request_bytes.max(GUARANTEED_REQUEST_BYTES)
@@ -130,8 +136,15 @@ impl ConnectionMemory {
     }
 
     /// Records a request that was answered before the end of its body.
-    pub fn add_reset_stream(&self) {
-        self.update_usage(|usage| usage.reset_count += 1);
+    pub fn add_reset_stream(&self, now: Instant) {
+        self.update_usage(|usage| {
+            let times = &mut usage.reset_times;
+            times.drain(..times.partition_point(|time| *time + RESET_STREAM_RETENTION < now));
+            if times.len() < MAX_RESET_STREAMS {
+                times.push_back(now);
+            }
+            usage.peak_reset_count = usage.peak_reset_count.max(times.len());
+        });
     }
 
     pub fn start_reservation(self: &Arc<Self>) -> Reservation {
@@ -213,6 +226,19 @@ mod tests {
         let reservation = client.add_connection().start_reservation();
         while reservation.add_bytes(4096, Priority::Admission).is_ok() {}
         reservation
+    }
+
+    #[test]
+    fn only_the_reset_streams_that_were_remembered_together_stay_charged() {
+        let connection = MemoryBudget::new(90 * MIB).add_client().add_connection();
+        let (idle_bytes, start) = (connection.get_used_bytes(), Instant::now());
+        for second in 0..10_000 {
+            connection.add_reset_stream(start + Duration::from_secs(second));
+        }
+        assert_eq!(
+            connection.get_used_bytes(),
+            idle_bytes + 6 * STREAM_ENTRY_BYTES
+        );
     }
 
     #[test]

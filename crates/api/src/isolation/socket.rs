@@ -4,9 +4,10 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_util::sync::CancellationToken;
@@ -17,6 +18,9 @@ const MAX_UNSENT_BYTES: usize = 64 << 10;
 /// One poll of a connection reads this many bytes. Otherwise every connection could decode all its
 /// requests before one that exceeded the memory limit is dropped.
 const READ_QUANTUM_BYTES: usize = 4 << 10;
+/// With Linux's nine probes, a client that has vanished is noticed after 75 s.
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 struct SocketState {
     stream: Option<TcpStream>,
@@ -45,6 +49,11 @@ impl Socket {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         delmora_tcp::tune_for_any_peer(&stream);
+        // Unlike an HTTP/2 PING, a probe is answered for a client that has paused its reads.
+        let keepalive = TcpKeepalive::new()
+            .with_time(KEEPALIVE_IDLE_TIME)
+            .with_interval(KEEPALIVE_INTERVAL);
+        SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
         delmora_tcp::limit_unsent_bytes(&stream, MAX_UNSENT_BYTES)?;
         let state = SocketState {
             stream: Some(stream),

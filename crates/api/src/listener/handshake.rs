@@ -1,12 +1,14 @@
 //! TLS handshakes, on a thread of their own so that a burst of them delays no response.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::Router;
 use futures_util::FutureExt;
+use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
@@ -21,7 +23,30 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct Handshaker {
     pub acceptor: Acceptor,
+    queue: HandshakeQueue,
+}
+
+/// Runs handshakes on one thread, in equal turns for each address.
+struct HandshakeQueue {
     thread: Spawner,
+    groups: Mutex<HashMap<IpAddr, Weak<Spawner>>>,
+}
+
+impl HandshakeQueue {
+    fn spawn_task(&self, address: IpAddr, task: impl Future<Output = ()> + Send + 'static) {
+        let mut groups = self.groups.lock();
+        let existing = groups.get(&address).and_then(Weak::upgrade);
+        let spawner = existing.unwrap_or_else(|| {
+            let (group, spawner) = TaskGroup::new();
+            self.thread.spawn_task(group.run_tasks());
+            let spawner = Arc::new(spawner);
+            groups.retain(|_, spawner| spawner.strong_count() > 0);
+            groups.insert(address, Arc::downgrade(&spawner));
+            spawner
+        });
+        let group_reference = spawner.clone();
+        spawner.spawn_task(task.map(move |()| drop(group_reference)));
+    }
 }
 
 impl Handshaker {
@@ -31,7 +56,9 @@ impl Handshaker {
         let runtime = tokio::runtime::Handle::current();
         let builder = std::thread::Builder::new().name("api-handshake".to_owned());
         builder.spawn(move || runtime.block_on(group.run_tasks()))?;
-        Ok(Self { acceptor, thread })
+        let groups = Mutex::default();
+        let queue = HandshakeQueue { thread, groups };
+        Ok(Self { acceptor, queue })
     }
 
     /// Authenticates the client, then serves it for as long as its certificate is valid.
@@ -45,7 +72,7 @@ impl Handshaker {
         let registration = pool.register_handshake(address, socket.clone());
         let accepting = self.acceptor.clone().accept_client(socket.clone());
         let (task, accepted) = accepting.remote_handle();
-        self.thread.spawn_task(task);
+        self.queue.spawn_task(address, task);
         let closed = socket.closed.clone();
         let handshake = async move {
             let _registration = registration;
@@ -76,5 +103,30 @@ impl Handshaker {
         };
         let handshake = timeout(HANDSHAKE_TIMEOUT, handshake);
         tokio::spawn(closed.run_until_cancelled_owned(handshake));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_handshake_does_not_wait_for_the_backlog_of_another_address() {
+        let (group, thread) = TaskGroup::new();
+        let groups = Mutex::default();
+        let queue = HandshakeQueue { thread, groups };
+        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+        for host in [1; 40].into_iter().chain([2]) {
+            let sender = sender.clone();
+            queue.spawn_task(IpAddr::from([127, 0, 0, host]), async move {
+                std::thread::sleep(Duration::from_millis(1));
+                sender.send(host).unwrap();
+            });
+        }
+        tokio::spawn(group.run_tasks());
+        assert_eq!(
+            [receiver.recv().await, receiver.recv().await],
+            [Some(1), Some(2)]
+        );
     }
 }

@@ -18,7 +18,6 @@ use crate::isolation::connection::Connection;
 use crate::isolation::task_group::Spawner;
 use crate::limits::HTTP_BUFFER_BYTES;
 
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(30);
 /// A bank with 1,000 requests a second keeps this many open during a 4 s stall.
 const MAX_CONCURRENT_STREAMS: u32 = 4096;
 /// Windows that sustain full blocks (8 MB/s) over a 200 ms round trip.
@@ -88,7 +87,6 @@ fn configure_http(spawner: Spawner) -> Builder<Spawner> {
     builder
         .http2()
         .timer(TokioTimer::new())
-        .keep_alive_interval(KEEP_ALIVE_INTERVAL)
         .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
         // A client that fails over cancels all its open requests at once.
         .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize)

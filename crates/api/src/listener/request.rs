@@ -4,11 +4,12 @@ use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
-use axum::http::{Method, Version};
+use axum::http::{StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use bytes::{Buf, Bytes};
 use futures_util::FutureExt;
@@ -17,12 +18,17 @@ use hyper::body::{Frame, SizeHint};
 use tower_service::Service;
 
 use super::pool::ConnectionPool;
+use crate::error::ApiError;
 use crate::isolation::connection::{Caller, Connection};
-use crate::isolation::memory::{Priority, Reservation};
+use crate::isolation::memory::{ConnectionMemory, Priority, Reservation};
 
 /// The HTTP stream, the task and the handler's future of one open request.
 const REQUEST_BYTES: usize = 7 << 10;
-/// The same for a refusal, which takes memory until the client reads it.
+/// What a decoded header field takes beside its name and value.
+const FIELD_BYTES: usize = 200;
+/// The part of [`REQUEST_BYTES`] that covers the head.
+const ORDINARY_HEAD_BYTES: usize = 3 << 10;
+/// The memory of a refusal, which it takes until the client reads it.
 const REFUSAL_BYTES: usize = 3 << 10;
 
 pub(super) fn handle_request(
@@ -40,25 +46,29 @@ pub(super) fn handle_request(
             pool.enforce_memory_limit();
         }
     };
-    let admission = (caller.reservation).add_bytes(REQUEST_BYTES, Priority::Admission);
-    let base_bytes = admission.as_ref().map_or(REFUSAL_BYTES, |()| REQUEST_BYTES);
+    let request_bytes = REQUEST_BYTES + measure_head(&request).saturating_sub(ORDINARY_HEAD_BYTES);
+    let admission = (caller.reservation).add_bytes(request_bytes, Priority::Admission);
+    let base_bytes = admission.as_ref().map_or(REFUSAL_BYTES, |()| request_bytes);
     set_charge(&caller, base_bytes);
     async move {
-        let is_stream_open = request.version() == Version::HTTP_2 && !request.is_end_stream();
-        let is_post = request.method() == Method::POST;
-        let (is_body_read, response) = match admission {
+        let version = request.version();
+        if version == Version::HTTP_2 && !request.is_end_stream() {
+            let body = std::mem::take(request.body_mut());
+            let memory = caller.connection.memory.clone();
+            *request.body_mut() = Body::new(Http2RequestBody { body, memory });
+        }
+        let mut response = match admission {
             Ok(()) => {
                 request.extensions_mut().insert(caller.clone());
-                let response = router.call(*request).await?;
-                (is_post && response.status().is_success(), response)
+                router.call(*request).await?
             }
-            Err(error) => {
-                let received_body = request.into_body().collect().now_or_never();
-                (received_body.is_some(), error.into_response())
-            }
+            Err(error) => error.into_response(),
         };
-        if is_stream_open && !is_body_read {
-            caller.connection.memory.add_reset_stream();
+        if version == Version::HTTP_10 && response.size_hint().exact().is_none() {
+            let detail =
+                "a stream needs HTTP/1.1 or HTTP/2, since HTTP/1.0 cannot show that it was aborted";
+            let status = StatusCode::HTTP_VERSION_NOT_SUPPORTED;
+            response = ApiError::new(status, detail).into_response();
         }
         if let Some(body_bytes) = response.size_hint().exact() {
             set_charge(&caller, base_bytes + body_bytes as usize);
@@ -69,6 +79,53 @@ pub(super) fn handle_request(
             blocked_responses.push(reservation.clone());
         }
         Ok(response.map(|body| ChargedBody { body, reservation }))
+    }
+}
+
+/// Returns the memory of the decoded URI and header fields.
+fn measure_head(request: &Request) -> usize {
+    let uri = request.uri();
+    let authority_bytes = uri
+        .authority()
+        .map_or(0, |authority| authority.as_str().len());
+    let path_bytes = uri.path_and_query().map_or(0, |path| path.as_str().len());
+    let fields = request.headers().iter();
+    let field_bytes = fields.map(|(name, value)| FIELD_BYTES + name.as_str().len() + value.len());
+    authority_bytes + path_bytes + field_bytes.sum::<usize>()
+}
+
+/// A request body whose stream the library resets, and remembers, if it is dropped before its end
+/// has arrived.
+struct Http2RequestBody {
+    body: Body,
+    memory: Arc<ConnectionMemory>,
+}
+
+impl HttpBody for Http2RequestBody {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        Pin::new(&mut self.body).poll_frame(context)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+impl Drop for Http2RequestBody {
+    fn drop(&mut self) {
+        if !self.body.is_end_stream() && (&mut self.body).collect().now_or_never().is_none() {
+            self.memory.add_reset_stream(Instant::now());
+        }
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 use rustls::CertificateError;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, UnixTime};
+use x509_parser::certificate::X509Certificate;
 use x509_parser::error::X509Error;
 use x509_parser::extensions::GeneralName;
 use x509_parser::parse_x509_certificate;
@@ -15,6 +16,13 @@ pub(super) type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
 pub(super) static PROVIDER: LazyLock<Arc<CryptoProvider>> =
     LazyLock::new(|| Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
+
+/// Returns whether the key of `signer` has made `signature` over `message`.
+pub(super) fn is_signed_by(signer: &X509Certificate<'_>, message: &[u8], signature: &[u8]) -> bool {
+    let key = &signer.public_key().subject_public_key.data;
+    (PROVIDER.signature_verification_algorithms.all.iter())
+        .any(|algorithm| algorithm.verify_signature(key, message, signature).is_ok())
+}
 
 /// The inclusive range of Unix times in which every certificate of a chain is valid.
 #[derive(Clone, Copy)]

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use delmora_types::pem::separate_sections;
 use rustls::CertificateError;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{PrivateKeyDer, UnixTime};
@@ -29,25 +30,34 @@ impl PemFile {
         }
     }
 
-    /// Passes the sections of type `S`, at least one, to `convert`. An error names the file.
+    /// Passes the content to `parse`. An error names the file.
+    fn parse_content<T>(
+        &self,
+        parse: impl FnOnce(&[u8]) -> Result<T, AnyError>,
+    ) -> Result<T, BindError> {
+        let content = self
+            .content
+            .as_deref()
+            .map_err(|cause| cause.as_str().into());
+        content.and_then(parse).map_err(|error| BindError::TlsFile {
+            setting: self.setting,
+            path: self.path.clone(),
+            cause: error.to_string(),
+        })
+    }
+
+    /// Passes the sections of type `S`, at least one, to `convert`.
     fn parse_sections<S: PemObject, T>(
         &self,
         convert: impl FnOnce(Vec<S>) -> Result<T, AnyError>,
     ) -> Result<T, BindError> {
-        let parse = || {
-            let content = self.content.as_ref().map_err(String::as_str)?;
-            // A byte order mark would hide the first section.
-            let content = content.strip_prefix(b"\xef\xbb\xbf").unwrap_or(content);
-            let sections: Vec<_> = S::pem_slice_iter(content).collect::<Result<_, _>>()?;
+        self.parse_content(|content| {
+            let content = separate_sections(content);
+            let sections: Vec<_> = S::pem_slice_iter(&content).collect::<Result<_, _>>()?;
             if sections.is_empty() {
                 return Err(pem::Error::NoItemsFound.into());
             }
             convert(sections)
-        };
-        parse().map_err(|error| BindError::TlsFile {
-            setting: self.setting,
-            path: self.path.clone(),
-            cause: error.to_string(),
         })
     }
 }
@@ -129,9 +139,7 @@ impl ClientTrust {
             Err(error) => (self.verifier.authorities.clone(), Some(error)),
         };
         let (mut revocations, result) = load_revocations(files.1.as_ref(), &authorities);
-        if result.is_err() {
-            revocations.add_all(&self.verifier.revocations);
-        }
+        revocations.keep_previous(&self.verifier.revocations, result.is_ok());
         let verifier = Arc::new(ClientVerifier {
             authorities,
             revocations,
@@ -158,14 +166,7 @@ fn load_revocations(
 ) -> (Revocations, Result<(), BindError>) {
     let (mut revocations, certificates) = (Revocations::default(), authorities.list_certificates());
     let result = file.map_or(Ok(()), |file| {
-        file.parse_sections(|lists| {
-            let mut result = Ok(());
-            for (list, number) in lists.iter().zip(1..) {
-                let added = revocations.add_list(list, &certificates);
-                result = result.and(added.map_err(|cause| format!("list {number}: {cause}")));
-            }
-            Ok(result?)
-        })
+        file.parse_content(|content| revocations.add_file(content, &certificates))
     });
     (revocations, result)
 }

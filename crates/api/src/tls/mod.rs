@@ -4,5 +4,6 @@ pub(crate) mod acceptor;
 mod certificate;
 mod files;
 pub(crate) mod monitor;
+mod name;
 mod revocations;
 mod verifier;

@@ -2,78 +2,144 @@
 
 use std::collections::{HashMap, HashSet};
 
-use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
+use delmora_types::pem::{is_section, split_first_part};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::{PemObject, SectionKind};
 use x509_parser::certificate::X509Certificate;
-use x509_parser::oid_registry::OID_X509_EXT_ISSUER;
+use x509_parser::oid_registry::{OID_X509_EXT_ISSUER, OID_X509_EXT_ISSUER_DISTRIBUTION_POINT};
 use x509_parser::revocation_list::CertificateRevocationList;
 use x509_parser::x509::ReasonCode;
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
-use super::certificate::{AnyError, PROVIDER};
+use super::certificate::{AnyError, is_signed_by};
+use super::name::CanonicalName;
 
-/// Revoked serial numbers by the issuer's encoded name.
+/// Revoked serial numbers by the encoded distribution point of their lists.
+type Partitions = HashMap<Vec<u8>, HashSet<Vec<u8>>>;
+
+/// Revoked serial numbers by the issuer's name.
 ///
 /// That pair identifies a certificate (RFC 5280, 4.1.2.2). A list's distribution point and signing
-/// key are therefore ignored: they could only hide one of its entries (`journal/api-access.md`).
-#[derive(Clone, Default)]
-pub(super) struct Revocations(HashMap<Vec<u8>, HashSet<Vec<u8>>>);
+/// key therefore do not limit its entries: they could only hide one (`journal/api-access.md`).
+#[derive(Default)]
+pub(super) struct Revocations {
+    by_issuer: HashMap<CanonicalName, Partitions>,
+    /// The issuers whose signatures were checked.
+    verified_issuers: HashSet<CanonicalName>,
+}
 
 impl Revocations {
     pub fn contains_certificate(&self, certificate: &X509Certificate<'_>) -> bool {
-        (self.0.get(certificate.issuer().as_raw()))
-            .is_some_and(|serials| serials.contains(&certificate.serial.to_bytes_be()))
+        let serial = certificate.serial.to_bytes_be();
+        (self
+            .by_issuer
+            .get(&CanonicalName::new(certificate.issuer())))
+        .is_some_and(|partitions| partitions.values().any(|serials| serials.contains(&serial)))
     }
 
-    pub fn add_all(&mut self, other: &Self) {
-        for (issuer, serials) in &other.0 {
-            let known = self.0.entry(issuer.clone()).or_default();
-            known.extend(serials.iter().cloned());
+    /// Adds the entries of `previous`, except those whose list was replaced: in a valid file, by a
+    /// verified list of the same issuer and distribution point.
+    pub fn keep_previous(&mut self, previous: &Self, is_file_valid: bool) {
+        for (issuer, previous_partitions) in &previous.by_issuer {
+            let may_replace = is_file_valid && self.verified_issuers.contains(issuer);
+            let partitions = self.by_issuer.entry(issuer.clone()).or_default();
+            for (point, serials) in previous_partitions {
+                if !(may_replace && partitions.contains_key(point)) {
+                    let kept = partitions.entry(point.clone()).or_default();
+                    kept.extend(serials.iter().cloned());
+                }
+            }
         }
     }
 
-    /// Adds the entries of `list`, unless it is invalid.
-    pub fn add_list(
+    /// Adds every valid list of `content`, in PEM or DER, and returns the first error.
+    pub fn add_file(
         &mut self,
-        list: &CertificateRevocationListDer<'_>,
+        mut content: &[u8],
+        authorities: &[CertificateDer<'_>],
+    ) -> Result<(), AnyError> {
+        let (mut result, mut list_count) = (Ok(()), 0);
+        while !content.is_empty() {
+            if let Some(list) = take_list(&mut content).transpose() {
+                list_count += 1;
+                let added = list.and_then(|list| self.add_list(&list, authorities));
+                result = result.and(added.map_err(|cause| format!("list {list_count}: {cause}")));
+            }
+        }
+        if list_count == 0 {
+            return Err("no revocation list found".into());
+        }
+        Ok(result?)
+    }
+
+    fn add_list(
+        &mut self,
+        list: &[u8],
         authorities: &[CertificateDer<'_>],
     ) -> Result<(), AnyError> {
         let (_, list) = parse_x509_crl(list)?;
-        check_signature(&list, authorities)?;
-        let (issuer, mut serials) = (list.issuer(), Vec::new());
+        let (issuer, name) = (list.issuer(), CanonicalName::new(list.issuer()));
+        if check_signature(&list, &name, authorities)? {
+            self.verified_issuers.insert(name.clone());
+        }
+        let point = (list.extensions().iter())
+            .find(|extension| extension.oid == OID_X509_EXT_ISSUER_DISTRIBUTION_POINT)
+            .map_or(Vec::new(), |extension| extension.value.to_vec());
+        let partitions = self.by_issuer.entry(name).or_default();
+        let serials = partitions.entry(point).or_default();
         for entry in list.iter_revoked_certificates() {
             if (entry.extensions().iter()).any(|extension| extension.oid == OID_X509_EXT_ISSUER) {
                 return Err(format!("\"{issuer}\" lists certificates of another issuer").into());
             }
             // A delta list releases a hold with this reason.
             if !matches!(entry.reason_code(), Some((_, ReasonCode::RemoveFromCRL))) {
-                serials.push(entry.serial().to_bytes_be());
+                serials.insert(entry.serial().to_bytes_be());
             }
         }
-        let known = self.0.entry(issuer.as_raw().to_vec()).or_default();
-        known.extend(serials);
         Ok(())
     }
 }
 
+/// Removes the first item from `content`, and returns its DER if it is a list. Only text and PEM
+/// sections of other known types are skipped, since anything else can be an unreadable list.
+fn take_list(content: &mut &[u8]) -> Result<Option<Vec<u8>>, AnyError> {
+    let start = content.trim_ascii_start();
+    if let Ok((rest, _)) = parse_x509_crl(start) {
+        *content = rest;
+        return Ok(Some(start[..start.len() - rest.len()].to_vec()));
+    }
+    let (part, rest) = split_first_part(content);
+    *content = rest;
+    if is_section(part) {
+        let (kind, der) = <(SectionKind, Vec<u8>)>::from_pem_slice(part)?;
+        return Ok((kind == SectionKind::Crl).then_some(der));
+    }
+    // DER and UTF-16 contain such bytes in any list.
+    let is_binary = |byte: &u8| *byte < b'\t';
+    if part.iter().any(is_binary) || String::from_utf8_lossy(part).contains("-----END") {
+        return Err("expected DER, or PEM in UTF-8 from its BEGIN line on".into());
+    }
+    Ok(None)
+}
+
 /// Requires the signature of one of the `authorities` that have the name of the list's issuer.
-/// Without such an authority the issuer can be an intermediate one, whose entries must count.
+/// Without such an authority it returns `false`: the issuer can be an intermediate one, whose
+/// entries must count.
 fn check_signature(
     list: &CertificateRevocationList<'_>,
+    name: &CanonicalName,
     authorities: &[CertificateDer<'_>],
-) -> Result<(), AnyError> {
+) -> Result<bool, AnyError> {
     let (issuer, mut is_issuer_known) = (list.issuer(), false);
     let (message, signature) = (list.tbs_cert_list.as_ref(), &list.signature_value.data);
     for authority in authorities {
         let (_, authority) = parse_x509_certificate(authority)?;
-        if authority.subject().as_raw() != issuer.as_raw() {
+        if CanonicalName::new(authority.subject()) != *name {
             continue;
         }
         is_issuer_known = true;
-        let key = &authority.public_key().subject_public_key.data;
-        if (PROVIDER.signature_verification_algorithms.all.iter())
-            .any(|algorithm| algorithm.verify_signature(key, message, signature).is_ok())
-        {
-            return Ok(());
+        if is_signed_by(&authority, message, signature) {
+            return Ok(true);
         }
     }
     if is_issuer_known {
@@ -83,5 +149,5 @@ fn check_signature(
         %issuer,
         "a list of client_crl_file applies unverified, because its issuer is not in client_ca_file"
     );
-    Ok(())
+    Ok(false)
 }

@@ -11,9 +11,11 @@ use rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore,
     SignatureScheme,
 };
+use x509_parser::certificate::X509Certificate;
 use x509_parser::parse_x509_certificate;
 
-use super::certificate::{AnyError, PROVIDER, ValidityPeriod};
+use super::certificate::{AnyError, PROVIDER, ValidityPeriod, is_signed_by};
+use super::name::CanonicalName;
 use super::revocations::Revocations;
 
 /// One certificate of `client_ca_file`.
@@ -22,6 +24,22 @@ struct Authority {
     validity: ValidityPeriod,
     /// Verifies the paths to this authority. It checks neither the authority itself nor revocations.
     paths: Arc<dyn ClientCertVerifier>,
+    /// The listed authorities that issued this one, which for a root is itself.
+    issuer_indexes: Vec<usize>,
+}
+
+/// Returns the indexes of the certificates that have the name of `subject`'s issuer and whose key
+/// has signed it. If none has, as with an unsupported algorithm, the name alone counts.
+fn find_issuers(subject: &X509Certificate<'_>, listed: &[X509Certificate<'_>]) -> Vec<usize> {
+    let name = CanonicalName::new(subject.issuer());
+    let (message, signature) = (
+        subject.tbs_certificate.as_ref(),
+        &subject.signature_value.data,
+    );
+    let (signers, others): (Vec<_>, _) = (0..listed.len())
+        .filter(|index| CanonicalName::new(listed[*index].subject()) == name)
+        .partition(|index| is_signed_by(&listed[*index], message, signature));
+    if signers.is_empty() { others } else { signers }
 }
 
 /// The content of `client_ca_file`.
@@ -33,7 +51,10 @@ pub(super) struct Authorities {
 impl Authorities {
     pub fn new(certificates: Vec<CertificateDer<'static>>) -> Result<Self, AnyError> {
         let (mut authorities, mut subjects) = (Vec::new(), Vec::new());
-        for certificate in certificates {
+        let parsed = (certificates.iter())
+            .map(|certificate| Ok(parse_x509_certificate(certificate)?.1))
+            .collect::<Result<Vec<_>, AnyError>>()?;
+        for (certificate, subject) in certificates.iter().cloned().zip(&parsed) {
             let mut roots = RootCertStore::empty();
             roots.add(certificate.clone())?;
             subjects.extend(roots.subjects());
@@ -42,6 +63,7 @@ impl Authorities {
                 paths: WebPkiClientVerifier::builder_with_provider(roots.into(), PROVIDER.clone())
                     .build()?,
                 certificate,
+                issuer_indexes: find_issuers(subject, &parsed),
             });
         }
         Ok(Self {
@@ -67,6 +89,27 @@ pub(super) struct ClientVerifier {
 }
 
 impl ClientVerifier {
+    /// Requires that the authority `index`, and its listed issuers up to a root, are valid and not
+    /// revoked. A client can omit those from its chain. `descendants` ends a cycle of issuers.
+    fn check_authority(
+        &self,
+        index: usize,
+        descendants: &[usize],
+        now: UnixTime,
+    ) -> Result<(), Error> {
+        if descendants.contains(&index) {
+            return Ok(());
+        }
+        let authority = &self.authorities.authorities[index];
+        authority.validity.check_time(now)?;
+        self.check_revocation(&authority.certificate)?;
+        let descendants = [descendants, &[index]].concat();
+        (authority.issuer_indexes.iter())
+            .map(|issuer_index| self.check_authority(*issuer_index, &descendants, now))
+            .reduce(Result::or)
+            .unwrap_or(Ok(()))
+    }
+
     fn check_revocation(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
         match parse_x509_certificate(certificate) {
             Ok((_, parsed)) if self.revocations.contains_certificate(&parsed) => {
@@ -104,18 +147,16 @@ impl ClientCertVerifier for ClientVerifier {
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        let verify_with = |authority: &Authority| {
+        let verify_with = |index, authority: &Authority| {
             let verified = (authority.paths).verify_client_cert(leaf, intermediates, now)?;
-            authority.validity.check_time(now)?;
-            ([leaf, &authority.certificate]
-                .into_iter()
-                .chain(intermediates))
-            .try_for_each(|certificate| self.check_revocation(certificate))?;
+            self.check_authority(index, &[], now)?;
+            (std::iter::once(leaf).chain(intermediates))
+                .try_for_each(|certificate| self.check_revocation(certificate))?;
             Ok(verified)
         };
         let mut failure = CertificateError::UnknownIssuer.into();
-        for authority in &self.authorities.authorities {
-            match verify_with(authority) {
+        for (index, authority) in self.authorities.authorities.iter().enumerate() {
+            match verify_with(index, authority) {
                 Ok(verified) => return Ok(verified),
                 Err(error) => failure = std::cmp::max_by_key(failure, error, get_specificity),
             }

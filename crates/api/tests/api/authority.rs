@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use delmora_api::{Limits, TlsConfig};
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer,
-    CrlDistributionPoint, CrlIssuingDistributionPoint, DistinguishedName, DnType, IsCa,
+    CrlDistributionPoint, CrlIssuingDistributionPoint, DistinguishedName, DnType, DnValue, IsCa,
     KeyIdMethod, KeyPair, RevokedCertParams, SanType,
 };
 use reqwest::{Certificate, Client, ClientBuilder, Identity};
@@ -43,7 +43,7 @@ fn build_parameters() -> (CertificateParams, u64) {
 }
 
 /// Replaces a file atomically, so that the server reads no partial content.
-pub fn replace_file(path: &Path, content: &str) {
+pub fn replace_file(path: &Path, content: &(impl AsRef<[u8]> + ?Sized)) {
     std::fs::write(path.with_extension("new"), content).unwrap();
     std::fs::rename(path.with_extension("new"), path).unwrap();
 }
@@ -71,6 +71,18 @@ impl Authority {
     /// Returns an authority with this one's name and another key.
     pub fn create_with_same_name(&self) -> Self {
         Self::create_with(|parameters| parameters.distinguished_name = self.name.clone())
+    }
+
+    /// Returns an issuer with this one's key, whose common name is encoded by `encode`.
+    pub fn reencode_name(&self, encode: impl FnOnce(&str) -> DnValue) -> Self {
+        let Some(DnValue::Utf8String(name)) = self.name.get(&DnType::CommonName) else {
+            panic!("the common name is not a UTF8String");
+        };
+        let (mut parameters, _) = build_parameters();
+        (parameters.distinguished_name).push(DnType::CommonName, encode(name));
+        let name = parameters.distinguished_name.clone();
+        let key = KeyPair::from_pem(&self.issuer.key().serialize_pem()).unwrap();
+        Self::from_issuer(CertifiedIssuer::self_signed(parameters, key).unwrap(), name)
     }
 
     /// Returns an authority that this one certifies, and its certificate without the key.
@@ -145,7 +157,7 @@ impl Authority {
             invalidity_date: None,
         };
         let parameters = CertificateRevocationListParams {
-            this_update: now.into(),
+            this_update: (now - Duration::from_secs(60)).into(),
             next_update: (now + YEAR).into(),
             crl_number: 1.into(),
             issuing_distribution_point: partition.map(|name| CrlIssuingDistributionPoint {

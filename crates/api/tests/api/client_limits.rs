@@ -229,3 +229,52 @@ async fn all_certificates_of_a_member_share_its_limits() {
     assert_eq!(fixture.get_metric("connections"), Some(7));
     assert_eq!(fixture.get_metric("refused_connections_total"), Some(1));
 }
+
+#[tokio::test]
+async fn the_fields_of_an_open_request_are_charged() {
+    let fixture = Fixture::start_with_limits(build_limits()).await;
+    let sender = open_http2(&fixture, 1 << 16).await;
+    let open_lookup = |()| {
+        let mut request = Request::post("http://localhost/v1/lookups");
+        for number in 0..400 {
+            request = request.header(format!("{number:03}"), "x");
+        }
+        let request = request.body(()).unwrap();
+        sender.clone().send_request(request, false).unwrap()
+    };
+    // Each head takes 80 kB while its body is late, so 200 exceed the memory.
+    let (responses, _bodies): (FuturesUnordered<_>, Vec<_>) =
+        [(); 200].map(open_lookup).into_iter().unzip();
+    let (first, _) = responses.into_future().await;
+    assert_eq!(first.unwrap().unwrap().status(), 429);
+}
+
+#[tokio::test]
+async fn failed_requests_whose_bodies_have_arrived_stay_uncharged() {
+    let fixture = Fixture::start_unready(Arc::default(), build_limits(), None).await;
+    let sender = open_http2(&fixture, 1 << 16).await;
+    for _ in 0..3000 {
+        let response = send_request(&sender, "/v1/transfers", b"body").await;
+        assert_eq!(response.unwrap().status(), 503);
+    }
+    // A new connection updates the gauge.
+    fixture.get_path("/livez").await;
+    assert!(fixture.get_metric("memory_bytes").unwrap() < 1 << 20);
+}
+
+#[tokio::test]
+async fn a_paused_http2_reader_keeps_its_stream() {
+    let fixture = Fixture::start().await;
+    let socket = open_socket(&fixture, BUSY_ADDRESS).await;
+    let (sender, mut connection) = h2::client::handshake(socket).await.unwrap();
+    let mut stream = tokio::select! {
+        response = send_request(&sender, "/v1/blocks", &[]) => response.unwrap().into_body(),
+        result = &mut connection => panic!("the connection ended with {result:?}"),
+    };
+    tokio::time::pause();
+    tokio::time::sleep(std::time::Duration::from_secs(600)).await;
+    tokio::time::resume();
+    tokio::spawn(connection);
+    fixture.finalize_block(&[]);
+    assert!(stream.data().await.unwrap().is_ok());
+}

@@ -6,6 +6,8 @@ use delmora_api::Limits;
 use delmora_types::api::TransferStatus::Pending;
 use delmora_types::api::{Status, ValidatorState};
 use delmora_types::{ConfigurationContents, Genesis};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::fixture::*;
 
@@ -85,5 +87,25 @@ async fn a_public_address_requires_tls() {
                 .await
                 .contains("api.tls is required")
         );
+    }
+}
+
+#[tokio::test]
+async fn http_1_0_gets_no_stream() {
+    let fixture = Fixture::start().await;
+    fixture.finalize_block(&[]);
+    for (path, expected) in [
+        ("/v1/status", "200"),
+        ("/v1/blocks?to=1", "505"),
+        ("/v1/members/0/statement?to=1", "505"),
+    ] {
+        let address = fixture.url.trim_start_matches("http://");
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        let request = format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n");
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let mut status_line = [0; 12];
+        socket.read_exact(&mut status_line).await.unwrap();
+        let status_line = String::from_utf8_lossy(&status_line);
+        assert_eq!(status_line, format!("HTTP/1.0 {expected}"), "{path}");
     }
 }

@@ -17,4 +17,5 @@ mod listener;
 mod malformed;
 mod results;
 mod revocation;
+mod revocation_files;
 mod statements;

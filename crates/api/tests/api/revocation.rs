@@ -8,34 +8,34 @@ use crate::authority::{Authority, Credential, YEAR, build_distribution_point, re
 use crate::fixture::*;
 
 /// A server whose certificate is from `authority`.
-struct Server<'a> {
+pub struct Server<'a> {
     authority: &'a Authority,
-    fixture: std::sync::Arc<Fixture>,
+    pub fixture: std::sync::Arc<Fixture>,
 }
 
 impl<'a> Server<'a> {
-    async fn start(authority: &'a Authority) -> Self {
+    pub async fn start(authority: &'a Authority) -> Self {
         let fixture = authority.start_server(Limits::default()).await;
         Self { authority, fixture }
     }
 
-    async fn is_served(&self, credential: &Credential) -> bool {
+    pub async fn is_served(&self, credential: &Credential) -> bool {
         let client = self.authority.build_client(credential);
         self.fixture.get_as(&client, "/livez").await.is_ok()
     }
 
-    async fn wait_until_served(&self, credential: &Credential, expected: bool) {
+    pub async fn wait_until_served(&self, credential: &Credential, expected: bool) {
         let waiting = async { while self.is_served(credential).await != expected {} };
         let timeout = Duration::from_millis(LONG_TIMEOUT_MS);
         tokio::time::timeout(timeout, waiting).await.unwrap();
     }
 
-    fn install_lists(&self, lists: &[String]) {
+    pub fn install_lists(&self, lists: &[String]) {
         let path = self.authority.config.client_crl_file.as_ref().unwrap();
         replace_file(path, &lists.concat());
     }
 
-    fn install_authorities(&self, authorities: &[&Authority]) {
+    pub fn install_authorities(&self, authorities: &[&Authority]) {
         let pem = String::from_iter(authorities.iter().map(|authority| authority.issuer.pem()));
         replace_file(&self.authority.config.client_ca_file, &pem);
     }

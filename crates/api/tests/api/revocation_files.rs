@@ -1,0 +1,152 @@
+//! Revocation fails closed, whatever the encoding of the lists and the chain that a client presents.
+
+use std::process::Command;
+
+use rcgen::DnValue;
+use rustls::pki_types::CertificateRevocationListDer;
+use rustls::pki_types::pem::PemObject;
+
+use crate::authority::{Authority, Credential, replace_file};
+use crate::revocation::Server;
+
+fn convert_to_der(list: &str) -> Vec<u8> {
+    let list = CertificateRevocationListDer::from_pem_slice(list.as_bytes());
+    list.unwrap().to_vec()
+}
+
+fn install_file(authority: &Authority, parts: &[&[u8]]) {
+    let path = authority.config.client_crl_file.as_ref().unwrap();
+    replace_file(path, &parts.concat());
+}
+
+#[tokio::test]
+async fn a_list_revokes_whatever_precedes_or_follows_it() {
+    let authority = Authority::new();
+    let other = authority.sign_list(&[], Some("other"));
+    let (other_der, valid) = (convert_to_der(&other), authority.issue_credential(&[]));
+    let (other, truncated) = (other.trim_end().as_bytes(), &other.as_bytes()[..100]);
+    let cases: [(&[u8], bool, &[u8], u64); 9] = [
+        (other, false, b"", 0),
+        (&[other, "\r\n\u{feff}".as_bytes()].concat(), false, b"", 0),
+        (b"Certificate Revocation List (CRL):\n", false, b"", 0),
+        (b"", true, b"", 0),
+        (&other_der, true, other, 0),
+        (other, true, b"", 0),
+        (truncated, false, b"", 1),
+        (b"", false, truncated, 1),
+        (b"", false, &other_der[..100], 1),
+    ];
+    let checks = cases.map(async |(prefix, is_der, suffix, expected_failure_count)| {
+        let server_authority = Authority::new();
+        let server = Server::start(&server_authority).await;
+        let revoked = authority.issue_credential(&[]);
+        server.install_authorities(&[&authority, &server_authority]);
+        server.wait_until_served(&revoked, true).await;
+        let pem = authority.sign_list(&[&revoked], None);
+        let list = if is_der {
+            convert_to_der(&pem)
+        } else {
+            pem.into()
+        };
+        install_file(&server_authority, &[prefix, &list, suffix]);
+        server.wait_until_served(&revoked, false).await;
+        let fixture = &server.fixture;
+        (fixture.wait_for_metric("tls_reload_failing", expected_failure_count)).await;
+        assert!(server.is_served(&valid).await);
+    });
+    futures_util::future::join_all(checks).await;
+}
+
+#[tokio::test]
+async fn only_a_verified_list_of_the_same_partition_withdraws_a_revocation() {
+    let authority = Authority::new();
+    let (unlisted, certificate) = authority.create_intermediate();
+    let [revoked, first_probe] = [(); 2].map(|()| authority.issue_credential(&[]));
+    let mut second_probe = unlisted.issue_credential(&[]);
+    second_probe.pem += &certificate.pem;
+    authority.revoke_credentials(&[&revoked]);
+    let server = Server::start(&authority).await;
+    // A probe's revocation shows that its file is in force.
+    for (probe, list) in [
+        (
+            &first_probe,
+            authority.sign_list(&[&first_probe], Some("2")),
+        ),
+        (&second_probe, unlisted.sign_list(&[&second_probe], None)),
+    ] {
+        server.install_lists(&[list]);
+        server.wait_until_served(probe, false).await;
+        assert!(!server.is_served(&revoked).await);
+    }
+    authority.revoke_credentials(&[]);
+    server.wait_until_served(&revoked, true).await;
+}
+
+fn is_accepted_by_openssl(
+    authorities: &[&Authority],
+    lists: &[String],
+    client: &Credential,
+) -> bool {
+    let directory = tempfile::tempdir().unwrap();
+    let authorities = String::from_iter(authorities.iter().map(|authority| authority.issuer.pem()));
+    for (name, content) in [
+        ("ca.pem", &authorities),
+        ("crl.pem", &lists.concat()),
+        ("client.pem", &client.pem),
+    ] {
+        std::fs::write(directory.path().join(name), content).unwrap();
+    }
+    let arguments = "verify -crl_check_all -CAfile ca.pem -CRLfile crl.pem client.pem";
+    let mut command = Command::new("openssl");
+    let output = command
+        .args(arguments.split(' '))
+        .current_dir(&directory)
+        .output();
+    let output = output.expect("this test needs openssl");
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.success() || errors.contains("certificate revoked"),
+        "{errors}"
+    );
+    output.status.success()
+}
+
+/// The hierarchy is root, policy, issuing. Each has a client, which presents only its own certificate.
+#[tokio::test]
+async fn decisions_agree_with_openssl() {
+    let root = Authority::new();
+    let (policy, policy_certificate) = root.create_intermediate();
+    let (issuing, issuing_certificate) = policy.create_intermediate();
+    let authorities = [&root, &policy, &issuing];
+    let clients = authorities.map(|authority| authority.issue_credential(&[]));
+    let encodings: [fn(&str) -> DnValue; 4] = [
+        |name| name.into(),
+        |name| DnValue::PrintableString(name.try_into().unwrap()),
+        |name| DnValue::BmpString(name.try_into().unwrap()),
+        |name| format!(" {}", name.to_uppercase()).into(),
+    ];
+    let revocations = [
+        (0, &policy_certificate, [true, false, false]),
+        (1, &issuing_certificate, [true, true, false]),
+        (1, &clients[1], [true, false, true]),
+        (2, &clients[2], [true, true, false]),
+    ];
+    for encode in encodings {
+        let signers = authorities.map(|authority| authority.reencode_name(encode));
+        for (signer_index, revoked, expected) in revocations {
+            let mut lists = signers.each_ref().map(|signer| signer.sign_list(&[], None));
+            lists[signer_index] = signers[signer_index].sign_list(&[revoked], None);
+            let pem = String::from_iter(authorities.map(|authority| authority.issuer.pem()));
+            replace_file(&root.config.client_ca_file, &pem);
+            install_file(&root, &[lists.concat().as_bytes()]);
+            let server = Server::start(&root).await;
+            for (client, is_expected) in clients.iter().zip(expected) {
+                assert_eq!(
+                    is_accepted_by_openssl(&authorities, &lists, client),
+                    is_expected
+                );
+                assert_eq!(server.is_served(client).await, is_expected);
+            }
+        }
+    }
+}
