@@ -165,7 +165,9 @@ impl Cluster {
                 nonce: [index as u8; 32],
             };
             let ingress = Ingress::new(&setup);
-            let (replica, _) = Restorer::new(setup, &state, None, now).finish(false, |_| true);
+            let mut restorer = Restorer::new(setup, &state, None, now);
+            restorer.replay_record(delmora_core::Record::FIRST_START);
+            let (replica, _) = restorer.finish(false, |_| true);
             Node {
                 ingress,
                 replica,

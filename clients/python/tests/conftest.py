@@ -94,6 +94,7 @@ def version_1_network(tmp_path):
         state_directory = "state"
         endpoints = [{{ validator = 0, url = "http://{api_address}" }}]
     """)
+    run_commands("init --config validator.toml")
     with subprocess.Popen([binary, "validator", "--config", "validator.toml"], cwd=tmp_path) as process:
         try:
             yield Network.load_config_file(tmp_path / "bank.toml")

@@ -105,6 +105,7 @@ def test_client_follows_an_upgrade_a_new_key_and_a_new_validator(version_1_netwo
         network.listen = "{peer_address}"
         api.listen = "{api_address}"
     """)
+    run_command("init --config joining.toml")
 
     def create_client():
         return Client(Genesis.load(tmp_path / "genesis.json"), [f"http://{api_address}"])

@@ -63,6 +63,8 @@ pub enum Mutation {
     SkipResetOnRoleChange,
     /// R6.1: a validator is ready before it has executed the slots that its WAL certifies.
     ReadyBeforeReplay,
+    /// R6.2: an empty data directory counts as a first start.
+    TrustEmptyDirectory,
     /// R6: a validator that lost state sets no signing floor.
     SkipSigningFloor,
     /// R11: one peer's chain hash confirms a state.

@@ -162,6 +162,10 @@ pub enum StopReason {
         "trusted_configuration: the proofs give configuration {0} another hash; correct the setting, or start with an empty data_dir and current bootstrap_peers"
     )]
     UntrustedConfiguration(u64),
+    #[error(
+        "the local chain conflicts with a certified one at slot {0}; see \"Conflicting chains\" in docs/operations.md"
+    )]
+    ConflictingChain(Slot),
 }
 
 /// The progress of a validator that has left the validator set (G5).

@@ -42,6 +42,19 @@ pub enum Record {
     PeerWatermarks(Vec<(ValidatorIndex, Watermark)>),
 }
 
+impl Record {
+    /// An operator's statement that the key has never signed. A WAL without it is lost state (R6.2).
+    pub const FIRST_START: Self = Self::Rejoin(RejoinState {
+        position: Position {
+            signing_floor: Slot(0),
+            wal_sequence: 0,
+        },
+        is_state_lost: false,
+        is_floor_overridden: false,
+        pruned_through: Slot(0),
+    });
+}
+
 /// The durable part of R6. The last record wins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RejoinState {

@@ -9,6 +9,7 @@ mod bench;
 mod configuration;
 mod devnet;
 mod genesis;
+mod init;
 mod keygen;
 mod load;
 mod logging;
@@ -35,6 +36,10 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Creates a validator's data directory, once, before its first start.
+    ///
+    /// It states that the key has never signed. Using it after a lost disk can fork the chain.
+    Init(init::Arguments),
     /// Runs one validator until SIGINT or SIGTERM.
     Validator(validator::Arguments),
     /// Creates or resumes a local network and runs it until SIGINT or SIGTERM.
@@ -96,6 +101,7 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Init(arguments) => init::run_command(arguments),
         Command::Validator(arguments) => validator::run_command(arguments),
         Command::Devnet(arguments) => devnet::run_command(arguments),
         Command::Transfer(command) => banking::transfer::run_command(command),

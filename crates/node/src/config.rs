@@ -28,7 +28,7 @@ pub struct Config {
     /// A recent configuration. The validator follows no chain whose proofs do not lead to it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trusted_configuration: Option<TrustedConfiguration>,
-    /// The directory of the WAL, the archive and the transfer index. Created if it is missing.
+    /// The directory of the WAL, the archive and the transfer index. An empty one is lost state.
     pub data_dir: PathBuf,
     /// How fast the scrub reads archived blocks, locally and again in the cold store. Default: 2 MiB.
     #[serde(default, skip_serializing_if = "Option::is_none")]

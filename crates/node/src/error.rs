@@ -31,6 +31,9 @@ pub enum Error {
     /// The WAL cannot be recovered.
     #[error(transparent)]
     Recovery(#[from] delmora_persistence::RecoveryError),
+    /// The WAL of a new data directory cannot be written.
+    #[error("cannot create the WAL: {0}")]
+    FirstStart(delmora_storage::WalError),
     /// The peer listener cannot start.
     #[error(transparent)]
     Network(#[from] delmora_network::StartError),

@@ -34,7 +34,7 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
         (missing_count > 0).then(|| format!("restoring index: {missing_count} slots are missing")),
         // A rolling upgrade must wait here, or no validator could answer the search before a submission.
         index.is_rechecking_recent_history.then(|| {
-            "rechecking id history: the last three windows of release 0.2.0 are not loaded again yet"
+            "rechecking id history: the last three windows of an earlier release are not loaded again yet"
                 .to_owned()
         }),
         describe_signing_floor(report),
@@ -90,7 +90,10 @@ fn describe_signing_floor(report: &Report) -> Option<String> {
     } = report;
     if report.is_awaiting_floor {
         return Some(
-            "awaiting signing floor: state was lost, and too few intact peers have answered".into(),
+            "awaiting signing floor: data_dir is empty, damaged or restored, and too few intact peers have answered \
+             (if the validator set has changed, list current validators in bootstrap_peers; \
+             only if this key has never signed, remove data_dir and run `delmora init`)"
+                .into(),
         );
     }
     (finalized < signing_floor).then(|| {

@@ -8,6 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use delmora_api::Api;
+use delmora_core::StopReason;
 use delmora_persistence::{Finalizer, LedgerProgress, LedgerTask};
 use delmora_storage::{Ledger, StorageError};
 use delmora_types::clock::get_unix_time;
@@ -70,12 +71,15 @@ impl LedgerWorker {
                 }
             }
             while self.finalizer.has_work() {
-                let is_index_complete =
-                    health.retry_operation(|| match self.run_step(receiver) {
-                        Err(StorageError::IndexUnavailable) if !state.is_stopping() => Ok(false),
-                        result => result.map(|()| true),
-                    })?;
-                if !is_index_complete {
+                let has_progressed = health.retry_operation(|| match self.run_step(receiver) {
+                    Err(StorageError::IndexUnavailable) if !state.is_stopping() => Ok(false),
+                    Err(StorageError::Diverged { slot }) if !state.is_stopping() => {
+                        _ = state.stop_reason.set(StopReason::ConflictingChain(slot));
+                        Ok(false)
+                    }
+                    result => result.map(|()| true),
+                })?;
+                if !has_progressed {
                     thread::sleep(INDEX_POLL_INTERVAL);
                 }
             }

@@ -2,17 +2,19 @@
 //!
 //! It is separate from the ledger thread, which may be waiting for the index to be complete.
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use delmora_core::{Input, Restoration};
+use delmora_core::{Input, Restoration, StopReason};
 use delmora_persistence::store_restoration;
-use delmora_storage::{IoPriority, LedgerReader};
+use delmora_storage::{IoPriority, StorageError};
 
 use crate::Error;
 use crate::inbox::Inbox;
 use crate::log_throttle::LogThrottle;
+use crate::state::SharedState;
 use crate::threads::Threads;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -22,10 +24,10 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Reports the current gaps and starts the thread, which exits when the sender is dropped.
 pub(crate) fn start_repair(
     threads: &mut Threads,
-    reader: LedgerReader,
+    state: Arc<SharedState>,
     inbox: Inbox,
 ) -> Result<Sender<Restoration>, Error> {
-    let (sender, receiver) = mpsc::channel();
+    let ((sender, receiver), reader) = (mpsc::channel(), state.reader.clone());
     inbox.send_input(Input::GapsListed(reader.list_gaps()));
     threads.spawn_thread("repair", move || {
         let mut throttle = LogThrottle::default();
@@ -38,6 +40,10 @@ pub(crate) fn start_repair(
                         Restoration::Blocks(_) => IoPriority::Background,
                     };
                     if let Err(error) = priority.run_task(|| store_restoration(&reader, &restoration)) {
+                        if let StorageError::Diverged { slot } = error {
+                            _ = state.stop_reason.set(StopReason::ConflictingChain(slot));
+                            return;
+                        }
                         if let Some(suppressed_count) = throttle.admit_message(Instant::now()) {
                             tracing::error!(%error, suppressed_count, "cannot store restored history");
                         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use delmora_api::{Api, Limits, Server};
 use delmora_core::Setup;
 use delmora_network::Network;
-use delmora_persistence::{Recovered, recover_replica};
+use delmora_persistence::{Recovered, log_first_start, recover_replica};
 use delmora_storage::{DataDirectory, Ledger, LedgerOptions, WalOptions};
 use delmora_types::{Genesis, GenesisVerifier, ValidatorKeys};
 use parking_lot::RwLock;
@@ -15,6 +15,7 @@ use crate::attester::start_attester;
 use crate::backend::RuntimeBackend;
 use crate::clock::Clock;
 use crate::consensus::{ConsensusLoop, Sinks, build_topology};
+use crate::copy_detection::{mark_copied_wal, renew_origin};
 use crate::history::HistoryServer;
 use crate::inbox::{Command, Inbox};
 use crate::ingress::start_ingress;
@@ -36,6 +37,7 @@ pub struct Validator {
     threads: Threads,
     state: Arc<SharedState>,
     inbox: Inbox,
+    directory: DataDirectory,
 }
 
 impl Validator {
@@ -57,6 +59,7 @@ impl Validator {
             &genesis.get_network_id(),
             &keys.get_public_key(),
         )?;
+        mark_copied_wal(&directory)?;
         let server = Server::bind(&config.api).await?;
 
         let options = LedgerOptions {
@@ -141,7 +144,7 @@ impl Validator {
             jobs: JobPool::start(&mut threads, &inbox, &state)?,
             ledger: start_ledger(&mut threads, ledger, &api, &state, &inbox)?,
             attester: start_attester(&mut threads, state.reader.clone(), inbox.clone())?,
-            repair: start_repair(&mut threads, state.reader.clone(), inbox.clone())?,
+            repair: start_repair(&mut threads, Arc::clone(&state), inbox.clone())?,
             history: HistoryServer::start(&mut threads, config, network.get_handle(), &state)?,
             api: api.clone(),
         };
@@ -162,6 +165,7 @@ impl Validator {
             threads,
             state,
             inbox,
+            directory,
         })
     }
 
@@ -180,6 +184,7 @@ impl Validator {
             threads,
             state,
             inbox,
+            directory,
         } = self;
         let shutdown = async {
             tokio::select! {
@@ -192,6 +197,7 @@ impl Validator {
         inbox.send_command(Command::Stop);
         drop(network);
         threads.join_threads();
+        renew_origin(&directory);
 
         tracing::info!(finalized_slot = %state.get_finalized_slot(), "validator stopped");
         state
@@ -199,6 +205,16 @@ impl Validator {
             .get()
             .map_or(Ok(()), |reason| Err((*reason).into()))
     }
+}
+
+/// Creates the data directory for the first start of a key that has never signed. A validator
+/// counts any other empty directory as lost state (R6.2).
+pub fn initialize_data_directory(config: &Config) -> Result<(), Error> {
+    let (setup, keys) = load_setup(config)?;
+    let network_id = setup.genesis.get_network_id();
+    let directory = DataDirectory::create(&config.data_dir, &network_id, &keys.get_public_key())?;
+    mark_copied_wal(&directory)?;
+    log_first_start(&directory).map_err(Error::FirstStart)
 }
 
 fn load_setup(config: &Config) -> Result<(Setup, Arc<ValidatorKeys>), Error> {

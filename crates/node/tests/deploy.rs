@@ -32,9 +32,9 @@ async fn start_single_validator(directory: &Path) -> Validator {
         .unwrap();
     let config_path = directory.join("validator.toml");
     fs::write(&config_path, CONFIG).unwrap();
-    Validator::start(&Config::load(&config_path).unwrap())
-        .await
-        .unwrap()
+    let config = Config::load(&config_path).unwrap();
+    delmora_node::initialize_data_directory(&config).unwrap();
+    Validator::start(&config).await.unwrap()
 }
 
 /// Scrapes until a slot is finalized, because a labelled metric appears with its first sample.

@@ -4,12 +4,14 @@
 //! failure: the node runs the steps on its threads, and the simulator calls them in a drawn order.
 
 mod finalizer;
+mod first_start;
 mod group_commit;
 mod history;
 mod restart;
 mod wal_payload;
 
 pub use finalizer::{BlockStore, Finalizer, LedgerProgress, LedgerTask};
+pub use first_start::log_first_start;
 pub use group_commit::{GroupWriter, MAX_GROUP_BYTES, WalGroup};
 pub use history::{LedgerHistory, store_restoration};
 pub use restart::{Recovered, RecoveryError, recover_replica, recover_wal};

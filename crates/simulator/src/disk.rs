@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 
 use delmora_core::{LogEntry, Record};
-use delmora_persistence::recover_wal;
+use delmora_persistence::{log_first_start, recover_wal};
 use delmora_storage::{
-    ColdStore, DataDirectory, Ledger, LedgerOptions, LedgerReader, MemoryFileSystem, Result,
-    WalOptions,
+    ColdStore, DAMAGE_MARKER, DataDirectory, Ledger, LedgerOptions, LedgerReader, MemoryFileSystem,
+    Result, WalOptions,
 };
 use delmora_types::{Gap, Genesis, Hash, Manifest, Slot, ValidatorIndex};
 use rustc_hash::FxHashMap;
 
+use crate::Store;
 use crate::scenario::Scenario;
 
 pub(crate) struct Disk {
@@ -106,6 +107,42 @@ impl Disk {
         }
     }
 
+    /// Does what `delmora init` does.
+    pub fn log_first_start(
+        &mut self,
+        scenario: &Scenario,
+        genesis: &Genesis,
+        validator: ValidatorIndex,
+    ) {
+        if scenario.uses_real_storage {
+            let directory = self.open_directory(genesis, validator);
+            log_first_start(&directory.expect("a new disk works")).expect("a new disk works");
+        } else {
+            self.shared_entries.push(LogEntry {
+                retain_through: Slot(0),
+                record: Record::FIRST_START,
+            });
+        }
+    }
+
+    pub fn mark_wal_damaged(&self) -> Result<()> {
+        let wal = (self.file_system.get_root()).create_subdirectory(Store::Wal.into())?;
+        wal.create_file(DAMAGE_MARKER)?;
+        wal.sync_entries()
+    }
+
+    fn open_directory(
+        &self,
+        genesis: &Genesis,
+        validator: ValidatorIndex,
+    ) -> Result<DataDirectory> {
+        DataDirectory::open_unlocked(
+            self.file_system.get_root(),
+            &genesis.get_network_id(),
+            &delmora_types::PublicKey([validator.0 as u8; 32]),
+        )
+    }
+
     /// Opens the production ledger of `validator` on this disk.
     pub fn open_ledger(
         &self,
@@ -114,12 +151,7 @@ impl Disk {
         validator: ValidatorIndex,
         cold_disk: Option<&MemoryFileSystem>,
     ) -> Result<(DataDirectory, Ledger)> {
-        let public_key = &delmora_types::PublicKey([validator.0 as u8; 32]);
-        let directory = DataDirectory::open_unlocked(
-            self.file_system.get_root(),
-            &genesis.get_network_id(),
-            public_key,
-        )?;
+        let directory = self.open_directory(genesis, validator)?;
         let options = LedgerOptions {
             slots_per_segment: scenario.slots_per_segment,
             min_staged_bytes: scenario.min_staged_bytes,

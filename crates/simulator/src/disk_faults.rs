@@ -50,6 +50,10 @@ impl Simulation {
         match (loss, &node.backup) {
             (DiskLoss::Damage(..), _) => node.disk.file_system.clear_pending_faults(),
             (DiskLoss::Rollback, Some(backup)) => node.disk = backup.create_backup(),
+            (DiskLoss::MarkedRollback, Some(backup)) => {
+                node.disk = backup.create_backup();
+                node.disk.mark_wal_damaged().expect("a new disk works");
+            }
             _ => node.disk = Disk::new(self.random.random()),
         }
         (node.published, node.is_recovering) = (Slot(0), true);

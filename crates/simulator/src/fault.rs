@@ -29,6 +29,8 @@ pub enum DiskLoss {
     Wipe,
     /// Restores the copy made by [`Simulation::create_backup`], or an empty disk if there is none.
     Rollback,
+    /// Like `Rollback`, and the WAL is marked as a copy, as the node or the runbook does.
+    MarkedRollback,
     /// One fault in the WAL or the archive.
     Damage(Store, DiskFault),
 }

@@ -130,7 +130,10 @@ impl Simulation {
             trusted_configuration: self.operators.trusted_configuration,
             bootstrap_peers: joining
                 .iter()
-                .filter(|_| self.scenario.retired_behavior != RetiredBehavior::KeepRunning)
+                .filter(|_| {
+                    self.scenario.retired_behavior != RetiredBehavior::KeepRunning
+                        || self.operators.has_bootstrap_peers
+                })
                 .map(|index| self.describe_validator(index))
                 .collect(),
             genesis: self.keyring.genesis.clone(),

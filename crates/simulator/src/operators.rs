@@ -79,6 +79,7 @@ pub(crate) struct Operators {
     /// The validators that have reported that they may be stopped.
     pub retired: ValidatorSet,
     pub trusted_configuration: Option<TrustedConfiguration>,
+    pub has_bootstrap_peers: bool,
 }
 
 impl Simulation {
@@ -92,6 +93,11 @@ impl Simulation {
     /// Sets `trusted_configuration` for the validators that start from now on.
     pub fn set_trusted_configuration(&mut self, trusted: TrustedConfiguration) {
         self.operators.trusted_configuration = Some(trusted);
+    }
+
+    /// Lists the joining validators in `bootstrap_peers` of the validators that start from now on.
+    pub fn set_bootstrap_peers(&mut self) {
+        self.operators.has_bootstrap_peers = true;
     }
 
     /// Plans changes within `duration_ms` that add every joining validator. Every set tolerates the faults of the first.

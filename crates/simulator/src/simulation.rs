@@ -111,7 +111,10 @@ impl Simulation {
         if scenario.charges_costs {
             meter.attach_to(&mut keyring);
         }
-        let nodes = create_nodes(&scenario, &mut random);
+        let mut nodes = create_nodes(&scenario, &mut random);
+        for node in &mut nodes {
+            (node.disk).log_first_start(&scenario, &keyring.genesis, node.validator);
+        }
         let network = Network::new(&scenario, &nodes, &mut random);
         let mut simulation = Self {
             queue: Queue::default(),

@@ -106,6 +106,18 @@ impl DataDirectory {
         })
     }
 
+    /// Like [`Self::open`], but fails if a validator or this function has used `path` before.
+    pub fn create(path: &Path, network_id: &Hash, public_key: &PublicKey) -> Result<Self> {
+        for name in [IDENTITY_FILE, "wal", "archive"] {
+            let path = path.join(name);
+            if path.try_exists().with_path(&path)? {
+                return Err(io::Error::other("exists, so the data directory is not new"))
+                    .with_path(&path);
+            }
+        }
+        Self::open(path, network_id, public_key)
+    }
+
     /// Like [`Self::open`], for an existing directory that no other process can reach.
     pub fn open_unlocked(
         root: Directory,

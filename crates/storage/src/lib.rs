@@ -34,4 +34,4 @@ pub use ledger::{
     BackgroundTask, BatchStager, INDEX_DIRECTORY, Ledger, LedgerOptions, LedgerReader, ProofStore,
     open_index,
 };
-pub use wal::{Wal, WalError, WalOptions, WalRecovery};
+pub use wal::{DAMAGE_MARKER, Wal, WalError, WalOptions, WalRecovery};

@@ -300,6 +300,16 @@ impl Rejoin {
             return false;
         }
         let is_ahead = |answer: &&Answer| answer.finalized > context.chain.get_finalized();
+        // Validators that all lost state would confirm each other's stale chain.
+        let active_answers = self.iter_answers(&context.committee);
+        let active_count =
+            (active_answers.filter(|answer| answer.is_active && !is_ahead(answer))).count();
+        if self.state.is_state_lost
+            && active_count <= context.committee.get_max_faults()
+            && !context.config.override_signing_floor
+        {
+            return false;
+        }
         iter_live_committees(context).all(|committee| {
             self.iter_answers(committee).count()
                 + usize::from(committee.has_validator(context.own_index))

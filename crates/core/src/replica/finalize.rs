@@ -9,7 +9,7 @@ use crate::agreement::Instance;
 use crate::chain::iter_slots;
 use crate::recovery::fetch_certificates;
 use crate::routing::Router;
-use crate::{Action, Event, Message, Record, Stage, VerifiedState};
+use crate::{Action, Event, Message, Record, Stage, StopReason, VerifiedState};
 
 /// Blocks that the ledger may have been handed and not yet executed.
 const MAX_UNEXECUTED_SLOTS: u64 = 8;
@@ -20,10 +20,9 @@ impl Replica {
         self.rejoin.record_certificate(&certificate);
         let (context, slot) = (&mut self.context, certificate.slot);
         if let Some(known) = self.store.blocks.get_certificate(slot) {
-            assert_eq!(
-                known.block_hash, certificate.block_hash,
-                "conflicting commit certificates for slot {slot}"
-            );
+            if known.block_hash != certificate.block_hash {
+                self.stop_replica(StopReason::ConflictingChain(slot));
+            }
             return;
         }
         if slot <= context.chain.delivered || slot > context.chain.get_window_end() {

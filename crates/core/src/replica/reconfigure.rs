@@ -8,7 +8,7 @@ use crate::job::Task;
 use crate::key_generation::CoinShares;
 use crate::message::SyncContent;
 use crate::recovery::ProvedConfigurations;
-use crate::{Action, Membership, Message, Mutation, Retirement, Role, StopReason};
+use crate::{Membership, Message, Mutation, Retirement, Role, StopReason};
 
 impl Replica {
     /// The driver passes it to the ingress, and links with its peers, before it performs an output.
@@ -50,8 +50,7 @@ impl Replica {
             self.recover_dropped_messages(&previous);
         }
         if let Some(reason) = self.find_stop_reason() {
-            self.is_stopped = true;
-            self.outbox.emit_action(Action::Stop(reason));
+            self.stop_replica(reason);
         }
     }
 

@@ -17,9 +17,12 @@ use crate::recovery::{Rejoin, Server, StateExchange, StatusSchedule, Synchronize
 use crate::routing::Router;
 use crate::{Mutation, Now, Record, Setup};
 
-/// Takes the WAL's records one at a time and yields the [`Replica`]. A first start has no records.
+/// Takes the WAL's records one at a time and yields the [`Replica`]. The WAL of a first start holds
+/// [`Record::FIRST_START`].
 pub struct Restorer {
     replica: Replica,
+    /// Every intact WAL holds a [`Record::Rejoin`] (R6.2).
+    has_rejoin_record: bool,
     submitted: Vec<Transfer>,
 }
 
@@ -68,6 +71,7 @@ impl Restorer {
         replica.apply_membership();
         Self {
             replica,
+            has_rejoin_record: false,
             submitted: Vec::new(),
         }
     }
@@ -117,7 +121,7 @@ impl Restorer {
                 rejoin.record_certificate(&certificate);
                 self.replica.end_instance(certificate);
             }
-            Record::Rejoin(state) => rejoin.state = state,
+            Record::Rejoin(state) => (rejoin.state, self.has_rejoin_record) = (state, true),
             Record::PeerWatermarks(watermarks) => {
                 watermarks
                     .into_iter()
@@ -142,10 +146,13 @@ impl Restorer {
     ) -> (Replica, Vec<Transfer>) {
         let Self {
             mut replica,
+            has_rejoin_record,
             mut submitted,
         } = self;
         let context = &replica.context;
-        if is_wal_damaged {
+        if is_wal_damaged
+            || !(has_rejoin_record || context.config.is_mutated(Mutation::TrustEmptyDirectory))
+        {
             replica.rejoin.mark_state_lost(context, &mut replica.outbox);
         }
         let finalized = context.chain.get_finalized();

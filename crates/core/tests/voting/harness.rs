@@ -62,6 +62,7 @@ impl Harness {
                 wall_ms: now_ms,
             },
         );
+        restorer.replay_record(Record::FIRST_START);
         durable_records
             .iter()
             .for_each(|record| restorer.replay_record(record.clone()));

@@ -38,7 +38,7 @@ fn equal_arguments_yield_identical_directories() {
     }
     let is_equal_to_first = |name| {
         Command::new("diff")
-            .args(["-rq", "first", name])
+            .args(["-rq", "--exclude=*.wal", "first", name])
             .current_dir(directory.path())
             .output()
             .unwrap()

@@ -68,6 +68,7 @@ impl LocalNetwork {
                 );
             }
             fs::write(directory.join("validator.toml"), config).unwrap();
+            run_successfully(&directory, "init --config validator.toml");
             Host {
                 directory,
                 api_address,

@@ -94,6 +94,7 @@ impl Network {
                 )
                 .replace("127.0.0.1:8000", &api_address);
             fs::write(self.get_directory(index).join("validator.toml"), config).unwrap();
+            run_successfully(&self.get_directory(index), "init --config validator.toml");
             let url = format!("http://{api_address}");
             bank_config += &format!("[[endpoints]]\nvalidator = {index}\nurl = '{url}'\n");
             addresses.push(json!({"api_url": url}));

@@ -88,6 +88,7 @@ pub fn create_joining_validator(
         "validator_index = {index}\ngenesis_file = 'genesis.json'\nkey_file = 'key-{index}.json'\ndata_dir = 'data-{index}'\nnetwork.listen = '{peer_address}'\napi.listen = '{api_address}'"
     );
     fs::write(directory.join(format!("validator-{index}.toml")), config).unwrap();
+    run_successfully(directory, &format!("init --config validator-{index}.toml"));
     let public_key = output.trim().trim_start_matches("public_key ");
     format!("exchange/validators/{public_key}.json")
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use delmora_client::{
     Client, ClientConfig, Endpoint, ProofVerifier, Resolution, generate_transfer_id,
 };
-use delmora_node::{Config, Validator};
+use delmora_node::{Config, Validator, initialize_data_directory};
 use delmora_storage::LedgerOptions;
 use delmora_types::api::Status;
 use delmora_types::dealer::{DealtNetwork, deal_network};
@@ -33,6 +33,7 @@ pub struct Cluster {
     pub network: DealtNetwork,
     ledger_defaults: LedgerOptions,
     validators: [Option<RunningValidator>; VALIDATOR_COUNT],
+    has_started: [bool; VALIDATOR_COUNT],
     http: reqwest::Client,
 }
 
@@ -92,6 +93,7 @@ impl Cluster {
             network,
             ledger_defaults: LedgerOptions::default(),
             validators: Default::default(),
+            has_started: Default::default(),
             http,
         }
     }
@@ -116,6 +118,9 @@ impl Cluster {
     pub async fn spawn_validator(&mut self, index: usize) {
         let (config, defaults) = (self.configs[index].clone(), self.ledger_defaults.clone());
         let ((shutdown, stopped), (started, address)) = (oneshot::channel(), oneshot::channel());
+        if !std::mem::replace(&mut self.has_started[index], true) && !config.data_dir.exists() {
+            initialize_data_directory(&config).unwrap();
+        }
         let thread = thread::spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .enable_all()

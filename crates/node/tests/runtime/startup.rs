@@ -2,8 +2,9 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
-use delmora_node::{Config, HistoryConfig, Validator};
+use delmora_node::{Config, HistoryConfig, Validator, initialize_data_directory};
 
 use crate::cluster::Cluster;
 
@@ -56,6 +57,38 @@ async fn refuses_foreign_key_before_creating_data_directory() {
     };
     assert_refused(&config, "is not a validator in the genesis").await;
     assert!(!config.data_dir.exists());
+}
+
+#[tokio::test]
+async fn init_refuses_a_directory_that_was_used_even_without_its_wal() {
+    let mut cluster = Cluster::new();
+    cluster.spawn_validator(0).await;
+    cluster.stop_validators([0]);
+    fs::remove_dir_all(cluster.get_data_path(0).join("wal")).unwrap();
+    let error = initialize_data_directory(&cluster.configs[0]).unwrap_err();
+    assert!(error.to_string().contains("is not new"), "{error}");
+
+    cluster.spawn_validator(0).await;
+    for expected in ["awaiting signing floor", "bootstrap_peers", "delmora init"] {
+        cluster.wait_for_text(0, "/readyz", expected).await;
+    }
+}
+
+#[tokio::test]
+async fn a_copied_directory_is_lost_state_without_any_peer() {
+    let mut cluster = Cluster::new();
+    cluster.spawn_validator(0).await;
+    cluster.stop_validators([0]);
+    let copy = cluster.directory.path().join("copy");
+    let mut command = Command::new("cp");
+    command.arg("-a").arg(cluster.get_data_path(0)).arg(&copy);
+    assert!(command.status().unwrap().success());
+
+    cluster.configs[0].data_dir = copy;
+    cluster.spawn_validator(0).await;
+    cluster
+        .wait_for_text(0, "/readyz", "awaiting signing floor")
+        .await;
 }
 
 #[test]

@@ -13,6 +13,7 @@ use delmora_types::{Slot, ValidatorIndex};
 use strum::IntoEnumIterator;
 
 use crate::fault_cases::index_repair::lose_index_tables_in_turn;
+use crate::fault_cases::lost_quorum::wipe_current_quorum;
 use crate::fault_cases::rejoin::restart_all_on_slow_disks;
 use crate::fault_cases::state_sync::{
     restore_among_f_plus_1_byzantine_peers, restore_from_a_lying_neighbour,
@@ -122,6 +123,10 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
         Mutation::SkipStateRequest => (
             Detector::Schedule(deliver_messages_above_the_window),
             Invariant::Liveness,
+        ),
+        Mutation::TrustEmptyDirectory => (
+            Detector::Schedule(wipe_current_quorum),
+            Invariant::ExactlyOnce,
         ),
         Mutation::SkipSigningFloor => (
             Detector::Schedule(wipe_leader_after_its_proposal),

@@ -17,7 +17,7 @@ use segment::{Segment, SegmentFile};
 use crate::{Directory, File, OpenMode, Result};
 
 /// An empty file that exists from the detection of damage until the damaged range is pruned.
-const DAMAGE_MARKER: &str = "damaged";
+pub const DAMAGE_MARKER: &str = "damaged";
 /// Free files beyond this count are removed.
 const MAX_FREE_FILE_COUNT: usize = 8;
 /// Capacity of the append buffer that is kept after a burst.

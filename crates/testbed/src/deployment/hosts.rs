@@ -8,9 +8,10 @@ use anyhow::{Context, Result, ensure};
 
 use super::config::{ChainParameters, ValidatorSettings};
 use super::directory::{Addresses, ApiAddress, Identities, Placement};
+use super::first_start::initialize_data_directories;
 use super::layout::DATA_DIRECTORY;
 
-/// The inputs of [`create_deployment`]. Equal inputs yield identical files.
+/// The inputs of [`create_deployment`]. Equal inputs yield identical files, apart from the salted WALs.
 #[derive(Clone, Debug)]
 pub struct DeploymentOptions {
     /// The directory to create.
@@ -39,7 +40,7 @@ pub struct DeploymentOptions {
     pub api_port: u16,
 }
 
-/// Writes genesis, keys, API certificates and configs for validators on the given hosts.
+/// Writes genesis, keys, API certificates, configs and data directories for validators on the given hosts.
 pub fn create_deployment(options: &DeploymentOptions) -> Result<()> {
     let mut host_counts: BTreeMap<&str, u16> = BTreeMap::new();
     let mut settings = Vec::new();
@@ -90,6 +91,7 @@ pub fn create_deployment(options: &DeploymentOptions) -> Result<()> {
     for settings in &settings {
         settings.write_config(&options.directory, &options.validator_config)?;
     }
+    initialize_data_directories(&options.directory, settings.len())?;
     let validators = placed().map(|(placement, settings)| ApiAddress {
         api_url: format!("https://{}:{}", placement.host, settings.api_listen.port()),
         bank_url: None,

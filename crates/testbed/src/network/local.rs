@@ -12,7 +12,7 @@ use super::process::{POLL_INTERVAL, ProcessSet};
 use crate::clock::get_unix_time_ms;
 use crate::deployment::{
     Addresses, ApiAddress, ChainParameters, DATA_DIRECTORY, Deployment, GENESIS_FILE, Identities,
-    Placement, ValidatorSettings, validate_validator_count,
+    Placement, ValidatorSettings, initialize_data_directories, validate_validator_count,
 };
 use crate::observer::ValidatorApi;
 use crate::regions::get_local_region;
@@ -112,7 +112,8 @@ impl LocalNetwork {
                 Links::start_proxy(executable, peers, apis, options.member_count, options.seed)
             })
             .transpose()?;
-        if !directory.join(GENESIS_FILE).exists() {
+        let is_new = !directory.join(GENESIS_FILE).exists();
+        if is_new {
             create_identities(options, peers)?;
         }
 
@@ -139,6 +140,9 @@ impl LocalNetwork {
                 api_url: build_url(&apis[index]),
                 bank_url: proxied.map(|(_, apis)| build_url(&apis[index])),
             });
+        }
+        if is_new {
+            initialize_data_directories(directory, validator_count)?;
         }
         let bank_source_ips = links
             .as_ref()

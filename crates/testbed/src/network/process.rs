@@ -14,7 +14,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use super::throttle::Throttle;
-use crate::deployment::{get_config_file, get_validator_directory};
+use crate::deployment::{get_config_file, get_validator_directory, read_data_directory};
 
 const LOG_TAIL_LINE_COUNT: usize = 4;
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -75,13 +75,7 @@ impl ValidatorProcess {
     fn load_config(executable: &Path, directory: &Path, index: usize) -> Result<Self> {
         let validator_directory = get_validator_directory(directory, index);
         let config_file = get_config_file(directory, index);
-        let read_data_directory = || {
-            let config: toml::Table = std::fs::read_to_string(&config_file)?.parse()?;
-            let path = config.get("data_dir").and_then(toml::Value::as_str);
-            anyhow::Ok(validator_directory.join(path.context("data_dir is missing")?))
-        };
-        let data_directory = read_data_directory()
-            .with_context(|| format!("cannot read {}", config_file.display()))?;
+        let data_directory = read_data_directory(directory, index)?;
         Ok(Self {
             command: vec![
                 executable.into(),

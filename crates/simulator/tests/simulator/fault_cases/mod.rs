@@ -10,6 +10,7 @@ mod halt;
 mod handoff;
 pub mod index_repair;
 mod links;
+pub mod lost_quorum;
 mod memory;
 pub mod rejoin;
 mod routing;

@@ -1,0 +1,101 @@
+//! A quorum of the current or of an ended validator set loses its state.
+
+use delmora_simulator::{
+    Crash, DiskLoss, Fault, LinkEffect, PlannedChange, Scenario, Simulation, ValidatorSet, Verdict,
+};
+use delmora_types::governance::TrustedConfiguration;
+use delmora_types::{Hash, ValidatorIndex};
+
+use crate::support::{Steps, start_network};
+
+/// All of `validators` stop before the first one starts again.
+fn lose_disks(simulation: &mut Simulation, validators: ValidatorSet, loss: DiskLoss) -> Verdict {
+    let crash = simulation.start_fault(Fault::Crash(validators, Crash::Kill))?;
+    (validators.iter()).try_for_each(|validator| simulation.lose_disk(validator, loss))?;
+    simulation.end_fault(crash)
+}
+
+fn assert_awaiting_floor(simulation: &Simulation, validators: ValidatorSet) {
+    for validator in validators.iter() {
+        let report = simulation.get_report(validator).unwrap();
+        assert!(report.is_awaiting_floor && !report.is_ready, "{report:?}");
+    }
+}
+
+/// Three of four validators hear only each other after their loss, and later the intact one too.
+fn lose_current_quorum(scenario: Scenario, loss: DiskLoss) -> Verdict {
+    let (mut simulation, lost) = (start_network(scenario, 2_000)?, ValidatorSet::from(0..3));
+    (lost.iter()).for_each(|validator| simulation.create_backup(validator));
+    simulation.run_for(3_000)?;
+    let partition = simulation.start_fault(Fault::Partition(lost, LinkEffect::Disconnect))?;
+    lose_disks(&mut simulation, lost, loss)?;
+    simulation.run_for(10_000)?;
+    simulation.end_fault(partition)?;
+    assert_eq!(simulation.count_slots(10_000)?, 0);
+    assert_awaiting_floor(&simulation, lost);
+    Ok(())
+}
+
+pub fn wipe_current_quorum(scenario: Scenario) -> Verdict {
+    lose_current_quorum(scenario, DiskLoss::Wipe)
+}
+
+#[test]
+fn a_quorum_of_lost_disks_halts() -> Verdict {
+    [DiskLoss::Wipe, DiskLoss::MarkedRollback]
+        .into_iter()
+        .try_for_each(|loss| lose_current_quorum(Scenario::new(1, 4), loss))
+}
+
+/// The lost validators are a quorum of the genesis, and `f` of the grown set.
+#[test]
+fn a_lost_quorum_of_an_ended_set_signs_nothing_and_then_follows_the_real_chain() -> Verdict {
+    for (genesis_count, added_count, lost_count) in [(4, 6, 3), (1, 3, 1)] {
+        for loss in [DiskLoss::Wipe, DiskLoss::MarkedRollback] {
+            let mut scenario = Scenario::new(1, genesis_count);
+            scenario.parameters.window = 8;
+            let mut simulation = start_network(scenario.with_changes(added_count), 2_000)?;
+            let (lost, genesis) = (ValidatorSet::from(0..lost_count), 0..genesis_count);
+            (lost.iter()).for_each(|validator| simulation.create_backup(validator));
+            let growth = PlannedChange::ReplaceValidators {
+                added_count,
+                removed_count: 0,
+            };
+            simulation.plan_change(0, growth);
+            simulation.require_planned_changes()?;
+            simulation.require_full_recovery()?;
+
+            let intact = ValidatorSet::from(genesis) - lost;
+            let disconnection = simulation.start_fault(Fault::Link {
+                from: intact,
+                to: lost,
+                effect: LinkEffect::Disconnect,
+            })?;
+            lose_disks(&mut simulation, lost, loss)?;
+            assert!(simulation.count_slots(10_000)? > 0);
+            assert_awaiting_floor(&simulation, lost);
+
+            simulation.set_bootstrap_peers();
+            simulation.run_with_fault(Fault::Crash(lost, Crash::Kill), 100)?;
+            simulation.wait_for_catch_up(lost, 60_000)?;
+            simulation.end_fault(disconnection)?;
+            simulation.wait_for_signing(lost, 60_000)?;
+            simulation.require_full_recovery()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_single_validator_awaits_its_trusted_configuration() -> Verdict {
+    let mut simulation = start_network(Scenario::new(1, 1), 2_000)?;
+    simulation.set_trusted_configuration(TrustedConfiguration {
+        number: 1,
+        hash: Hash([1; 32]),
+    });
+    simulation.run_with_fault(Fault::Crash(simulation.get_all(), Crash::Kill), 100)?;
+    simulation.run_for(1_000)?;
+    assert_eq!(simulation.count_slots(5_000)?, 0);
+    assert!(!simulation.get_report(ValidatorIndex(0)).unwrap().is_ready);
+    Ok(())
+}
