@@ -21,8 +21,9 @@ use crate::file_system::{Directory, OpenMode};
 
 const COPY_NAMES: [&str; 2] = ["v2-0.manifest", "v2-1.manifest"];
 
-/// Every update through `tip` is in `tree`, in `history` or in one of `gaps`, unless an earlier and a
-/// later update of the same transfer are, or `recheck` covers it.
+/// Every update through `tip` is in `tree`, in a file of `history` that is not marked as lost, or in
+/// one of `gaps`, unless an earlier and a later update of the same transfer are, or `recheck` covers
+/// it. `tests/index/coverage.rs` checks that.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Manifest<T = Table> {
     pub network_id: Hash,
@@ -111,14 +112,13 @@ impl ManifestFiles {
                 *copy = decode_with_trailer::<Manifest<Descriptor>, _>(&file.read_all()?);
             }
         }
-        // Beside a copy with a trailer, one without is damaged or belongs to an incomplete save.
-        let ranks = copies.each_ref().map(|copy| {
-            (copy.as_ref()).map(|(manifest, trailer)| (trailer.is_some(), manifest.sequence))
-        });
+        // Beside a copy of a later version, the other is damaged or belongs to an incomplete save.
+        let ranks = (copies.each_ref())
+            .map(|copy| (copy.as_ref()).map(|copy| (copy.version, copy.body.sequence)));
         let weaker_index = usize::from(ranks[1] < ranks[0]);
-        let manifest = (copies[1 - weaker_index].take()).map(|(manifest, trailer)| Manifest {
-            recheck: trailer.unwrap_or(Some(Recheck::UNLIMITED)),
-            ..manifest
+        let manifest = (copies[1 - weaker_index].take()).map(|copy| Manifest {
+            recheck: Recheck::from_stored_manifest(&copy),
+            ..copy.body
         });
         let mut retired_names = directory.list_files()?;
         retired_names.retain(|name| name.ends_with(TABLE_SUFFIX));

@@ -1,7 +1,9 @@
-//! Loads the dead entries of a version 2 index again (`journal/index-recheck.md`).
+//! Loads the dead entries again that an earlier release may have lost without a gap
+//! (`journal/index-recheck.md`).
 //!
-//! Release 0.2.0 could close a gap without the entries that had expired since the last flush, and its
-//! files do not show whether it has. Such an entry was dead when that release stopped.
+//! Release 0.2.0 (version 2) could close a gap without the entries that had expired since the last
+//! flush. Releases 0.3.0 and 0.3.1 (version 3) could adopt the mark of a lost history file without
+//! its gap. Their files do not show whether they have. Such an entry was dead when that release stopped.
 
 use std::ops::RangeInclusive;
 
@@ -10,6 +12,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::gap::Gap;
 use super::interval::Interval;
 use super::manifest::Manifest;
+use super::table::Descriptor;
+use super::trailer::Versioned;
 use super::{DiskIndex, IndexTip};
 
 /// Before a submission, clients search this many windows of history.
@@ -25,11 +29,23 @@ pub(super) struct Recheck {
 }
 
 impl Recheck {
-    /// That of a version 2 manifest, until [`DiskIndex::limit_recheck`].
-    pub const UNLIMITED: Self = Self {
-        retention: Interval::FULL,
-        has_gaps: false,
-    };
+    /// Returns the recheck that `stored` needs, before [`DiskIndex::limit_recheck`].
+    pub fn from_stored_manifest(
+        stored: &Versioned<Manifest<Descriptor>, Option<Self>>,
+    ) -> Option<Self> {
+        let (history, recheck) = (&stored.body.history, stored.trailer.flatten());
+        let suspect_retention = match stored.version {
+            2 => Some(Interval::FULL),
+            3 => history.find_retention_of_files(&history.lost_ids),
+            _ => None,
+        };
+        let add_unchecked_retention = |retention: Interval| Self {
+            retention: (recheck.filter(|recheck| !recheck.has_gaps))
+                .map_or(retention, |recheck| recheck.retention.get_hull(retention)),
+            has_gaps: false,
+        };
+        suspect_retention.map(add_unchecked_retention).or(recheck)
+    }
 }
 
 impl Manifest {
@@ -77,9 +93,9 @@ impl Manifest {
 }
 
 impl DiskIndex {
-    /// States that no entry outside `retention_ms` has expired before this start. An index of version 2
-    /// confirms no absence until this call, and none within `retention_ms` until it has loaded that
-    /// range again. Other indexes ignore it.
+    /// States that no entry outside `retention_ms` has expired before this start. An index that needs a
+    /// recheck then limits it to that range, and confirms no absence in the rechecked time until it
+    /// has loaded it again. Other indexes ignore it.
     pub fn limit_recheck(&self, retention_ms: RangeInclusive<u64>) {
         let Some(unchecked) = self.get_manifest().get_unchecked_retention() else {
             return;
@@ -90,7 +106,7 @@ impl DiskIndex {
             tracing::warn!(
                 first_ms = first,
                 last_ms = last,
-                "release 0.2.0 may have lost id history; loading it again from the blocks, and confirming no absence in that time meanwhile"
+                "an earlier release may have lost id history; loading it again from the blocks, and confirming no absence in that time meanwhile"
             );
         }
         self.lock_maintenance().change_manifest(|manifest| {

@@ -35,7 +35,7 @@ pub struct IndexStatistics {
     pub missing_slot_count: u64,
     /// Slots in the longest gap of history.
     pub missing_history_slot_count: u64,
-    /// The last three windows of the history that release 0.2.0 wrote are not loaded again yet.
+    /// The last three windows of the history that an earlier release wrote are not loaded again yet.
     pub is_rechecking_recent_history: bool,
 }
 

@@ -1,5 +1,6 @@
 //! The transfer index against a model that keeps every update.
 
+mod coverage;
 mod damage;
 mod history;
 mod lookups;

@@ -9,7 +9,9 @@ use delmora_storage::{
     MemoryFileSystem, OpenMode,
 };
 use delmora_types::IndexEntry;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::coverage::{count_uncovered_entries, start_index};
 use crate::model::{Chain, Disks, build_tip, open_index};
 use crate::recovery::load_missing_slots;
 use crate::tarball::{export_sample, extract_sample};
@@ -59,13 +61,17 @@ fn assert_entries_found(chain: &Chain, index: &DiskIndex) {
     }
 }
 
-fn check_sample(directory: &Path, version: u32) {
+fn build_chain() -> Chain {
     let mut chain = Chain {
         last_permanent_slot: 10,
         ..Chain::default()
     };
     chain.push_mixed_slots(SLOT_COUNT);
+    chain
+}
 
+fn check_sample(directory: &Path, version: u32) {
+    let mut chain = build_chain();
     let disks = Disks {
         cold: Some(load_files(&directory.join("cold"))),
         ..Disks::new(2, false)
@@ -88,6 +94,10 @@ fn check_sample(directory: &Path, version: u32) {
     let local = DiskFileSystem::get_directory(&directory.join("index")).unwrap();
     let index = open_index(local, IndexOptions::SMALL, Some(cold_store)).unwrap();
     assert!(index.get_flushed_slot().0 > SLOT_COUNT - 10);
+    assert_eq!(
+        index.get_statistics().is_rechecking_recent_history,
+        version == 2
+    );
     // A recheck would hide unreadable history.
     index.limit_recheck(RangeInclusive::new(1, 0));
     chain.first_stored_slot = 200;
@@ -116,11 +126,70 @@ fn version_3_sample_opens_and_grows() {
 }
 
 #[test]
+fn version_4_sample_opens_and_grows() {
+    let directory = tempfile::tempdir().unwrap();
+    extract_sample("index-v4", directory.path());
+    check_sample(directory.path(), 4);
+}
+
+fn append_version_4_trailer(disk: &MemoryFileSystem, name: &str) {
+    let file = disk.get_root().open_file(name, OpenMode::Write).unwrap();
+    let mut bytes = file.read_all().unwrap().to_vec();
+    let skip_value = |offset: usize| {
+        offset + 12 + u32::from_be_bytes(bytes[offset + 8..][..4].try_into().unwrap()) as usize
+    };
+    let end_offset = skip_value(skip_value(0));
+    bytes.truncate(end_offset);
+    bytes.extend(xxh3_64_with_seed(&[4], xxh3_64(&bytes)).to_be_bytes());
+    bytes.extend([0, 0, 0, 1, 4]);
+    file.write_at(0, &bytes).unwrap();
+}
+
+/// Release 0.3.1 restored this index from a backup, and adopted its own tables as lost.
+#[test]
+fn version_3_index_and_summary_with_lost_files_confirm_no_absence_until_the_recheck() {
+    let (directory, mut chain) = (tempfile::tempdir().unwrap(), build_chain());
+    extract_sample("index-hole-v3", directory.path());
+    let load_disks = || Disks {
+        local: load_files(&directory.path().join("index")),
+        cold: Some(load_files(&directory.path().join("cold"))),
+        options: IndexOptions::SMALL,
+    };
+    // Without the recheck, the sample gives wrong answers.
+    let control_disks = load_disks();
+    append_version_4_trailer(&control_disks.local, "v2-0.manifest");
+    assert!(count_uncovered_entries(&chain, &control_disks.open_index()) > 0);
+
+    for has_empty_disk in [false, true] {
+        let mut disks = load_disks();
+        if has_empty_disk {
+            disks.local = MemoryFileSystem::new(2);
+        }
+        let index = disks.open_index();
+        index.limit_recheck(0..=build_tip(SLOT_COUNT).link.window_start_ms);
+        start_index(&chain, &index, 20);
+        chain.first_stored_slot = 300;
+        for _ in 0..10 {
+            assert_eq!(count_uncovered_entries(&chain, &index), 0);
+            chain.push_mixed_slots(2);
+            chain.catch_up(&index).unwrap();
+        }
+        chain.first_stored_slot = 1;
+        chain.wait_until_complete(&index);
+        drop(index);
+        // The next start needs no recheck.
+        let index = disks.open_index();
+        start_index(&chain, &index, u64::MAX);
+        chain.check_complete(&index);
+    }
+}
+
+#[test]
 fn new_sample_opens_and_grows() {
     let (directory, disks) = (tempfile::tempdir().unwrap(), Disks::new(1, true));
     disks.build_index(SLOT_COUNT);
     save_files(&disks.local, &directory.path().join("index"));
     save_files(&disks.cold.unwrap(), &directory.path().join("cold"));
     export_sample("index", directory.path());
-    check_sample(directory.path(), 3);
+    check_sample(directory.path(), 4);
 }

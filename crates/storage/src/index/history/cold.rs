@@ -7,11 +7,12 @@ use crate::checksum::encode_checked;
 use crate::file_system::OpenMode;
 use crate::index::DiskIndex;
 use crate::index::gap::Gap;
+use crate::index::interval::Interval;
 use crate::index::manifest::Manifest;
 use crate::index::page_writer::PageWriter;
 use crate::index::paged_file::{HISTORY_SUFFIX, TABLE_SUFFIX, format_file_name};
 use crate::index::table::select_random_page;
-use crate::index::trailer::{decode_with_trailer, encode_with_trailer};
+use crate::index::trailer::{Versioned, decode_with_trailer, encode_with_trailer};
 use crate::{ColdStore, Result};
 
 const SUMMARY_NAME: &str = "v2-history.summary";
@@ -25,17 +26,31 @@ struct Summary {
     /// `history` has every entry with a lower `retain_until_ms`.
     complete_below_ms: u64,
     history: History,
-    /// It has version 2, so `history` may lack entries below `complete_below_ms`.
+    /// Its writer needed a recheck, so `history` may lack entries below `complete_below_ms`.
     #[borsh(skip)]
     is_unchecked: bool,
 }
 
 impl Summary {
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let (summary, trailer) = decode_with_trailer::<Self, ()>(bytes)?;
+        let Versioned { body, version, .. } = decode_with_trailer::<Self, ()>(bytes)?;
         Some(Self {
-            is_unchecked: trailer.is_none(),
-            ..summary
+            is_unchecked: version == 2 || (version == 3 && !body.history.lost_ids.is_empty()),
+            ..body
+        })
+    }
+
+    /// Returns the gap that `manifest` needs when it takes the lost files of this summary. An index
+    /// from a backup still relies on them, and this summary replaces only their older entries.
+    fn build_gap_of_lost_files(&self, manifest: &Manifest) -> Option<Gap> {
+        let mut new_ids = self.history.lost_ids.clone();
+        new_ids.retain(|id| !manifest.history.lost_ids.contains(id));
+        // A live entry never depends on history.
+        let dead = Interval::new(self.get_missing_from_ms(), manifest.tip.next_start_ms - 1)?;
+        Some(Gap {
+            slots: Interval::FULL,
+            positions: Interval::FULL,
+            retention: (manifest.history.find_retention_of_files(&new_ids))?.intersect(dead)?,
         })
     }
 
@@ -118,6 +133,7 @@ impl DiskIndex {
                     ..gap
                 })
             }));
+            manifest.add_gaps(summary.build_gap_of_lost_files(manifest));
             let History { items, lost_ids } = &mut manifest.history;
             items.extend_from_slice(&summary.history.items);
             items.sort_by_key(|item| item.descriptor.layout.id);

@@ -46,12 +46,23 @@ impl AsRef<Descriptor> for HistoryItem {
 pub(super) struct History {
     pub items: Vec<HistoryItem>,
     /// Files that were replaced by gaps. Catalogs are immutable, so they still list them.
-    lost_ids: Vec<u64>,
+    pub lost_ids: Vec<u64>,
 }
 
 impl History {
     pub fn overlaps(&self, retention: Interval) -> bool {
         (self.items.iter()).any(|item| item.descriptor.retention.overlaps(retention))
+    }
+
+    /// Returns the hull of the `retain_until_ms` in those of the files `ids` that this history lists.
+    /// It reads no catalog, so each one counts as listing them.
+    pub fn find_retention_of_files(&self, ids: &[u64]) -> Option<Interval> {
+        let may_list_file = |item: &&HistoryItem| {
+            (ids.iter()).any(|id| item.level > 0 || *id == item.descriptor.layout.id)
+        };
+        (self.items.iter().filter(may_list_file))
+            .map(|item| item.descriptor.retention.get_bounds())
+            .reduce(Interval::get_hull)
     }
 }
 
