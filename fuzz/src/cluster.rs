@@ -165,7 +165,7 @@ impl Cluster {
                 nonce: [index as u8; 32],
             };
             let ingress = Ingress::new(&setup);
-            let (replica, _) = Restorer::new(setup, &state, None, now).finish(false, |_| true);
+            let (replica, _) = Restorer::new(setup, &state, None, now).finish(false);
             Node {
                 ingress,
                 replica,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use delmora_types::api::{BlockSummary, Health, StatementPage, Status};
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer, HistoryQuery,
@@ -38,9 +39,10 @@ pub trait Backend: Send + Sync + 'static {
     fn render_metrics(&self) -> String;
 
     /// Takes transfers that are valid under `configuration`, and keeps each until it appears in a
-    /// finalized block, expires or loses its key.
+    /// finalized block, expires or loses its key. It then calls [`crate::Api::release_quota`].
     /// Signals `persisted` once they are on disk, and drops it if the write fails.
     ///
+    /// A block whose [`crate::Api::publish_block`] has begun must not count as such an appearance.
     /// This call never refuses: the admission quotas bound the bytes outstanding.
     fn submit(
         &self,
@@ -52,6 +54,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Puts a checked record into a block (G2). It is not durable, so its sender repeats it until
     /// it is executed.
     fn submit_record(&self, _record: GovernanceRecord) {}
+
+    /// Returns the calibrated clock (S7), which a wrong wall clock of this validator does not move.
+    fn get_clock_ms(&self) -> u64 {
+        get_unix_time_ms()
+    }
 
     /// Returns the Unix times at which the next batches are expected to be sealed. An inaccurate
     /// time costs clients latency, never correctness.

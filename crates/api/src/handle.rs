@@ -1,10 +1,11 @@
 //! The runtime's handle to the API.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{ExecutionCertificate, FinalizedBlock, Genesis, Transfer, Verifier};
+use delmora_types::{ExecutionCertificate, FinalizedBlock, Genesis, MemberId, Transfer, Verifier};
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 
@@ -14,7 +15,7 @@ use crate::metrics::Metrics;
 use crate::state::State;
 use crate::transfers::admission::Admitter;
 use crate::transfers::pending::PendingTable;
-use crate::{Backend, BackendError, Limits};
+use crate::{Backend, Limits};
 
 /// The runtime's handle to the API. Cheap to clone, and usable from any thread.
 #[derive(Clone)]
@@ -38,6 +39,7 @@ impl Api {
             chain: Chain::new(backend.clone(), tip.get_link().slot),
             followers: FollowerQueue::new(tip.get_link().slot),
             proof_cache: Default::default(),
+            skipped_repeats: Default::default(),
             finality_maximum: Default::default(),
             record_admitter: Default::default(),
             admitter: Admitter::new(pending, verifier, backend.clone()),
@@ -59,9 +61,15 @@ impl Api {
         self.state.metrics.register_metrics(registry);
     }
 
-    /// Records the transfers recovered from the WAL as pending, without submitting them.
-    pub fn restore_pending(&self, transfers: &[Transfer]) -> Result<(), BackendError> {
-        self.state.admitter.restore_transfers(transfers)
+    /// Records the undecided transfers of the WAL as pending and charges them, without submitting them.
+    pub fn restore_pending(&self, transfers: &[Transfer]) {
+        self.state.admitter.restore_transfers(transfers);
+    }
+
+    /// Releases the [`Transfer::get_pending_size`] of submitted or restored transfers that the
+    /// backend no longer holds, by debtor. It does not block.
+    pub fn release_quota(&self, byte_counts: BTreeMap<MemberId, usize>) {
+        self.state.admitter.pending.release_quota(byte_counts);
     }
 
     /// Opens the transfer and block endpoints. Call it when the rejoin (R6.1) is done.
@@ -101,20 +109,10 @@ impl Api {
     pub fn publish_block(&self, block: Arc<FinalizedBlock>) {
         self.record_finality(&block);
         // In this order, a transfer that has left the pending table has a readable block.
+        self.state.skipped_repeats.record_block(&block);
         self.state.chain.append_block(block.clone());
-        let (backend, pending) = (&self.state.backend, &self.state.admitter.pending);
-        let tip = backend.get_chain_state();
-        let early_transfers = pending.resolve_block(&block, &tip);
+        let tip = self.state.backend.get_chain_state();
+        self.state.admitter.pending.resolve_block(&block, &tip);
         self.state.followers.release_slot(block.link.slot);
-        // The signatures of a block under an earlier configuration may be revoked.
-        if !early_transfers.is_empty()
-            && tip.get_configuration().get_first_slot() <= block.link.slot
-        {
-            backend.submit(
-                early_transfers,
-                tip.get_configuration(),
-                tokio::sync::oneshot::channel().0,
-            );
-        }
     }
 }

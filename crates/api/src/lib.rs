@@ -36,3 +36,4 @@ pub use handle::Api;
 pub use limits::Limits;
 pub use listener::server::Server;
 pub use transfers::quota::Quota;
+pub use transfers::skipped_repeats::SKIPPED_REPEAT_BYTES;

@@ -17,9 +17,9 @@ pub struct Limits {
     pub max_memory_bytes: usize,
     /// The largest accepted `timeout_ms`.
     pub max_timeout_ms: u64,
-    /// Wire bytes of one member's pending transfers.
+    /// The memory of one member's pending transfers: the sum of their `Transfer::get_pending_size`.
     pub max_member_pending_bytes: usize,
-    /// Wire bytes of all pending transfers. A quarter is reserved in equal shares for the members.
+    /// The memory of all pending transfers. A quarter is reserved in equal shares for the members.
     pub max_pending_bytes: usize,
     /// Open connections. One client can have three quarters of them, whose 80 KiB each must fit
     /// into its share of `max_memory_bytes`.
@@ -35,8 +35,8 @@ impl Default for Limits {
             max_request_bytes: MAX_REQUEST_BYTES,
             max_memory_bytes: 256 << 20,
             max_timeout_ms: MAX_TIMEOUT_MS,
-            max_member_pending_bytes: 12_000_000,
-            max_pending_bytes: 32_000_000,
+            max_member_pending_bytes: 20_000_000,
+            max_pending_bytes: 40_000_000,
             max_connections: 2560,
             max_queued_jobs_per_connection: 1024,
         }

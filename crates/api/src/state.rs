@@ -16,6 +16,7 @@ use crate::metrics::Metrics;
 use crate::proof_cache::ProofCache;
 use crate::records::RecordAdmitter;
 use crate::transfers::admission::Admitter;
+use crate::transfers::skipped_repeats::SkippedRepeats;
 use crate::{Backend, Limits};
 
 pub(crate) struct State {
@@ -25,6 +26,7 @@ pub(crate) struct State {
     pub chain: Chain,
     pub followers: FollowerQueue,
     pub proof_cache: ProofCache,
+    pub skipped_repeats: SkippedRepeats,
     pub admitter: Arc<Admitter>,
     pub record_admitter: RecordAdmitter,
     pub finality_maximum: Mutex<FinalityMaximum>,

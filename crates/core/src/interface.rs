@@ -7,8 +7,8 @@ use std::sync::Arc;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, Configuration,
-    ExecutionCertificate, FinalizedBlock, Gap, Hash, IndexUpdate, SignatureSet, Slot, Transfer,
-    ValidatorIndex,
+    ExecutionCertificate, FinalizedBlock, Gap, Hash, IndexUpdate, MemberId, SignatureSet, Slot,
+    Transfer, ValidatorIndex,
 };
 
 use crate::message::SyncRequest;
@@ -38,7 +38,8 @@ pub enum Input {
     LinkReset(ValidatorIndex),
     /// The consensus link to this peer closed.
     LinkClosed(ValidatorIndex),
-    /// Transfers whose signatures the driver verified. The driver bounds their total size.
+    /// Transfers whose signatures the driver verified. The driver charges each its
+    /// [`Transfer::get_pending_size`], until [`Action::ReleaseQuota`], and bounds the total.
     Submit {
         id: u64,
         transfers: Vec<Transfer>,
@@ -123,6 +124,8 @@ pub enum Action {
     },
     /// The transfers of this [`Input::Submit`] are on disk.
     ConfirmSubmission(u64),
+    /// The core no longer holds submitted or restored transfers of these members, with this pending size.
+    ReleaseQuota(BTreeMap<MemberId, usize>),
     /// Execute this undecided block of the next slot without effect, and report
     /// [`Input::Speculated`]. Skipping it only delays receipts.
     Speculate(Block),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use delmora_api::{Backend, BackendError};
 use delmora_core::Input;
 use delmora_types::api::{BlockSummary, Health, PeerStatus, StatementPage, Status, ValidatorState};
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, ChainState, Checkpoint, Configuration, FinalizedBlock, HistoryAnswer, HistoryQuery,
@@ -86,6 +87,7 @@ impl Backend for RuntimeBackend {
         configuration: &Configuration,
         persisted: oneshot::Sender<()>,
     ) {
+        let _order = self.state.submission_order.lock();
         self.inbox.send_command(Command::Submit {
             configuration: configuration.clone(),
             transfers,
@@ -97,6 +99,10 @@ impl Backend for RuntimeBackend {
         self.state
             .reader
             .list_configuration_proofs(after, max_count)
+    }
+
+    fn get_clock_ms(&self) -> u64 {
+        get_unix_time_ms().saturating_add_signed(self.state.core.lock().report.clock_offset_ms)
     }
 
     fn get_seal_times_ms(&self) -> Vec<u64> {

@@ -217,6 +217,7 @@ impl ConsensusLoop {
                     let _ = persisted.send(());
                 }
             }
+            Action::ReleaseQuota(byte_counts) => sinks.api.release_quota(byte_counts),
             Action::Speculate(block) => drop(sinks.ledger.send(LedgerTask::Speculate(block))),
             Action::PublishExecutionCertificate(certificate) => {
                 sinks.api.publish_execution_certificate(certificate)

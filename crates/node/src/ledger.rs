@@ -100,6 +100,7 @@ impl LedgerWorker {
     /// Passes the released blocks to the API, then reports them and the archive's progress to the core.
     fn publish_progress(&mut self) {
         let LedgerProgress { blocks, inputs } = self.finalizer.take_progress(&self.ledger);
+        let _order = (!blocks.is_empty()).then(|| self.state.submission_order.lock());
         for finalized in blocks {
             let link = finalized.link;
             let timestamp = Duration::from_millis(finalized.block.get_header().timestamp_ms);

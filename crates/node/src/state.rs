@@ -58,6 +58,9 @@ pub(crate) struct SharedState {
     pub metrics: Metrics,
     pub core: Mutex<CoreSnapshot>,
     pub tip: Mutex<Tip>,
+    /// Held from a block's publication until the core's inbox has it, and for each submission. The core
+    /// would otherwise take a block that preceded a submission for its decision.
+    pub submission_order: Mutex<()>,
     pub checkpoint: Mutex<Option<Checkpoint>>,
     /// The peers whose consensus lane is up.
     pub connections: Mutex<BTreeSet<ValidatorIndex>>,
@@ -90,6 +93,7 @@ impl SharedState {
                 link,
                 published_at: Instant::now(),
             }),
+            submission_order: Mutex::default(),
             checkpoint: Mutex::default(),
             reply_credits: ReplyCredits::default(),
             connections: Mutex::default(),

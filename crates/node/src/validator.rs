@@ -125,9 +125,8 @@ impl Validator {
             Limits::default(),
         );
         api.register_metrics(&mut backend.registry.write());
-        if let Err(error) = api.restore_pending(&pending_transfers) {
-            tracing::warn!(%error, "lookups omit the recovered pending transfers until they are finalized");
-        }
+        api.restore_pending(&pending_transfers);
+        drop(pending_transfers);
 
         let sinks = Sinks {
             network: network.get_handle(),

@@ -94,8 +94,7 @@ impl GroupWriter {
             }
             bytes.clear();
             payload.encode(&mut bytes);
-            (self.wal.append(retain_through.0, &bytes))
-                .expect("the WAL's buffer limit exceeds any record");
+            self.wal.append(retain_through.0, &bytes)?;
             self.unappended_payloads.pop_front();
         }
         self.wal.sync()?;

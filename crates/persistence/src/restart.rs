@@ -1,12 +1,14 @@
 //! Rebuilds the core from the archive and the WAL.
 
-use std::collections::HashMap;
 use std::io;
+use std::mem;
 use std::path::PathBuf;
 
 use delmora_core::{LogEntry, Now, Record, Replica, Restorer, Setup};
-use delmora_storage::{DataDirectory, Ledger, StorageError, Wal, WalError, WalOptions};
-use delmora_types::{AbsenceClaim, Slot, Transfer, TransferKey};
+use delmora_storage::{
+    DataDirectory, Ledger, LedgerReader, StorageError, Wal, WalError, WalOptions,
+};
+use delmora_types::{AbsenceClaim, Slot, Transfer};
 
 use crate::GroupWriter;
 use crate::wal_payload::Payload;
@@ -88,6 +90,22 @@ pub fn recover_wal(
     Ok((GroupWriter::new(wal, Some(stager)), is_damaged))
 }
 
+/// Returns the `transfers` that still need a block. A body that outlives its key's entry does, since
+/// a block extends or replaces the entry. While the index has a gap, all do; R7 skips the repeats.
+fn filter_undecided(reader: &LedgerReader, mut transfers: Vec<Transfer>) -> Vec<Transfer> {
+    let state = reader.get_state();
+    let keys = Vec::from_iter(transfers.iter().map(|transfer| transfer.as_ref().get_key()));
+    let mut entries = keys.chunks(LOOKUP_GROUP_KEY_COUNT).flat_map(|keys| {
+        (reader.look_up_transfers(keys)).unwrap_or_else(|_| vec![None; keys.len()])
+    });
+    transfers.retain(|transfer| {
+        let claim = AbsenceClaim::from(transfer.as_ref());
+        let deadline_ms = claim.get_deadline_ms(state.get_configuration().get_parameters());
+        (entries.next().flatten()).is_none_or(|entry| Some(entry.retain_until_ms) < deadline_ms)
+    });
+    transfers
+}
+
 /// Restores the core at the last slot of the newly opened `ledger`. `observe_entry` sees each WAL entry.
 pub fn recover_replica(
     setup: &Setup,
@@ -106,34 +124,22 @@ pub fn recover_replica(
     };
     let mut restorer = Restorer::new(setup.clone(), &reader.get_state(), last_certificate, now);
     restorer.restore_proofs(reader.list_configuration_proofs(0, usize::MAX));
-    let (mut record_count, mut submitted_keys) = (0_u64, Vec::new());
+    // The WAL can be far larger than the memory, so decided transfers are dropped as it is read.
+    let (mut record_count, mut unchecked) = (0_u64, Vec::new());
     let (wal, is_damaged) = recover_wal(directory, ledger, wal_options, |entry| {
         record_count += 1;
         observe_entry(&entry);
-        if let Record::Submitted(transfers) = &entry.record {
-            submitted_keys.extend(transfers.iter().map(|transfer| transfer.as_ref().get_key()));
+        match entry.record {
+            Record::Submitted(transfers) => unchecked.extend(transfers),
+            record => restorer.replay_record(record),
         }
-        restorer.replay_record(entry.record);
+        if unchecked.len() >= LOOKUP_GROUP_KEY_COUNT {
+            let transfers = filter_undecided(&reader, mem::take(&mut unchecked));
+            restorer.replay_record(Record::Submitted(transfers));
+        }
     })?;
-
-    // While the index has a gap every transfer counts as pending; R7 skips the repeats.
-    let mut retentions_ms = HashMap::<TransferKey, u64>::new();
-    for keys in submitted_keys.chunks(LOOKUP_GROUP_KEY_COUNT) {
-        let entries = reader.look_up_transfers(keys).unwrap_or_default();
-        retentions_ms.extend(
-            keys.iter()
-                .zip(entries)
-                .filter_map(|(key, entry)| Some((*key, entry?.retain_until_ms))),
-        );
-    }
-    // A body that outlives its key's entry still needs a block, which extends or replaces the entry.
-    let state = reader.get_state();
-    let is_pending = |transfer: &Transfer| {
-        let claim = AbsenceClaim::from(transfer.as_ref());
-        let deadline_ms = claim.get_deadline_ms(state.get_configuration().get_parameters());
-        (retentions_ms.get(&claim.key)).is_none_or(|retention_ms| Some(*retention_ms) < deadline_ms)
-    };
-    let (replica, pending_transfers) = restorer.finish(is_damaged, is_pending);
+    restorer.replay_record(Record::Submitted(filter_undecided(&reader, unchecked)));
+    let (replica, pending_transfers) = restorer.finish(is_damaged);
     tracing::info!(
         archived_slot = %reader.get_last_slot(),
         record_count,

@@ -1,6 +1,6 @@
 //! A model of one validator's API: its table of pending transfers, and the requests that wait.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use delmora_api::{Limits, Quota};
@@ -54,8 +54,6 @@ pub(crate) struct OpenRequest {
 }
 
 pub(crate) struct Api {
-    /// The process that this state belongs to.
-    pub incarnation: u32,
     /// The highest slot with receipts.
     pub published: Slot,
     /// Later slots that have an execution certificate or a checkpoint.
@@ -75,9 +73,8 @@ pub(crate) struct Api {
 }
 
 impl Api {
-    pub fn new(incarnation: u32, member_count: usize) -> Self {
+    pub fn new(member_count: usize) -> Self {
         Self {
-            incarnation,
             published: Slot(0),
             proved_slots: BTreeSet::new(),
             unread_requests: Vec::new(),
@@ -92,12 +89,12 @@ impl Api {
 
     /// Returns whether the quota admits `transfer`, which is known before its verification.
     pub fn has_capacity(&self, transfer: &Transfer, now_ms: u64) -> bool {
-        let transfer = transfer.as_ref();
+        let (transfer, byte_size) = (transfer.as_ref(), transfer.get_pending_size());
         let member = transfer.get_debtor_member();
         let remaining_ms = transfer
             .get_expires_at_ms()
             .saturating_sub(START_WALL_MS + now_ms);
-        self.quota.has_capacity(member, transfer.get_charged_size())
+        self.quota.has_capacity(member, byte_size)
             && self.quota.can_meet_deadline(member, remaining_ms)
     }
 
@@ -110,10 +107,7 @@ impl Api {
     ) -> Vec<Answer> {
         let mut answers = Vec::new();
         transfers.retain(|transfer| {
-            let (key, member) = (
-                transfer.as_ref().get_key(),
-                transfer.as_ref().get_debtor_member(),
-            );
+            let key = transfer.as_ref().get_key();
             let is_pending = self.pending.contains_key(&key);
             let expires_at_ms = transfer.as_ref().get_expires_at_ms();
             let answer = match chain.find_applied_slot(key, self.published) {
@@ -125,16 +119,25 @@ impl Api {
             answers.push(answer);
             let is_new = answer == Answer::Pending && !is_pending;
             if is_new {
-                self.quota
-                    .charge_bytes(member, transfer.as_ref().get_charged_size());
-                self.pending.insert(
-                    key,
-                    (member, transfer.as_ref().get_charged_size(), expires_at_ms),
-                );
+                self.insert_transfer(transfer);
             }
             is_new
         });
         answers
+    }
+
+    /// Charges `transfer` until the core releases it.
+    pub fn insert_transfer(&mut self, transfer: &Transfer) {
+        let (transfer, byte_size) = (transfer.as_ref(), transfer.get_pending_size());
+        let (member, expires_at_ms) = (transfer.get_debtor_member(), transfer.get_expires_at_ms());
+        self.quota.charge_bytes(member, byte_size);
+        (self.pending).insert(transfer.get_key(), (member, byte_size, expires_at_ms));
+    }
+
+    pub fn release_quota(&mut self, byte_counts: BTreeMap<MemberId, usize>) {
+        for (member, byte_count) in byte_counts {
+            self.quota.release_bytes(member, byte_count);
+        }
     }
 
     pub fn add_request(&mut self, request: OpenRequest) {
@@ -166,11 +169,7 @@ impl Api {
                 if is_applied {
                     self.quota.record_finalized(*member, *byte_count);
                 }
-                let is_resolved = is_applied || *expires_at_ms < next_start_ms;
-                if is_resolved {
-                    self.quota.release_bytes(*member, *byte_count);
-                }
-                !is_resolved
+                !is_applied && *expires_at_ms >= next_start_ms
             });
         for request in &mut self.open_requests {
             if let Condition::Results { keys, answers, .. } = &mut request.condition {

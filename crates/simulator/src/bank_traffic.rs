@@ -1,13 +1,14 @@
 //! Carries requests and responses between the banks and the validators' APIs. Link faults affect
 //! only peers, so a bank reaches a validator that is cut off from them.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
 use delmora_client::failover::timing::{POLL_TIMEOUT, PROOF_POLL_TIMEOUT};
 use delmora_client::failover::{Action, Failure, Request, Response, TransferId};
 use delmora_types::api::SealSchedule;
-use delmora_types::{Slot, Transfer, ValidatorIndex};
+use delmora_types::{MemberId, Slot, Transfer, ValidatorIndex};
 
 use crate::api::{Api, ApiRequest, Caller, Condition, OpenRequest};
 use crate::banks::BankTask;
@@ -212,6 +213,34 @@ impl Simulation {
         self.scenario.bank_load.is_some() && node < self.scenario.validator_count
     }
 
+    /// Gives a starting process a new API, with the transfers that its core has `restored`.
+    pub(crate) fn start_api(&mut self, node: NodeIndex, restored: &[Transfer]) {
+        if self.has_api(node) {
+            let mut api = Api::new(self.scenario.get_member_count());
+            (restored.iter()).for_each(|transfer| api.insert_transfer(transfer));
+            self.banks.apis[node] = api;
+        }
+    }
+
+    pub(crate) fn release_quota(
+        &mut self,
+        node: NodeIndex,
+        byte_counts: BTreeMap<MemberId, usize>,
+    ) {
+        self.get_running_process(node).charged_bytes -= byte_counts.values().sum::<usize>();
+        if self.has_api(node) {
+            self.banks.apis[node].release_quota(byte_counts);
+        }
+    }
+
+    /// Releases an admitted transfer that the core never gets.
+    pub(crate) fn refund_transfer(&mut self, node: NodeIndex, transfer: &Transfer) {
+        if self.has_api(node) {
+            let member = transfer.as_ref().get_debtor_member();
+            self.banks.apis[node].release_quota([(member, transfer.get_pending_size())].into());
+        }
+    }
+
     pub(crate) fn record_chain_proof(&mut self, node: NodeIndex, slot: Slot) {
         if self.has_api(node) {
             self.banks.apis[node].record_proof(slot);
@@ -223,10 +252,7 @@ impl Simulation {
         if !self.has_api(node) || self.is_paused(node) {
             return;
         }
-        let (validator, incarnation) = (self.nodes[node].validator, self.nodes[node].incarnation);
-        if self.banks.apis[node].incarnation != incarnation {
-            self.banks.apis[node] = Api::new(incarnation, self.scenario.get_member_count());
-        }
+        let validator = self.nodes[node].validator;
         let (now_ms, executed) = (self.queue.now_ms, self.get_running_process(node).executed);
         let proved =
             self.banks.apis[node].take_proved_slot(executed, self.scenario.parameters.window);

@@ -134,7 +134,7 @@ impl Banks {
                 .map(create_bank)
                 .collect(),
             apis: (0..scenario.validator_count)
-                .map(|_| Api::new(0, scenario.get_member_count()))
+                .map(|_| Api::new(scenario.get_member_count()))
                 .collect(),
             publications: vec![Vec::new(); scenario.validator_count],
             log: LatencyLog::default(),

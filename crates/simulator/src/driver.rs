@@ -353,6 +353,7 @@ impl Simulation {
             Action::Restore(restoration) => self.start_restoration(node, restoration)?,
             Action::ServeHistory { peer, request } => self.serve_history(node, peer, request),
             Action::ConfirmSubmission(id) => self.workload.confirm_submission(id),
+            Action::ReleaseQuota(byte_counts) => self.release_quota(node, byte_counts),
             Action::PublishCheckpoint(checkpoint) => {
                 self.record_chain_proof(node, checkpoint.slot);
                 self.chain.check_checkpoint(&checkpoint)?

@@ -3,6 +3,7 @@
 use delmora_core::{Ingress, LogEntry, Now, Record, Replica, Restorer, Setup};
 use delmora_persistence::{Finalizer, Recovered, RecoveryError, WalGroup, recover_replica};
 use delmora_storage::{BackgroundTask, WalOptions};
+use delmora_types::Transfer;
 
 use rand::Rng;
 use strum::VariantArray;
@@ -23,6 +24,7 @@ struct Restart {
     replica: Replica,
     files: Option<Files>,
     entries: Vec<LogEntry>,
+    pending_transfers: Vec<Transfer>,
     is_damaged: bool,
 }
 
@@ -56,8 +58,8 @@ impl Simulation {
         let Recovered {
             replica,
             wal,
+            pending_transfers,
             is_damaged,
-            ..
         } = recover_replica(setup, &directory, &ledger, options, now, |entry| {
             entries.push(entry.clone())
         })?;
@@ -65,6 +67,7 @@ impl Simulation {
             replica,
             files: Some(Files { ledger, wal }),
             entries,
+            pending_transfers,
             is_damaged,
         })
     }
@@ -103,18 +106,19 @@ impl Simulation {
             .map(|block| block.certificate.clone());
         let mut restorer =
             Restorer::new(setup.clone(), self.chain.get_state(tip), certificate, now);
-        entries
-            .iter()
-            .for_each(|entry| restorer.replay_record(entry.record.clone()));
-        let (replica, _) = restorer.finish(false, |transfer| {
-            !self
-                .chain
-                .is_applied_through(transfer.as_ref().get_key(), tip)
-        });
+        for mut record in entries.iter().map(|entry| entry.record.clone()) {
+            if let Record::Submitted(transfers) = &mut record {
+                transfers
+                    .retain(|item| !self.chain.is_applied_through(item.as_ref().get_key(), tip));
+            }
+            restorer.replay_record(record);
+        }
+        let (replica, pending_transfers) = restorer.finish(false);
         Restart {
             replica,
             files: None,
             entries,
+            pending_transfers,
             is_damaged: false,
         }
     }
@@ -147,6 +151,7 @@ impl Simulation {
             replica,
             files,
             entries,
+            pending_transfers,
             is_damaged,
         } = match self.scenario.uses_real_storage {
             true => self.restart_from_files(node, &setup, now),
@@ -191,7 +196,12 @@ impl Simulation {
             published_before_start: self.nodes[node].published,
             trusted_configuration: self.operators.trusted_configuration,
             is_ledger_retry_scheduled: false,
+            charged_bytes: pending_transfers
+                .iter()
+                .map(Transfer::get_pending_size)
+                .sum(),
         });
+        self.start_api(node, &pending_transfers);
         self.report_gaps(node);
         self.start_background_tasks(node);
         self.check_all_absences(node)

@@ -85,6 +85,8 @@ pub(crate) struct Process {
     pub published_before_start: Slot,
     pub trusted_configuration: Option<TrustedConfiguration>,
     pub is_ledger_retry_scheduled: bool,
+    /// The pending size of the submitted and restored transfers that the core has not released.
+    pub charged_bytes: usize,
 }
 
 /// What a process holds for its peers besides the replica.

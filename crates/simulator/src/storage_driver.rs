@@ -35,6 +35,16 @@ impl Simulation {
 
     pub(crate) fn submit_wal_group(&mut self, node: NodeIndex, group: WalGroup) -> Verdict {
         self.check_wal_write(node, &group)?;
+        for entry in &group.records {
+            if let Record::Submitted(transfers) = &entry.record {
+                let byte_count: usize = transfers.iter().map(|item| item.as_bytes().len()).sum();
+                require!(
+                    byte_count <= 1 << 20,
+                    BoundedState,
+                    "node {node} logs {byte_count} bytes of transfers in one record"
+                );
+            }
+        }
         self.get_running_process(node).wal_group.append_group(group);
         self.schedule_wal_write(node);
         Ok(())

@@ -1,7 +1,9 @@
 //! Clients: they submit fresh, repeated, conflicting and expiring transfers to random validators.
 
 use delmora_core::Input;
-use delmora_types::{Header, MemberId, Transfer, TransferBody, UnsignedBundle, ValidatorIndex};
+use delmora_types::{
+    AbsenceClaim, Header, MemberId, Transfer, TransferBody, UnsignedBundle, ValidatorIndex,
+};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -12,6 +14,11 @@ use crate::{Simulation, ValidatorSet};
 const RECENT_TRANSFER_COUNT: usize = 16;
 /// Stands for the API's quota: an origin with this many pending bytes accepts no more.
 const MAX_PENDING_BLOCKS: usize = 8;
+
+/// Returns a UUIDv7 with `time_ms`.
+fn build_uuid_v7(time_ms: u64, counter: u64) -> u128 {
+    u128::from(time_ms) << 80 | 7 << 76 | 2 << 62 | u128::from(counter)
+}
 
 impl Simulation {
     /// Starts or stops the random client load.
@@ -26,7 +33,7 @@ impl Simulation {
         let mut id = u128::from(self.workload.next_id);
         if id.is_multiple_of(5) {
             // A UUIDv7 of the future stays in the index for almost two windows (R7).
-            id |= u128::from(now_ms + window_ms * 3 / 4) << 80 | 7 << 76 | 2 << 62;
+            id = build_uuid_v7(now_ms + window_ms * 3 / 4, self.workload.next_id);
         }
         TransferBody {
             debtor_member: MemberId(
@@ -40,6 +47,22 @@ impl Simulation {
             remittance: "x".repeat(self.random.random_range(0..100)),
             ..TransferBody::default()
         }
+    }
+
+    /// Returns a body with a new key, whose UUIDv7 implies `deadline_ms` (R7).
+    pub fn create_undated_body(&mut self, deadline_ms: u64) -> TransferBody {
+        let window_ms = self.scenario.parameters.get_deduplication_window_ms();
+        let (body, time_ms) = (self.create_body(), deadline_ms + window_ms / 8 - window_ms);
+        TransferBody {
+            id: build_uuid_v7(time_ms, self.workload.next_id).to_be_bytes(),
+            expires_at_ms: 0,
+            ..body
+        }
+    }
+
+    /// Returns the pending size of the transfers that `origin` got and has not released, or 0 if it is down.
+    pub fn get_charged_bytes(&self, origin: ValidatorIndex) -> usize {
+        (self.get_process(origin)).map_or(0, |process| process.charged_bytes)
     }
 
     /// Returns a signed transfer with a new key.
@@ -66,6 +89,7 @@ impl Simulation {
                 amount_minor: body.amount_minor + 1,
                 ..body
             },
+            (3, _) if expires_at_ms.is_multiple_of(2) => self.create_undated_body(expires_at_ms),
             (3, _) => TransferBody {
                 expires_at_ms,
                 ..self.create_body()
@@ -89,17 +113,23 @@ impl Simulation {
                 .get_configuration()
                 .clone();
             if self.scenario.changes_configuration {
-                if !process
-                    .replica
-                    .get_membership()
-                    .get_current()
-                    .has_validator(origin)
-                {
+                let committee = process.replica.get_membership().get_current().clone();
+                let verifier = self.keyring.verifier.bind_configuration(&configuration);
+                let is_refused = |transfer: &mut Transfer| {
+                    !committee.has_validator(origin)
+                        || !verifier.verify_batch(&[], &[transfer.as_ref()])
+                };
+                for transfer in transfers.extract_if(.., is_refused) {
+                    self.refund_transfer(origin.to_usize(), &transfer);
+                }
+                if !committee.has_validator(origin) {
                     return;
                 }
-                let verifier = self.keyring.verifier.bind_configuration(&configuration);
-                transfers.retain(|transfer| verifier.verify_batch(&[], &[transfer.as_ref()]));
             }
+            self.get_running_process(origin.to_usize()).charged_bytes += transfers
+                .iter()
+                .map(Transfer::get_pending_size)
+                .sum::<usize>();
             self.workload.next_id += 1;
             let id = self.workload.next_id;
             self.trace(format_args!(
@@ -184,9 +214,16 @@ impl Simulation {
         self.chain
             .is_applied_through(transfer.as_ref().get_key(), tip)
             || self.was_revoked(transfer)
-            || transfer
-                .as_ref()
-                .is_expired_at(self.chain.get_start_ms(&self.keyring, tip.next()))
+            || AbsenceClaim::from(transfer.as_ref())
+                .get_deadline_ms(
+                    self.chain
+                        .get_state(tip)
+                        .get_configuration()
+                        .get_parameters(),
+                )
+                .is_some_and(|deadline_ms| {
+                    deadline_ms < self.chain.get_start_ms(&self.keyring, tip.next())
+                })
     }
 
     /// Returns whether a change has made `transfer` invalid, on which its origin drops it (S2).

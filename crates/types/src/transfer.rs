@@ -235,6 +235,9 @@ impl TransferKey {
 pub struct Transfer(pub(crate) Bytes);
 
 impl Transfer {
+    /// The memory of a pending transfer besides its bytes: its entries in the tables of the API and
+    /// of its origin.
+    pub const PENDING_OVERHEAD_BYTES: usize = 700;
     /// Limit on the size of `remittance`.
     pub const MAX_REMITTANCE_BYTES: usize = 4096;
     /// Wire size of a singly signed transfer with empty text fields.
@@ -289,6 +292,11 @@ impl Transfer {
             [transfer] => transfer.serialize(writer),
             run => codec::write_bytes(&bundle::encode_transfers(run), writer),
         })
+    }
+
+    /// Returns the memory that a validator needs while this transfer is pending, which its quota charges.
+    pub fn get_pending_size(&self) -> usize {
+        self.0.len() + Self::PENDING_OVERHEAD_BYTES
     }
 
     /// Reads the output of [`Self::write_list`].
@@ -491,7 +499,7 @@ impl<'a> TransferRef<'a> {
         }
     }
 
-    /// Returns what quotas charge: the size of the body and of one signature, bundled or not.
+    /// Returns what queues count: the size of the body and of one signature, bundled or not.
     #[inline]
     pub fn get_charged_size(self) -> usize {
         self.get_body().len() + SIGNATURE_BYTES

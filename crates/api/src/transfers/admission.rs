@@ -3,6 +3,7 @@
 //! It runs on blocking threads, where no step awaits. So a cancelled request cannot leave an entry
 //! in the table that the backend never got.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -228,25 +229,16 @@ impl Admitter {
     }
 
     /// Records transfers that the backend recovered from its disk.
-    pub fn restore_transfers(&self, transfers: &[Transfer]) -> Result<(), BackendError> {
+    pub fn restore_transfers(&self, transfers: &[Transfer]) {
         let (persisted, receiver) = oneshot::channel();
         let _ = persisted.send(());
         let tip = self.backend.get_chain_state();
-        let parameters = tip.get_configuration().get_parameters();
-        let (transfers, configuration) = (
-            Vec::from_iter(transfers.iter().map(Transfer::as_ref)),
-            tip.get_configuration(),
-        );
-        let verifier = self.verifier.bind_configuration(configuration);
-        let revoked = find_invalid(&transfers, |transfers| {
-            configuration.get_number() == 0 || verifier.verify_batch(&[], transfers)
+        let verifier = self.verifier.bind_configuration(tip.get_configuration());
+        let references = Vec::from_iter(transfers.iter().map(Transfer::as_ref));
+        let revoked = find_invalid(&references, |transfers| {
+            tip.get_configuration().get_number() == 0 || verifier.verify_batch(&[], transfers)
         });
-        let identities = (0..transfers.len())
-            .filter(|index| revoked.binary_search(index).is_err())
-            .map(|index| TransferIdentity::new(transfers[index], parameters));
-        let decisions = (self.pending).insert_transfers(identities, &receiver.shared(), false);
-        self.check_index(&decisions, RepeatPolicy::AnswerFromIndex)
-            .map(drop)
+        (self.pending).restore_transfers(transfers, &revoked, &receiver.shared());
     }
 
     /// The search for a bad signature costs up to ten times more than a verification. So a request
@@ -303,15 +295,15 @@ impl Admitter {
         let (candidates, is_late) = (&queued.candidates, queued.deadline <= Instant::now());
         let parameters = tip.get_configuration().get_parameters();
         // The chain's time stands still in a halt.
-        let now_ms = get_unix_time_ms().max(tip.get_next_start_ms());
+        let now_ms = self.backend.get_clock_ms().max(tip.get_next_start_ms());
         let mut admissions = Vec::with_capacity(candidates.len());
         let mut unverified = Vec::with_capacity(candidates.len());
         for (index, candidate) in candidates.iter().enumerate() {
-            let add_unverified = |transfer| {
+            let add_unverified = |transfer: &'a Transfer| {
                 let identity = TransferIdentity::new(transfer, parameters);
                 unverified.push(Unverified {
                     index,
-                    transfer,
+                    transfer: transfer.as_ref(),
                     identity,
                 });
             };
@@ -363,21 +355,25 @@ impl Admitter {
         let (persisted, receiver) = oneshot::channel();
         let items = Vec::from_iter(chunks.iter().flat_map(|chunk| &chunk.unverified));
         let identities = items.iter().map(|item| item.identity);
-        let decisions = (self.pending).insert_transfers(identities, &receiver.shared(), true);
+        let decisions = (self.pending).insert_transfers(identities, &receiver.shared());
         self.pending.refuse_outdated(tip.get_configuration());
         let (indices, time_ms) = (self.check_index(&decisions, policy), get_unix_time_ms());
-        match indices {
-            Ok(indices) if indices.is_empty() => {}
-            Ok(indices) => {
+        let indices = indices
+            .inspect_err(|cause| tracing::warn!(%cause, "failed to read the transfer index"))
+            .unwrap_or_default();
+        let (mut transfers, mut unsubmitted_bytes) = (Vec::new(), BTreeMap::new());
+        for (index, (item, decision)) in items.iter().zip(&decisions).enumerate() {
+            if indices.binary_search(&index).is_ok() {
                 // Copied, so that a few admitted transfers do not pin a large request body.
-                let copy = |index: usize| items[index].transfer.to_transfer();
-                self.backend.submit(
-                    indices.into_iter().map(copy).collect(),
-                    tip.get_configuration(),
-                    persisted,
-                );
+                transfers.push(item.transfer.to_transfer());
+            } else if matches!(decision, Decision::Inserted(_)) {
+                let member = item.identity.key.debtor_member;
+                *unsubmitted_bytes.entry(member).or_default() += item.identity.byte_size;
             }
-            Err(cause) => tracing::warn!(%cause, "failed to read the transfer index"),
+        }
+        self.pending.release_quota(unsubmitted_bytes);
+        if !transfers.is_empty() {
+            (self.backend).submit(transfers, tip.get_configuration(), persisted);
         }
         let mut decisions = decisions.into_iter();
         for chunk in chunks {
@@ -436,11 +432,10 @@ fn check_candidate<'a>(
     tip: &ChainState,
     now_ms: u64,
     candidate: &'a Candidate,
-) -> Result<TransferRef<'a>, Admission> {
-    let (transfer, byte_size) = match candidate {
-        Ok(transfer) => (transfer.as_ref(), transfer.as_bytes().len()),
-        Err(malformed) => return Err(Admission::Malformed(Box::new(malformed.clone()))),
-    };
+) -> Result<&'a Transfer, Admission> {
+    let checked = (candidate.as_ref())
+        .map_err(|malformed| Admission::Malformed(Box::new(malformed.clone())))?;
+    let (transfer, byte_size) = (checked.as_ref(), checked.as_bytes().len());
     let key = transfer.get_key();
     if tip.get_configuration().get_protocol_version() == 1 && transfer.get_bundle().is_some() {
         let reason = "invalid bundle: protocol version 1 requires a signature for each transfer";
@@ -453,10 +448,10 @@ fn check_candidate<'a>(
         .get_parameters()
         .deduplication_window_ms
     else {
-        return Ok(transfer);
+        return Ok(checked);
     };
     let reason = match transfer.get_deadline_ms(window_ms) {
-        Some(deadline_ms) if deadline_ms <= now_ms + window_ms => return Ok(transfer),
+        Some(deadline_ms) if deadline_ms <= now_ms + window_ms => return Ok(checked),
         Some(deadline_ms) => format!(
             "invalid expires_at_ms: the deadline {deadline_ms} is more than \
              deduplication_window_ms = {window_ms} ahead; sign an earlier one with the same id, \

@@ -10,4 +10,5 @@ pub(crate) mod pending;
 pub(crate) mod quota;
 mod receipts;
 mod search;
+pub(crate) mod skipped_repeats;
 pub(crate) mod submission;

@@ -2,8 +2,11 @@
 //!
 //! Admission inserts a transfer first and looks it up in the index afterwards. A block published
 //! before the insertion is therefore found by the lookup, and a later one finds the entry.
+//!
+//! An entry's quota outlives it: the backend may hold a resolved transfer until a block skips it, and
+//! only then releases its bytes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -41,18 +44,20 @@ pub(super) struct TransferIdentity {
     signature: Signature,
     /// `u64::MAX` if it has none, which only protocol version 1 accepts.
     deadline_ms: u64,
-    byte_size: usize,
+    /// See [`Transfer::get_pending_size`].
+    pub byte_size: usize,
 }
 
 impl TransferIdentity {
-    pub fn new(transfer: TransferRef<'_>, parameters: &Parameters) -> Self {
+    pub fn new(transfer: &Transfer, parameters: &Parameters) -> Self {
+        let (transfer, byte_size) = (transfer.as_ref(), transfer.get_pending_size());
         let deadline_ms = AbsenceClaim::from(transfer).get_deadline_ms(parameters);
         Self {
             key: transfer.get_key(),
             fingerprints: Fingerprints::compute(transfer),
             signature: transfer.get_signature(),
             deadline_ms: deadline_ms.unwrap_or(u64::MAX),
-            byte_size: transfer.get_charged_size(),
+            byte_size,
         }
     }
 
@@ -100,6 +105,8 @@ pub(super) enum Decision {
 pub(crate) struct PendingTable {
     pending_bytes: Gauge,
     inner: Mutex<Inner>,
+    /// Released bytes that the quota still counts. The consensus thread must not wait for `inner`.
+    released_bytes: Mutex<Vec<(MemberId, usize)>>,
 }
 
 /// The pending transfers of one key, which nearly always has one.
@@ -109,7 +116,6 @@ struct Inner {
     entries: AHashMap<TransferKey, KeyEntries>,
     deadlines: BTreeSet<DeadlineKey>,
     quota: Quota,
-    finalized_slot: Slot,
     configuration: Configuration,
 }
 
@@ -130,12 +136,12 @@ impl PendingTable {
             entries: AHashMap::new(),
             deadlines: BTreeSet::new(),
             quota: Quota::new(limits, configuration.get_members().len()),
-            finalized_slot: tip.get_link().slot,
             configuration,
         });
         Self {
             pending_bytes,
             inner,
+            released_bytes: Mutex::default(),
         }
     }
 
@@ -147,7 +153,8 @@ impl PendingTable {
         now_ms: u64,
         next_start_ms: u64,
     ) -> Vec<Option<Decision>> {
-        let inner = self.inner.lock();
+        let mut inner = self.inner.lock();
+        self.apply_releases(&mut inner);
         let screen = |identity: &TransferIdentity| match inner.find_entry(identity) {
             Some(entry) => (entry.identity == *identity).then(|| Decision::Attached(entry.clone())),
             None if !inner.has_capacity(identity) => Some(Decision::Refused(Overload::Bytes)),
@@ -164,26 +171,61 @@ impl PendingTable {
         identities.map(screen).collect()
     }
 
-    /// Inserts verified transfers. The caller must pass every inserted entry to the backend, unless
-    /// [`Self::apply_lookups`] or [`Self::refuse_entries`] resolves it.
+    /// Inserts verified transfers, and charges the new ones. The caller must pass each of those to the
+    /// backend, or else resolve it and call [`Self::release_quota`].
     pub(super) fn insert_transfers(
         &self,
         identities: impl Iterator<Item = TransferIdentity>,
         persistence: &Persistence,
-        enforce_quota: bool,
     ) -> Vec<Decision> {
         self.update_table(|inner| {
             let insert = |identity: TransferIdentity| {
                 if let Some(entry) = inner.find_entry(&identity) {
                     return Decision::Attached(entry.clone());
                 }
-                if enforce_quota && !inner.has_capacity(&identity) {
+                if !inner.has_capacity(&identity) {
                     return Decision::Refused(Overload::Bytes);
                 }
+                (inner.quota).charge_bytes(identity.key.debtor_member, identity.byte_size);
                 Decision::Inserted(inner.insert_entry(identity, persistence.clone()))
             };
             identities.map(insert).collect()
         })
+    }
+
+    /// Charges `transfers`, whose distinct bodies the backend has recovered, beyond any limit. Inserts
+    /// all but those with an index in `revoked`.
+    pub(super) fn restore_transfers(
+        &self,
+        transfers: &[Transfer],
+        revoked: &[usize],
+        persistence: &Persistence,
+    ) {
+        self.update_table(|inner| {
+            for (index, transfer) in transfers.iter().enumerate() {
+                let identity =
+                    TransferIdentity::new(transfer, inner.configuration.get_parameters());
+                (inner.quota).charge_bytes(identity.key.debtor_member, identity.byte_size);
+                if revoked.binary_search(&index).is_err() {
+                    inner.insert_entry(identity, persistence.clone());
+                }
+            }
+        });
+    }
+
+    /// Releases charged bytes without blocking: at once, or else with the next use of the table.
+    pub fn release_quota(&self, byte_counts: BTreeMap<MemberId, usize>) {
+        self.released_bytes.lock().extend(byte_counts);
+        if let Some(mut inner) = self.inner.try_lock() {
+            self.apply_releases(&mut inner);
+        }
+    }
+
+    fn apply_releases(&self, inner: &mut Inner) {
+        for (member, byte_count) in std::mem::take(&mut *self.released_bytes.lock()) {
+            inner.quota.release_bytes(member, byte_count);
+        }
+        self.pending_bytes.set(inner.quota.get_total_bytes() as i64);
     }
 
     /// Resolves the inserted entries that need no block, and returns for each whether it remains.
@@ -260,12 +302,11 @@ impl PendingTable {
         keys.iter().map(find).collect()
     }
 
-    /// Resolves the entries that `finalized` decides, and those that `tip` excludes. Returns the
-    /// pending transfers that the block skipped as early, which the backend must get again.
-    pub fn resolve_block(&self, finalized: &FinalizedBlock, tip: &ChainState) -> Vec<Transfer> {
-        let mut early_transfers = Vec::new();
+    /// Resolves the entries that `finalized` decides, and those that `tip` excludes. An entry that a
+    /// skipped slot has decided remains, since the backend seals it and a block then skips it.
+    pub fn resolve_block(&self, finalized: &FinalizedBlock, tip: &ChainState) {
         let matches = self.update_table(|inner| {
-            let matches = inner.remove_matches(finalized, &mut early_transfers);
+            let matches = inner.remove_matches(finalized);
             inner.quota.record_block(Instant::now());
             for TransferIdentity { key, byte_size, .. } in
                 matches.iter().map(|found| &found.entry.identity)
@@ -273,10 +314,6 @@ impl PendingTable {
                 inner.quota.record_finalized(key.debtor_member, *byte_size);
             }
             inner.resolve_past_deadline(tip.get_next_start_ms());
-            let previous_slot = std::mem::replace(&mut inner.finalized_slot, finalized.link.slot);
-            if previous_slot.next() != finalized.link.slot {
-                inner.refuse_keys("this validator skipped slots that may hold it", |_| true);
-            }
             inner.change_configuration(tip.get_configuration());
             matches
         });
@@ -288,13 +325,12 @@ impl PendingTable {
                 (found.entry).set_answer(found.build_answer(finalized.link.slot, paths));
             }
         }
-        early_transfers
     }
 
     fn update_table<T>(&self, operation: impl FnOnce(&mut Inner) -> T) -> T {
         let mut inner = self.inner.lock();
         let output = operation(&mut inner);
-        self.pending_bytes.set(inner.quota.get_total_bytes() as i64);
+        self.apply_releases(&mut inner);
         output
     }
 }
@@ -350,8 +386,6 @@ impl Inner {
             answer: SetOnce::new(),
         });
         let key = identity.key;
-        self.quota
-            .charge_bytes(key.debtor_member, identity.byte_size);
         self.deadlines.insert(identity.get_deadline_key());
         self.entries.entry(key).or_default().push(entry.clone());
         entry
@@ -368,8 +402,6 @@ impl Inner {
             self.entries.insert(key, retained);
         }
         for entry in &removed {
-            self.quota
-                .release_bytes(key.debtor_member, entry.identity.byte_size);
             self.deadlines.remove(&entry.identity.get_deadline_key());
         }
         removed
@@ -377,11 +409,7 @@ impl Inner {
 
     /// Another body with an applied key stays pending if it outlives the key's index entry. Its own
     /// appearance in a block then extends that entry.
-    fn remove_matches<'a>(
-        &mut self,
-        finalized: &'a FinalizedBlock,
-        early_transfers: &mut Vec<Transfer>,
-    ) -> Vec<Match<'a>> {
+    fn remove_matches<'a>(&mut self, finalized: &'a FinalizedBlock) -> Vec<Match<'a>> {
         let window_ms = self
             .configuration
             .get_parameters()
@@ -401,9 +429,6 @@ impl Inner {
                 .unwrap_or_else(|| Fingerprints::from_body_hash(transfer, body_hash));
             let is_same_body =
                 |entry: &Arc<PendingTransfer>| entry.identity.fingerprints == fingerprints;
-            if outcome == Outcome::Early && entries.iter().any(is_same_body) {
-                early_transfers.push(transfer.to_transfer());
-            }
             let applied = (outcome == Outcome::Applied).then(|| IndexEntry {
                 slot: finalized.link.slot,
                 fingerprint: fingerprints.undated,
@@ -431,8 +456,6 @@ impl Inner {
                     }),
             );
         }
-        early_transfers.sort_unstable_by(|left, right| left.as_bytes().cmp(right.as_bytes()));
-        early_transfers.dedup();
         matches
     }
 
@@ -464,16 +487,16 @@ impl Inner {
             return;
         }
         let new = self.configuration.clone();
-        self.refuse_keys("the configuration has changed", |key| {
-            old.get_protocol_version() != new.get_protocol_version()
-                || old.find_member(key.debtor_member) != new.find_member(key.debtor_member)
-        });
-    }
-
-    fn refuse_keys(&mut self, reason: &str, is_selected: impl Fn(&TransferKey) -> bool) {
-        for key in Vec::from_iter(self.entries.keys().copied().filter(is_selected)) {
-            for entry in self.remove_entries(key, |_| true) {
-                entry.set_retryable(reason);
+        let has_new_deadline_rule = old.get_parameters().deduplication_window_ms
+            != new.get_parameters().deduplication_window_ms;
+        for key in Vec::from_iter(self.entries.keys().copied()) {
+            let is_revoked =
+                old.find_member(key.debtor_member) != new.find_member(key.debtor_member);
+            let is_outdated = |entry: &Arc<PendingTransfer>| {
+                is_revoked || (has_new_deadline_rule && entry.identity.deadline_ms == u64::MAX)
+            };
+            for entry in self.remove_entries(key, is_outdated) {
+                entry.set_retryable("the configuration has changed");
             }
         }
     }

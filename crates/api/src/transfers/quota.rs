@@ -17,7 +17,8 @@ const RETRY_AFTER_WAIT_MS: u64 = 2000;
 const MAX_CLOCK_STEP_MS: u64 = 500;
 
 /// A queue of up to this size waits for the chain, not for itself, so a refusal would not shorten it.
-const MAX_EXEMPT_BYTES: usize = 40_000;
+/// It is about 200 ordinary transfers.
+const MAX_EXEMPT_BYTES: usize = 180_000;
 
 /// Why a transfer is not queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,11 +38,11 @@ impl Overload {
     }
 }
 
-/// Accounts for the wire bytes of pending transfers, per member and in total.
+/// Accounts for the memory of pending transfers, per member and in total.
 ///
 /// A quarter of the total is split equally between the members, so a small member is always
-/// admitted. Beyond its share a member may hold no more than what remains free of the other three
-/// quarters, so `k` saturating members converge on `1 / (k + 1)` each and leave as much unused.
+/// admitted. Beyond its share a member may hold no more than twice what remains free of the other
+/// three quarters, so `k` saturating members converge on `2 / (2k + 1)` each.
 pub struct Quota {
     reserved_bytes: usize,
     member_count: usize,
@@ -81,9 +82,9 @@ impl Quota {
     /// Returns whether `member` may add a transfer of `byte_size` bytes.
     pub fn has_capacity(&self, member: MemberId, byte_size: usize) -> bool {
         let member_bytes = self.queues.get(&member).map_or(0, |queue| queue.byte_count) + byte_size;
-        let free_bytes = self.max_shared_bytes.saturating_sub(self.total_bytes);
+        let free_bytes = (self.max_shared_bytes).saturating_sub(self.total_bytes + byte_size);
         member_bytes
-            <= free_bytes
+            <= (2 * free_bytes)
                 .max(self.get_share_bytes())
                 .min(self.max_member_bytes)
     }
@@ -111,7 +112,7 @@ impl Quota {
         self.total_bytes += byte_size;
     }
 
-    /// Removes a pending transfer.
+    /// Removes pending transfers of `byte_size` bytes.
     pub fn release_bytes(&mut self, member: MemberId, byte_size: usize) {
         self.queues
             .entry(member)
@@ -126,12 +127,13 @@ impl Quota {
         self.progress_ms += (elapsed.unwrap_or_default().as_millis() as u64).min(MAX_CLOCK_STEP_MS);
     }
 
-    /// Counts released bytes as finalized by the last block.
+    /// Counts pending bytes as finalized by the last block.
     pub fn record_finalized(&mut self, member: MemberId, byte_size: usize) {
         (self.queues.entry(member).or_default()).record_finalized(self.progress_ms, byte_size);
     }
 
-    pub(super) fn get_total_bytes(&self) -> usize {
+    /// Returns the bytes of all members.
+    pub fn get_total_bytes(&self) -> usize {
         self.total_bytes
     }
 }
@@ -140,7 +142,7 @@ impl Quota {
 mod tests {
     use super::*;
 
-    const TRANSFER_BYTES: usize = 200;
+    const TRANSFER_BYTES: usize = 200 + delmora_types::Transfer::PENDING_OVERHEAD_BYTES;
 
     fn fill_quota(quota: &mut Quota, member: u32) -> usize {
         let before_bytes = quota.get_total_bytes();
@@ -227,9 +229,9 @@ mod tests {
     #[test]
     fn a_halt_refuses_nothing_within_the_byte_quota() {
         let mut simulation = Simulation::new();
-        assert_eq!(simulation.offer_transfers(30_000), 30_000);
+        assert_eq!(simulation.offer_transfers(11_111), 11_111);
         simulation.finalize_block(120_000, 0);
-        assert_eq!(simulation.offer_transfers(40_000), 30_000);
+        assert_eq!(simulation.offer_transfers(40_000), 11_111);
     }
 
     #[test]
@@ -252,9 +254,12 @@ mod tests {
     #[test]
     fn one_member_gets_the_member_limit() {
         let mut quota = Quota::new(&Limits::default(), 200);
-        assert_eq!(fill_quota(&mut quota, 0), 12_000_000);
-        quota.release_bytes(MemberId(0), 1000);
-        assert_eq!(fill_quota(&mut quota, 0), 1000);
+        assert_eq!(
+            fill_quota(&mut quota, 0),
+            20_000_000 / TRANSFER_BYTES * TRANSFER_BYTES
+        );
+        quota.release_bytes(MemberId(0), 5 * TRANSFER_BYTES);
+        assert_eq!(fill_quota(&mut quota, 0), 5 * TRANSFER_BYTES);
     }
 
     #[test]
@@ -262,7 +267,10 @@ mod tests {
         let limits = Limits::default();
         let mut quota = Quota::new(&limits, 200);
         for member in 0..200 {
-            assert!(fill_quota(&mut quota, member) >= 40_000, "member {member}");
+            assert!(
+                fill_quota(&mut quota, member) > 50_000 - TRANSFER_BYTES,
+                "member {member}"
+            );
         }
         assert!(quota.get_total_bytes() <= limits.max_pending_bytes);
     }

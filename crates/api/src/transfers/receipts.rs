@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_types::{ReceiptPaths, Slot};
+use delmora_types::{FinalizedBlock, ReceiptBuilder, ReceiptPaths, Slot, TransferRef};
 use tokio::time::timeout;
 
-use super::answer::Answer;
+use super::answer::{ANSWER_BYTES, Answer};
 use super::path_search::PathSearch;
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
@@ -63,6 +63,49 @@ pub(super) async fn attach_receipts(
             .for_each(|index| answers[*index].set_retryable(error));
     }
     failures.pop().map_or(Ok(()), |(error, _)| Err(error))
+}
+
+/// Attaches a `repeat_receipt` to the answer of each of `repeats` that a recent block through
+/// `tip_slot` has skipped. An answer whose block or proof is unavailable gets none.
+pub(super) async fn attach_repeat_receipts(
+    state: &State,
+    caller: &Caller,
+    answers: &mut [Answer],
+    repeats: &[(usize, TransferRef<'_>)],
+    tip_slot: Slot,
+) {
+    let attach_all = async {
+        (caller.reservation).add_bytes(repeats.len() * ANSWER_BYTES, Priority::Completion)?;
+        state.chain.wait_for_slot(tip_slot).await;
+        let mut groups = BTreeMap::<Slot, Vec<_>>::new();
+        for (index, transfer) in repeats {
+            let location = (state.skipped_repeats).find_location(&transfer.compute_body_hash());
+            if let Some((slot, block_index)) = location {
+                groups.entry(slot).or_default().push((block_index, *index));
+            }
+        }
+        for (slot, mut group) in groups {
+            group.sort_unstable();
+            let mut block_indexes = Vec::from_iter(group.iter().map(|(index, _)| *index));
+            block_indexes.dedup();
+            let job = move |finalized: Arc<FinalizedBlock>| {
+                ReceiptBuilder::new(&finalized).build_all_paths(&block_indexes)
+            };
+            state.chain.wait_for_slot(slot).await;
+            let building = (state.chain).process_block(caller, slot, WorkClass::Submit, job);
+            let (all_paths, _) = building.await?;
+            let proof = load_slot_proof(state, caller, slot).await?;
+            (caller.reservation).add_bytes(proof.byte_size, Priority::Completion)?;
+            for (copies, paths) in group.chunk_by(|a, b| a.0 == b.0).zip(all_paths) {
+                let receipt = Box::new(paths.into_receipt(proof.value.clone()));
+                for (_, index) in copies {
+                    answers[*index].result.repeat_receipt = Some(receipt.clone());
+                }
+            }
+        }
+        Ok::<_, ApiError>(())
+    };
+    let _ = timeout(RECEIPT_TIMEOUT, attach_all).await;
 }
 
 async fn attach_slot_receipts(

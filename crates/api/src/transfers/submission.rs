@@ -14,7 +14,7 @@ use super::absences::attach_absences;
 use super::admission::{Admission, Admissions, Candidate, RepeatPolicy};
 use super::answer::{ANSWER_BYTES, Answer};
 use super::pending::PERSISTENCE_TIMEOUT;
-use super::receipts::attach_receipts;
+use super::receipts::{attach_receipts, attach_repeat_receipts};
 use super::search::{Finding, search_history, search_index};
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
@@ -52,8 +52,12 @@ impl Submission<'_> {
         &self,
         candidates: &[Candidate],
     ) -> Result<SubmissionResults, ApiError> {
-        (self.caller.reservation)
-            .add_bytes(candidates.len() * ELEMENT_BYTES, Priority::Admission)?;
+        // Decoding has copied each transfer of a bundle, with its path.
+        let transfers = candidates.iter().flatten();
+        let bundled = transfers.filter(|transfer| transfer.as_ref().get_bundle().is_some());
+        let copied_bytes: usize = bundled.map(|transfer| transfer.as_bytes().len()).sum();
+        let byte_count = candidates.len() * ELEMENT_BYTES + copied_bytes;
+        (self.caller.reservation).add_bytes(byte_count, Priority::Admission)?;
         let admissions = self
             .admit_transfers(candidates, RepeatPolicy::AnswerFromIndex, self.received_at)
             .await?;
@@ -199,7 +203,8 @@ impl Submission<'_> {
     }
 
     /// Attaches the proofs that a client needs for a definite answer. Returns the indices of the
-    /// transfers that must go through a block for one: their entries cover them only by an extension.
+    /// transfers that must go through a block for one: their entries cover them only by an
+    /// extension, and no recent block has skipped them.
     async fn prove_answers(&self, candidates: &[Candidate], answers: &mut [Answer]) -> Vec<usize> {
         let (state, caller) = (self.state, self.caller);
         // An error has made the affected answers retryable, here and below.
@@ -207,7 +212,7 @@ impl Submission<'_> {
         let _ = attach_receipts(state, caller, answers, class).await;
         let tip = state.backend.get_chain_state();
         let verifier = OwnEvidence(tip.get_configuration().get_parameters());
-        let (mut claims, mut unproved) = (Vec::new(), Vec::new());
+        let (mut claims, mut repeats) = (Vec::new(), Vec::new());
         for (index, transfer) in iter_transfers(candidates).filter(|_| self.has_receipts) {
             let result = &mut answers[index].result;
             (result.transfer).take_if(|applied| applied.as_ref().get_body() == transfer.get_body());
@@ -221,8 +226,7 @@ impl Submission<'_> {
                 continue;
             }
             if find_history_query(&tip, transfer).is_none() {
-                answers[index].set_retryable("no block has skipped this body as a repeat");
-                unproved.push(index);
+                repeats.push((index, transfer));
             } else if let Some(receipt) = &result.receipt
                 && receipt.precedes_deadline(transfer, verifier.0)
             {
@@ -235,6 +239,19 @@ impl Submission<'_> {
                 answers[index] = Answer::new(transfer.get_key(), Indeterminate).with_reason(reason);
             } else {
                 claims.push((index, transfer.into()));
+            }
+        }
+        if !repeats.is_empty() {
+            attach_repeat_receipts(state, caller, answers, &repeats, tip.get_link().slot).await;
+        }
+        let mut unproved = Vec::new();
+        for (index, transfer) in repeats {
+            if !matches!(
+                answers[index].result.verify(transfer, &verifier),
+                Ok(Some(_))
+            ) {
+                answers[index].set_retryable("no block has skipped this body as a repeat");
+                unproved.push(index);
             }
         }
         let _ = attach_absences(state, caller, answers, &claims).await;

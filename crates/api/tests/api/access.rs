@@ -114,7 +114,7 @@ async fn every_route_admits_exactly_its_roles() {
 async fn a_refusal_reveals_nothing_about_another_members_transfers_or_quota() {
     let authority = Authority::new();
     let limits = Limits {
-        max_member_pending_bytes: 200,
+        max_member_pending_bytes: PENDING_BYTES,
         ..Limits::default()
     };
     let fixture = authority.start_server(limits).await;

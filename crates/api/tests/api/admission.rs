@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use delmora_api::Limits;
-use delmora_types::api::TransferStatus::{Expired, Overloaded, Pending, Rejected, Unknown};
+use delmora_types::api::TransferStatus::{
+    Conflict, Expired, Overloaded, Pending, Rejected, Unknown,
+};
 use delmora_types::{Signature, Transfer, TransferBody, View};
 
 use crate::fixture::*;
 
 fn limit_member_to(transfer_count: usize) -> Limits {
     Limits {
-        max_member_pending_bytes: 200 * transfer_count,
+        max_member_pending_bytes: PENDING_BYTES * transfer_count,
         ..Limits::default()
     }
 }
@@ -61,7 +63,10 @@ async fn a_full_quota_refuses_before_verification_and_spares_other_members() {
     assert_eq!(get_statuses(&results), [Pending, Pending, Overloaded]);
     let metrics = fixture.get_path("/metrics").await.text().await.unwrap();
     assert!(
-        metrics.contains("delmora_api_pending_bytes 600\n"),
+        metrics.contains(&format!(
+            "delmora_api_pending_bytes {}\n",
+            3 * PENDING_BYTES
+        )),
         "{metrics}"
     );
     assert!(metrics.contains("delmora_api_transfer_results_total{status=\"overloaded\"} 1000\n"));
@@ -159,11 +164,11 @@ async fn submissions_that_race_with_finalization_all_get_the_right_slot() {
             }
         }
     }
-    let metrics = fixture.get_path("/metrics").await.text().await.unwrap();
-    assert!(
-        metrics.contains("delmora_api_pending_bytes 0\n"),
-        "{metrics}"
-    );
+    // Only the submissions that reached the backend after their block are still charged.
+    let held_count = fixture.backend.ledger.lock().held.len();
+    fixture.finalize_block(&[]);
+    let expected_bytes = (held_count * PENDING_BYTES) as u64;
+    assert_eq!(fixture.get_metric("pending_bytes"), Some(expected_bytes));
 }
 
 #[tokio::test]
@@ -178,16 +183,53 @@ async fn an_index_failure_is_retryable() {
 }
 
 #[tokio::test]
-async fn restored_transfers_are_pending_unless_they_are_already_final() {
+async fn restored_transfers_are_pending_and_charged_even_without_an_index() {
     let fixture = Fixture::start_with_limits(limit_member_to(1)).await;
     let transfers = fixture.sign_transfers(0, 0..4);
-    fixture.finalize_block(&transfers[..1]);
-    fixture.api.restore_pending(&transfers[..3]).unwrap();
+    fixture.backend.ledger.lock().is_index_corrupt = true;
+    fixture.backend.ledger.lock().held = transfers[1..3].to_vec();
+    fixture.api.restore_pending(&transfers[1..3]);
+    fixture.backend.ledger.lock().is_index_corrupt = false;
+    assert_eq!(
+        fixture.look_up_transfer(&transfers[1]).await.status,
+        Pending
+    );
     let results = fixture.submit_now(&transfers[1..]).await;
     assert_eq!(get_statuses(&results), [Pending, Pending, Overloaded]);
     assert_eq!(fixture.get_submitted(), []);
     fixture.finalize_block(&transfers[1..3]);
     assert_eq!(fixture.submit_now(&transfers[3..]).await[0].status, Pending);
+}
+
+#[tokio::test]
+async fn a_resolved_transfer_stays_charged_until_the_backend_releases_it() {
+    let fixture = Fixture::start_with_limits(limit_member_to(1)).await;
+    let transfers = fixture.sign_transfers(0, 0..2);
+    let waiting = fixture.start_submit(&transfers[..1], LONG_TIMEOUT_MS);
+    fixture.wait_for_submitted(1).await;
+    fixture.finalize_block(&[fixture.sign_body(&TransferBody {
+        amount_minor: 1,
+        ..build_body(0, 0)
+    })]);
+    assert_eq!(waiting.await.unwrap()[0].status, Conflict);
+    assert_eq!(
+        fixture.submit_now(&transfers[1..]).await[0].status,
+        Overloaded
+    );
+    fixture.finalize_block(&transfers[..1]);
+    assert_eq!(fixture.submit_now(&transfers[1..]).await[0].status, Pending);
+}
+
+#[tokio::test]
+async fn a_transfer_that_the_index_answers_is_released_at_once() {
+    let fixture = Fixture::start_with_limits(limit_member_to(1)).await;
+    let transfers = fixture.sign_transfers(0, 0..2);
+    fixture.finalize_block(&transfers);
+    for transfer in &transfers {
+        let results = fixture.submit_now(std::slice::from_ref(transfer)).await;
+        fixture.assert_finalized(&results[0], transfer, 1);
+    }
+    assert_eq!(fixture.get_metric("pending_bytes"), Some(0));
 }
 
 #[tokio::test]

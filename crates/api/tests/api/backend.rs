@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use delmora_api::{Backend, BackendError};
 use delmora_types::api::{PeerStatus, StatementPage, StatementSlot, Status, ValidatorState};
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::dealer::{DealtNetwork, deal_network};
 use delmora_types::governance::{ConfigurationProof, Governance, GovernanceRecord};
 use delmora_types::{
@@ -36,6 +37,10 @@ pub struct Ledger {
     pub assertions: Vec<Assertion>,
     pub checkpoint: Option<Checkpoint>,
     pub submitted: Vec<Transfer>,
+    /// The submitted transfers whose quota is not released.
+    pub held: Vec<Transfer>,
+    /// The calibrated clock minus the wall clock.
+    pub clock_offset_ms: i64,
     pub records: Vec<GovernanceRecord>,
     /// `Some` defers the persistence signals and collects them.
     pub deferred_writes: Option<Vec<oneshot::Sender<()>>>,
@@ -117,6 +122,7 @@ impl Backend for MemoryBackend {
 
     fn submit(&self, transfers: Vec<Transfer>, _: &Configuration, persisted: oneshot::Sender<()>) {
         let mut ledger = self.ledger.lock();
+        ledger.held.extend(transfers.iter().cloned());
         ledger.submitted.extend(transfers);
         match &mut ledger.deferred_writes {
             Some(writes) => writes.push(persisted),
@@ -241,6 +247,10 @@ impl Backend for MemoryBackend {
             ));
         }
         Ok(StatementPage { slots, last_slot })
+    }
+
+    fn get_clock_ms(&self) -> u64 {
+        get_unix_time_ms().saturating_add_signed(self.ledger.lock().clock_offset_ms)
     }
 
     fn get_seal_times_ms(&self) -> Vec<u64> {

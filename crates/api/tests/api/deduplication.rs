@@ -112,7 +112,7 @@ async fn a_missing_or_distant_deadline_is_rejected_unless_the_id_took_effect() {
 }
 
 #[tokio::test]
-async fn a_transfer_that_a_block_skips_as_early_is_submitted_again() {
+async fn a_transfer_that_a_block_skips_as_early_stays_pending() {
     let fixture = Fixture::start().await;
     let transfer = sign_payment(&fixture, 1, 100, WINDOW_MS + 1);
     assert_eq!(submit_verified(&fixture, &transfer).await.status, Pending);
@@ -120,9 +120,23 @@ async fn a_transfer_that_a_block_skips_as_early_is_submitted_again() {
         finalize_next(&fixture, &[&transfer; 2], 0),
         [Outcome::Early; 2]
     );
-    assert_eq!(fixture.get_submitted(), vec![transfer.clone(); 2]);
+    assert_eq!(submit_verified(&fixture, &transfer).await.status, Pending);
+    assert_eq!(fixture.get_submitted(), std::slice::from_ref(&transfer));
     finalize_next(&fixture, &[&transfer], 0);
     assert_eq!(submit_verified(&fixture, &transfer).await.status, Finalized);
+}
+
+#[tokio::test]
+async fn a_wall_clock_that_runs_ahead_admits_no_early_transfer() {
+    let fixture = Fixture::start().await;
+    let transfer = fixture.sign_body(&TransferBody {
+        expires_at_ms: get_unix_time_ms() + WINDOW_MS,
+        ..build_body(0, 1)
+    });
+    fixture.backend.ledger.lock().clock_offset_ms = -3_600_000;
+    assert_eq!(submit_verified(&fixture, &transfer).await.status, Rejected);
+    fixture.backend.ledger.lock().clock_offset_ms = 0;
+    assert_eq!(submit_verified(&fixture, &transfer).await.status, Pending);
 }
 
 #[tokio::test]
@@ -136,7 +150,15 @@ async fn a_body_that_outlives_its_entry_is_answered_only_after_a_block_has_skipp
         assert_eq!(submit_verified(&fixture, &later).await.status, Pending);
         finalize_next(&fixture, &[&later], 0);
 
-        // The extended entry covers the body, but only another block can prove that.
+        let copies = [later.clone(), later.clone()];
+        for result in fixture.submit_now(&copies).await {
+            assert_eq!((result.status, result.slot), (expected, Some(Slot(1))));
+            assert_proved(&fixture, &result, &later);
+        }
+        assert_eq!(fixture.get_submitted().len(), 1);
+
+        // The extended entry covers the body, but after a restart only another block can prove that.
+        let fixture = fixture.restart().await;
         let waiting = fixture.start_submit(std::slice::from_ref(&later), LONG_TIMEOUT_MS);
         fixture.wait_for_submitted(2).await;
         finalize_next(&fixture, &[&later], 0);
@@ -242,8 +264,10 @@ async fn a_pending_transfer_that_a_skipped_slot_applied_is_not_expired() {
     fixture.backend.ledger.lock().corrupt_slots.insert(Slot(1));
     fixture.finalize_block(&[]);
     assert_eq!(waiting.await.unwrap()[0].status, Overloaded);
-    assert_eq!(other.await.unwrap()[0].status, Overloaded);
-    assert_eq!(fixture.get_metric("pending_bytes"), Some(0));
+    let held = fixture.sign_transfers(0, [2]);
+    assert_eq!(fixture.look_up_transfer(&held[0]).await.status, Pending);
+    fixture.finalize_block(&held);
+    assert_eq!(other.await.unwrap()[0].status, Finalized);
     fixture.backend.ledger.lock().corrupt_slots.clear();
     assert_eq!(
         submit_verified(&fixture, &transfers[0]).await.status,

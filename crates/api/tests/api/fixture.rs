@@ -1,5 +1,6 @@
 //! A running server with helpers that sign transfers, finalize blocks and send requests.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -12,8 +13,8 @@ use delmora_types::api::{
 use delmora_types::dealer::DealtNetwork;
 use delmora_types::{
     Batch, Block, CertifiedBlock, ChainLink, Checkpoint, CommitCertificate, FinalizedBlock,
-    GenesisVerifier, Manifest, MemberId, SignatureSet, Signer, Slot, Transfer, TransferBody,
-    ValidatorIndex, View, build_checkpoint_message, build_commit_message,
+    GenesisVerifier, Manifest, MemberId, Outcome, SignatureSet, Signer, Slot, Transfer,
+    TransferBody, ValidatorIndex, View, build_checkpoint_message, build_commit_message,
 };
 use parking_lot::Mutex;
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
@@ -26,6 +27,9 @@ pub use crate::backend::{DEDUPLICATION_WINDOW_MS, GENESIS_TIME_MS, SLOT_INTERVAL
 
 /// Longer than any test takes, so the request is answered by an event and not by its timeout.
 pub const LONG_TIMEOUT_MS: u64 = 60_000;
+
+/// What the quota charges for a transfer of [`build_body`] with its own signature.
+pub const PENDING_BYTES: usize = 200 + Transfer::PENDING_OVERHEAD_BYTES;
 
 pub struct Fixture {
     pub network: Arc<DealtNetwork>,
@@ -52,6 +56,7 @@ impl Fixture {
 
     /// Starts another server on the same ledger, with empty caches.
     pub async fn restart(&self) -> Arc<Self> {
+        self.backend.ledger.lock().held.clear();
         let fixture = Self::start_unready(self.backend.clone(), Limits::default(), None).await;
         fixture.api.set_ready();
         fixture
@@ -181,7 +186,21 @@ impl Fixture {
     pub fn finalize_late(&self, transfers: &[Transfer], delay_ms: u64) -> Arc<FinalizedBlock> {
         let block = self.execute_block(transfers, View(0), delay_ms);
         self.api.publish_block(block.clone());
+        self.release_decided(&block);
         block
+    }
+
+    /// Releases the quota of the held transfers that `block` decides, as the core does.
+    pub fn release_decided(&self, block: &FinalizedBlock) {
+        let decided: HashSet<_> = (block.iter_outcomes())
+            .filter(|(_, outcome)| *outcome == Outcome::Applied || outcome.is_repeat())
+            .map(|(transfer, _)| transfer.get_body())
+            .collect();
+        let is_decided = |held: &mut Transfer| decided.contains(held.as_ref().get_body());
+        for transfer in self.backend.ledger.lock().held.extract_if(.., is_decided) {
+            let member = transfer.as_ref().get_debtor_member();
+            (self.api).release_quota([(member, transfer.get_pending_size())].into());
+        }
     }
 
     pub fn finalize_block(&self, transfers: &[Transfer]) -> Arc<FinalizedBlock> {

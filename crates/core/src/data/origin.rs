@@ -2,15 +2,17 @@
 //! block decides them.
 
 mod outcomes;
+mod restored;
 mod sealing;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
-use delmora_types::{Configuration, Slot, Transfer, TransferRef, find_invalid};
+use delmora_types::{Configuration, MemberId, Slot, Transfer, TransferRef, find_invalid};
 
-use super::backlog::{Backlog, Queued};
+pub(crate) use self::restored::RestoredTransfers;
+use super::backlog::{Backlog, Queued, get_valid_range_ms};
 use super::credit::CREDIT_BLOCKS;
 use super::records::Records;
 use super::repeats::Repeats;
@@ -18,7 +20,22 @@ use super::seal_clock::SealClock;
 use crate::context::Context;
 use crate::message::BatchOffer;
 use crate::outbox::Outbox;
-use crate::{Committee, Record};
+use crate::{Action, Committee, Record};
+
+/// The largest [`Record::Submitted`].
+const MAX_RECORD_BYTES: usize = 1 << 20;
+
+/// Logs `transfers` in records of at most [`MAX_RECORD_BYTES`].
+fn log_transfers(outbox: &mut Outbox, retain_through: Slot, transfers: &[Transfer]) {
+    // 16 bytes cover the length prefixes.
+    let max_transfer_bytes = transfers
+        .iter()
+        .map(|item| item.as_bytes().len() + 16)
+        .max();
+    for chunk in transfers.chunks(MAX_RECORD_BYTES / max_transfer_bytes.unwrap_or(1)) {
+        outbox.log_record(retain_through, Record::Submitted(chunk.to_vec()));
+    }
+}
 
 struct Sealed {
     offer: BatchOffer,
@@ -34,7 +51,7 @@ pub(crate) struct Origin {
     /// Every transfer here is valid under this configuration, which is or was in force.
     committee: Arc<Committee>,
     /// Until this slot is finalized, that is not known of the transfers from the WAL.
-    pub restored_through: Option<Slot>,
+    restored_through: Option<Slot>,
     backlog: Backlog,
     repeats: Repeats,
     /// Oldest first.
@@ -42,6 +59,8 @@ pub(crate) struct Origin {
     clock: SealClock,
     /// The finalized slot at the latest resend. The usual relays may be why the batch was lost.
     resent_at: Option<Slot>,
+    /// The pending size of each member's submitted and restored transfers, less what was released.
+    charged_bytes: BTreeMap<MemberId, usize>,
 }
 
 impl Origin {
@@ -60,6 +79,7 @@ impl Origin {
             sealed: Vec::new(),
             clock: SealClock::default(),
             resent_at: None,
+            charged_bytes: BTreeMap::new(),
         }
     }
 
@@ -68,6 +88,58 @@ impl Origin {
         (sealed.flat_map(|sealed| &mut sealed.transfers)).for_each(&mut visit);
         self.repeats.visit_transfers(&mut visit);
         self.backlog.visit_transfers(visit);
+    }
+
+    /// Drops the transfers for which `is_retained` is false. It visits them in any order.
+    fn retain_transfers(&mut self, mut is_retained: impl FnMut(&Queued) -> bool) {
+        for sealed in &mut self.sealed {
+            sealed.transfers.retain(&mut is_retained);
+        }
+        self.repeats.retain_transfers(&mut is_retained);
+        self.backlog.retain_transfers(is_retained);
+    }
+
+    /// Drops the transfers that are past their deadline, and releases the quota of all that this
+    /// origin no longer holds. Nothing else releases it, so the driver's quota bounds the backlog.
+    pub fn release_quota(&mut self, context: &Context, outbox: &mut Outbox) {
+        let next_start_ms = context.chain.state.get_next_start_ms();
+        let mut held_bytes = BTreeMap::<_, usize>::new();
+        self.retain_transfers(|queued| {
+            let is_held = *queued.valid_ms.end() >= next_start_ms;
+            if is_held {
+                *held_bytes.entry(queued.get_member()).or_default() +=
+                    queued.transfer.get_pending_size();
+            }
+            is_held
+        });
+        let mut released_bytes = mem::replace(&mut self.charged_bytes, held_bytes);
+        released_bytes.retain(|member, byte_count| {
+            *byte_count -= self.charged_bytes.get(member).unwrap_or(&0);
+            *byte_count > 0
+        });
+        if !released_bytes.is_empty() {
+            outbox.emit_action(Action::ReleaseQuota(released_bytes));
+        }
+    }
+
+    fn charge_quota(&mut self, transfers: &[Transfer]) {
+        for transfer in transfers {
+            let member = transfer.as_ref().get_debtor_member();
+            *self.charged_bytes.entry(member).or_default() += transfer.get_pending_size();
+        }
+    }
+
+    fn queue_transfers(
+        &mut self,
+        context: &Context,
+        transfers: &[Transfer],
+        retained_through: Slot,
+    ) {
+        let parameters = self.committee.get_parameters();
+        for transfer in transfers {
+            let queued = Queued::new(context, transfer.clone(), parameters, retained_through);
+            self.backlog.push_transfer(queued, false);
+        }
     }
 
     /// Drops the transfers that `find_dropped` selects by index.
@@ -79,13 +151,7 @@ impl Origin {
             .into_iter()
             .map(|index| held[index].0)
             .collect();
-        for id in &ids {
-            self.backlog.remove_transfer(id);
-            self.repeats.remove_transfer(id);
-        }
-        for sealed in &mut self.sealed {
-            sealed.transfers.retain(|queued| !ids.contains(&queued.id));
-        }
+        self.retain_transfers(|queued| !ids.contains(&queued.id));
     }
 
     /// S2: drops the transfers that are not valid under `configuration`, which has come into force.
@@ -97,6 +163,11 @@ impl Origin {
             &mut self.committee,
             context.membership.create_committee(configuration),
         );
+        // Protocol version 2 changes the rule for deadlines.
+        self.visit_transfers(|queued| {
+            queued.valid_ms =
+                get_valid_range_ms(queued.transfer.as_ref(), configuration.get_parameters());
+        });
         if self.restored_through.is_none() && previous.get_members() != configuration.get_members()
         {
             self.drop_transfers(|transfers| {
@@ -132,16 +203,27 @@ impl Origin {
         mut transfers: Vec<Transfer>,
         configuration: &Configuration,
     ) {
+        self.charge_quota(&transfers);
         self.apply_configuration(context, configuration);
         transfers.retain(|transfer| {
             self.committee
                 .accepts_transfer(transfer.as_ref(), configuration)
         });
-        for transfer in &transfers {
-            self.backlog
-                .push_transfer(Queued::new(context, transfer.clone()), false);
-        }
-        outbox.log_record(context.get_retention_slot(), Record::Submitted(transfers));
+        self.queue_transfers(context, &transfers, context.get_retention_slot());
+        log_transfers(outbox, context.get_retention_slot(), &transfers);
+    }
+
+    /// Queues the transfers of the WAL, whose signatures are verified once `restored_through` is
+    /// finalized. They are logged again only before the first prune, so a restart in a halt adds no copy.
+    pub fn restore_transfers(
+        &mut self,
+        context: &Context,
+        transfers: &[Transfer],
+        restored_through: Slot,
+    ) {
+        self.charge_quota(transfers);
+        self.queue_transfers(context, transfers, Slot(0));
+        self.restored_through = (!transfers.is_empty()).then_some(restored_through);
     }
 
     pub fn get_pending_bytes(&self) -> usize {
@@ -169,8 +251,6 @@ impl Origin {
                 transfers.push(queued.transfer.clone());
             }
         });
-        if !transfers.is_empty() {
-            outbox.log_record(retain_through, Record::Submitted(transfers));
-        }
+        log_transfers(outbox, retain_through, &transfers);
     }
 }

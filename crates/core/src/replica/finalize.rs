@@ -152,6 +152,7 @@ impl Replica {
         pool.retire_superseded_batches(context, link.slot);
         self.origin
             .requeue_transfers(context, pool, &mut self.outbox, finalized);
+        self.origin.release_quota(context, &mut self.outbox);
         self.advance_window(self.context.chain.get_window_end());
     }
 

@@ -1,6 +1,6 @@
 //! Rebuilds a replica from the archive's tip and the WAL.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use delmora_types::governance::ConfigurationProof;
@@ -11,7 +11,7 @@ use crate::agreement::Instance;
 use crate::chain::Chain;
 use crate::checkpoints::Checkpoints;
 use crate::context::Context;
-use crate::data::{DataStore, Origin, Relay, Verification};
+use crate::data::{DataStore, Origin, Relay, RestoredTransfers, Verification};
 use crate::outbox::Outbox;
 use crate::recovery::{Rejoin, Server, StateExchange, StatusSchedule, Synchronizer, verify_proofs};
 use crate::routing::Router;
@@ -20,7 +20,7 @@ use crate::{Mutation, Now, Record, Setup};
 /// Takes the WAL's records one at a time and yields the [`Replica`]. A first start has no records.
 pub struct Restorer {
     replica: Replica,
-    submitted: Vec<Transfer>,
+    submitted: RestoredTransfers,
 }
 
 impl Restorer {
@@ -68,7 +68,7 @@ impl Restorer {
         replica.apply_membership();
         Self {
             replica,
-            submitted: Vec::new(),
+            submitted: RestoredTransfers::default(),
         }
     }
 
@@ -100,7 +100,9 @@ impl Restorer {
             return;
         }
         match record {
-            Record::Submitted(transfers) => self.submitted.extend(transfers),
+            Record::Submitted(transfers) => self
+                .submitted
+                .add_transfers(&context.chain.state, transfers),
             // A restored batch has no target, so it serves restored blocks and is not proposed.
             Record::Batch(batch, retain_through)
                 if retain_through > context.chain.get_finalized() =>
@@ -134,16 +136,9 @@ impl Restorer {
     }
 
     /// Returns the replica and the transfers that it will seal again. `is_wal_damaged` is the WAL's
-    /// verdict under R6.2. `is_pending` is false for a transfer that the ledger has already decided.
-    pub fn finish(
-        self,
-        is_wal_damaged: bool,
-        mut is_pending: impl FnMut(&Transfer) -> bool,
-    ) -> (Replica, Vec<Transfer>) {
-        let Self {
-            mut replica,
-            mut submitted,
-        } = self;
+    /// verdict under R6.2.
+    pub fn finish(self, is_wal_damaged: bool) -> (Replica, Vec<Transfer>) {
+        let (mut replica, submitted) = (self.replica, self.submitted.into_sorted());
         let context = &replica.context;
         if is_wal_damaged {
             replica.rejoin.mark_state_lost(context, &mut replica.outbox);
@@ -156,19 +151,7 @@ impl Restorer {
         if !context.config.is_mutated(Mutation::ReadyBeforeReplay) {
             replica.rejoin.restored_through = restored_through;
         }
-        let mut seen = BTreeSet::new();
-        submitted.retain(|transfer| {
-            seen.insert(transfer.as_ref().as_bytes().to_vec()) && is_pending(transfer)
-        });
-        if !submitted.is_empty() {
-            replica.origin.submit_transfers(
-                context,
-                &mut replica.outbox,
-                submitted.clone(),
-                context.chain.state.get_configuration(),
-            );
-            replica.origin.restored_through = Some(restored_through);
-        }
+        (replica.origin).restore_transfers(context, &submitted, restored_through);
         replica.store.pool.remove_expired(finalized);
         replica.open_slots(finalized.next());
         (replica, submitted)

@@ -73,7 +73,7 @@ impl Harness {
             durable_records,
             is_disk_stalled: false,
             ingress,
-            replica: restorer.finish(false, |_| true).0,
+            replica: restorer.finish(false).0,
             now_ms,
             unsynced_records: Vec::new(),
             pending_sync: None,

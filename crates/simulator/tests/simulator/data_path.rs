@@ -233,9 +233,6 @@ fn an_origin_keeps_an_early_transfer_until_a_block_applies_it() -> Verdict {
     });
     simulation.submit_transfers(ValidatorIndex(0), vec![transfer.clone()]);
     simulation.run_for(6_000)?;
-    assert_eq!(
-        list_outcomes(&simulation, &transfer),
-        [Outcome::Early, Outcome::Applied]
-    );
+    assert_eq!(list_outcomes(&simulation, &transfer), [Outcome::Applied]);
     Ok(())
 }

@@ -5,6 +5,7 @@ mod data_path;
 mod fault_cases;
 mod leader_attacks;
 mod mutations;
+mod pending;
 mod reconfiguration;
 mod regressions;
 mod sampled_view_faults;

@@ -7,6 +7,7 @@ use delmora_types::{Batch, FinalizedBlock, Hash, Manifest, Outcome, Slot, Transf
 
 use super::{Content, OFFER_LIFETIME_SLOTS, Pool};
 use crate::context::Context;
+use crate::data::backlog::get_valid_range_ms;
 use crate::data::copies::{is_decisive, is_repetitive, iter_body_ids};
 use crate::message::Envelope;
 
@@ -103,7 +104,10 @@ impl Pool {
     pub fn retire_superseded_batches(&mut self, context: &Context, slot: Slot) {
         let next = slot.next();
         let start_ms = (context.chain.get_schedule(next)).map_or(0, |schedule| schedule.start_ms);
-        let is_expired = |transfer: &TransferRef<'_>| transfer.is_expired_at(start_ms);
+        let parameters = context.get_committee(next).get_parameters();
+        let is_expired = |transfer: &TransferRef<'_>| {
+            *get_valid_range_ms(*transfer, parameters).end() < start_ms
+        };
         let mut superseded = Vec::new();
         for entry in (self.entries.values_mut()).filter(|entry| entry.has_missed_slot(slot)) {
             let Some(batch) = entry.content.get_batch() else {
