@@ -167,7 +167,7 @@ impl Cluster {
             let ingress = Ingress::new(&setup);
             let mut restorer = Restorer::new(setup, &state, None, now);
             restorer.replay_record(delmora_core::Record::FIRST_START);
-            let (replica, _) = restorer.finish(false, |_| true);
+            let (replica, _) = restorer.finish(false);
             Node {
                 ingress,
                 replica,
