@@ -1,6 +1,6 @@
 //! Rebuilds a replica from the archive's tip and the WAL.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use delmora_types::governance::ConfigurationProof;
@@ -11,16 +11,19 @@ use crate::agreement::Instance;
 use crate::chain::Chain;
 use crate::checkpoints::Checkpoints;
 use crate::context::Context;
-use crate::data::{DataStore, Origin, Relay, Verification};
+use crate::data::{DataStore, Origin, Relay, RestoredTransfers, Verification};
 use crate::outbox::Outbox;
 use crate::recovery::{Rejoin, Server, StateExchange, StatusSchedule, Synchronizer, verify_proofs};
 use crate::routing::Router;
 use crate::{Mutation, Now, Record, Setup};
 
-/// Takes the WAL's records one at a time and yields the [`Replica`]. A first start has no records.
+/// Takes the WAL's records one at a time and yields the [`Replica`]. The WAL of a first start holds
+/// [`Record::FIRST_START`].
 pub struct Restorer {
     replica: Replica,
-    submitted: Vec<Transfer>,
+    /// Every intact WAL holds a [`Record::Rejoin`] (R6.2).
+    has_rejoin_record: bool,
+    submitted: RestoredTransfers,
 }
 
 impl Restorer {
@@ -68,7 +71,8 @@ impl Restorer {
         replica.apply_membership();
         Self {
             replica,
-            submitted: Vec::new(),
+            has_rejoin_record: false,
+            submitted: RestoredTransfers::default(),
         }
     }
 
@@ -100,7 +104,9 @@ impl Restorer {
             return;
         }
         match record {
-            Record::Submitted(transfers) => self.submitted.extend(transfers),
+            Record::Submitted(transfers) => self
+                .submitted
+                .add_transfers(&context.chain.state, transfers),
             // A restored batch has no target, so it serves restored blocks and is not proposed.
             Record::Batch(batch, retain_through)
                 if retain_through > context.chain.get_finalized() =>
@@ -117,7 +123,7 @@ impl Restorer {
                 rejoin.record_certificate(&certificate);
                 self.replica.end_instance(certificate);
             }
-            Record::Rejoin(state) => rejoin.state = state,
+            Record::Rejoin(state) => (rejoin.state, self.has_rejoin_record) = (state, true),
             Record::PeerWatermarks(watermarks) => {
                 watermarks
                     .into_iter()
@@ -134,18 +140,14 @@ impl Restorer {
     }
 
     /// Returns the replica and the transfers that it will seal again. `is_wal_damaged` is the WAL's
-    /// verdict under R6.2. `is_pending` is false for a transfer that the ledger has already decided.
-    pub fn finish(
-        self,
-        is_wal_damaged: bool,
-        mut is_pending: impl FnMut(&Transfer) -> bool,
-    ) -> (Replica, Vec<Transfer>) {
-        let Self {
-            mut replica,
-            mut submitted,
-        } = self;
+    /// verdict under R6.2.
+    pub fn finish(self, is_wal_damaged: bool) -> (Replica, Vec<Transfer>) {
+        let (mut replica, submitted) = (self.replica, self.submitted.into_sorted());
+        let has_rejoin_record = self.has_rejoin_record;
         let context = &replica.context;
-        if is_wal_damaged {
+        if is_wal_damaged
+            || !(has_rejoin_record || context.config.is_mutated(Mutation::TrustEmptyDirectory))
+        {
             replica.rejoin.mark_state_lost(context, &mut replica.outbox);
         }
         let finalized = context.chain.get_finalized();
@@ -156,19 +158,7 @@ impl Restorer {
         if !context.config.is_mutated(Mutation::ReadyBeforeReplay) {
             replica.rejoin.restored_through = restored_through;
         }
-        let mut seen = BTreeSet::new();
-        submitted.retain(|transfer| {
-            seen.insert(transfer.as_ref().as_bytes().to_vec()) && is_pending(transfer)
-        });
-        if !submitted.is_empty() {
-            replica.origin.submit_transfers(
-                context,
-                &mut replica.outbox,
-                submitted.clone(),
-                context.chain.state.get_configuration(),
-            );
-            replica.origin.restored_through = Some(restored_through);
-        }
+        (replica.origin).restore_transfers(context, &submitted, restored_through);
         replica.store.pool.remove_expired(finalized);
         replica.open_slots(finalized.next());
         (replica, submitted)
