@@ -90,11 +90,11 @@ groups:
         annotations:
           summary: Two processes use this validator's key. Stop one at once.
       - alert: DelmoraNoFaultMargin
-        expr: delmora_fault_margin == 0
+        expr: delmora_fault_margin <= 0
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: One more failed validator halts the chain.
+          summary: At most a quorum of validators respond and can sign, so one more failure halts the chain, or it is halted.
       - alert: DelmoraPeerNotResponding
         expr: delmora_peer_responsive == 0
         for: 5m

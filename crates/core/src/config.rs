@@ -85,6 +85,8 @@ pub enum Mutation {
     SignAsNonMember,
     /// G3: a slot's quorum is that of the genesis.
     KeepGenesisQuorum,
+    /// G4: a validator takes part in a key generation while it cannot sign.
+    DealBelowFloor,
     /// G5: a validator may be stopped before the new set has the chain.
     RetireAtOnce,
     /// G5: retired validators count towards the finalized slot that `f + 1` report.

@@ -230,7 +230,7 @@ pub struct PeerReport {
     /// Time since that status arrived.
     pub status_age_ms: Option<u64>,
     pub is_responsive: bool,
-    /// Its latest status shows that it is rejoining or below its signing floor.
+    /// It is rejoining or below its signing floor, by its latest status unless it is this validator.
     pub cannot_sign: bool,
     pub round_trip_ms: Option<u64>,
 }

@@ -19,7 +19,7 @@ pub(crate) struct KeyGeneration {
 }
 
 impl KeyGeneration {
-    /// Call it only while this validator has caught up, which its actions assert.
+    /// Call it only while this validator has caught up and can sign, which its actions assert.
     pub fn start_due_job(&mut self, context: &Context, outbox: &mut Outbox) {
         if !self.is_computing
             && context.chain.get_finalized() >= self.next_attempt

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use delmora_core::{Report, Retirement};
 
-pub(crate) use self::progress::get_network_slot;
+pub(crate) use self::progress::{NonVoters, get_network_slot};
 use self::progress::{describe_progress, describe_unknown_set, get_stall};
 pub(crate) use self::warnings::{describe_cold_store_failure, get_health, has_duplicate_key};
 use crate::state::SharedState;
@@ -43,7 +43,7 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
             .map(|retirement| describe_retirement(retirement).to_owned()),
         (report.retirement.is_none() && !state.get_committee().has_validator(state.own_index))
             .then(|| "joining: this validator is not in the configuration yet".to_owned()),
-        describe_progress(&state.get_committee(), report, state.own_index, stall),
+        describe_progress(&state.get_committee(), report, stall),
         describe_unknown_set(&state.get_committee(), report, stall),
     ];
     let reasons: Vec<_> = reasons.into_iter().flatten().collect();

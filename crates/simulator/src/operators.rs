@@ -46,6 +46,7 @@ pub enum PlannedChange {
     },
     /// Removes random validators, until the set just tolerates the scenario's faults.
     ShrinkValidators,
+    RemoveValidator(ValidatorIndex),
     /// It is abandoned if the key generation ends first.
     CancelValidatorChange,
 }
@@ -208,6 +209,7 @@ impl Simulation {
                 protocol_version: latest.get_protocol_version() + 1,
                 deduplication_window_ms: None,
             },
+            PlannedChange::RemoveValidator(index) => Operation::RemoveValidator { index },
             PlannedChange::CancelValidatorChange => Operation::CancelValidatorChange,
             PlannedChange::ShrinkValidators => {
                 let spare_count = validators.len() - (3 * self.scenario.get_max_faults() + 1);
@@ -277,6 +279,7 @@ impl Simulation {
                     && matches!(
                         change,
                         PlannedChange::ReplaceValidators { .. }
+                            | PlannedChange::RemoveValidator(_)
                             | PlannedChange::ShrinkValidators
                             | PlannedChange::MoveValidator
                     ))

@@ -185,7 +185,7 @@ impl Rejoin {
             watermark: self.watermarks.get(&peer).copied(),
             finalized: finalized.max(self.restored_through),
             highest_certificate: self.highest_certificate.clone(),
-            is_active: context.signs_above.is_some_and(|floor| floor <= finalized),
+            is_active: context.can_sign(),
         }))
     }
 

@@ -100,6 +100,27 @@ impl Replica {
         }
     }
 
+    /// Returns whether the newest set that lists the own key gives it another index. Call it only
+    /// once caught up: a key that was removed and added again syncs past its earlier index.
+    pub(super) fn has_other_index(&self) -> bool {
+        let context = &self.context;
+        if context.committee.has_validator(context.own_index)
+            || context.is_participant(context.own_index)
+        {
+            return false;
+        }
+        let own_key = context.secret_key.get_public_key();
+        let governance = context.chain.state.get_governance();
+        let participants = (governance.get_validator_change().into_iter())
+            .flat_map(|change| change.get_participants())
+            .map(|participant| (participant.index, participant.public_key));
+        let validators = (governance.get_latest().get_validators().iter())
+            .map(|validator| (validator.index, validator.public_key));
+        (participants.chain(validators))
+            .find(|(_, key)| *key == own_key)
+            .is_some_and(|(index, _)| index != context.own_index)
+    }
+
     /// Returns the number of `trusted_configuration` if the genesis or its proof has another hash.
     fn find_contradicted_trust(&self) -> Option<u64> {
         let TrustedConfiguration { number, hash } = self.trusted_configuration?;
@@ -162,6 +183,7 @@ impl Replica {
             .filter_map(|peer| context.peers.get_status(peer));
         let successors = statuses.filter(|status| {
             status.finalized.next() >= current.get_first_slot()
+                && status.is_active()
                 && status.has_all_history
                 && status.proof_count >= current.get_number()
         });

@@ -126,6 +126,22 @@ fn a_validator_that_missed_the_replacement_of_its_peers_asks_for_bootstrap_peers
     absent.wait_until_ready();
 }
 
+#[test]
+fn a_joining_validator_with_too_high_an_index_stops() {
+    let (_network, _validators, directory) = start_network();
+    let path = directory.path();
+    let [_, (entry, _)] = create_joiners(path);
+    let mut command = build_command(path, "validator --config validator-5.toml");
+    command.stderr(fs::File::create(path.join("log")).unwrap());
+    let _joining = BackgroundProcess::spawn_command(&mut command);
+    let submit = approve_change(path, "add", &format!("--add-validator {entry}"), 0..3);
+    read_stderr(path, &submit);
+    wait_until("the validator stops", || {
+        let log = fs::read_to_string(path.join("log")).unwrap();
+        (log.contains("error: validator_index 5 is not the index of key_file")).then_some(())
+    });
+}
+
 /// With validator 0 stopped, every quorum needs the validator that has moved.
 #[test]
 fn a_validator_votes_after_it_moves_to_another_port() {

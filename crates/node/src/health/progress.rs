@@ -12,20 +12,15 @@ use crate::state::SharedState;
 const HALT_THRESHOLD: Duration = Duration::from_secs(5);
 
 /// The validators of a configuration that do not vote.
-pub(super) struct NonVoters {
+pub(crate) struct NonVoters {
     pub silent: Vec<ValidatorIndex>,
     /// They respond, but are rejoining or below their signing floor.
     pub unable_to_sign: Vec<ValidatorIndex>,
 }
 
 impl NonVoters {
-    pub fn from_report(
-        configuration: &Configuration,
-        report: &Report,
-        own_index: ValidatorIndex,
-    ) -> Self {
+    pub fn from_report(configuration: &Configuration, report: &Report) -> Self {
         let (mut silent, mut unable_to_sign) = (Vec::new(), Vec::new());
-        let can_sign = report.is_ready && report.finalized >= report.signing_floor;
         for index in configuration
             .get_validators()
             .iter()
@@ -37,9 +32,7 @@ impl NonVoters {
                 .find(|peer| peer.validator == index && peer.is_responsive)
             {
                 None => silent.push(index),
-                Some(peer) if peer.cannot_sign || index == own_index && !can_sign => {
-                    unable_to_sign.push(index)
-                }
+                Some(peer) if peer.cannot_sign => unable_to_sign.push(index),
                 Some(_) => {}
             }
         }
@@ -51,6 +44,11 @@ impl NonVoters {
 
     pub fn get_count(&self) -> usize {
         self.silent.len() + self.unable_to_sign.len()
+    }
+
+    /// Returns how many more validators may fail before the chain halts. It is negative in a halt.
+    pub fn get_fault_margin(&self, configuration: &Configuration) -> i64 {
+        configuration.get_max_faults() as i64 - self.get_count() as i64
     }
 
     pub fn iter_descriptions(&self) -> impl Iterator<Item = String> {
@@ -123,7 +121,6 @@ pub(super) fn describe_unknown_set(
 pub(super) fn describe_progress(
     configuration: &Configuration,
     report: &Report,
-    own_index: ValidatorIndex,
     stall: Duration,
 ) -> Option<String> {
     let parameters = configuration.get_parameters();
@@ -134,7 +131,7 @@ pub(super) fn describe_progress(
         ));
     }
     (stall > HALT_THRESHOLD + Duration::from_millis(parameters.slot_interval_ms)).then(|| {
-        let non_voters = NonVoters::from_report(configuration, report, own_index);
+        let non_voters = NonVoters::from_report(configuration, report);
         let (validator_count, quorum) = (configuration.get_validator_count(), configuration.get_quorum());
         let summary = format!(
             "halted: no block after slot {finalized} for {} s; {} of {validator_count} validators respond and can sign, the quorum is {quorum}",
@@ -166,7 +163,7 @@ mod tests {
             peers: peers.into(),
             ..Report::default()
         };
-        describe_progress(&genesis, &report, ValidatorIndex(0), Duration::ZERO)
+        describe_progress(&genesis, &report, Duration::ZERO)
     }
 
     #[test]
@@ -175,19 +172,14 @@ mod tests {
         let build_peer = |index| PeerReport {
             validator: ValidatorIndex(index),
             is_responsive: index != 5,
-            cannot_sign: index == 4,
+            cannot_sign: [0, 4].contains(&index),
             ..PeerReport::default()
         };
         let report = Report {
             peers: (0..7).map(build_peer).collect(),
             ..Report::default()
         };
-        let reason = describe_progress(
-            &network.genesis,
-            &report,
-            ValidatorIndex(0),
-            Duration::from_secs(9),
-        );
+        let reason = describe_progress(&network.genesis, &report, Duration::from_secs(9));
         assert_eq!(
             reason.unwrap(),
             "halted: no block after slot 0 for 9 s; 4 of 7 validators respond and can sign, the quorum is 5; \

@@ -52,7 +52,7 @@ pub(crate) fn describe_cold_store_failure(status: &ColdStoreStatus) -> Option<St
 
 pub(crate) fn get_health(state: &SharedState) -> Health {
     let (configuration, report) = (&state.get_committee(), state.core.lock().report.clone());
-    let non_voters = NonVoters::from_report(configuration, &report, state.own_index);
+    let non_voters = NonVoters::from_report(configuration, &report);
     let banned = list_peers(state, |peer| peer.is_banned);
     let duplicate_key = list_peers(state, |peer| peer.has_duplicate_key);
     let (storage, index) = (

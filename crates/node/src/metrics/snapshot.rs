@@ -13,7 +13,9 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use super::encoding::{encode_family, encode_gauges, encode_metric};
 use super::process;
 use super::storage::encode_storage;
-use crate::health::{describe_hung_disk, get_network_slot, get_unready_reason, has_duplicate_key};
+use crate::health::{
+    NonVoters, describe_hung_disk, get_network_slot, get_unready_reason, has_duplicate_key,
+};
 use crate::log_queue::get_dropped_line_count;
 use crate::state::SharedState;
 
@@ -80,7 +82,7 @@ impl Collector for SnapshotCollector {
 
 impl SnapshotCollector {
     fn encode_status(&self, encoder: &mut DescriptorEncoder, report: &Report) -> fmt::Result {
-        let state = &self.state;
+        let (state, committee) = (&self.state, self.state.get_committee());
         let is_healthy = report.is_ready && get_unready_reason(state).is_none();
         let is_disk_failing = state
             .get_disk_failure()
@@ -95,7 +97,7 @@ impl SnapshotCollector {
             (
                 "delmora_network_finalized_slot",
                 "Highest slot that f + 1 validators report.",
-                get_network_slot(&state.get_committee(), report).0 as f64,
+                get_network_slot(&committee, report).0 as f64,
             ),
             (
                 "delmora_signing_floor",
@@ -129,13 +131,8 @@ impl SnapshotCollector {
             ),
             (
                 "delmora_fault_margin",
-                "Responding validators beyond the quorum.",
-                report
-                    .peers
-                    .iter()
-                    .filter(|peer| peer.is_responsive)
-                    .count() as f64
-                    - state.get_committee().get_quorum() as f64,
+                "Validators that respond and can sign, beyond the quorum.",
+                NonVoters::from_report(&committee, report).get_fault_margin(&committee) as f64,
             ),
             (
                 "delmora_duplicate_key",
@@ -185,8 +182,12 @@ impl SnapshotCollector {
             "Finalized slot minus the peer's last reported one.",
             lags,
         )?;
-        let flags =
-            peers.map(|(labels, peer)| (labels, ConstGauge::new(u64::from(peer.is_responsive))));
+        let flags = peers.map(|(labels, peer)| {
+            (
+                labels,
+                ConstGauge::new(u64::from(peer.is_responsive && !peer.cannot_sign)),
+            )
+        });
         encode_family(
             encoder,
             "delmora_peer_responsive",

@@ -168,6 +168,13 @@ async fn more_than_f_lost_disks_halt_until_floor_is_overridden() {
             .await;
     }
     cluster.wait_for_text(0, "/readyz", "halted").await;
+    for (index, path, expected) in [
+        (0, "/metrics", "\ndelmora_fault_margin -1"),
+        (0, "/metrics", r#"responsive{peer="2",region="region"} 0"#),
+        (2, "/readyz", "2 of 4 validators respond and can sign"),
+    ] {
+        cluster.wait_for_text(index, path, expected).await;
+    }
     let halted_slot = cluster.fetch_status(0).await.finalized_slot;
 
     cluster.stop_validators([2]);

@@ -45,6 +45,10 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
             Detector::Schedule(reconfiguration::grow_the_set),
             Invariant::WellFormedMessage,
         ),
+        Mutation::DealBelowFloor => (
+            Detector::Schedule(reconfiguration::shrink_the_set_after_a_lost_disk),
+            Invariant::Liveness,
+        ),
         Mutation::RetireAtOnce => (
             Detector::Schedule(reconfiguration::cut_off_the_new_set_before_its_first_slot),
             Invariant::Durability,

@@ -69,6 +69,15 @@ pub fn grow_the_set(scenario: Scenario) -> Verdict {
     .require_reconfiguration()
 }
 
+/// The remaining three validators are all needed, and one of them has just set its signing floor.
+pub fn shrink_the_set_after_a_lost_disk(scenario: Scenario) -> Verdict {
+    let mut simulation = start_network(scenario.with_changes(0), 2_000)?;
+    simulation.lose_disk(ValidatorIndex(0), DiskLoss::Wipe)?;
+    simulation.plan_change(0, PlannedChange::RemoveValidator(ValidatorIndex(3)));
+    simulation.require_planned_changes()?;
+    simulation.require_progress((0..3).into())
+}
+
 pub fn cut_off_the_new_set_before_its_first_slot(scenario: Scenario) -> Verdict {
     let mut simulation = start_with_changes(scenario, 4, &[REPLACE_ALL])?;
     simulation.run_until("the key is generated", 60_000, |simulation| {
