@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::description::{describe_change, describe_location};
 use crate::entry::{MemberEntry, ValidatorEntry, check_location};
-use crate::signed::Signed;
+use crate::signed::{Signed, compute_hash};
 use crate::{Error, Result};
 
 /// A change with what an operator needs to check it offline. It has no free text: every field is
@@ -158,16 +158,20 @@ impl Proposal {
         Ok(())
     }
 
-    /// Returns the hash that operators compare.
+    /// Returns the hash that operators compare. It also covers the configuration that the change is
+    /// described against, which the deletion of proofs would replace by an earlier one.
     pub fn compute_hash(&self) -> Hash {
-        self.change.compute_hash(&self.network_id)
+        let proofs = self.configuration_proofs.iter();
+        let amendments = Vec::from_iter(proofs.map(|proof| &proof.amendment));
+        let change_hash = self.change.compute_hash(&self.network_id);
+        compute_hash("delmora/v1/proposal", &(change_hash, amendments))
     }
 
     /// Creates the approval file of the owner of `secret_key`. An equal file may exist.
     pub fn create_approval(&self, secret_key: &SecretKey, path: &Path) -> Result<()> {
         let approval = Approval {
             version: FormatVersion,
-            change_hash: self.compute_hash(),
+            change_hash: self.change.compute_hash(&self.network_id),
             public_key: secret_key.get_public_key(),
             signature: secret_key.sign(&self.change.build_approval_message(&self.network_id)),
         };
@@ -186,7 +190,7 @@ impl Proposal {
         mut report_invalid: impl FnMut(Error),
     ) -> Result<SignatureSet> {
         let (hash, message) = (
-            self.compute_hash(),
+            self.change.compute_hash(&self.network_id),
             self.change.build_approval_message(&self.network_id),
         );
         let load_approval = |path: &Path| {
@@ -197,7 +201,7 @@ impl Proposal {
                 ..
             } = load_json(path)?;
             let reason = match configuration.get_validator_by_key(public_key) {
-                _ if change_hash != hash => format!("it approves change {change_hash}, not {hash}"),
+                _ if change_hash != hash => "it approves another change".to_owned(),
                 Ok(validator) if public_key.verify_signature(&message, &signature) => {
                     return Ok((validator.index, signature));
                 }

@@ -105,6 +105,23 @@ impl Roster {
         self.id
     }
 
+    /// Returns the protocol version of the genesis.
+    pub fn get_protocol_version(&self) -> u32 {
+        self.protocol_version
+    }
+
+    /// Fails for a roster of release 0.2.0. The id does not cover `version`, so any later roster
+    /// can be altered into one. Its ceremony can still be finished once all have confirmed it.
+    pub(crate) fn check_signable(&self) -> Result<()> {
+        if self.protocol_version != 2 {
+            return Ok(());
+        }
+        let reason = format!(
+            "roster.json has version 1, which starts the outdated protocol version 2; expected {ROSTER_VERSION}. It was altered, or created by release 0.2.0"
+        );
+        Err(Error::reject_field("version", reason))
+    }
+
     /// The number of validators.
     pub fn validator_count(&self) -> usize {
         self.validators.len()

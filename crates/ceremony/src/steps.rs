@@ -97,6 +97,7 @@ pub fn create_dealing(
     roster: &Roster,
     key: &CeremonyKey,
 ) -> Result<ValidatorIndex> {
+    roster.check_signable()?;
     let dealer = roster.find_index(key)?;
     let path = exchange.get_path(DEALINGS, dealer);
     if path.exists() {
@@ -114,6 +115,7 @@ pub fn create_dealing(
 /// `network_id`. For an invalid share, publishes a complaint instead and fails.
 pub fn confirm_genesis(exchange: &Exchange, key: &CeremonyKey) -> Result<Hash> {
     let transcript = Transcript::load(exchange)?;
+    transcript.roster.check_signable()?;
     // Shares come first: commitments that cancel the others' would fail the genesis validation,
     // which cannot name the dealer.
     transcript.open_coin_share(exchange, key)?;

@@ -73,6 +73,7 @@ fn print_roster(roster: &Roster) {
     print_line!("roster_id {}", roster.get_id());
     print_line!("validators {}", roster.validator_count());
     print_line!("members {}", roster.member_count());
+    print_line!("protocol_version {}", roster.get_protocol_version());
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {

@@ -1,8 +1,10 @@
 //! A change in plain words, built only from its signed fields and a proved configuration.
 
-use delmora_types::governance::{Change, Operation};
+use delmora_types::governance::Operation;
 use delmora_types::{Configuration, MemberId, ValidatorIndex};
 use jiff::Timestamp;
+
+use super::Proposal;
 
 /// Escapes everything but printable ASCII, so that text can neither imitate a line nor another name.
 pub fn describe_location(region: &str, address: &str) -> String {
@@ -104,9 +106,9 @@ fn describe_expiry(expires_at_ms: Option<u64>) -> String {
     }
 }
 
-/// Returns every signed field of `change`, with the values that it replaces in `configuration`.
-pub fn describe_change(change: &Change, configuration: &Configuration) -> String {
-    let network_id = configuration.get_network_id();
+/// Returns every signed field of `proposal`, with the values that it replaces in `configuration`.
+pub fn describe_change(proposal: &Proposal, configuration: &Configuration) -> String {
+    let (change, network_id) = (&proposal.change, configuration.get_network_id());
     let mut lines = vec![format!(
         "Change {} of network {network_id}, compared with configuration {} (from slot {}):",
         change.number,
@@ -143,6 +145,6 @@ pub fn describe_change(change: &Change, configuration: &Configuration) -> String
         ));
     }
     lines.push(describe_expiry(change.expires_at_ms));
-    lines.push(format!("change_hash {}", change.compute_hash(&network_id)));
+    lines.push(format!("change_hash {}", proposal.compute_hash()));
     lines.join("\n")
 }

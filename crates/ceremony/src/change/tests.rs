@@ -103,7 +103,8 @@ fn text_of_the_configuration_is_escaped() {
             index: ValidatorIndex(0),
         }],
     };
-    let text = describe_change(&change, &network.genesis);
+    let proposal = Proposal::new(network.genesis.get_network_id(), change, Vec::new());
+    let text = describe_change(&proposal, &network.genesis);
     assert!(
         text.contains(r#"at "host\").\n:1" in region "\u{435}u\u{202e}""#),
         "{text}"
@@ -134,4 +135,13 @@ fn stored_proposal_with_an_expiry_keeps_its_approvals() {
     let paths = [0, 1, 2].map(|index| directory.join(format!("change-2.approval-{index}.json")));
     let approvals = proposal.collect_approvals(&genesis, &paths, |error| panic!("{error}"));
     assert_eq!(approvals.unwrap().len(), 3);
+}
+
+#[test]
+fn the_agreed_hash_covers_the_configuration_that_is_shown() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("samples/v3/change");
+    let mut proposal: Proposal = load_json(&directory.join("change-2.json")).unwrap();
+    let agreed_hash = proposal.compute_hash();
+    assert!(proposal.configuration_proofs.pop().is_some());
+    assert_ne!(proposal.compute_hash(), agreed_hash);
 }

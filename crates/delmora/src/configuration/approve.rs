@@ -42,7 +42,7 @@ pub(super) fn print_proposal(
     (verifier.add_proofs(&proposal.configuration_proofs))
         .with_context(|| format!("{}: configuration_proofs", path.display()))?;
     let configuration = verifier.get_configuration();
-    print_line!("{}", describe_change(&proposal.change, &configuration));
+    print_line!("{}", describe_change(&proposal, &configuration));
     Ok((proposal, configuration))
 }
 
@@ -63,7 +63,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         let hash = proposal.compute_hash().to_string();
         ensure!(
             hash.eq_ignore_ascii_case(expected.trim()),
-            "nothing was signed: --change-hash is {expected:?}, but the change has {hash}"
+            "nothing was signed: --change-hash is {expected:?}, but this proposal has {hash}; its change or its configuration_proofs differ from the agreed ones"
         );
     } else {
         ensure!(

@@ -157,7 +157,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let path = (arguments.output)
         .unwrap_or_else(|| format!("change-{}.json", proposal.change.number).into());
     proposal.save(&path)?;
-    print_line!("{}", describe_change(&proposal.change, &configuration));
+    print_line!("{}", describe_change(&proposal, &configuration));
     print_added_indexes(&proposal, &status);
     print_line!(
         "wrote {}; it needs the approvals of {} of the {} validators",

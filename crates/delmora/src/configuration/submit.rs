@@ -62,7 +62,7 @@ pub fn run_submit(arguments: SubmitArguments) -> Result<()> {
     let network = arguments.network.load_current_network()?;
     let configuration = network.get_configuration();
     let proposal = Proposal::load(&arguments.proposal, configuration.get_network_id())?;
-    print_line!("{}", describe_change(&proposal.change, &configuration));
+    print_line!("{}", describe_change(&proposal, &configuration));
     print_activations(&network, async |client| {
         let status = client.fetch_change_status().await?;
         let mut sets = (proposal.configuration_proofs.iter())
