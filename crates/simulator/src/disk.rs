@@ -11,7 +11,9 @@ use delmora_storage::{
 use delmora_types::{Gap, Genesis, Hash, Manifest, Slot, ValidatorIndex};
 use rustc_hash::FxHashMap;
 
+use crate::queue::NodeIndex;
 use crate::scenario::Scenario;
+use crate::{Simulation, Store};
 
 pub(crate) struct Disk {
     pub file_system: MemoryFileSystem,
@@ -24,6 +26,8 @@ pub(crate) struct Disk {
     pub shared_entries: Vec<LogEntry>,
     /// The gaps, newest first, unless [`crate::Scenario::uses_real_storage`].
     pub model_gaps: Vec<Gap>,
+    /// When the outage of [`Simulation::start_read_outage`] ends.
+    read_outage_end_ms: Option<u64>,
 }
 
 /// What the synced WAL is obliged to keep, each item with its highest `retain_through`. The real
@@ -87,6 +91,7 @@ impl Disk {
             shared_entries: Vec::new(),
             model_gaps: Vec::new(),
             wal_contents: WalContents::default(),
+            read_outage_end_ms: None,
         }
     }
 
@@ -103,6 +108,7 @@ impl Disk {
             shared_entries: self.shared_entries.clone(),
             model_gaps: self.model_gaps.clone(),
             wal_contents: WalContents::default(),
+            read_outage_end_ms: None,
         }
     }
 
@@ -163,5 +169,28 @@ impl Disk {
     pub fn has_certified_block(&self, slot: Slot, block_hash: &Hash) -> bool {
         self.has_block(slot, block_hash)
             && (slot <= self.archive_synced || self.wal_contents.certified_slots.contains(&slot))
+    }
+}
+
+impl Simulation {
+    /// Makes reads of `store` fail like bad sectors for `duration_ms`, while writes succeed. A start
+    /// of `validator` ends an outage of its own disk, because a real one would wait for that.
+    pub fn start_read_outage(&mut self, validator: ValidatorIndex, store: Store, duration_ms: u64) {
+        self.trace(format_args!("v{validator} cannot read {store:?}"));
+        self.summary.count_injection("read_outage");
+        let node = &mut self.nodes[validator.to_usize()];
+        node.disk.read_outage_end_ms = Some(self.queue.now_ms + duration_ms);
+        match store {
+            Store::ColdStore => node.cold_disk.set_read_outage(Some("")),
+            _ => node.disk.file_system.set_read_outage(Some(store.into())),
+        }
+    }
+
+    pub(crate) fn end_expired_read_outage(&mut self, node: NodeIndex) {
+        let node = &mut self.nodes[node];
+        if (node.disk.read_outage_end_ms).is_none_or(|end_ms| end_ms <= self.queue.now_ms) {
+            node.cold_disk.set_read_outage(None);
+            node.disk.file_system.set_read_outage(None);
+        }
     }
 }

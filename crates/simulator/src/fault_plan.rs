@@ -201,6 +201,11 @@ impl Simulation {
                 validators
                     .iter()
                     .for_each(|validator| self.inject_harmless_disk_fault(validator));
+                // The time selects the store, or none in half of the calls.
+                if let Some(store) = Store::VARIANTS.get(self.queue.now_ms as usize % 8) {
+                    (validators.iter())
+                        .for_each(|validator| self.start_read_outage(validator, *store, 1_500));
+                }
                 return Ok(None);
             }
             FaultKind::DiskLoss => return self.inject_disk_loss().map(|()| None),

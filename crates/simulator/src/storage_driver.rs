@@ -197,6 +197,7 @@ impl Simulation {
     }
 
     pub(crate) fn run_background_step(&mut self, node: NodeIndex, task: BackgroundTask) -> Verdict {
+        self.end_expired_read_outage(node);
         let result = match &self.get_running_process(node).files {
             Some(files) => files.ledger.run_step(task),
             None => self.access_ledger(node, |_, store| store.sync_archive().map(|_| false)),

@@ -14,6 +14,9 @@ pub enum StorageError {
     /// The file system failed, for example because it is full.
     #[error("{path}: {error}")]
     Io { path: PathBuf, error: io::Error },
+    /// A read has failed, but not for long enough to count as a bad sector.
+    #[error("{path}: {error}; the read is retried before its data counts as lost")]
+    Unreadable { path: PathBuf, error: io::Error },
     /// Another process holds the data directory.
     #[error("data directory {directory} is in use by another process")]
     Locked { directory: PathBuf },

@@ -11,7 +11,7 @@ use super::layout::Layout;
 use super::version_1_chain::read_version_1_ends;
 use super::writable_directory::WritableDirectory;
 use crate::checksum::{decode_seeded, encode_seeded};
-use crate::{Directory, OpenMode, Result};
+use crate::{Directory, Result};
 
 const FILE_NAMES: [&str; 2] = ["v2-0.catalog", "v2-1.catalog"];
 
@@ -62,6 +62,8 @@ pub(super) struct CatalogFiles {
     generation: u64,
     /// The index of the file that can be overwritten: the other one is valid and at least as new.
     next_index: usize,
+    /// The files in which the last load met a bad sector.
+    unreadable_names: Vec<&'static str>,
 }
 
 impl CatalogFiles {
@@ -71,21 +73,18 @@ impl CatalogFiles {
             layout,
             generation: 0,
             next_index: 0,
+            unreadable_names: Vec::new(),
         }
     }
 
     /// Returns the newest valid catalog, and the encoded chain state that was saved with it.
     pub fn load_catalog(&mut self) -> Result<Option<(Catalog, Vec<u8>)>> {
-        let mut copies: [Option<(u64, Catalog, Vec<u8>)>; 2] = [None, None];
-        for (name, copy) in FILE_NAMES.into_iter().zip(&mut copies) {
-            if let Some(file) = self
-                .directory
-                .get_directory()
-                .find_file(name, OpenMode::Read)?
-            {
-                *copy = decode_seeded(&file.read_all()?, self.layout.compute_seed(name));
-            }
-        }
+        let decode_copy = |name: &str, bytes: &[u8]| {
+            decode_seeded::<(u64, Catalog, Vec<u8>)>(bytes, self.layout.compute_seed(name))
+        };
+        let (mut copies, unreadable_names) =
+            (self.directory.get_directory()).read_copies(FILE_NAMES, decode_copy)?;
+        self.unreadable_names = unreadable_names;
         let generations = copies
             .each_ref()
             .map(|copy| copy.as_ref().map(|copy| copy.0));
@@ -96,6 +95,12 @@ impl CatalogFiles {
             catalog.is_changed = generations[0] != generations[1];
             (catalog, state)
         }))
+    }
+
+    /// Moves the files with a bad sector away, before a catalog is saved that follows from neither.
+    pub fn keep_unreadable_files(&mut self) -> Result<()> {
+        (self.unreadable_names.drain(..))
+            .try_for_each(|name| self.directory.get_directory().keep_unreadable_file(name))
     }
 
     /// Makes the loaded catalog durable. After a process crash it can be visible without that.

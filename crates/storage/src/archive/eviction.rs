@@ -77,9 +77,20 @@ impl Archive {
             (Version::Two, table)
         } else if let Some((version, table)) = self.prepare_upload(number)? {
             let name = layout.format_name(version, number);
+            let file = reader.directory.open_file(&name, OpenMode::Read)?;
             store
-                .upload_file(&name, &reader.directory.open_file(&name, OpenMode::Read)?)
+                .upload_file(&name, &file)
                 .inspect_err(|_| reader.invalidate_cold_tables(number))?;
+            // The sector may have failed since the file was verified.
+            if file.has_bad_sector() {
+                let object =
+                    Segment::open(Source::Cold(store.clone(), name), layout, version, number)?;
+                let slots = layout.iter_slots(number, last_slot);
+                if !list_unreadable_slots(object.as_ref(), slots)?.is_empty() {
+                    reader.invalidate_cold_tables(number);
+                    return Ok(false);
+                }
+            }
             (version, table)
         } else {
             return Ok(false);

@@ -44,6 +44,7 @@ impl Archive {
             _ => {
                 let (catalog, chain_state) =
                     build_catalog(&directory, &layout, genesis, identity.version)?;
+                catalog_files.keep_unreadable_files()?;
                 catalog_files.save_catalog(&catalog, &encode_state(&chain_state))?;
                 (catalog, chain_state)
             }

@@ -119,7 +119,7 @@ impl ArchiveReader {
         for version in self.iter_versions(segment_number) {
             let name = self.layout.format_name(version, segment_number);
             if let Some(file) = self.directory.find_file(&name, OpenMode::Read)?
-                && let bytes = file.read_at(extent.offset, extent.length as usize)?
+                && let bytes = file.wait_for_read(extent.offset, extent.length as usize)?
                 && let Some(content) = extent.select_bytes(extent.offset, &bytes)
             {
                 return Ok(borsh::from_slice(&content).ok());

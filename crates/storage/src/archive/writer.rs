@@ -1,5 +1,6 @@
 //! Durable additions to segment files.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
@@ -19,6 +20,8 @@ use crate::{Directory, File, Result};
 pub(super) struct SegmentWriter {
     directory: WritableDirectory,
     layout: Layout,
+    /// The last synced table of each of the newest segments, for a file that cannot be read.
+    synced_tables: BTreeMap<u64, SlotTable>,
 }
 
 /// Encoded records and the range of the file that is reserved for them.
@@ -34,6 +37,7 @@ impl SegmentWriter {
         Self {
             directory: WritableDirectory::new(directory),
             layout,
+            synced_tables: BTreeMap::new(),
         }
     }
 
@@ -51,12 +55,13 @@ impl SegmentWriter {
         is_newest: bool,
     ) -> Result<(SlotTable, Vec<BatchOffsets>)> {
         let name = self.layout.format_name(Version::Two, number);
-        let file = Arc::new(self.directory.open_file(&name)?);
-        let (mut table, first_copy) = self.prepare_table(&file, number)?;
+        let (file, stored) = self.open_segment(&name, number)?;
+        let (mut table, first_copy) = self.prepare_table(&file, stored)?;
         let allocation =
             self.allocate_records(staging, &file, number, blocks, is_newest, &mut table)?;
         let table_bytes = encode_seeded(&table, self.layout.compute_seed(&name));
-        let write_table = |copy| file.write_at(copy * self.get_table_bytes(), &table_bytes);
+        let copy_bytes = self.get_table_bytes();
+        let write_table = |copy| file.write_at(copy * copy_bytes, &table_bytes);
         file.write_at(allocation.offset, &allocation.records)
             .inspect_err(|_| {
                 // The retries on a full disk then reuse the same range.
@@ -71,6 +76,12 @@ impl SegmentWriter {
             })?;
         write_table(first_copy)?;
         file.sync_data()?;
+        if is_newest {
+            self.synced_tables.retain(|other, _| other + 1 >= number);
+        }
+        if is_newest || self.synced_tables.contains_key(&number) {
+            self.synced_tables.insert(number, table.clone());
+        }
         // This copy stays unsynced, so the next commit overwrites it first.
         write_table(1 - first_copy)?;
         Ok((table, allocation.batch_offsets))
@@ -80,15 +91,51 @@ impl SegmentWriter {
         get_table_bytes(&self.layout, Version::Two) as u64
     }
 
-    /// Returns the table with its next generation, and the copy that can be overwritten first.
-    fn prepare_table(&self, file: &Arc<File>, number: u64) -> Result<(SlotTable, u64)> {
-        let read_table =
-            || Source::Local(file.clone()).read_table(&self.layout, Version::Two, number);
+    /// Opens or creates the file `name` of segment `number`, and returns its newest table.
+    fn open_segment(
+        &mut self,
+        name: &str,
+        number: u64,
+    ) -> Result<(Arc<File>, Option<StoredTable>)> {
+        let (layout, file) = (self.layout, Arc::new(self.directory.open_file(name)?));
+        let read_table = || Source::Local(file.clone()).read_table(&layout, Version::Two, number);
         // One wrong read must not discard the entries.
         let stored = read_table()
             .transpose()
             .or_else(|| read_table().transpose())
             .transpose()?;
+        // A lone copy that lacks a slot may be one commit old.
+        let is_complete = (stored.as_ref())
+            .is_some_and(|stored| stored.table.entries.len() as u64 == layout.slots_per_segment);
+        if !file.has_bad_sector() {
+            return Ok((file, stored));
+        }
+        if let Some(table) = self.synced_tables.get(&number).cloned() {
+            let outdated_copy = stored.and_then(|stored| stored.outdated_copy);
+            return Ok((
+                file,
+                Some(StoredTable {
+                    table,
+                    outdated_copy,
+                }),
+            ));
+        }
+        if is_complete {
+            return Ok((file, stored));
+        }
+        // A new handle shows whether this read meets a bad sector too.
+        let file = self.directory.open_file(name)?;
+        let bytes = file.read_confirmed(0, 2 * self.get_table_bytes() as usize)?;
+        let stored = StoredTable::decode(&layout, Version::Two, name, &bytes);
+        if stored.is_none() && file.has_bad_sector() {
+            self.directory.get_directory().keep_unreadable_file(name)?;
+            return Ok((Arc::new(self.directory.open_file(name)?), None));
+        }
+        Ok((Arc::new(file), stored))
+    }
+
+    /// Returns the table with its next generation, and the copy that can be overwritten first.
+    fn prepare_table(&self, file: &File, stored: Option<StoredTable>) -> Result<(SlotTable, u64)> {
         let Some(StoredTable {
             mut table,
             outdated_copy,

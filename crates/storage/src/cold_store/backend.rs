@@ -15,6 +15,7 @@ pub(super) fn build_error(reason: impl Display) -> StorageError {
 /// The requests behind [`super::ColdStore`], which documents them.
 pub(super) trait Backend: Send + Sync {
     fn read_range(&self, name: &str, offset: u64, length: usize) -> Result<Bytes>;
+    fn read_confirmed(&self, name: &str, offset: u64, length: usize) -> Result<Bytes>;
     fn read_ranges(&self, starts: &[(String, u64)], length: usize) -> Result<Vec<Bytes>> {
         (starts.iter())
             .map(|(name, offset)| self.read_range(name, *offset, length))

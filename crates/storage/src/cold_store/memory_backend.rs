@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::{Backend, build_error};
-use crate::{MemoryFileSystem, OpenMode, Result};
+use crate::{File, MemoryFileSystem, OpenMode, Result};
 
 const UPLOAD_NAME: &str = "upload.tmp";
 
@@ -13,15 +13,24 @@ fn get_file_name(object_name: &str) -> String {
     object_name.replace('/', "%2F")
 }
 
-impl Backend for MemoryBackend {
-    fn read_range(&self, name: &str, offset: u64, length: usize) -> Result<Bytes> {
+impl MemoryBackend {
+    fn read_object(&self, name: &str, read: impl FnOnce(File) -> Result<Bytes>) -> Result<Bytes> {
         self.check_access()?;
         let file = self
             .0
             .get_root()
             .find_file(&get_file_name(name), OpenMode::Read)?;
-        file.map_or(Ok(Bytes::new()), |file| file.read_at(offset, length))
-            .map_err(build_error)
+        file.map_or(Ok(Bytes::new()), read).map_err(build_error)
+    }
+}
+
+impl Backend for MemoryBackend {
+    fn read_range(&self, name: &str, offset: u64, length: usize) -> Result<Bytes> {
+        self.read_object(name, |file| file.read_at(offset, length))
+    }
+
+    fn read_confirmed(&self, name: &str, offset: u64, length: usize) -> Result<Bytes> {
+        self.read_object(name, |file| file.read_confirmed(offset, length))
     }
 
     fn write_object(

@@ -93,9 +93,15 @@ impl ColdStore {
     }
 
     /// Reads `length` bytes at `offset`, or fewer if the object is shorter or missing. A missing
-    /// bucket or directory is an error, since its objects may return with it.
+    /// bucket or directory is an error, since its objects may return with it. A bad sector in a
+    /// directory reads as zeros.
     pub fn read_range(&self, name: &str, offset: u64, length: usize) -> Result<Bytes> {
         self.record_result(self.backend.read_range(name, offset, length))
+    }
+
+    /// Like [`Self::read_range`], with the retries of [`File::read_confirmed`] in a directory.
+    pub fn read_confirmed(&self, name: &str, offset: u64, length: usize) -> Result<Bytes> {
+        self.record_result(self.backend.read_confirmed(name, offset, length))
     }
 
     /// Performs [`Self::read_range`] for each name and offset of `starts`, all at once.
@@ -104,8 +110,8 @@ impl ColdStore {
     }
 
     /// Atomically and durably creates or replaces the object `name` with the content of `file`.
-    /// Then reads it back and requires the same bytes. A bad sector is uploaded as zeros, because it
-    /// may be unused; the caller's checksums decide that.
+    /// Then reads it back and requires the same bytes. A bad sector that [`File::read_confirmed`]
+    /// confirms is uploaded as zeros, because it may be unused; the caller's checksums decide that.
     pub fn upload_file(&self, name: &str, file: &File) -> Result<()> {
         let length = file.read_length()?;
         let result = self.record_result(self.write_and_compare(name, file, length));
@@ -156,7 +162,7 @@ impl ColdStore {
 
 fn read_part(file: &File, offset: u64, file_length: u64) -> Result<Bytes> {
     let length = (file_length - offset).min(PART_BYTES as u64) as usize;
-    let bytes = file.read_at(offset, length)?;
+    let bytes = file.read_confirmed(offset, length)?;
     if bytes.len() < length {
         let error = io::Error::other(format!("cannot read {length} bytes at offset {offset}"));
         return Err(error).with_path(file.get_path());

@@ -134,6 +134,10 @@ impl Backend for ObjectBackend {
         Ok(ranges.pop().unwrap_or_default())
     }
 
+    fn read_confirmed(&self, name: &str, offset: u64, length: usize) -> Result<Bytes> {
+        self.read_range(name, offset, length)
+    }
+
     fn read_ranges(&self, starts: &[(String, u64)], length: usize) -> Result<Vec<Bytes>> {
         let requests = starts.iter().map(|(name, offset)| {
             let range = *offset..offset + length as u64;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::budget::IoBudget;
+use super::read_failures::ReadFailures;
 use super::{File, FileHandle, FileSystem, OpenMode, ReadRequest};
 use crate::Result;
 use crate::error::WithPath;
@@ -18,6 +19,7 @@ use crate::error::WithPath;
 pub struct Directory {
     file_system: Arc<dyn FileSystem>,
     budget: Arc<IoBudget>,
+    read_failures: Arc<ReadFailures>,
     path: Arc<Path>,
 }
 
@@ -25,6 +27,7 @@ impl Directory {
     /// Returns a handle to `path`, without I/O. All I/O through it shares one background budget.
     pub fn new(file_system: Arc<dyn FileSystem>, path: &Path) -> Self {
         Self {
+            read_failures: Arc::new(ReadFailures::new(file_system.clone())),
             file_system,
             budget: Arc::default(),
             path: path.into(),
@@ -39,7 +42,13 @@ impl Directory {
     }
 
     fn wrap_handle(&self, handle: Box<dyn FileHandle>, path: PathBuf) -> File {
-        File::new(handle, path, self.get_block_bytes(), self.budget.clone())
+        File::new(
+            handle,
+            path,
+            self.get_block_bytes(),
+            self.budget.clone(),
+            self.read_failures.clone(),
+        )
     }
 
     /// Returns a handle to the subdirectory `name`, without I/O.
@@ -140,6 +149,51 @@ impl Directory {
         file.sync_data()?;
         self.rename_file(&temporary_name, name)?;
         self.sync_entries()
+    }
+
+    /// Returns an unused name under which the original of the file `name` is kept after a bad sector.
+    pub(crate) fn find_unreadable_name(&self, name: &str) -> Result<String> {
+        let (mut candidate, mut number) = (format!("{name}.unreadable"), 1);
+        while self.find_file(&candidate, OpenMode::Read)?.is_some() {
+            number += 1;
+            candidate = format!("{name}.unreadable-{number}");
+        }
+        Ok(candidate)
+    }
+
+    /// Renames the file `name`, so that its repair leaves it intact if the device recovers.
+    pub(crate) fn keep_unreadable_file(&self, name: &str) -> Result<()> {
+        let new_name = self.find_unreadable_name(name)?;
+        self.rename_file(name, &new_name)?;
+        let path = self.get_file_path(&new_name);
+        tracing::error!(path = %path.display(), "replacing a file with a bad sector; the original is kept");
+        Ok(())
+    }
+
+    /// Decodes the two copies `names` of one structure. It waits for an unreadable copy unless the
+    /// other is readable and valid. Also returns the names of those with a bad sector.
+    pub(crate) fn read_copies<T>(
+        &self,
+        names: [&'static str; 2],
+        decode: impl Fn(&str, &[u8]) -> Option<T>,
+    ) -> Result<([Option<T>; 2], Vec<&'static str>)> {
+        let read_both = |read_file: fn(&File) -> Result<Bytes>| {
+            let (mut copies, mut unreadable_names) = ([None, None], Vec::new());
+            for (copy, name) in copies.iter_mut().zip(names) {
+                if let Some(file) = self.find_file(name, OpenMode::Read)? {
+                    *copy = decode(name, &read_file(&file)?);
+                    unreadable_names.extend(file.has_bad_sector().then_some(name));
+                }
+            }
+            Ok((copies, unreadable_names))
+        };
+        let (copies, unreadable_names) = read_both(File::read_all)?;
+        let has_intact_copy = (copies.iter().zip(names))
+            .any(|(copy, name)| copy.is_some() && !unreadable_names.contains(&name));
+        match has_intact_copy || unreadable_names.is_empty() {
+            true => Ok((copies, unreadable_names)),
+            false => read_both(File::wait_for_content),
+        }
     }
 
     /// Removes the file `name` if it exists. Open handles stay valid.

@@ -5,14 +5,16 @@ use std::panic::Location;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rustix::io::Errno;
 
 use super::budget::{IoBudget, MAX_BACKGROUND_BYTES};
+use super::read_failures::ReadFailures;
 use super::{FileHandle, IoPriority};
-use crate::Result;
 use crate::error::WithPath;
+use crate::{Result, StorageError};
 
 /// Linux reports a medium error as `ENODATA` to a direct read and as `EIO` to a buffered one, a
 /// failed device integrity check as `EILSEQ`, and damaged extent maps as `EBADMSG` or `EUCLEAN`.
@@ -24,6 +26,34 @@ const BAD_SECTOR_ERRNOS: &[Errno] = &[
     #[cfg(target_os = "linux")]
     Errno::UCLEAN,
 ];
+
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+fn find_bad_sector_errno(result: &io::Result<Bytes>) -> Option<Errno> {
+    let errno = result.as_ref().err().and_then(Errno::from_io_error);
+    errno.filter(|errno| BAD_SECTOR_ERRNOS.contains(errno))
+}
+
+/// Calls `read_part` with offsets and lengths that the current priority allows, and joins the results.
+fn read_in_parts(
+    offset: u64,
+    length: usize,
+    read_part: impl Fn(u64, usize) -> Result<Bytes>,
+) -> Result<Bytes> {
+    if length <= get_max_operation_bytes() {
+        return read_part(offset, length);
+    }
+    let mut bytes = Vec::new();
+    while bytes.len() < length {
+        let part_length = (length - bytes.len()).min(MAX_BACKGROUND_BYTES);
+        let part = read_part(offset + bytes.len() as u64, part_length)?;
+        bytes.extend_from_slice(&part);
+        if part.len() < part_length {
+            break;
+        }
+    }
+    Ok(bytes.into())
+}
 
 fn get_max_operation_bytes() -> usize {
     match IoPriority::get_current() {
@@ -39,6 +69,7 @@ pub struct File {
     block_bytes: u64,
     has_bad_sector: AtomicBool,
     budget: Arc<IoBudget>,
+    read_failures: Arc<ReadFailures>,
 }
 
 impl File {
@@ -47,6 +78,7 @@ impl File {
         path: PathBuf,
         block_bytes: usize,
         budget: Arc<IoBudget>,
+        read_failures: Arc<ReadFailures>,
     ) -> Self {
         Self {
             handle,
@@ -54,6 +86,7 @@ impl File {
             block_bytes: block_bytes as u64,
             has_bad_sector: AtomicBool::new(false),
             budget,
+            read_failures,
         }
     }
 
@@ -72,22 +105,57 @@ impl File {
     }
 
     /// Reads `length` bytes at any `offset`, or fewer if the file ends first. A bad sector reads as
-    /// zeros, so the caller's checksums report exactly the data in it as damaged.
+    /// zeros, so the caller's checksums report exactly the data in it as damaged. So does an outage
+    /// of the device: a caller that would discard anything for that needs [`Self::read_confirmed`].
     pub fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
-        if length <= get_max_operation_bytes() {
+        read_in_parts(offset, length, |offset, length| {
             let result = self.budget.run_read(|| self.handle.read_at(offset, length));
-            return self.finish_read(offset, length, result);
-        }
-        let mut bytes = Vec::new();
-        while bytes.len() < length {
-            let part_length = (length - bytes.len()).min(MAX_BACKGROUND_BYTES);
-            let part = self.read_at(offset + bytes.len() as u64, part_length)?;
-            bytes.extend_from_slice(&part);
-            if part.len() < part_length {
-                break;
+            self.finish_read(offset, length, result)
+        })
+    }
+
+    /// Like [`Self::read_at`], but a sector reads as zeros only once repeated calls have failed for
+    /// [`super::FileSystem::get_read_retry_timeout`]. Until then they fail with `Unreadable`.
+    pub fn read_confirmed(&self, offset: u64, length: usize) -> Result<Bytes> {
+        read_in_parts(offset, length, |offset, length| {
+            let result = self.budget.run_read(|| self.handle.read_at(offset, length));
+            if let Some(errno) = find_bad_sector_errno(&result)
+                && !(self.read_failures).record_failure(
+                    &self.path,
+                    (offset, length),
+                    Instant::now(),
+                )
+            {
+                return Err(StorageError::Unreadable {
+                    path: self.path.clone(),
+                    error: errno.into(),
+                });
+            }
+            self.finish_read(offset, length, result)
+        })
+    }
+
+    /// Repeats [`Self::read_confirmed`] until it has a result, for a start, which has no other retry.
+    pub fn wait_for_read(&self, offset: u64, length: usize) -> Result<Bytes> {
+        let mut is_logged = false;
+        loop {
+            match self.read_confirmed(offset, length) {
+                Err(error @ StorageError::Unreadable { .. })
+                    if self.read_failures.get_timeout().is_some() =>
+                {
+                    if !std::mem::replace(&mut is_logged, true) {
+                        tracing::error!(%error, "disk failing; the start waits");
+                    }
+                    std::thread::sleep(READ_RETRY_INTERVAL);
+                }
+                result => return result,
             }
         }
-        Ok(bytes.into())
+    }
+
+    /// Reads the whole file, as [`Self::wait_for_read`] does.
+    pub fn wait_for_content(&self) -> Result<Bytes> {
+        self.wait_for_read(0, self.read_length()? as usize)
     }
 
     /// Reads the whole file, as [`Self::read_at`] does.
@@ -135,9 +203,10 @@ impl File {
         length: usize,
         result: io::Result<Bytes>,
     ) -> Result<Bytes> {
-        let errno = result.as_ref().err().and_then(Errno::from_io_error);
-        let Some(errno) = errno.filter(|errno| BAD_SECTOR_ERRNOS.contains(errno)) else {
-            return result.with_path(&self.path);
+        let Some(errno) = find_bad_sector_errno(&result) else {
+            let bytes = result.with_path(&self.path)?;
+            (self.read_failures).record_success(&self.path, (offset, length));
+            return Ok(bytes);
         };
         let first_block = offset / self.block_bytes;
         let block_count = (offset + length as u64).div_ceil(self.block_bytes) - first_block;

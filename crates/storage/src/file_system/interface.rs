@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::read_failures::READ_RETRY_TIMEOUT;
+
 /// The source location of an fsync. Tests disable one at a time, to show that each is necessary.
 pub type SyncSite = &'static Location<'static>;
 
@@ -34,6 +36,11 @@ pub trait FileSystem: Send + Sync {
     fn get_block_bytes(&self) -> usize;
     fn generate_salt(&self) -> u64;
     fn get_oldest_operation_age(&self) -> Duration;
+    /// Returns how long a read must fail before its sector counts as bad. A simulated disk has no
+    /// clock: it returns `None` during an outage, for which no caller may wait, and otherwise zero.
+    fn get_read_retry_timeout(&self) -> Option<Duration> {
+        Some(READ_RETRY_TIMEOUT)
+    }
     /// Fails with `AlreadyExists` if `path` exists, and with `NotFound` if its parent does not.
     fn create_directory(&self, path: &Path) -> io::Result<()>;
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;

@@ -15,6 +15,7 @@ mod interface;
 #[cfg(feature = "memory-file-system")]
 mod memory;
 mod parallel_read;
+mod read_failures;
 
 pub use budget::IoPriority;
 pub use directory::Directory;

@@ -106,12 +106,9 @@ pub(super) struct ManifestFiles {
 impl ManifestFiles {
     /// Also returns the latest valid copy.
     pub fn open(directory: &Directory) -> Result<(Self, Option<Manifest<Descriptor>>)> {
-        let mut copies = [None, None];
-        for (copy, name) in copies.iter_mut().zip(COPY_NAMES) {
-            if let Some(file) = directory.find_file(name, OpenMode::Read)? {
-                *copy = decode_with_trailer::<Manifest<Descriptor>, _>(&file.read_all()?);
-            }
-        }
+        let (mut copies, _) = directory.read_copies(COPY_NAMES, |_, bytes| {
+            decode_with_trailer::<Manifest<Descriptor>, _>(bytes)
+        })?;
         // Beside a copy of a later version, the other is damaged or belongs to an incomplete save.
         let ranks = (copies.each_ref())
             .map(|copy| (copy.as_ref()).map(|copy| (copy.version, copy.body.sequence)));

@@ -267,16 +267,38 @@ impl PagedFile {
             .map(|other| (self, layout.get_offset(other)))
             .chain([(self, parity_offset + column * PAGE_BYTES as u64)])
             .collect();
-        let mut page = vec![0; PAGE_BYTES];
-        for other in Self::read_unverified(&requests, PAGE_BYTES)? {
-            xor_bytes(&mut page, &other);
+        let compute_page = |others: Vec<Bytes>| {
+            let mut page = vec![0; PAGE_BYTES];
+            others.iter().for_each(|other| xor_bytes(&mut page, other));
+            layout.is_page_valid(number, &page).then_some(page)
+        };
+        let mut page = compute_page(Self::read_unverified(&requests, PAGE_BYTES)?);
+        if page.is_none() && !self.is_lost() {
+            // An outage of the device must not discard the file.
+            let original = self.read_confirmed_page(layout.get_offset(number))?;
+            if layout.is_page_valid(number, &original) {
+                return Ok(original);
+            }
+            let others = (requests.iter()).map(|(_, offset)| self.read_confirmed_page(*offset));
+            page = compute_page(others.collect::<Result<_>>()?);
         }
-        if !layout.is_page_valid(number, &page) {
+        let Some(page) = page else {
             self.is_lost.store(true, Ordering::Relaxed);
             return Err(StorageError::IndexUnavailable);
-        }
+        };
         self.write_repair(layout.get_offset(number), &page);
         Ok(page.into())
+    }
+
+    fn read_confirmed_page(&self, offset: u64) -> Result<Bytes> {
+        match &self.location {
+            Location::Local(file) => file.read_confirmed(offset, PAGE_BYTES),
+            Location::Cold(store) => {
+                let name = format_file_name(self.layout.id, HISTORY_SUFFIX);
+                store.read_confirmed(&name, offset, PAGE_BYTES)
+            }
+            Location::Missing => Err(StorageError::IndexUnavailable),
+        }
     }
 
     /// It needs no fsync: if the write is lost, the next read repairs the page again.

@@ -13,7 +13,7 @@ use super::options::LOAD_SIZE_FACTOR;
 use super::{DiskIndex, IndexTip};
 use crate::checksum::decode_checked;
 use crate::error::WithPath;
-use crate::file_system::Directory;
+use crate::file_system::{Directory, OpenMode};
 use crate::{Result, StorageError};
 
 const DATABASE_NAME: &str = "v1.sqlite";
@@ -166,6 +166,17 @@ fn read_entries(
     Ok(Some(state.complete_link))
 }
 
+/// Returns once each part of the file `name` has been read, or has a bad sector.
+fn wait_until_readable(directory: &Directory, name: &str) -> Result<()> {
+    const PART_BYTES: usize = 4 << 20;
+    // SQLite removes its temporary files when the connection closes.
+    let Some(file) = directory.find_file(name, OpenMode::Read)? else {
+        return Ok(());
+    };
+    ((0..file.read_length()?).step_by(PART_BYTES))
+        .try_for_each(|offset| file.wait_for_read(offset, PART_BYTES).map(drop))
+}
+
 impl DiskIndex {
     /// Copies the entries of version 1, if its files exist, and then removes them. The manifest
     /// stays at slot 0 until the copy is complete, so an interrupted migration starts again.
@@ -179,7 +190,14 @@ impl DiskIndex {
         if self.get_flushed_slot() == Slot(0) {
             tracing::info!("migrating the transfer index of version 1");
             self.remove_copied_tables()?;
-            match self.copy_version_1_entries() {
+            let mut result = self.copy_version_1_entries();
+            if let Err(StorageError::IndexUnavailable) = result {
+                // SQLite reports a failed read as damage, so that counts only if it outlasts an outage.
+                (names.iter()).try_for_each(|name| wait_until_readable(directory, name))?;
+                self.remove_copied_tables()?;
+                result = self.copy_version_1_entries();
+            }
+            match result {
                 Err(StorageError::IndexUnavailable) => {
                     tracing::error!(
                         "the transfer index of version 1 is damaged; restoring it from the blocks"

@@ -45,7 +45,7 @@ pub(super) fn recover_log(
         }
         let handle = directory.open_file(&file.name, OpenMode::Write)?;
         handle.sync_data()?;
-        let content = handle.read_all()?;
+        let content = handle.wait_for_content()?;
         // It may hold the last fsync, whose loss would otherwise pass for a torn tail.
         has_bad_sector |= handle.has_bad_sector();
         file.length = content.len() as u64;
@@ -72,6 +72,10 @@ pub(super) fn recover_log(
         // The repairs below remove evidence, so the marker must be durable first.
         directory.create_file(DAMAGE_MARKER)?;
         directory.sync_entries()?;
+    }
+    if has_bad_sector {
+        (scanned_files.values())
+            .try_for_each(|scanned| keep_original(directory, &scanned.file.name))?;
     }
 
     let mut files = Vec::new();
@@ -100,7 +104,7 @@ pub(super) fn recover_log(
         // Read again, so that memory holds one segment at a time.
         let content = directory
             .open_file(&file.name, OpenMode::Read)?
-            .read_all()?;
+            .wait_for_content()?;
         let mut segment = Segment {
             file_number,
             end_index: 0,
@@ -125,6 +129,19 @@ pub(super) fn recover_log(
         record_count,
         is_damaged,
     })
+}
+
+/// Keeps the content of the file `name` under another name. A bad sector in one file makes the
+/// recovery truncate the others too, and they are needed if the device recovers.
+fn keep_original(directory: &Directory, name: &str) -> crate::Result<()> {
+    let file = directory.open_file(name, OpenMode::Read)?;
+    let content = file.wait_for_content()?;
+    if file.has_bad_sector() {
+        directory.keep_unreadable_file(name)?;
+        directory.replace_file(name, &content)
+    } else {
+        directory.replace_file(&directory.find_unreadable_name(name)?, &content)
+    }
 }
 
 /// Returns the range of indexes that the log must hold: from the first one that is not pruned to

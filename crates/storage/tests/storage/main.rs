@@ -11,6 +11,7 @@ mod full_disk;
 mod index;
 mod ledger;
 mod ledger_faults;
+mod read_errors;
 mod recheck;
 mod s3;
 mod samples;

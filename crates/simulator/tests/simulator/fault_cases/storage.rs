@@ -188,6 +188,25 @@ fn failed_writes_and_fsyncs_on_all_validators_lose_nothing_in_a_power_loss() -> 
 }
 
 #[test]
+fn read_outages_on_all_validators_lose_nothing() -> Verdict {
+    let mut simulation = start_network_with_small_files()?;
+    let all = simulation.get_all();
+    for &store in Store::VARIANTS {
+        (all.iter()).for_each(|validator| simulation.start_read_outage(validator, store, 5_000));
+        simulation.run_for(6_000)?;
+        simulation.run_with_fault(Fault::Crash(all, Crash::PowerLoss), 100)?;
+        simulation.require_full_recovery()?;
+    }
+    simulation.run_for(120_000)?;
+    for validator in all.iter() {
+        let status = simulation.get_storage_status(validator).unwrap();
+        assert_eq!(status.missing_slot_count, 0);
+    }
+    assert_eq!(simulation.get_event_count(Event::StateLost), 0);
+    Ok(())
+}
+
+#[test]
 fn outage_of_all_cold_stores_delays_no_slot() -> Verdict {
     let mut simulation = start_network_with_small_files()?;
     let expected_count = simulation.count_slots(30_000)?;

@@ -47,6 +47,8 @@ pub(super) struct Disk {
     next_inode_number: InodeNumber,
     pub random: SmallRng,
     pub is_full: bool,
+    /// Reads of the files with this path prefix fail with `EIO`.
+    pub read_outage_prefix: Option<PathBuf>,
     /// Each applies to the next matching operation on a file with the path prefix.
     pub pending_faults: Vec<(DiskFault, PathBuf)>,
     pub remaining_operation_count: Option<u64>,
@@ -64,6 +66,7 @@ impl Disk {
             next_inode_number: 0,
             random: SmallRng::seed_from_u64(seed),
             is_full: false,
+            read_outage_prefix: None,
             pending_faults: Vec::new(),
             remaining_operation_count: None,
             reached_sync_sites: BTreeSet::new(),
@@ -168,6 +171,9 @@ impl Disk {
         offset: usize,
         length: usize,
     ) -> io::Result<Vec<u8>> {
+        if (self.read_outage_prefix.as_ref()).is_some_and(|prefix| path.starts_with(prefix)) {
+            return Err(Errno::IO.into());
+        }
         if self.take_fault(DiskFault::FailedRead, path).is_some() {
             return Err(Errno::TIMEDOUT.into());
         }

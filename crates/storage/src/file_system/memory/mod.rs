@@ -88,6 +88,12 @@ impl MemoryFileSystem {
         self.0.lock().is_full = is_full;
     }
 
+    /// With `Some(prefix)`, reads of that file or directory fail like a bad sector while writes
+    /// succeed. The outage counts as shorter than the timeout of their retries. `None` ends it.
+    pub fn set_read_outage(&self, prefix: Option<&str>) {
+        self.0.lock().read_outage_prefix = prefix.map(resolve_path);
+    }
+
     /// Injects `fault` into the file `prefix`, or a file below the directory `prefix`. Returns false
     /// if the fault applies to existing data and there is none.
     pub fn inject_fault(&self, fault: DiskFault, prefix: &str) -> bool {
@@ -97,8 +103,9 @@ impl MemoryFileSystem {
             .is_some()
     }
 
-    /// Cancels the injected faults that still wait for an operation.
+    /// Cancels the injected faults that still wait for an operation, and an outage of reads.
     pub fn clear_pending_faults(&self) {
+        self.set_read_outage(None);
         self.0.lock().pending_faults.clear();
     }
 
@@ -170,6 +177,10 @@ impl FileSystem for MemoryFileSystem {
 
     fn get_oldest_operation_age(&self) -> Duration {
         Duration::ZERO
+    }
+
+    fn get_read_retry_timeout(&self) -> Option<Duration> {
+        (self.0.lock().read_outage_prefix.is_none()).then_some(Duration::ZERO)
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {

@@ -92,7 +92,7 @@ impl DiskIndex {
             let summary = match &mut state.summary {
                 Some(summary) => summary,
                 unread => {
-                    let bytes = store.read_range(SUMMARY_NAME, 0, MAX_SUMMARY_BYTES)?;
+                    let bytes = store.read_confirmed(SUMMARY_NAME, 0, MAX_SUMMARY_BYTES)?;
                     unread.insert(Summary::decode(&bytes).unwrap_or_default())
                 }
             };
