@@ -47,6 +47,8 @@ tests:
       - { series: 'delmora_duplicate_key{instance="duplicate-key"}', values: 1x30 }
       - { series: 'delmora_fault_margin{instance="healthy"}', values: 33x30 }
       - { series: 'delmora_fault_margin{instance="no-fault-margin"}', values: 0x30 }
+      - { series: 'delmora_history_margin{instance="healthy"}', values: 0x30 }
+      - { series: 'delmora_history_margin{instance="history-at-risk"}', values: -1x30 }
       - { series: 'delmora_peer_responsive{instance="healthy"}', values: 1x30 }
       - { series: 'delmora_peer_responsive{instance="peer-not-responding"}', values: 0x30 }
       - { series: 'delmora_peer_bans_total{instance="healthy"}', values: 0x30 }
@@ -84,6 +86,7 @@ tests:
           - { labels: '{alertname="DelmoraMemoryHigh",instance="memory-high"}', value: 1 }
           - { labels: '{alertname="DelmoraDuplicateKey",instance="duplicate-key"}', value: 1 }
           - { labels: '{alertname="DelmoraNoFaultMargin",instance="no-fault-margin"}', value: 1 }
+          - { labels: '{alertname="DelmoraHistoryAtRisk",instance="history-at-risk"}', value: 1 }
           - { labels: '{alertname="DelmoraPeerNotResponding",instance="peer-not-responding"}', value: 1 }
           - { labels: '{alertname="DelmoraPeerBanned",instance="peer-banned"}', value: 1 }
           - { labels: '{alertname="DelmoraPeerDuplicateKey",instance="peer-duplicate-key"}', value: 1 }

@@ -95,6 +95,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: At most a quorum of validators respond and can sign, so one more failure halts the chain, or it is halted.
+      - alert: DelmoraHistoryAtRisk
+        expr: delmora_history_margin < 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Fewer than a quorum of validators can sign and store the whole chain. Replace no disk and stop no leaving validator.
       - alert: DelmoraPeerNotResponding
         expr: delmora_peer_responsive == 0
         for: 5m

@@ -9,6 +9,6 @@ Adding two removed keys again had the same effect without any fault, because pee
 
 **Fix.** It deals and reviews only while `Context::can_sign` holds, which is the definition that statuses and rejoin answers use. A leaving validator likewise counts only successors that can sign.
 
-**Test.** `shrink_the_set_after_a_lost_disk`, which violates liveness under the mutation `deal-below-floor`. In both of the tester's scripts the chain now continues.
+**Test.** `shrink_the_set_after_a_lost_disk`, which violates liveness under the mutation `deal-below-floor`. In both of the tester's scripts the new set is now scheduled above the floors.
 
 **Cost.** Such a change waits for up to two windows, 32 s by default.

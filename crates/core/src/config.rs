@@ -89,6 +89,8 @@ pub enum Mutation {
     DealBelowFloor,
     /// G5: a validator may be stopped before the new set has the chain.
     RetireAtOnce,
+    /// G5: a validator claims the whole chain while the restoration of a gap is paused.
+    IgnorePausedGaps,
     /// G5: retired validators count towards the finalized slot that `f + 1` report.
     CountRetiredStatuses,
     /// G3: a validator signs for slots of a protocol version that it does not implement.

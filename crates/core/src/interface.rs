@@ -65,11 +65,22 @@ pub enum Input {
     Archived(Slot),
     /// The ledger has durably performed the [`Action::InstallState`] with this state.
     StateInstalled(Arc<ChainState>),
-    /// All current gaps of the stores (R12). Report them at the start, after [`Input::StateInstalled`]
+    /// The gaps of the stores (R12). Report them at the start, after [`Input::StateInstalled`]
     /// and when they change, in order with [`Input::Restored`].
-    GapsListed(Vec<Gap>),
+    GapsListed(GapReport),
     /// The gaps after an [`Action::Restore`], whether or not it succeeded.
-    Restored(Vec<Gap>),
+    Restored(GapReport),
+}
+
+/// What the stores lack.
+#[derive(Clone, Debug)]
+pub struct GapReport {
+    /// The ledger's last slot, read before the other fields.
+    pub last_slot: Slot,
+    /// The gaps that peers should fill now. It omits those whose restoration is paused.
+    pub gaps: Vec<Gap>,
+    /// No block or live index entry is known to be missing or unreadable.
+    pub has_all_history: bool,
 }
 
 /// Work for the driver. V1 is enforced inside the core: an action that depends on a record
@@ -232,7 +243,24 @@ pub struct PeerReport {
     pub is_responsive: bool,
     /// It is rejoining or below its signing floor, by its latest status unless it is this validator.
     pub cannot_sign: bool,
+    /// It stores every block and configuration proof, as far as it knows.
+    pub has_all_history: bool,
     pub round_trip_ms: Option<u64>,
+}
+
+impl Report {
+    /// Counts the *holders*: validators that respond, can sign and store the whole chain.
+    pub fn count_holders(&self) -> usize {
+        (self.peers.iter())
+            .filter(|peer| peer.is_responsive && !peer.cannot_sign && peer.has_all_history)
+            .count()
+    }
+
+    /// Returns whether a validator with missing blocks must delay further maintenance. With no
+    /// holder the loss may be common to all validators, and waiting would not repair it.
+    pub fn is_restoration_urgent(&self, quorum: usize) -> bool {
+        (1..quorum).contains(&self.count_holders())
+    }
 }
 
 /// Sizes of the core's state, each of which is bounded (R8).

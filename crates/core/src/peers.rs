@@ -372,6 +372,9 @@ impl Peers {
             status_age_ms: peer.status.map(|(_, arrived_ms)| self.now_ms - arrived_ms),
             is_responsive: self.is_responsive(index),
             cannot_sign: peer.status.is_some_and(|(status, _)| !status.is_active()),
+            has_all_history: peer.status.is_some_and(|(status, _)| {
+                status.has_all_history && status.proof_count >= self.committee.get_number()
+            }),
             round_trip_ms: peer.get_round_trip_ms(),
         }
     }

@@ -23,6 +23,7 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
     let stall = get_stall(state);
     let index = state.reader.get_index_statistics();
     let missing_count = index.missing_slot_count;
+    let missing_block_count = state.reader.get_status().missing_slot_count;
     let report = &state.core.lock().report;
     let reasons = [
         describe_hung_disk(state),
@@ -32,6 +33,9 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
         has_duplicate_key(state)
             .then(|| "duplicate key: more than f peers see two processes with this key".to_owned()),
         (missing_count > 0).then(|| format!("restoring index: {missing_count} slots are missing")),
+        // Replacing another disk now could destroy the last copies of these blocks.
+        (missing_block_count > 0 && report.is_restoration_urgent(state.get_committee().get_quorum()))
+            .then(|| format!("restoring the archive: {missing_block_count} slots are missing, and {}", describe_holders(report))),
         // A rolling upgrade must wait here, or no validator could answer the search before a submission.
         index.is_rechecking_recent_history.then(|| {
             "rechecking id history: the last three windows of an earlier release are not loaded again yet"
@@ -80,6 +84,14 @@ pub(crate) fn describe_hung_disk(state: &SharedState) -> Option<String> {
         let seconds = duration.as_secs();
         format!("disk hung: {store_name}: a read, write or fsync has not returned for {seconds} s")
     })
+}
+
+fn describe_holders(report: &Report) -> String {
+    format!(
+        "only {} of {} validators can sign and store the whole chain, so replace no disk",
+        report.count_holders(),
+        report.peers.len()
+    )
 }
 
 fn describe_signing_floor(report: &Report) -> Option<String> {

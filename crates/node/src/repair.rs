@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use delmora_core::{Input, Restoration, StopReason};
-use delmora_persistence::store_restoration;
+use delmora_persistence::{build_gap_report, store_restoration};
 use delmora_storage::{IoPriority, StorageError};
 
 use crate::Error;
@@ -28,7 +28,7 @@ pub(crate) fn start_repair(
     inbox: Inbox,
 ) -> Result<Sender<Restoration>, Error> {
     let ((sender, receiver), reader) = (mpsc::channel(), state.reader.clone());
-    inbox.send_input(Input::GapsListed(reader.list_gaps()));
+    inbox.send_input(Input::GapsListed(build_gap_report(&reader)));
     threads.spawn_thread("repair", move || {
         let mut throttle = LogThrottle::default();
         loop {
@@ -49,9 +49,9 @@ pub(crate) fn start_repair(
                         }
                         thread::sleep(RETRY_DELAY);
                     }
-                    inbox.send_input(Input::Restored(reader.list_gaps()));
+                    inbox.send_input(Input::Restored(build_gap_report(&reader)));
                 }
-                Err(RecvTimeoutError::Timeout) => inbox.send_input(Input::GapsListed(reader.list_gaps())),
+                Err(RecvTimeoutError::Timeout) => inbox.send_input(Input::GapsListed(build_gap_report(&reader))),
                 Err(RecvTimeoutError::Disconnected) => return,
             }
         }

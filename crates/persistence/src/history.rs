@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use delmora_core::{History, Restoration};
+use delmora_core::{GapReport, History, Restoration};
 use delmora_storage::{LedgerReader, Result};
 use delmora_types::{ChainState, FinalizedBlock, Hash, Slot, SlotCommitment};
 
@@ -43,6 +43,20 @@ impl History for LedgerHistory<'_> {
 
     fn get_state(&self) -> Arc<ChainState> {
         self.reader.get_state()
+    }
+}
+
+/// Returns what the ledger lacks, without I/O.
+pub fn build_gap_report(reader: &LedgerReader) -> GapReport {
+    let (last_slot, status) = (reader.get_last_slot(), reader.get_status());
+    let has_unreadable_blocks = status.last_cold_slot > Slot(0)
+        && (status.cold_store).is_some_and(|store| store.error.is_some());
+    GapReport {
+        last_slot,
+        gaps: reader.list_gaps(),
+        has_all_history: status.missing_slot_count == 0
+            && reader.list_missing_ranges().is_empty()
+            && !has_unreadable_blocks,
     }
 }
 

@@ -155,6 +155,7 @@ impl Disk {
         let options = LedgerOptions {
             slots_per_segment: scenario.slots_per_segment,
             min_staged_bytes: scenario.min_staged_bytes,
+            max_unevicted_bytes: scenario.max_unevicted_bytes,
             index: scenario.index_options,
             ..LedgerOptions::default()
         };

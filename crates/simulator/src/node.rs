@@ -32,6 +32,8 @@ pub(crate) struct Node {
     pub may_lack_blocks: bool,
     /// Not every block has been read since the last state sync. That is no fault.
     pub has_skipped_blocks: bool,
+    /// The last slot before a state sync through which the archive had no gap.
+    pub complete_through: Slot,
     /// Counts crashes.
     pub incarnation: u32,
     pub process: Option<Process>,

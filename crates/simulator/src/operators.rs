@@ -332,7 +332,7 @@ impl Simulation {
             .try_for_each(|validator| self.check_retirement(validator))
     }
 
-    /// G5: when a validator may be stopped, a quorum of its successors has finalized its last slot.
+    /// G5: when a validator may be stopped, a quorum of its successors stores the chain through its last slot.
     fn check_retirement(&mut self, validator: ValidatorIndex) -> Verdict {
         if self
             .get_report(validator)
@@ -350,16 +350,19 @@ impl Simulation {
         let is_replaced = successors.any(|committee| {
             let has_finalized = |peer: &ValidatorIndex| {
                 let node = &self.nodes[peer.to_usize()];
+                let has_history = !self.has_missing_blocks(peer.to_usize())
+                    || node.may_lack_blocks
+                    || node.complete_through.next() >= committee.get_first_slot();
                 !node.is_honest
                     || self.history.has_lost_disk(*peer)
-                    || node.published.next() >= committee.get_first_slot()
+                    || (node.published.next() >= committee.get_first_slot() && has_history)
             };
             committee.iter_validators().filter(has_finalized).count() >= committee.get_quorum()
         });
         require!(
             is_replaced,
             Durability,
-            "validator {validator} may be stopped before the new set has its last slot"
+            "validator {validator} may be stopped before the new set has the chain through its last slot"
         );
         self.trace(format_args!("v{validator} has retired"));
         self.summary.count_injection("retirement");

@@ -1,7 +1,7 @@
 //! The fixed properties of one simulated network.
 
 use delmora_core::{BatchRouting, Config, VoteRouting};
-use delmora_storage::IndexOptions;
+use delmora_storage::{IndexOptions, LedgerOptions};
 use delmora_types::{Parameters, ValidatorIndex};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -165,6 +165,8 @@ pub struct Scenario {
     pub min_staged_bytes: usize,
     /// The local budget of each validator's cold store, if it has one.
     pub local_budget_bytes: Option<u64>,
+    /// See [`LedgerOptions::max_unevicted_bytes`].
+    pub max_unevicted_bytes: u64,
     /// Prints every message, record and fault to standard output.
     pub is_traced: bool,
     /// Banks also sign ids again around the edges of the deduplication window.
@@ -238,6 +240,7 @@ impl Scenario {
             index_options: IndexOptions::default(),
             min_staged_bytes: 0,
             local_budget_bytes: Some(0),
+            max_unevicted_bytes: LedgerOptions::default().max_unevicted_bytes,
             is_traced: false,
             attacks_window: false,
         }

@@ -93,6 +93,7 @@ fn create_nodes(scenario: &Scenario, random: &mut SmallRng) -> Vec<Node> {
             backup: None,
             may_lack_blocks: false,
             has_skipped_blocks: false,
+            complete_through: Slot(0),
             incarnation: 0,
             process: None,
             published: Slot(0),

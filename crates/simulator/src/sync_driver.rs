@@ -3,9 +3,9 @@
 use std::ops::RangeInclusive;
 
 use delmora_core::message::{SyncPayload, SyncRequest};
-use delmora_core::{Input, Message, Restoration, VerifiedState, build_sync_reply};
-use delmora_persistence::{LedgerHistory, LedgerTask, store_restoration};
-use delmora_types::{Gap, IndexUpdate, Slot, ValidatorIndex};
+use delmora_core::{GapReport, Input, Message, Restoration, VerifiedState, build_sync_reply};
+use delmora_persistence::{LedgerHistory, LedgerTask, build_gap_report, store_restoration};
+use delmora_types::{IndexUpdate, Slot, ValidatorIndex};
 use rustc_hash::FxHashSet;
 
 use crate::model_ledger::ModelHistory;
@@ -19,15 +19,27 @@ const MAX_HISTORY_QUEUE_MS: u64 = 2_000;
 const KEY_BYTES: u64 = 36;
 
 impl Simulation {
-    fn list_gaps(&self, node: NodeIndex) -> Vec<Gap> {
+    fn build_gap_report(&self, node: NodeIndex) -> GapReport {
+        let disk = &self.nodes[node].disk;
         match self.get_ledger_reader(node) {
-            Some(reader) => reader.list_gaps(),
-            None => self.nodes[node].disk.model_gaps.clone(),
+            Some(reader) => build_gap_report(&reader),
+            None => GapReport {
+                last_slot: disk.archive_tip,
+                gaps: disk.model_gaps.clone(),
+                has_all_history: disk.model_gaps.is_empty(),
+            },
         }
     }
 
+    /// It is false while a validator on real storage is down.
+    pub(crate) fn has_missing_blocks(&self, node: NodeIndex) -> bool {
+        let reader = self.get_ledger_reader(node);
+        reader.is_some_and(|reader| reader.get_status().missing_slot_count > 0)
+            || !self.nodes[node].disk.model_gaps.is_empty()
+    }
+
     pub(crate) fn report_gaps(&mut self, node: NodeIndex) {
-        self.push_input(node, Input::GapsListed(self.list_gaps(node)));
+        self.push_input(node, Input::GapsListed(self.build_gap_report(node)));
     }
 
     pub(crate) fn serve_history(
@@ -107,6 +119,9 @@ impl Simulation {
             Order,
             "node {node} installs slot {slot} after slot {delivered}"
         );
+        if !self.has_missing_blocks(node) {
+            self.nodes[node].complete_through = delivered;
+        }
         self.nodes[node].has_skipped_blocks = self.scenario.uses_real_storage;
         let delay_ms = self.sample_disk_delay_ms(node);
         self.submit_ledger_task(node, delay_ms, LedgerTask::InstallState(verified));
@@ -188,7 +203,7 @@ impl Simulation {
             Some(Err(error)) => self.trace(format_args!("v{node} fails to restore: {error}")),
             None => self.nodes[node].disk.shrink_model_gaps(restoration),
         }
-        self.push_input(node, Input::Restored(self.list_gaps(node)));
+        self.push_input(node, Input::Restored(self.build_gap_report(node)));
         self.check_absences(node)
     }
 }

@@ -167,6 +167,7 @@ impl Replica {
         let (chain, finalized) = (&mut self.context.chain, state.get_link().slot);
         self.outbox.count_event(Event::StateInstalled);
         self.sync.gaps.missing_key_list_count += finalized.0 - chain.get_finalized().0;
+        self.sync.gaps.installed_slot = finalized;
         self.context.has_all_history = false;
         self.context.set_state(state);
         self.apply_membership();

@@ -11,6 +11,7 @@ use delmora_types::ValidatorIndex;
 use delmora_types::api::Health;
 use delmora_types::clock::get_unix_time_ms;
 
+use super::describe_holders;
 use super::progress::{
     NonVoters, describe_unknown_set, describe_validators, get_network_slot, get_stall,
 };
@@ -82,6 +83,7 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
                 .then(|| "one more failure halts the chain".to_owned()),
         },
         (non_voters.iter_descriptions()).reduce(|first, second| format!("{first}; {second}")),
+        (report.count_holders() < configuration.get_quorum()).then(|| describe_holders(&report)),
         describe_validators("banned", &banned),
         describe_validators("duplicate key", &duplicate_key),
         storage

@@ -135,6 +135,11 @@ impl SnapshotCollector {
                 NonVoters::from_report(&committee, report).get_fault_margin(&committee) as f64,
             ),
             (
+                "delmora_history_margin",
+                "Validators that respond, can sign and store the whole chain, beyond the quorum.",
+                report.count_holders() as f64 - committee.get_quorum() as f64,
+            ),
+            (
                 "delmora_duplicate_key",
                 "1 while more than f peers see two processes with this key.",
                 has_duplicate_key(state).into(),

@@ -12,6 +12,7 @@ use delmora_simulator::{
 use delmora_types::{Slot, ValidatorIndex};
 use strum::IntoEnumIterator;
 
+use crate::fault_cases::history_holders::hand_over_to_a_set_without_cold_stores;
 use crate::fault_cases::index_repair::lose_index_tables_in_turn;
 use crate::fault_cases::lost_quorum::wipe_current_quorum;
 use crate::fault_cases::rejoin::restart_all_on_slow_disks;
@@ -48,6 +49,10 @@ fn get_detector(mutation: Mutation) -> (Detector, Invariant) {
         Mutation::DealBelowFloor => (
             Detector::Schedule(reconfiguration::shrink_the_set_after_a_lost_disk),
             Invariant::Liveness,
+        ),
+        Mutation::IgnorePausedGaps => (
+            Detector::Schedule(hand_over_to_a_set_without_cold_stores),
+            Invariant::Durability,
         ),
         Mutation::RetireAtOnce => (
             Detector::Schedule(reconfiguration::cut_off_the_new_set_before_its_first_slot),

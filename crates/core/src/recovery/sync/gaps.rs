@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use delmora_types::{Gap, GapContent};
+use delmora_types::{Gap, GapContent, Slot};
 
 use super::download::get_max_buffered_bytes;
 use super::gap_fill::GapFill;
@@ -34,6 +34,8 @@ pub(crate) struct Gaps {
     is_restoring: bool,
     next_block_restoration_ms: u64,
     pub missing_key_list_count: u64,
+    /// The slot of the last installed state, whose gaps no earlier report has.
+    pub installed_slot: Slot,
 }
 
 impl Gaps {
@@ -46,6 +48,7 @@ impl Gaps {
             is_restoring: false,
             next_block_restoration_ms: 0,
             missing_key_list_count: 0,
+            installed_slot: Slot(0),
         }
     }
 

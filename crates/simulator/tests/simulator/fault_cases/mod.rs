@@ -8,6 +8,7 @@ mod deduplication_window;
 mod duplicates;
 mod halt;
 mod handoff;
+pub mod history_holders;
 pub mod index_repair;
 mod links;
 pub mod lost_quorum;

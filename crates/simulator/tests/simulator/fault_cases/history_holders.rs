@@ -1,0 +1,76 @@
+//! Validators whose restoration of old blocks is paused do not count as holders of the chain.
+
+use delmora_simulator::{
+    Crash, DiskLoss, Fault, PlannedChange, RetiredBehavior, Scenario, Simulation, ValidatorSet,
+    Verdict,
+};
+use delmora_types::ValidatorIndex;
+
+use crate::support::{Steps, configure_validators, start_network};
+
+/// An empty disk skips to a state, and its restoration pauses while its cold store is down.
+fn limit_restoration(scenario: Scenario) -> Scenario {
+    let mut scenario = configure_validators(scenario, |config| config.max_replayed_slots = 0);
+    scenario.parameters.window = 8;
+    scenario.parameters.deduplication_window_ms = Some(5_000);
+    (scenario.local_budget_bytes, scenario.max_unevicted_bytes) = (Some(0), 1);
+    scenario
+}
+
+fn count_missing_slots(simulation: &Simulation, validator: ValidatorIndex) -> u64 {
+    let status = simulation.get_storage_status(validator);
+    status.map_or(0, |status| status.missing_slot_count)
+}
+
+pub fn hand_over_to_a_set_without_cold_stores(mut scenario: Scenario) -> Verdict {
+    scenario.retired_behavior = RetiredBehavior::Stop;
+    let mut simulation = start_network(limit_restoration(scenario).with_changes(4), 40_000)?;
+    let joining = ValidatorSet::from(4..8);
+    simulation.start_fault(Fault::ColdStoreOutage(joining))?;
+    let replacement = PlannedChange::ReplaceValidators {
+        added_count: 4,
+        removed_count: 4,
+    };
+    simulation.plan_change(0, replacement);
+    simulation.require_planned_changes()?;
+    simulation.run_for(10_000)?;
+    assert!((joining.iter()).all(|validator| count_missing_slots(&simulation, validator) > 0));
+    simulation.require_reconfiguration()
+}
+
+#[test]
+fn a_second_disk_replacement_is_urgent_until_a_quorum_holds_the_chain() -> Verdict {
+    let mut simulation = start_network(limit_restoration(Scenario::new(1, 4)), 40_000)?;
+    let replaced = ValidatorSet::from(0..2);
+    simulation.start_fault(Fault::ColdStoreOutage(replaced))?;
+    for (validator, expected) in replaced.iter().zip([(3, false), (2, true)]) {
+        simulation.lose_disk(validator, DiskLoss::Wipe)?;
+        simulation.wait_for_signing(validator.into(), 60_000)?;
+        simulation.run_for(3_000)?;
+        assert!(count_missing_slots(&simulation, validator) > 0);
+        let report = simulation.get_report(validator).unwrap();
+        assert_eq!(
+            (report.count_holders(), report.is_restoration_urgent(3)),
+            expected
+        );
+    }
+    simulation.require_full_recovery()?;
+    simulation.run_until("all four hold the chain", 10_000, |simulation| {
+        simulation
+            .get_report(ValidatorIndex(0))
+            .unwrap()
+            .count_holders()
+            == 4
+    })?;
+
+    // No restoration can finish while every copy of the evicted blocks is unreadable.
+    simulation.start_fault(Fault::ColdStoreOutage(simulation.get_all()))?;
+    simulation.run_with_fault(Fault::Crash(replaced, Crash::Kill), 100)?;
+    simulation.run_for(10_000)?;
+    let report = simulation.get_report(ValidatorIndex(0)).unwrap();
+    assert_eq!(
+        (report.count_holders(), report.is_restoration_urgent(3)),
+        (0, false)
+    );
+    Ok(())
+}
