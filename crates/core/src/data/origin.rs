@@ -71,10 +71,7 @@ impl Origin {
                 .get_committee(context.chain.get_finalized().next())
                 .clone(),
             restored_through: None,
-            backlog: Backlog::new(
-                CREDIT_BLOCKS * context.get_parameters().max_block_bytes,
-                context.own_index.0.into(),
-            ),
+            backlog: Backlog::new(CREDIT_BLOCKS * context.get_parameters().max_block_bytes),
             repeats: Repeats::default(),
             sealed: Vec::new(),
             clock: SealClock::default(),

@@ -68,12 +68,16 @@ fn forged_batches_and_envelopes_ban_their_author() -> Verdict {
     Ok(())
 }
 
-/// The load fills three eighths of a block, and D11 leaves replays one eighth, so a quarter of all
-/// transfers. Without that rule they are 60%.
+/// Replays fill the bytes that other origins leave, and of full blocks an eighth and one member's share.
 #[test]
 fn origins_that_replay_lose_block_space() -> Verdict {
     for misbehaviors in ["replayer", "replayer,leader-only-origin"] {
         let report = run_attack(misbehaviors)?;
+        assert!(report.honest_home.p99_ms <= 750, "{misbehaviors}: {report}");
+        let arguments = format!("healthy --duration-s 12 --misbehaviors {misbehaviors}");
+        let mut options = parse_options(&arguments);
+        options.rate = 3_400;
+        let report = run_benchmark(&options)?;
         assert!(report.repeated_share <= 0.25, "{misbehaviors}: {report}");
     }
     Ok(())

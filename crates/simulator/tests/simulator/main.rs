@@ -3,6 +3,7 @@
 mod backlog;
 mod data_path;
 mod fault_cases;
+mod isolation;
 mod leader_attacks;
 mod mutations;
 mod pending;

@@ -1,0 +1,142 @@
+//! No member's conflicts, copies or backlog starve another member's transfers (D10, D11).
+
+use std::collections::BTreeSet;
+
+use delmora_core::Event;
+use delmora_simulator::{Fault, LinkEffect, Scenario, Simulation, Verdict};
+use delmora_types::{MemberId, Outcome, Slot, Transfer, TransferBody, ValidatorIndex};
+
+use crate::support::SLOT_MS;
+
+const VALIDATOR_COUNT: u16 = 4;
+/// A block holds about 100 transfers of [`create_transfers`].
+const MAX_BLOCK_BYTES: usize = 50_000;
+const ATTACKER: MemberId = MemberId(0);
+const VICTIM: MemberId = MemberId(1);
+
+fn start_idle_network() -> Verdict<Simulation> {
+    let mut scenario = Scenario::new(1, VALIDATOR_COUNT.into());
+    scenario.parameters.max_block_bytes = MAX_BLOCK_BYTES;
+    let mut simulation = Simulation::start(scenario)?;
+    simulation.set_load_running(false);
+    simulation.run_for(3_000)?;
+    Ok(simulation)
+}
+
+fn create_transfers(
+    simulation: &mut Simulation,
+    debtor_member: MemberId,
+    count: usize,
+) -> Vec<Transfer> {
+    let create_transfer = |_| {
+        let body = TransferBody {
+            debtor_member,
+            remittance: "x".repeat(380),
+            ..simulation.create_transfer().as_ref().to_body()
+        };
+        simulation.sign_transfer(&body)
+    };
+    (0..count).map(create_transfer).collect()
+}
+
+fn count_unapplied(simulation: &Simulation, transfers: &[Transfer]) -> usize {
+    let blocks = (1..).map_while(|slot| simulation.get_block(Slot(slot)));
+    let applied: BTreeSet<_> = (blocks.flat_map(|block| block.iter_outcomes()))
+        .filter(|(_, outcome)| *outcome == Outcome::Applied)
+        .map(|(transfer, _)| transfer.get_key())
+        .collect();
+    let keys = transfers.iter().map(|item| item.as_ref().get_key());
+    keys.filter(|key| !applied.contains(key)).count()
+}
+
+/// Gets `origins` penalized: each seals another body with the same ids.
+fn submit_conflicts(simulation: &mut Simulation, origins: std::ops::Range<u16>) {
+    let transfers = create_transfers(simulation, ATTACKER, 5);
+    for origin in origins {
+        let change_amount = |transfer: &Transfer| {
+            simulation.sign_transfer(&TransferBody {
+                amount_minor: u64::from(origin) + 1,
+                ..transfer.as_ref().to_body()
+            })
+        };
+        let conflicts = transfers.iter().map(change_amount).collect();
+        simulation.submit_transfers(ValidatorIndex(origin), conflicts);
+    }
+}
+
+/// The victim sends a third of the capacity through validators 1 to 3 for 30 s, while `attack` runs
+/// once a slot. Returns how many of its transfers are not applied 2 s later.
+fn run_attack(mut attack: impl FnMut(&mut Simulation)) -> Verdict<usize> {
+    let (mut simulation, mut sent) = (start_idle_network()?, Vec::new());
+    for step in 0..128 {
+        attack(&mut simulation);
+        for origin in (1..VALIDATOR_COUNT).filter(|_| step < 120) {
+            let transfers = create_transfers(&mut simulation, VICTIM, 11);
+            sent.extend(transfers.iter().cloned());
+            simulation.submit_transfers(ValidatorIndex(origin), transfers);
+        }
+        simulation.run_for(SLOT_MS)?;
+    }
+    Ok(count_unapplied(&simulation, &sent))
+}
+
+#[test]
+fn conflicts_at_every_origin_leave_the_capacity_to_other_members() -> Verdict {
+    let attack = |simulation: &mut Simulation| submit_conflicts(simulation, 0..VALIDATOR_COUNT);
+    assert_eq!(run_attack(attack)?, 0);
+    Ok(())
+}
+
+#[test]
+fn a_flood_through_the_only_origin_without_a_penalty_starves_no_other_member() -> Verdict {
+    let attack = |simulation: &mut Simulation| {
+        submit_conflicts(simulation, 1..VALIDATOR_COUNT);
+        let flood = create_transfers(simulation, ATTACKER, 120);
+        simulation.submit_transfers(ValidatorIndex(0), flood);
+    };
+    assert_eq!(run_attack(attack)?, 0);
+    Ok(())
+}
+
+/// Validator 1 seals some of the victim's transfers, so validator 0 defers half of the late ones for
+/// it, although it never got those. With `is_renewed` it does so in every slot.
+#[test]
+fn a_deferral_for_a_co_holder_ends_well_before_the_deadline() -> Verdict {
+    for is_renewed in [false, true] {
+        let mut simulation = start_idle_network()?;
+        let [origin, co_holder] = [0, 1].map(ValidatorIndex);
+        let halt = Fault::Partition((2..4).into(), LinkEffect::Disconnect);
+        let halt = simulation.start_fault(halt)?;
+        simulation.run_for(3_500)?;
+        // Without a quorum an origin seals one batch.
+        let first = create_transfers(&mut simulation, MemberId(2), 1);
+        simulation.submit_transfers(origin, first);
+        simulation.run_for(600)?;
+        let genesis_ms = simulation.get_scenario().parameters.genesis_time_ms;
+        let expires_at_ms = genesis_ms + simulation.get_now_ms() + 14_000;
+        let urgent = Vec::from_iter(create_transfers(&mut simulation, VICTIM, 40).iter().map(
+            |item| {
+                simulation.sign_transfer(&TransferBody {
+                    expires_at_ms,
+                    ..item.as_ref().to_body()
+                })
+            },
+        ));
+        let mut shared =
+            create_transfers(&mut simulation, VICTIM, 1 + 100 * usize::from(is_renewed));
+        let backlog = create_transfers(&mut simulation, ATTACKER, 8_000);
+        simulation.submit_transfers(origin, [&urgent[..], &shared, &backlog].concat());
+        simulation.run_for(1_600)?;
+        let mut halt = Some(halt);
+        for _ in 0..60 {
+            simulation.submit_transfers(co_holder, Vec::from_iter(shared.pop()));
+            simulation.run_for(SLOT_MS)?;
+            halt.take()
+                .map(|halt| simulation.end_fault(halt))
+                .transpose()?;
+        }
+        assert!(simulation.get_event_count(Event::TransferDeferred) >= 10);
+        assert_eq!(count_unapplied(&simulation, &urgent), 0, "{is_renewed}");
+    }
+    Ok(())
+}
