@@ -165,6 +165,10 @@ pub enum StopReason {
         "trusted_configuration: the proofs give configuration {0} another hash; correct the setting, or start with an empty data_dir and current bootstrap_peers"
     )]
     UntrustedConfiguration(u64),
+    #[error(
+        "the local chain conflicts with a certified one at slot {0}; see \"Conflicting chains\" in docs/operations.md"
+    )]
+    ConflictingChain(Slot),
 }
 
 /// The progress of a validator that has left the validator set (G5).
@@ -229,7 +233,7 @@ pub struct PeerReport {
     /// Time since that status arrived.
     pub status_age_ms: Option<u64>,
     pub is_responsive: bool,
-    /// Its latest status shows that it is rejoining or below its signing floor.
+    /// It is rejoining or below its signing floor, by its latest status unless it is this validator.
     pub cannot_sign: bool,
     pub round_trip_ms: Option<u64>,
 }

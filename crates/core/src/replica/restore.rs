@@ -17,9 +17,12 @@ use crate::recovery::{Rejoin, Server, StateExchange, StatusSchedule, Synchronize
 use crate::routing::Router;
 use crate::{Mutation, Now, Record, Setup};
 
-/// Takes the WAL's records one at a time and yields the [`Replica`]. A first start has no records.
+/// Takes the WAL's records one at a time and yields the [`Replica`]. The WAL of a first start holds
+/// [`Record::FIRST_START`].
 pub struct Restorer {
     replica: Replica,
+    /// Every intact WAL holds a [`Record::Rejoin`] (R6.2).
+    has_rejoin_record: bool,
     submitted: RestoredTransfers,
 }
 
@@ -68,6 +71,7 @@ impl Restorer {
         replica.apply_membership();
         Self {
             replica,
+            has_rejoin_record: false,
             submitted: RestoredTransfers::default(),
         }
     }
@@ -119,7 +123,7 @@ impl Restorer {
                 rejoin.record_certificate(&certificate);
                 self.replica.end_instance(certificate);
             }
-            Record::Rejoin(state) => rejoin.state = state,
+            Record::Rejoin(state) => (rejoin.state, self.has_rejoin_record) = (state, true),
             Record::PeerWatermarks(watermarks) => {
                 watermarks
                     .into_iter()
@@ -139,8 +143,11 @@ impl Restorer {
     /// verdict under R6.2.
     pub fn finish(self, is_wal_damaged: bool) -> (Replica, Vec<Transfer>) {
         let (mut replica, submitted) = (self.replica, self.submitted.into_sorted());
+        let has_rejoin_record = self.has_rejoin_record;
         let context = &replica.context;
-        if is_wal_damaged {
+        if is_wal_damaged
+            || !(has_rejoin_record || context.config.is_mutated(Mutation::TrustEmptyDirectory))
+        {
             replica.rejoin.mark_state_lost(context, &mut replica.outbox);
         }
         let finalized = context.chain.get_finalized();
