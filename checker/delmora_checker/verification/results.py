@@ -97,6 +97,8 @@ class ResultChecker:
                 )
             elif status == "finalized" and is_lookup:
                 self._check_applied_body(history, BodyHistory(self.chain, result["transfer"]), result)
+                if absence := result.get("absence"):
+                    self._check_absence(history, absence)
             elif status in ("finalized", "conflict"):
                 self._check_definite_answer(history, transfer, result)
             elif status == "expired":
@@ -165,7 +167,7 @@ class ResultChecker:
             not own_slots, "P6", f"by slot {slot}, but its own body took effect in {own_slots}"
         )
         is_stamped_in_time = not deadline_ms or self.chain.get_timestamp_ms(slot) <= deadline_ms
-        is_definite = submitted.is_covered_by(slot) and (is_stamped_in_time or not is_conflict)
+        is_definite = submitted.is_covered_by(slot) and is_stamped_in_time
         if repeat_receipt := result.get("repeat_receipt"):
             self.report.counts["repeat receipts"] += 1
             _, outcome = self.proofs.check_receipt(submitted.body, repeat_receipt)

@@ -17,7 +17,7 @@ from delmora import AccessError, Client, Genesis, Receipt, SignedTransfer, Statu
 from delmora.certificate import Header, read_certificate
 from delmora.codec import Reader, compute_hash, encode_text
 from delmora.merkle import apply_path, compute_root, find_leaf_index
-from delmora.response import decode_answers
+from delmora.response import STATUSES, decode_answers
 
 
 def test_each_status_and_the_receipt_verifies_offline(devnet):
@@ -55,7 +55,7 @@ def encode_bare_status(status):
     return (1).to_bytes(4) + bytes([status.value]) + bytes(19)
 
 
-@pytest.mark.parametrize("status", list(Status))
+@pytest.mark.parametrize("status", STATUSES)
 def test_unproved_status_is_not_believed(devnet, start_proxy, status):
     assert decode_answers(encode_bare_status(status), 1)[0].status == status
     faulty_url = start_proxy(lambda _: encode_bare_status(status))
@@ -224,13 +224,13 @@ def test_validators_that_answer_but_never_finalize_are_polled_once(devnet, start
     assert error.value.transfers == transfers
 
 
-def test_a_paid_transfer_with_a_later_expiry_is_finalized(devnet):
+def test_a_paid_transfer_with_a_later_expiry_is_a_duplicate(devnet):
     original = devnet.sign_transfer(id=uuid4(), expires_at_ms=int(time.time() * 1000) + 3_600_000)
     extended = devnet.sign_transfer(id=original.id, expires_at_ms=original.expires_at_ms + 1000)
     with Client(devnet.genesis, devnet.urls[:1]) as client:
         [first], [second] = client.submit_transfers([original]), client.submit_transfers([extended])
-    assert (second.status, second.transfer) == (Status.FINALIZED, original)
-    assert second.receipt.verify(devnet.genesis, original) == first.receipt.header.slot
+    assert (second.status, second.other_use[0]) == (Status.DUPLICATE, original)
+    assert second.other_use[1].verify(devnet.genesis, original) == first.receipt.header.slot
 
 
 def test_silent_validator_is_passed_over(devnet):

@@ -9,9 +9,11 @@ import pytest
 
 from delmora import Client, SignedTransfer, Status, Transfer, compute_expiry_ms, derive_transfer_id, sign_transfers
 from delmora.deadline import get_time_ms
+from delmora.findings import MergedLookup
 from delmora.id_check import PROBE_RETRY_SLOTS, check_transfers, list_probe_expiries
+from delmora.payment import BodyState
 from delmora.response import Answer
-from delmora.verdict import KEY_BYTES, Result, verify_claim
+from delmora.verdict import KEY_BYTES, verify_claim
 
 
 def test_a_chosen_id_needs_a_date(devnet):
@@ -41,12 +43,15 @@ def test_an_expiry_from_before_an_upgrade_to_another_window_is_not_submitted(ver
 
 
 def test_a_proof_of_absence_hides_no_renewal(devnet):
-    renewed = devnet.sign_transfer()
+    renewed = devnet.sign_transfer(expires_at_ms=get_time_ms() + 600_000)
     with Client(devnet.genesis, devnet.urls) as client:
         [paid] = client.submit_transfers([renewed])
 
         def look_up_claims(claims):
-            return [paid if len(claim) == KEY_BYTES else Result(Status.EXPIRED) for claim in claims]
+            return [
+                MergedLookup(uses=[paid.get_proof()]) if len(claim) == KEY_BYTES else MergedLookup(BodyState.ABSENT)
+                for claim in claims
+            ]
 
         expired = replace(renewed.decode_body(), expires_at_ms=get_time_ms() - 60_000)
         [result] = check_transfers(devnet.genesis, look_up_claims, [expired])
@@ -56,11 +61,11 @@ def test_a_proof_of_absence_hides_no_renewal(devnet):
 @pytest.mark.parametrize(
     ("probe_status", "decision_slot", "expected_status", "expected_slot_count"),
     [
-        (Status.PENDING, 0, Status.UNKNOWN, 0),
-        (Status.PENDING, 2, Status.UNKNOWN, 2),
-        (Status.UNKNOWN, PROBE_RETRY_SLOTS, Status.UNKNOWN, PROBE_RETRY_SLOTS),
-        (Status.PENDING, PROBE_RETRY_SLOTS + 1, Status.INDETERMINATE, PROBE_RETRY_SLOTS),
-        (Status.INDETERMINATE, 2, Status.INDETERMINATE, 0),
+        (BodyState.PENDING, 0, Status.UNKNOWN, 0),
+        (BodyState.PENDING, 2, Status.UNKNOWN, 2),
+        (BodyState.UNKNOWN, PROBE_RETRY_SLOTS, Status.UNKNOWN, PROBE_RETRY_SLOTS),
+        (BodyState.PENDING, PROBE_RETRY_SLOTS + 1, Status.INDETERMINATE, PROBE_RETRY_SLOTS),
+        (BodyState.INDETERMINATE, 2, Status.INDETERMINATE, 0),
     ],
 )
 def test_an_unproved_probe_is_repeated(
@@ -78,10 +83,10 @@ def test_an_unproved_probe_is_repeated(
 
     def look_up_claims(claims):
         requests.append(claims)
-        statuses = {signed.get_claim(): Status.UNKNOWN}
+        statuses = {signed.get_claim(): BodyState.UNKNOWN}
         if len(delays_s) < decision_slot:
             statuses[delayed_claim] = probe_status
-        return [Result(statuses.get(claim, Status.EXPIRED)) for claim in claims]
+        return [MergedLookup(statuses.get(claim, BodyState.ABSENT)) for claim in claims]
 
     [result] = check_transfers(genesis, look_up_claims, [signed.decode_body()])
     assert result.status == expected_status

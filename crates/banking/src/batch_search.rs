@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Context, Result, bail};
 use delmora_client::{Client, Lookup, LookupKey, compute_horizon_ms};
-use delmora_types::{MemberId, Slot, TransferBody};
+use delmora_types::{MemberId, TransferBody};
 
 use crate::batch_record::EDIT_REMEDY;
 use crate::input::{Row, iter_content_ids};
@@ -19,8 +19,9 @@ pub(crate) async fn check_paid_batch(
     batch_id: &str,
     rows: &[Row],
     options: &SubmitOptions,
-    finalized_slot: Slot,
 ) -> Result<()> {
+    let finalized_slot =
+        (client.wait_for_current_slot().await).with_context(OutcomeOpen::before_sending)?;
     // Protocol version 1 has no statements.
     let last_version_1_slot = client.get_configuration().get_last_version_1_slot();
     if last_version_1_slot >= finalized_slot {
@@ -64,7 +65,7 @@ pub(crate) async fn check_unnamed_batch(client: &Client, rows: &[Row]) -> Result
     let (configuration, mut first_paid) = (client.get_configuration(), None);
     let visit_lookup = |index: usize, lookup| {
         let deadline_ms = rows[index].unsigned.as_ref().get_expires_at_ms();
-        if let Lookup::Finalized { finality, .. } = lookup
+        if let Lookup::Finalized { finality, .. } | Lookup::OtherUse { finality, .. } = lookup
             && finality.receipt.header.timestamp_ms
                 >= compute_horizon_ms(deadline_ms, configuration.get_parameters())
         {

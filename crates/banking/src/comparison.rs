@@ -5,11 +5,14 @@ use std::collections::HashMap;
 use std::io::Write;
 
 use anyhow::Result;
-use delmora_types::{MemberId, Slot, TransferKey, TransferRef};
+use delmora_client::Payment;
+use delmora_types::{MemberId, Parameters, Slot, TransferKey, TransferRef};
 use uuid::Uuid;
 
 use crate::input::{Column, Row, TransferFile, normalize_line_endings};
+use crate::network::Network;
 use crate::output::escape_cell;
+use crate::renewal_record::RenewalRecord;
 
 /// Yields each of `columns` that differs, with its value in the file and in the ledger.
 ///
@@ -53,7 +56,8 @@ pub struct Comparison<'a> {
     includes_incoming: bool,
     /// A column that the file lacks is not compared.
     columns: Vec<Column>,
-    unmatched_rows: HashMap<TransferKey, &'a Row>,
+    unmatched_rows: HashMap<TransferKey, (&'a Row, Payment)>,
+    parameters: Parameters,
     writer: csv::Writer<&'a mut dyn Write>,
     counts: ComparisonCounts,
 }
@@ -61,6 +65,7 @@ pub struct Comparison<'a> {
 impl<'a> Comparison<'a> {
     /// `file` should list every transfer that `member` sent and, with `includes_incoming`, received.
     pub fn new(
+        network: &Network,
         file: &'a TransferFile,
         member: MemberId,
         includes_incoming: bool,
@@ -84,12 +89,16 @@ impl<'a> Comparison<'a> {
         let columns = Column::iter_body_fields()
             .filter(|column| *column == Column::AmountMinor || file.columns.contains(column))
             .collect();
-        let unmatched_rows = file.rows.iter().map(|row| (row.get_key(), row)).collect();
+        let mut renewals = RenewalRecord::open(network)?;
+        let unmatched_rows = (file.rows.iter())
+            .map(|row| Ok((row.get_key(), (row, renewals.build_payment(row)?))))
+            .collect::<Result<_>>()?;
         Ok(Self {
             member,
             includes_incoming,
             columns,
             unmatched_rows,
+            parameters: network.get_configuration().get_parameters().clone(),
             writer,
             counts: ComparisonCounts::default(),
         })
@@ -99,18 +108,14 @@ impl<'a> Comparison<'a> {
     pub(crate) fn is_within_statement(&self, member: MemberId) -> bool {
         self.unmatched_rows
             .values()
-            .all(|row| row.has_party(member))
+            .all(|(row, _)| row.has_party(member))
     }
 
-    pub(crate) fn add_transfer(
-        &mut self,
-        slot: Slot,
-        timestamp_ms: u64,
-        transfer: TransferRef<'_>,
-    ) -> Result<()> {
+    pub(crate) fn add_transfer(&mut self, slot: Slot, transfer: TransferRef<'_>) -> Result<()> {
         let key = transfer.get_key();
-        let row = self.unmatched_rows.get(&key).copied();
-        let Some(row) = row.filter(|row| !row.is_paid_before_date(transfer, timestamp_ms)) else {
+        let unmatched = (self.unmatched_rows.get(&key))
+            .filter(|(_, payment)| payment.names_transfer(transfer, &self.parameters));
+        let Some(&(row, _)) = unmatched else {
             if transfer.get_debtor_member() == self.member
                 || (self.includes_incoming && transfer.get_creditor_member() == self.member)
             {
@@ -146,6 +151,7 @@ impl<'a> Comparison<'a> {
     pub(crate) fn finish(mut self) -> Result<ComparisonCounts> {
         let mut missing_rows: Vec<_> = std::mem::take(&mut self.unmatched_rows)
             .into_values()
+            .map(|(row, _)| row)
             .collect();
         missing_rows.sort_unstable_by_key(|row| row.line);
         self.counts.missing = missing_rows.len() as u64;

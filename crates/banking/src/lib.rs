@@ -15,6 +15,7 @@ pub mod output;
 pub mod range;
 pub mod receipt_file;
 pub mod reconcile;
+pub mod renewal_record;
 pub mod results;
 mod selection;
 pub mod statement;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::io::Write;
 
 use anyhow::{Context, Result};
-use delmora_client::Error;
+use delmora_client::{Client, Error};
 use delmora_types::currency::get_decimal_count;
 use delmora_types::{MemberId, Outcome, Slot, Transfer, TransferRef, print_diagnostic};
 
@@ -134,7 +134,7 @@ pub struct Reconciliation {
 
 /// Adds the applied `transfers` of one slot to `positions` and `comparison`.
 fn add_slot<'a>(
-    (slot, timestamp_ms): (Slot, u64),
+    slot: Slot,
     transfers: impl Iterator<Item = TransferRef<'a>>,
     positions: &mut Positions,
     comparison: &mut Option<Comparison<'_>>,
@@ -142,10 +142,24 @@ fn add_slot<'a>(
     for transfer in transfers {
         positions.add_transfer(transfer);
         if let Some(comparison) = comparison {
-            comparison.add_transfer(slot, timestamp_ms, transfer)?;
+            comparison.add_transfer(slot, transfer)?;
         }
     }
     Ok(())
+}
+
+/// Ends a compared range that has no end at a current slot, since the tip of a validator that lags
+/// would make a paid row `missing`.
+async fn close_compared_range(
+    client: &Client,
+    mut range: Range,
+    comparison: &Option<Comparison<'_>>,
+) -> Result<Range> {
+    if comparison.is_some() && range.to_slot.is_none() && range.to_time.is_none() {
+        let slot = client.wait_for_current_slot().await;
+        range.to_slot = Some(slot.context("--compare needs a current slot, or --to or --to-time")?);
+    }
+    Ok(range)
 }
 
 /// Totals the applied transfers of `range`. Memory does not depend on the length of the range.
@@ -154,7 +168,9 @@ pub async fn reconcile_range(
     range: Range,
     mut comparison: Option<Comparison<'_>>,
 ) -> Result<Reconciliation> {
-    let mut reader = RangeReader::open(&network.start_client()?, range).await?;
+    let client = network.start_client()?;
+    let range = close_compared_range(&client, range, &comparison).await?;
+    let mut reader = RangeReader::open(&client, range).await?;
     let (mut coverage, mut positions) = (Coverage::default(), Positions::default());
     while let Some(block) = reader.read_block().await? {
         if !range.contains_timestamp(&block) {
@@ -165,12 +181,7 @@ pub async fn reconcile_range(
         let applied = block
             .iter_outcomes()
             .filter_map(|(transfer, outcome)| (outcome == Outcome::Applied).then_some(transfer));
-        add_slot(
-            (header.slot, header.timestamp_ms),
-            applied,
-            &mut positions,
-            &mut comparison,
-        )?;
+        add_slot(header.slot, applied, &mut positions, &mut comparison)?;
     }
     Ok(Reconciliation {
         coverage,
@@ -196,7 +207,8 @@ pub async fn reconcile_member(
             format!("rows without member {member} are compared with whole blocks")
         });
     }
-    let (client, mut range) = (network.start_client()?, range);
+    let client = network.start_client()?;
+    let mut range = close_compared_range(&client, range, &comparison).await?;
     if let Some(slot) = find_default_first_slot(&network.get_configuration(), range)
         && let Err(Error::Unauthorized { .. }) = client.get_certified_block(Slot(1)).await
     {
@@ -218,7 +230,7 @@ pub async fn reconcile_member(
         for slot in reader.select_slots(&part) {
             let transfers = list_unsigned_transfers(slot);
             add_slot(
-                (slot.slot, slot.timestamp_ms),
+                slot.slot,
                 transfers.iter().map(Transfer::as_ref),
                 &mut positions,
                 &mut comparison,

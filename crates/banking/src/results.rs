@@ -29,8 +29,10 @@ pub enum RowStatus {
     Finalized,
     /// As `Finalized`, in a slot that was final before this submission began.
     AlreadyFinalized,
-    /// An equal transfer with this id took effect before the row's date, and the row was not paid again.
+    /// An equal transfer with this id took effect under an earlier date, and the row did not.
     PaidBeforeDate,
+    /// The same under a later date that is not a recorded renewal of the row.
+    PaidAfterDate,
     /// The id took effect with other content under another date, and the row was not sent.
     IdInUse,
     /// The id is finalized with other content, and the row never takes effect.
@@ -56,6 +58,7 @@ impl RowStatus {
             Self::Finalized => "finalized",
             Self::AlreadyFinalized => "already_finalized",
             Self::PaidBeforeDate => "paid_before_date",
+            Self::PaidAfterDate => "paid_after_date",
             Self::IdInUse => "id_in_use",
             Self::Conflict => "conflict",
             Self::Expired => "expired",
@@ -65,11 +68,6 @@ impl RowStatus {
             Self::Indeterminate => "indeterminate",
             Self::NotSent => "not_sent",
         }
-    }
-
-    /// Returns whether the row has an id that took effect under another date.
-    pub(crate) fn is_id_reuse(self) -> bool {
-        matches!(self, Self::PaidBeforeDate | Self::IdInUse)
     }
 
     pub(crate) fn is_finalized(self) -> bool {
@@ -160,6 +158,8 @@ pub struct ResultPaths {
 pub struct Summary {
     /// The number of rows in each state.
     pub counts: BTreeMap<RowStatus, u64>,
+    /// How many of the `not_sent` rows were payable, but another row's id stopped their file.
+    pub blocked_count: u64,
     /// Descriptions of the first rows that are not finalized, or of the only row.
     pub details: Vec<String>,
 }
@@ -167,11 +167,10 @@ pub struct Summary {
 impl Summary {
     /// Returns whether a row may still be paid, so that the command has to be run again.
     pub fn has_open_rows(&self) -> bool {
-        // A reused id makes the whole input invalid, and running it again changes nothing.
-        let is_refused = self.counts.keys().any(|status| status.is_id_reuse());
-        self.counts.keys().any(|status| match status {
+        self.counts.iter().any(|(status, count)| match status {
             RowStatus::Pending | RowStatus::Unknown | RowStatus::Indeterminate => true,
-            RowStatus::NotSent => !is_refused,
+            // A reused id makes the whole input invalid, and running it again changes nothing.
+            RowStatus::NotSent => *count > self.blocked_count,
             _ => false,
         })
     }
@@ -243,6 +242,7 @@ fn create_results_file(path: Option<&Path>) -> Result<Option<OutputFile>> {
 /// Receives the results in any order and reports them in row order. Receipts are written as they arrive.
 pub struct ResultWriter {
     records: Vec<Record>,
+    blocked_count: u64,
     results_path: Option<PathBuf>,
     receipts: Option<ReceiptAppender>,
     progress: ProgressBar,
@@ -268,6 +268,7 @@ impl ResultWriter {
         create_results_file(paths.results.as_deref())?;
         Ok(Self {
             records: Vec::with_capacity(row_count),
+            blocked_count: 0,
             results_path: paths.results.clone(),
             receipts: paths.receipts.as_deref().map(open_receipts).transpose()?,
             progress: create_progress_bar(row_count as u64, "transfers"),
@@ -276,6 +277,12 @@ impl ResultWriter {
 
     pub(crate) fn write_row(&mut self, row: &Row, result: RowResult) -> Result<()> {
         self.write_result(row.line, &row.reference, row.get_key(), result)
+    }
+
+    /// Reports a payable `row` that is not sent because of another one.
+    pub(crate) fn write_blocked_row(&mut self, row: &Row, reason: String) -> Result<()> {
+        self.blocked_count += 1;
+        self.write_row(row, RowResult::new(RowStatus::NotSent, reason))
     }
 
     pub(crate) fn write_result(
@@ -352,6 +359,10 @@ impl ResultWriter {
                     .collect()
             }
         };
-        Ok(Summary { counts, details })
+        Ok(Summary {
+            counts,
+            blocked_count: self.blocked_count,
+            details,
+        })
     }
 }

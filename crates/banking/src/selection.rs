@@ -1,17 +1,18 @@
 //! Decides which rows of a submission are safe to send (`journal/repeated-payments.md`).
 
 use anyhow::{Context, Result};
-use delmora_client::{Client, Lookup, LookupKey, check_transfer};
-use delmora_types::Slot;
+use delmora_client::{Client, LookupKey, Payment, PaymentResult, PaymentStatus, check_transfer};
 use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{Parameters, TransferRef};
 
 use crate::batch_record::BatchRecord;
 use crate::batch_search::{check_paid_batch, check_unnamed_batch};
 use crate::input::Row;
 use crate::network::Network;
 use crate::range::TimeMs;
+use crate::renewal_record::RenewalRecord;
 use crate::results::{OutcomeOpen, ResultWriter, RowResult, RowStatus};
-use crate::status::convert_lookup;
+use crate::status::{convert_result, has_same_content};
 use crate::submit::SubmitOptions;
 
 /// Reports the rows that are not to be sent, and returns the others in file order.
@@ -20,7 +21,6 @@ pub(crate) async fn select_payable_rows<'a>(
     client: &Client,
     rows: &'a [Row],
     options: &SubmitOptions,
-    finalized_slot: Slot,
     writer: &mut ResultWriter,
 ) -> Result<Vec<&'a Row>> {
     let open_record = |batch_id| BatchRecord::open(network, batch_id, rows);
@@ -31,155 +31,104 @@ pub(crate) async fn select_payable_rows<'a>(
             check_unnamed_batch(client, rows).await?;
         }
     }
-    let mut selection = Selection {
-        client,
-        rows,
-        options,
-        writer,
-        states: rows.iter().map(|_| RowState::Payable).collect(),
-        blocking_line: None,
-    };
-    (selection.check_rows().await).with_context(OutcomeOpen::before_sending)?;
-    let payable_rows = selection
-        .finish()
-        .with_context(OutcomeOpen::before_sending)?;
+    let mut renewals = RenewalRecord::open(network).with_context(OutcomeOpen::before_sending)?;
+    let checking = check_rows(client, rows, options, &mut renewals, writer);
+    let (payable_rows, payments): (Vec<_>, Vec<_>) = (checking
+        .await
+        .with_context(OutcomeOpen::before_sending)?
+        .into_iter())
+    .unzip();
     if let Some((record, batch_id)) = record.zip(options.batch_id.as_deref()) {
         if !payable_rows.iter().all(|row| record.contains_id(row)) {
-            check_paid_batch(client, batch_id, rows, options, finalized_slot).await?;
+            check_paid_batch(client, batch_id, rows, options).await?;
         }
         (record.append_rows(&payable_rows)).with_context(OutcomeOpen::before_sending)?;
     }
+    (renewals.append_payments(payments.iter())).with_context(OutcomeOpen::before_sending)?;
     Ok(payable_rows)
 }
 
-enum RowState {
-    Payable,
-    /// The result under the previous date, which stands unless the row is paid under the new one.
-    NotRenewable(Box<RowResult>),
-    Reported,
+/// Returns the payment that `row` stands for in a submission with `options`.
+pub(crate) fn build_payment(
+    row: &Row,
+    options: &SubmitOptions,
+    renewals: &mut RenewalRecord,
+    parameters: &Parameters,
+) -> Result<Payment> {
+    let mut payment = renewals.build_key_payment(LookupKey::from(&row.unsigned), row.date_ms)?;
+    payment.reuses_ids = options.reuses_ids;
+    if let Some(date_ms) = options.previous_date_ms {
+        let previous_row = row.with_date(date_ms, parameters)?;
+        let expiry_ms = Some(previous_row.unsigned.as_ref().get_expires_at_ms());
+        payment.previous_expiry_ms = expiry_ms;
+        renewals.add_date(&mut payment, expiry_ms, Some(date_ms))?;
+    }
+    Ok(payment)
 }
 
-struct Selection<'a, 'b> {
-    client: &'b Client,
+/// Reports each of `rows` that must not be sent. Returns the others, or none if a row blocks the file.
+async fn check_rows<'a>(
+    client: &Client,
     rows: &'a [Row],
-    options: &'b SubmitOptions,
-    writer: &'b mut ResultWriter,
-    states: Vec<RowState>,
-    /// The first row whose id is reused, or whose check has no result. Nothing is sent then.
-    blocking_line: Option<u64>,
-}
-
-impl<'a> Selection<'a, '_> {
-    async fn check_rows(&mut self) -> Result<()> {
-        let (rows, now_ms) = (self.rows, get_unix_time_ms());
-        let configuration = self.client.get_configuration();
-        for (index, row) in rows.iter().enumerate() {
-            if let Some(date) = row.date_ms.filter(|date_ms| *date_ms > now_ms).map(TimeMs) {
-                let reason = format!(
-                    "its date, {date}, has not come; a date without a time and offset means 00:00 UTC"
-                );
-                self.report_row(index, RowResult::new(RowStatus::NotSent, reason))?;
-            } else if let Err(error) = check_transfer(&row.unsigned, &configuration) {
-                self.report_row(
-                    index,
-                    RowResult::new(RowStatus::Rejected, error.to_string()),
-                )?;
-            }
-        }
-        if let Some(date_ms) = self.options.previous_date_ms {
-            let restore_row = |row: &Row| row.with_date(date_ms, configuration.get_parameters());
-            let previous_rows = rows.iter().map(restore_row).collect::<Result<Vec<_>>>()?;
-            self.visit_results(&previous_rows, Self::accept_previous_result)
-                .await?;
-        }
-        self.visit_results(rows, Self::accept_result).await
-    }
-
-    /// Looks up the unreported ones of `rows`, which correspond to `self.rows`.
-    async fn visit_results(
-        &mut self,
-        rows: &[Row],
-        accept_result: fn(&mut Self, usize, RowResult) -> Result<()>,
-    ) -> Result<()> {
-        let is_open = |index: &usize| !matches!(self.states[*index], RowState::Reported);
-        let indices: Vec<_> = (0..rows.len()).filter(is_open).collect();
-        let keys = Vec::from_iter(
-            indices
-                .iter()
-                .map(|index| LookupKey::from(&rows[*index].unsigned)),
-        );
-        let (client, is_checked) = (self.client, !self.options.reuses_ids);
-        let configuration = client.get_configuration();
-        let visit_lookup = |position: usize, lookup| {
-            let (index, parameters) = (indices[position], configuration.get_parameters());
-            let lookup = match lookup {
-                Lookup::OtherUse { .. } | Lookup::Indeterminate { .. } if !is_checked => {
-                    Lookup::Unknown
-                }
-                lookup => lookup,
-            };
-            let result = convert_lookup(&rows[index], keys[position], lookup, parameters);
-            accept_result(self, index, result)
-        };
-        match is_checked {
-            true => client.visit_checks(&keys, visit_lookup).await,
-            false => client.visit_lookups(&keys, visit_lookup).await,
+    options: &SubmitOptions,
+    renewals: &mut RenewalRecord,
+    writer: &mut ResultWriter,
+) -> Result<Vec<(&'a Row, Payment)>> {
+    let (configuration, now_ms) = (client.get_configuration(), get_unix_time_ms());
+    let parameters = configuration.get_parameters();
+    let (mut due_rows, mut payments) = (Vec::new(), Vec::new());
+    for row in rows {
+        if let Some(date) = row.date_ms.filter(|date_ms| *date_ms > now_ms).map(TimeMs) {
+            let reason = format!(
+                "its date, {date}, has not come; a date without a time and offset means 00:00 UTC"
+            );
+            writer.write_row(row, RowResult::new(RowStatus::NotSent, reason))?;
+        } else if let Err(error) = check_transfer(&row.unsigned, &configuration) {
+            writer.write_row(row, RowResult::new(RowStatus::Rejected, error.to_string()))?;
+        } else {
+            due_rows.push(row);
+            payments.push(build_payment(row, options, renewals, parameters)?);
         }
     }
 
-    fn accept_previous_result(&mut self, index: usize, result: RowResult) -> Result<()> {
-        let result = match result.status {
-            RowStatus::Expired => return Ok(()),
-            RowStatus::Finalized => return self.report_row(index, result),
-            RowStatus::Unknown | RowStatus::Pending => RowResult::new(
-                RowStatus::NotSent,
-                "nothing proves that it expired under --previous-date; until its deadline, submit it with that date",
-            ),
-            _ => result,
-        };
-        self.states[index] = RowState::NotRenewable(Box::new(result));
-        Ok(())
-    }
-
-    fn accept_result(&mut self, index: usize, result: RowResult) -> Result<()> {
-        match (
-            std::mem::replace(&mut self.states[index], RowState::Payable),
+    let (mut payable_statuses, mut blocking_line) = (vec![None; due_rows.len()], None);
+    let compare =
+        |index: usize, applied: TransferRef<'_>| has_same_content(due_rows[index], applied);
+    let visit_result = |index: usize, result: PaymentResult| {
+        let row = due_rows[index];
+        if matches!(
             result.status,
+            PaymentStatus::Unknown | PaymentStatus::Pending
         ) {
-            (_, RowStatus::Finalized) => self.report_row(index, result),
-            (RowState::NotRenewable(previous_result), _) => {
-                self.report_row(index, *previous_result)
-            }
-            (_, RowStatus::Unknown | RowStatus::Pending) => Ok(()),
-            _ => self.report_row(index, result),
+            payable_statuses[index] = Some(result.status);
+            return Ok(());
         }
-    }
-
-    fn report_row(&mut self, index: usize, mut result: RowResult) -> Result<()> {
-        let row = &self.rows[index];
+        if result.blocks_file {
+            blocking_line = Some(blocking_line.unwrap_or(row.line).min(row.line));
+        }
+        let mut result = convert_result(Some(row), &payments[index], result, parameters);
         if result.status == RowStatus::Finalized {
             result.status = RowStatus::AlreadyFinalized;
         }
-        if result.status == RowStatus::Indeterminate
-            || (result.status.is_id_reuse() && !self.options.reuses_ids)
-        {
-            self.blocking_line = Some(self.blocking_line.unwrap_or(row.line).min(row.line));
-        }
-        self.states[index] = RowState::Reported;
-        self.writer.write_row(row, result)
-    }
+        writer.write_row(row, result)
+    };
+    client
+        .visit_payments(&payments, compare, visit_result)
+        .await?;
 
-    fn finish(self) -> Result<Vec<&'a Row>> {
-        let payable_rows = (self.rows.iter().zip(self.states))
-            .filter_map(|(row, state)| matches!(state, RowState::Payable).then_some(row));
-        let Some(line) = self.blocking_line else {
-            return Ok(payable_rows.collect());
-        };
-        for row in payable_rows {
-            let reason = format!("this run sent nothing, because of line {line}");
-            self.writer
-                .write_row(row, RowResult::new(RowStatus::NotSent, reason))?;
+    let payable = (due_rows.into_iter().zip(payments).zip(payable_statuses))
+        .filter_map(|(item, status)| Some((item, status?)));
+    let Some(line) = blocking_line else {
+        return Ok(payable.map(|(item, _)| item).collect());
+    };
+    for ((row, _), status) in payable {
+        let reason = format!("this run sent nothing, because of line {line}");
+        match status {
+            PaymentStatus::Pending => {
+                writer.write_row(row, RowResult::new(RowStatus::Pending, reason))?
+            }
+            _ => writer.write_blocked_row(row, reason)?,
         }
-        Ok(Vec::new())
     }
+    Ok(Vec::new())
 }

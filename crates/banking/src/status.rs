@@ -1,48 +1,28 @@
-//! Looks up transfers without sending or signing anything.
+//! Looks up transfers without sending or signing anything, and words the status of a payment.
 
 use anyhow::Result;
-use delmora_client::{Client, Finality, Lookup, LookupKey};
-use delmora_types::{Parameters, Transfer};
+use delmora_client::{Client, LookupKey, Payment, PaymentResult, PaymentStatus};
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{Parameters, TransferRef};
 
 use crate::comparison::iter_differences;
-use crate::input::{Column, Row};
+use crate::input::{Column, Row, compute_expiry_ms};
 use crate::network::Network;
 use crate::range::TimeMs;
+use crate::renewal_record::RenewalRecord;
 use crate::results::{ResultWriter, RowResult, RowStatus, Summary, describe_content};
 
-const REUSE_REMEDY: &str = "pass that date as --previous-date to pay only the rows that expired, or give a new payment a new id or --batch-id, or pass --reuse-ids";
-
-/// Looks up one key and describes the finalized content.
+/// Looks up one key, which has the date `date_ms` if that is given, and describes the finalized content.
 pub async fn look_up_key(
     network: &Network,
     reference: &str,
     key: LookupKey,
+    date_ms: Option<u64>,
     mut writer: ResultWriter,
 ) -> Result<Summary> {
-    let client = connect_client(network).await?;
-    let configuration = client.get_configuration();
-    let parameters = configuration.get_parameters();
-    let result = match client.check_transfers(&[key]).await?.remove(0) {
-        Lookup::Finalized { transfer, finality } => RowResult {
-            reason: describe_content(transfer.as_ref()),
-            ..RowResult::from_finality(RowStatus::Finalized, transfer, *finality)
-        },
-        Lookup::OtherUse { transfer, finality }
-            if finality.receipt.precedes_deadline(key, parameters) =>
-        {
-            build_reuse_result(&transfer, &finality)
-        }
-        Lookup::OtherUse { transfer, finality } => RowResult {
-            reason: format!(
-                "{}; {}",
-                describe_content(transfer.as_ref()),
-                describe_renewal(&finality)
-            ),
-            ..RowResult::from_finality(RowStatus::Finalized, transfer, *finality)
-        },
-        lookup => convert_absence(lookup, key, parameters),
-    };
-    writer.write_result(1, reference, key.key, result)?;
+    let payment = RenewalRecord::open(network)?.build_key_payment(key, date_ms)?;
+    let write_result = |_, result| writer.write_result(1, reference, key.key, result);
+    visit_results(network, &[payment], |_| None, write_result).await?;
     writer.finish()
 }
 
@@ -52,15 +32,63 @@ pub async fn look_up_rows(
     rows: &[Row],
     mut writer: ResultWriter,
 ) -> Result<Summary> {
+    let mut record = RenewalRecord::open(network)?;
+    let payments =
+        (rows.iter().map(|row| record.build_payment(row))).collect::<Result<Vec<_>>>()?;
+    let write_result = |index: usize, result| writer.write_row(&rows[index], result);
+    visit_results(network, &payments, |index| rows.get(index), write_result).await?;
+    writer.finish()
+}
+
+/// Calls `visit` once for each of `payments`. `get_row` returns its content, if that is known.
+async fn visit_results<'a>(
+    network: &Network,
+    payments: &[Payment],
+    get_row: impl Fn(usize) -> Option<&'a Row>,
+    mut visit: impl FnMut(usize, RowResult) -> Result<()>,
+) -> Result<()> {
     let client = connect_client(network).await?;
     let configuration = client.get_configuration();
-    let keys: Vec<_> = rows.iter().map(Row::get_lookup_key).collect();
-    let write_lookup = |index: usize, lookup| {
-        let (row, parameters) = (&rows[index], configuration.get_parameters());
-        writer.write_row(row, convert_lookup(row, keys[index], lookup, parameters))
+    let parameters = configuration.get_parameters();
+    let compare = |index: usize, applied: TransferRef<'_>| {
+        get_row(index).is_none_or(|row| has_same_content(row, applied))
     };
-    client.visit_checks(&keys, write_lookup).await?;
-    writer.finish()
+    // Without a date, a UUIDv7 that has no known use is looked up again under the date of its own time.
+    let (mut dated_indices, mut dated_payments) = (Vec::new(), Vec::new());
+    let mut record = RenewalRecord::open(network)?;
+    let visit_result = |index: usize, result: PaymentResult| {
+        let LookupKey { key, expires_at_ms } = payments[index].key;
+        let deadline_ms = key.get_deadline_ms(0, parameters.get_deduplication_window_ms());
+        if expires_at_ms.is_none()
+            && deadline_ms.is_some_and(|deadline_ms| deadline_ms < get_unix_time_ms())
+            && result.applied.is_none()
+            && result.status != PaymentStatus::Pending
+        {
+            let expires_at_ms = Some(0);
+            dated_payments.push(record.build_key_payment(LookupKey { key, expires_at_ms }, None)?);
+            dated_indices.push(index);
+            return Ok(());
+        }
+        visit(
+            index,
+            convert_result(get_row(index), &payments[index], result, parameters),
+        )
+    };
+    client
+        .visit_payments(payments, compare, visit_result)
+        .await?;
+    let compare =
+        |position: usize, applied: TransferRef<'_>| compare(dated_indices[position], applied);
+    let visit_result = |position: usize, result| {
+        let (index, payment) = (dated_indices[position], &dated_payments[position]);
+        visit(
+            index,
+            convert_result(get_row(index), payment, result, parameters),
+        )
+    };
+    client
+        .visit_payments(&dated_payments, compare, visit_result)
+        .await
 }
 
 /// Verifies a proof first, because the validators of another network would answer `unknown`.
@@ -70,68 +98,138 @@ async fn connect_client(network: &Network) -> Result<Client> {
     Ok(client)
 }
 
-/// Returns the result of `row`, given the `lookup` of `key`.
-pub(crate) fn convert_lookup(
-    row: &Row,
-    key: LookupKey,
-    lookup: Lookup,
+/// Returns whether `applied` is the transfer of `row`, apart from its expiry.
+pub(crate) fn has_same_content(row: &Row, applied: TransferRef<'_>) -> bool {
+    let expected = row.unsigned.as_ref();
+    expected.is_same_payment(applied)
+        || (iter_differences(Column::iter_body_fields(), expected, applied).next()).is_none()
+}
+
+fn describe_differences(row: &Row, applied: TransferRef<'_>) -> String {
+    let differences: Vec<_> =
+        iter_differences(Column::iter_body_fields(), row.unsigned.as_ref(), applied)
+            .map(|(column, file_value, ledger_value)| {
+                format!(
+                    "{} is {file_value:?} in the file and {ledger_value:?} in the ledger",
+                    column.get_name()
+                )
+            })
+            .collect();
+    differences.join(", ")
+}
+
+/// Words the `result` of `payment`. Without its `row`, the reason describes the content that took effect.
+pub(crate) fn convert_result(
+    row: Option<&Row>,
+    payment: &Payment,
+    result: PaymentResult,
     parameters: &Parameters,
 ) -> RowResult {
-    match lookup {
-        Lookup::Finalized { transfer, finality } => {
-            // A receipt of protocol version 1 holds for every date.
-            let is_permanent = finality.receipt.get_commitment().is_none();
-            let mut result = compare_payment(row, transfer, *finality);
-            if result.status == RowStatus::Conflict && key.expires_at_ms.is_none() && !is_permanent
-            {
-                result.status = RowStatus::Indeterminate;
-                result.reason += "; that may be another use of the id, so pass the row's --date";
-            }
-            result
-        }
-        Lookup::OtherUse { transfer, finality } => {
-            if row.unsigned.as_ref().is_same_payment(transfer.as_ref()) {
-                if !finality.receipt.precedes_deadline(key, parameters) {
-                    return RowResult {
-                        reason: describe_renewal(&finality),
-                        ..RowResult::from_finality(RowStatus::Finalized, transfer, *finality)
-                    };
-                }
-                // The use is outside the row's validity, so an expiry separates as well as a date.
-                let row = Row {
-                    date_ms: row.date_ms.or(key.expires_at_ms),
-                    ..row.clone()
-                };
-                return compare_payment(&row, transfer, *finality);
-            }
-            build_reuse_result(&transfer, &finality)
-        }
-        lookup => convert_absence(lookup, key, parameters),
+    let is_dated = payment.key.expires_at_ms.is_some();
+    let Some((transfer, finality)) = result.applied else {
+        return convert_unapplied(payment, result, parameters);
+    };
+    let (applied, time) = (
+        transfer.as_ref(),
+        TimeMs(finality.receipt.header.timestamp_ms),
+    );
+    let expiry_ms = applied.get_expires_at_ms();
+    let describe_date = || TimeMs(expiry_ms.saturating_sub(compute_expiry_ms(0, 0, parameters)));
+    let describe_differences = || {
+        row.map(|row| describe_differences(row, applied))
+            .unwrap_or_default()
+    };
+    let (status, reason) = match result.status {
+        PaymentStatus::Finalized if payment.renewal_expiries_ms.contains(&expiry_ms) => (
+            RowStatus::Finalized,
+            format!(
+                "it was paid at {time} under a later date, {}",
+                describe_date()
+            ),
+        ),
+        PaymentStatus::Finalized => (RowStatus::Finalized, String::new()),
+        PaymentStatus::Conflict => (RowStatus::Conflict, describe_differences()),
+        PaymentStatus::PaidBeforeDate => (
+            RowStatus::PaidBeforeDate,
+            format!(
+                "its id was paid at {time} under an earlier date, {}; pass that date as --previous-date to pay only the rows that expired, or give a new payment a new id or --batch-id, or pass --reuse-ids",
+                describe_date()
+            ),
+        ),
+        PaymentStatus::PaidAfterDate => (
+            RowStatus::PaidAfterDate,
+            format!(
+                "its id was paid at {time} under a later date, {}; if that renewed this row, it is paid, and `delmora transfer status` confirms it with that date; give only a separate payment a new id",
+                describe_date()
+            ),
+        ),
+        PaymentStatus::IdInUse => (
+            RowStatus::IdInUse,
+            format!(
+                "the id paid {} at {time} under another date, {}; give a new payment a new id, or pass --reuse-ids",
+                describe_content(applied),
+                describe_date()
+            ),
+        ),
+        _ if is_dated => (RowStatus::Indeterminate, result.reason),
+        _ => (
+            RowStatus::Indeterminate,
+            describe_differences()
+                + "; that may be another use of the id, so pass the row's --date",
+        ),
+    };
+    let reason = match (row, reason.is_empty()) {
+        (Some(_), _) => reason,
+        (None, true) => describe_content(applied),
+        (None, false) => format!("{}; {reason}", describe_content(applied)),
+    };
+    let result = RowResult {
+        reason,
+        ..RowResult::from_finality(status, transfer, *finality)
+    };
+    let is_confirmed = status == RowStatus::Finalized;
+    RowResult {
+        // A receipts file confirms its rows, so it gets no receipt of another payment.
+        proof: result.proof.filter(|_| is_confirmed),
+        ..result
     }
 }
 
-/// Converts a `lookup` that has no receipt.
-fn convert_absence(lookup: Lookup, key: LookupKey, parameters: &Parameters) -> RowResult {
-    match (lookup, key.expires_at_ms) {
-        (Lookup::Pending, _) => RowResult::new(RowStatus::Pending, ""),
-        (Lookup::Expired, Some(_)) => build_expired_result(key, parameters),
-        (Lookup::Indeterminate { reason }, Some(_)) => {
-            RowResult::new(RowStatus::Indeterminate, reason)
+/// Words a `result` that rests on no receipt.
+fn convert_unapplied(
+    payment: &Payment,
+    result: PaymentResult,
+    parameters: &Parameters,
+) -> RowResult {
+    let is_dated = payment.key.expires_at_ms.is_some();
+    let (status, reason) = match result.status {
+        PaymentStatus::Expired => (RowStatus::Expired, describe_expiry(payment.key, parameters)),
+        PaymentStatus::Pending => (RowStatus::Pending, String::new()),
+        PaymentStatus::RenewalPending => {
+            let deadline = TimeMs(payment.renewal_expiries_ms.iter().copied().max().unwrap_or(0));
+            let reason = format!("it expired under this date, but its renewal can take effect until {deadline}");
+            (RowStatus::Pending, reason)
         }
-        (Lookup::Indeterminate { .. }, None) => RowResult::new(
-            RowStatus::Indeterminate,
-            "no validator found a recent payment; pass its --date to search older blocks",
+        PaymentStatus::NotRenewable => (
+            RowStatus::NotSent,
+            "nothing proves that it expired under --previous-date; until its deadline, submit it with that date".into(),
         ),
-        (_, None) => RowResult::new(
+        PaymentStatus::Unknown if is_dated => (RowStatus::Unknown, String::new()),
+        PaymentStatus::Unknown => (
             RowStatus::Unknown,
-            "a proof that it expired needs its --date or its expiry",
+            "a proof that it expired needs its --date or its expiry".into(),
         ),
-        (_, Some(_)) => RowResult::new(RowStatus::Unknown, ""),
-    }
+        _ if is_dated => (RowStatus::Indeterminate, result.reason),
+        _ => (
+            RowStatus::Indeterminate,
+            "no validator found a recent payment; pass its --date to search older blocks".into(),
+        ),
+    };
+    RowResult::new(status, reason)
 }
 
 /// Names the period that the proof of an expired `key` covers.
-pub(crate) fn build_expired_result(key: LookupKey, parameters: &Parameters) -> RowResult {
+fn describe_expiry(key: LookupKey, parameters: &Parameters) -> String {
     let window_ms = parameters.get_deduplication_window_ms();
     let deadline_ms = key
         .key
@@ -141,59 +239,7 @@ pub(crate) fn build_expired_result(key: LookupKey, parameters: &Parameters) -> R
         TimeMs(deadline_ms.saturating_sub(window_ms)),
         TimeMs(deadline_ms),
     );
-    RowResult::new(
-        RowStatus::Expired,
-        format!(
-            "it was not paid from {start} through its deadline, {deadline}; the proof covers no other time"
-        ),
+    format!(
+        "it was not paid from {start} through its deadline, {deadline}; the proof covers no other time"
     )
-}
-
-fn describe_renewal(finality: &Finality) -> String {
-    let time = TimeMs(finality.receipt.header.timestamp_ms);
-    format!("it was paid at {time} under a later date")
-}
-
-fn build_reuse_result(transfer: &Transfer, finality: &Finality) -> RowResult {
-    let reason = format!(
-        "the id paid {} at {} under another date; give a new payment a new id, or pass --reuse-ids",
-        describe_content(transfer.as_ref()),
-        TimeMs(finality.receipt.header.timestamp_ms)
-    );
-    RowResult {
-        slot: Some(finality.slot),
-        ..RowResult::new(RowStatus::IdInUse, reason)
-    }
-}
-
-/// Returns the result of `row`, given the verified `transfer` that took effect with its id.
-pub(crate) fn compare_payment(row: &Row, transfer: Transfer, finality: Finality) -> RowResult {
-    let (expected, paid) = (row.unsigned.as_ref(), transfer.as_ref());
-    if !expected.is_same_payment(paid) {
-        let differences: Vec<_> = iter_differences(Column::iter_body_fields(), expected, paid)
-            .map(|(column, file_value, ledger_value)| {
-                format!(
-                    "{} is {file_value:?} in the file and {ledger_value:?} in the ledger",
-                    column.get_name()
-                )
-            })
-            .collect();
-        if !differences.is_empty() {
-            return RowResult {
-                slot: Some(finality.slot),
-                ..RowResult::new(RowStatus::Conflict, differences.join(", "))
-            };
-        }
-    }
-    let timestamp_ms = finality.receipt.header.timestamp_ms;
-    if !row.is_paid_before_date(paid, timestamp_ms) {
-        return RowResult::from_finality(RowStatus::Finalized, transfer, finality);
-    }
-    RowResult {
-        reason: format!(
-            "it was paid at {} under an earlier date; {REUSE_REMEDY}",
-            TimeMs(timestamp_ms)
-        ),
-        ..RowResult::from_finality(RowStatus::PaidBeforeDate, transfer, finality)
-    }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, bail};
 use delmora_client::{Client, ClientConfig, Error, Resolution, sign_transfers};
-use delmora_types::{MemberId, Parameters, SecretKey, Slot, Transfer};
+use delmora_types::{MemberId, SecretKey, Slot, Transfer};
 use futures_util::{StreamExt, stream};
 
 pub use self::options::SubmitOptions;
@@ -17,9 +17,10 @@ use crate::amount::Totals;
 use crate::input::{Column, Row};
 use crate::network::Network;
 use crate::range::TimeMs;
+use crate::renewal_record::RenewalRecord;
 use crate::results::{OutcomeOpen, ResultWriter, RowResult, RowStatus, Summary};
-use crate::selection::select_payable_rows;
-use crate::status::{build_expired_result, compare_payment};
+use crate::selection::{build_payment, select_payable_rows};
+use crate::status::convert_result;
 
 const CHUNK_ROW_COUNT: usize = 1000;
 /// About 1.5 s of full blocks, which keeps the chain busy without queueing the whole file.
@@ -105,17 +106,31 @@ pub async fn submit_rows(
     })?;
     let start_slot =
         (client.get_finalized_slot().await).with_context(OutcomeOpen::before_sending)?;
-    let rows =
-        select_payable_rows(network, &client, rows, options, start_slot, &mut writer).await?;
-    (send_rows(&client, &keys, &rows, start_slot, writer).await)
+    let rows = select_payable_rows(network, &client, rows, options, &mut writer).await?;
+    let submission = Submission {
+        network,
+        client,
+        keys,
+        options,
+        start_slot,
+    };
+    (send_rows(&submission, &rows, writer).await)
         .with_context(|| OutcomeOpen("the submission is incomplete".into()))
 }
 
-async fn send_rows(
-    client: &Client,
-    keys: &Arc<HashMap<MemberId, SecretKey>>,
-    rows: &[&Row],
+/// What the chunks of one run share.
+struct Submission<'a> {
+    network: &'a Network,
+    client: Client,
+    keys: Arc<HashMap<MemberId, SecretKey>>,
+    options: &'a SubmitOptions,
+    /// The finalized slot when the run began.
     start_slot: Slot,
+}
+
+async fn send_rows(
+    submission: &Submission<'_>,
+    rows: &[&Row],
     mut writer: ResultWriter,
 ) -> Result<Summary> {
     let has_timed_out = AtomicBool::new(false);
@@ -126,7 +141,7 @@ async fn send_rows(
                 .map(|_| RowResult::new(RowStatus::NotSent, "an earlier row timed out"))
                 .collect());
         }
-        let results = submit_chunk(client, keys, chunk, start_slot).await?;
+        let results = submit_chunk(submission, chunk).await?;
         has_timed_out.fetch_or(
             results
                 .iter()
@@ -147,13 +162,9 @@ async fn send_rows(
     writer.finish()
 }
 
-async fn submit_chunk(
-    client: &Client,
-    keys: &Arc<HashMap<MemberId, SecretKey>>,
-    rows: &[&Row],
-    start_slot: Slot,
-) -> Result<Vec<RowResult>> {
-    let (configuration, keys) = (client.get_configuration(), keys.clone());
+async fn submit_chunk(submission: &Submission<'_>, rows: &[&Row]) -> Result<Vec<RowResult>> {
+    let client = &submission.client;
+    let (configuration, keys) = (client.get_configuration(), submission.keys.clone());
     let unsigned: Vec<_> = rows.iter().map(|row| row.unsigned.clone()).collect();
     let sign_rows = move || {
         let bodies = unsigned.iter().map(|transfer| transfer.as_ref().to_body());
@@ -166,17 +177,15 @@ async fn submit_chunk(
         .into_iter()
         .map(|signed| signed.map(start_submission))
         .collect();
-    let configuration = client.get_configuration();
-    let parameters = configuration.get_parameters();
-    let mut results = Vec::with_capacity(rows.len());
-    for (row, submission) in rows.iter().zip(submissions) {
-        let mut result = match submission {
+    let (mut results, mut renewals) = (Vec::with_capacity(rows.len()), None);
+    for (row, signed) in rows.iter().zip(submissions) {
+        let mut result = match signed {
             Ok((resolution, transfer)) => {
-                convert_resolution(row, transfer, resolution.await, parameters)
+                convert_resolution(submission, &mut renewals, row, transfer, resolution.await)?
             }
             Err(error) => RowResult::new(RowStatus::Rejected, error.to_string()),
         };
-        if result.status == RowStatus::Finalized && result.slot <= Some(start_slot) {
+        if result.status == RowStatus::Finalized && result.slot <= Some(submission.start_slot) {
             result.status = RowStatus::AlreadyFinalized;
         }
         results.push(result);
@@ -184,26 +193,44 @@ async fn submit_chunk(
     Ok(results)
 }
 
+/// `renewals` is opened at its first use, since a concurrent run may have added to it after the selection.
 fn convert_resolution(
+    submission: &Submission<'_>,
+    renewals: &mut Option<RenewalRecord>,
     row: &Row,
     transfer: Transfer,
     resolution: Result<Resolution, Error>,
-    parameters: &Parameters,
-) -> RowResult {
-    match resolution {
+) -> Result<RowResult> {
+    let mut decide_unapplied = |duplicate| {
+        let renewals = match renewals {
+            Some(renewals) => renewals,
+            None => renewals.insert(RenewalRecord::open(submission.network)?),
+        };
+        let configuration = submission.client.get_configuration();
+        let parameters = configuration.get_parameters();
+        let payment = build_payment(row, submission.options, renewals, parameters)?;
+        let result = payment.decide_unapplied(duplicate, parameters);
+        anyhow::Ok(convert_result(Some(row), &payment, result, parameters))
+    };
+    Ok(match resolution {
         Ok(Resolution::Finalized(mut finality)) => {
             let applied = finality.applied_transfer.take().unwrap_or(transfer);
-            compare_payment(row, applied, finality)
+            RowResult::from_finality(RowStatus::Finalized, applied, finality)
+        }
+        Ok(Resolution::Duplicate(mut finality)) => {
+            let applied = finality.applied_transfer.take();
+            let applied = applied.context("a duplicate has no applied transfer")?;
+            decide_unapplied(Some((applied, Box::new(finality))))?
         }
         Ok(Resolution::Conflict) => RowResult::new(
             RowStatus::Conflict,
             "this id is finalized with other content, which `delmora transfer status` shows",
         ),
-        Ok(Resolution::Expired) => build_expired_result((&transfer).into(), parameters),
+        Ok(Resolution::Expired) => decide_unapplied(None)?,
         Err(error @ Error::Rejected { .. }) => {
             RowResult::new(RowStatus::Indeterminate, error.to_string())
         }
         Err(Error::Indeterminate { reason }) => RowResult::new(RowStatus::Indeterminate, reason),
         Err(error) => RowResult::new(RowStatus::Pending, error.to_string()),
-    }
+    })
 }

@@ -4,13 +4,14 @@
 
 use std::sync::Arc;
 
-use delmora_types::api::MAX_KEYS_PER_LOOKUP;
+use delmora_types::api::{EvidenceVerifier, MAX_KEYS_PER_LOOKUP};
 use delmora_types::{Slot, Transfer};
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::failover::timing::get_lookup_timeout;
 use crate::lookup::{MergedLookup, look_up_keys, request_results};
+use crate::payment::convert_lookup;
 use crate::pool::Pool;
 use crate::{Error, Finality, Lookup, LookupKey};
 
@@ -26,62 +27,53 @@ pub(crate) async fn find_finalized_transfers<E: From<Error>>(
     mut visit: impl FnMut(usize, Transfer, Finality) -> Result<(), E>,
 ) -> Result<Vec<usize>, E> {
     let mut is_found = vec![false; keys.len()];
-    let list_open_indices = |is_found: &[bool]| -> Vec<_> {
-        (0..keys.len()).filter(|&index| !is_found[index]).collect()
-    };
-    let open_indices = list_open_indices(&is_found);
-    if keys.len() > MAX_KEYS_PER_LOOKUP {
-        let sample: Vec<_> = (0..keys.len()).step_by(SAMPLE_INTERVAL).collect();
-        if get_slot_hints(pool, keys, &sample)
-            .await?
-            .iter()
-            .all(Option::is_none)
-        {
-            return Ok(open_indices);
-        }
-    }
-    let hints = get_slot_hints(pool, keys, &open_indices).await?;
-    let mut hinted: Vec<_> = hints
-        .into_iter()
-        .zip(open_indices)
-        .filter(|(slot, _)| slot.is_some())
-        .collect();
-    hinted.sort_unstable();
-    let hinted_indices: Vec<_> = hinted.into_iter().map(|(_, index)| index).collect();
+    let hinted_indices = list_hinted_indices(pool, keys).await?;
     look_up_indices(pool, keys, &hinted_indices, |index, merged| {
-        let Lookup::Finalized { transfer, finality } = merged.lookup else {
+        let lookup = convert_lookup(keys[index].into(), merged, &pool.verifier.get_parameters());
+        let Lookup::Finalized { transfer, finality } = lookup else {
             return Ok(());
         };
         is_found[index] = true;
         visit(index, transfer, *finality)
     })
     .await?;
-    Ok(list_open_indices(&is_found))
+    Ok((0..keys.len()).filter(|&index| !is_found[index]).collect())
+}
+
+/// Returns the indices of most keys that took effect, in the order of their slots.
+async fn list_hinted_indices(
+    pool: &Arc<Pool>,
+    keys: &[impl Into<LookupKey> + Copy + Sync],
+) -> Result<Vec<usize>, Error> {
+    if keys.len() > MAX_KEYS_PER_LOOKUP {
+        let sample: Vec<_> = (0..keys.len()).step_by(SAMPLE_INTERVAL).collect();
+        let hints = get_slot_hints(pool, keys, &sample).await?;
+        if hints.iter().all(Option::is_none) {
+            return Ok(Vec::new());
+        }
+    }
+    let hints = get_slot_hints(pool, keys, &Vec::from_iter(0..keys.len())).await?;
+    let mut hinted: Vec<_> = (hints.into_iter().zip(0..))
+        .filter(|(slot, _)| slot.is_some())
+        .collect();
+    hinted.sort_unstable();
+    Ok(hinted.into_iter().map(|(_, index)| index).collect())
 }
 
 /// Calls `visit` once for each index of `keys`, in any order.
 pub(crate) async fn visit_lookups<E: From<Error>>(
     pool: &Arc<Pool>,
     keys: &[impl Into<LookupKey> + Copy + Sync],
-    mut visit: impl FnMut(usize, MergedLookup) -> Result<(), E>,
+    visit: impl FnMut(usize, MergedLookup) -> Result<(), E>,
 ) -> Result<(), E> {
-    let open_indices = if keys.len() <= MAX_KEYS_PER_LOOKUP {
-        (0..keys.len()).collect()
-    } else {
-        find_finalized_transfers(pool, keys, |index, transfer, finality| {
-            let finality = Box::new(finality);
-            let (lookup, is_confirmed) = (Lookup::Finalized { transfer, finality }, true);
-            visit(
-                index,
-                MergedLookup {
-                    lookup,
-                    is_confirmed,
-                },
-            )
-        })
-        .await?
+    let mut indices = match keys.len() > MAX_KEYS_PER_LOOKUP {
+        true => list_hinted_indices(pool, keys).await?,
+        false => Vec::new(),
     };
-    look_up_indices(pool, keys, &open_indices, visit).await
+    let mut is_hinted = vec![false; keys.len()];
+    indices.iter().for_each(|&index| is_hinted[index] = true);
+    indices.extend((0..keys.len()).filter(|&index| !is_hinted[index]));
+    look_up_indices(pool, keys, &indices, visit).await
 }
 
 /// Looks up the keys at `indices`, in that order.

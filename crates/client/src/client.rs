@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use delmora_types::api::{StatementRange, Status};
+use delmora_types::api::{EvidenceVerifier, StatementRange, Status};
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
     CertifiedBlock, Configuration, Genesis, Hash, Header, MemberId, SecretKey, Slot, Transfer,
     TransferBody, ValidatorIndex,
@@ -12,12 +13,13 @@ use tokio::time::Instant;
 
 use crate::connection::apply_timeout;
 use crate::failover::timing::{REQUEST_TIMEOUT, RETRY_BACKOFF};
+use crate::payment::convert_lookup;
 use crate::pool::Pool;
 use crate::signing::{check_transfer, encode_unsigned};
 use crate::submitter::{Callback, Entry, SharedState, Submitter};
 use crate::{
     BlockFollower, ClientConfig, Error, Finality, Lookup, LookupKey, ProofVerifier, Resolution,
-    StatementFollower, bulk_lookup, slots,
+    StatementFollower, bulk_lookup, slots, tip,
 };
 
 /// Counters since the client was created.
@@ -230,7 +232,11 @@ impl Client {
         mut visit: impl FnMut(usize, Lookup) -> Result<(), E>,
     ) -> Result<(), E> {
         bulk_lookup::visit_lookups(&self.pool, keys, |index, merged| {
-            visit(index, merged.into())
+            let parameters = self.pool.verifier.get_parameters();
+            visit(
+                index,
+                convert_lookup(keys[index].into(), merged, &parameters),
+            )
         })
         .await
     }
@@ -247,9 +253,16 @@ impl Client {
         bulk_lookup::find_finalized_transfers(&self.pool, keys, visit).await
     }
 
-    /// Returns a recent slot that is proved to be decided: the highest among three validators.
+    /// Returns the highest slot that a listed validator proves to be decided. It waits for each
+    /// validator's answer or timeout, unless one proves a block that is stamped after the call.
     pub async fn get_finalized_slot(&self) -> Result<Slot, Error> {
-        slots::find_finalized_slot(&self.pool).await
+        Ok(tip::find_tip(&self.pool, get_unix_time_ms()).await?.slot)
+    }
+
+    /// Waits, for at most `read_timeout`, for a decided slot whose block is stamped after the call. No
+    /// later slot was final before the call, whereas the validators of [`Self::get_finalized_slot`] may all lag.
+    pub async fn wait_for_current_slot(&self) -> Result<Slot, Error> {
+        tip::wait_for_current_slot(&self.pool).await
     }
 
     /// Returns the certified block of a finalized slot. For outcomes, use [`Self::follow_blocks`].

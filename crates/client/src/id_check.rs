@@ -5,22 +5,25 @@
 //! absence certificate proves that the id did not take effect in it. Ids that several validators
 //! state to be unused need no certificate.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use delmora_types::api::EvidenceVerifier;
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
-    AbsenceClaim, MemberId, Parameters, SecretKey, Transfer, TransferBody, TransferKey,
+    AbsenceClaim, MemberId, Parameters, SecretKey, Transfer, TransferBody, TransferRef,
 };
 use tokio::time::{Instant, sleep};
 
 use crate::bulk_lookup::{look_up_indices, visit_lookups};
 use crate::lookup::MergedLookup;
+use crate::payment::Findings;
 use crate::pool::Pool;
 use crate::unused_ids::{IdWindows, MAX_WINDOW_COUNT, confirm_unused_ids};
-use crate::{Client, Error, Lookup, LookupKey, sign_transfers};
+use crate::verdict::{BodyState, Evidence, decide_status};
+use crate::{
+    Client, Error, Lookup, LookupKey, Payment, PaymentResult, PaymentStatus, sign_transfers,
+};
 
 /// The windows that probes cover. A deadline is at most one window ahead, so they reach this many back.
 const PROBED_WINDOW_COUNT: u64 = 3;
@@ -35,29 +38,36 @@ pub fn compute_horizon_ms(deadline_ms: u64, parameters: &Parameters) -> u64 {
         .max(parameters.genesis_time_ms)
 }
 
-/// Returns the descending expiries of the probes for `key` and `deadline_ms`. They cover the windows:
+/// Returns the descending expiries of the probes for `payment`. They cover the windows:
 ///
-/// - since an old deadline that have left the index, since a renewal can lie in any of them;
-/// - before the validity, back to the horizon;
-/// - of the deadline that a UUIDv7 implies, which is a known earlier date.
+/// - since the first deadline that have left the index, since a renewal can lie in any of them;
+/// - unless ids are reused, those before the first validity, back to the horizon, and those of known
+///   earlier dates, such as the deadline that a UUIDv7 implies.
 fn list_probe_expiries(
-    key: TransferKey,
-    deadline_ms: u64,
+    payment: &Payment,
+    evidence: &Evidence,
     now_ms: u64,
     parameters: &Parameters,
 ) -> Vec<u64> {
+    let first = evidence.previous.unwrap_or(evidence.own);
+    let Some((first_ms, own_ms)) = first.deadline_ms.zip(evidence.own.deadline_ms) else {
+        return Vec::new();
+    };
     // Protocol version 1 forgets no id, but a validator can withhold the proof of the upgrade.
     let window_ms = parameters.get_deduplication_window_ms();
     let step_back = |end_ms: u64| move |count: u64| end_ms.checked_sub(count * window_ms);
-    let later = (1..).map_while(step_back(now_ms));
-    let earlier = (1..=PROBED_WINDOW_COUNT).filter_map(step_back(deadline_ms));
-    let implied = (key.get_deadline_ms(0, window_ms))
-        .filter(|expiry_ms| expiry_ms + PROBED_WINDOW_COUNT * window_ms < deadline_ms);
-    (later.take_while(|expiry_ms| *expiry_ms > deadline_ms))
-        .chain(earlier)
-        .chain(implied)
-        .take_while(|expiry_ms| *expiry_ms >= parameters.genesis_time_ms.max(1))
-        .collect()
+    let later = (1..).map_while(step_back(now_ms.max(own_ms)));
+    let mut expiries_ms = Vec::from_iter(later.take_while(|expiry_ms| *expiry_ms > first_ms));
+    if !payment.reuses_ids {
+        expiries_ms.extend((1..=PROBED_WINDOW_COUNT).filter_map(step_back(first_ms)));
+        let known = (payment.searched_expiries_ms.iter().copied())
+            .chain(payment.key.key.get_deadline_ms(0, window_ms));
+        let last_ms = first_ms.saturating_sub(PROBED_WINDOW_COUNT * window_ms);
+        expiries_ms.extend(known.filter(|expiry_ms| *expiry_ms < last_ms));
+    }
+    expiries_ms.retain(|expiry_ms| *expiry_ms >= parameters.genesis_time_ms.max(1));
+    expiries_ms.sort_unstable_by(|a, b| b.cmp(a));
+    expiries_ms
 }
 
 /// Calls `visit` once for each of `probes`. One that gets no proof is repeated in the next slots,
@@ -74,7 +84,8 @@ async fn visit_probes<E: From<Error>>(
         let mut unproved_indices = Vec::new();
         look_up_indices(pool, probes, &indices, |index, probe| {
             let is_unproved = probes[index].expires_at_ms.is_some()
-                && matches!(probe.lookup, Lookup::Pending | Lookup::Unknown);
+                && probe.uses.is_empty()
+                && !matches!(probe.state, BodyState::Absent | BodyState::Indeterminate);
             if is_unproved && may_repeat {
                 unproved_indices.push(index);
                 return Ok(());
@@ -89,6 +100,43 @@ async fn visit_probes<E: From<Error>>(
         retry_deadline.get_or_insert(Instant::now() + PROBE_RETRY_SLOTS * slot_interval);
         sleep(slot_interval).await;
     }
+}
+
+/// Returns the probes of the windows that statuses do not clear, and the index of each one's payment.
+async fn plan_probes(
+    pool: &Pool,
+    payments: &[Payment],
+    open_findings: &[Option<Box<Findings>>],
+) -> (Vec<LookupKey>, Vec<usize>) {
+    let (now_ms, parameters) = (get_unix_time_ms(), pool.verifier.get_parameters());
+    let (mut ids, mut id_indices) = (Vec::new(), Vec::new());
+    let (mut probes, mut owner_indices) = (Vec::new(), Vec::new());
+    for (index, (payment, findings)) in payments.iter().zip(open_findings).enumerate() {
+        let Some(findings) = findings else { continue };
+        let key = payment.key.key;
+        // The proof of an absence ends a lookup, so one validator could hide a renewal in the
+        // current window, for which no such proof exists yet.
+        if findings.evidence.own.state == BodyState::Absent {
+            probes.push(LookupKey::from(key));
+            owner_indices.push(index);
+        }
+        let ends_ms = list_probe_expiries(payment, &findings.evidence, now_ms, &parameters);
+        ids.extend(ends_ms.chunks(MAX_WINDOW_COUNT).map(|ends_ms| IdWindows {
+            key,
+            ends_ms: ends_ms.to_vec(),
+        }));
+        id_indices.resize(ids.len(), index);
+    }
+    let is_unused = confirm_unused_ids(pool, &ids).await;
+    for ((id, index), is_unused) in ids.into_iter().zip(id_indices).zip(is_unused) {
+        let expiries_ms = id.ends_ms.into_iter().filter(|_| !is_unused);
+        probes.extend(expiries_ms.map(|expiry_ms| LookupKey {
+            key: id.key,
+            expires_at_ms: Some(expiry_ms),
+        }));
+        owner_indices.resize(probes.len(), index);
+    }
+    (probes, owner_indices)
 }
 
 /// The result of [`Client::renew_transfers`] for one body.
@@ -126,113 +174,76 @@ impl Client {
         keys: &[impl Into<LookupKey> + Copy + Sync],
         mut visit: impl FnMut(usize, Lookup) -> Result<(), E>,
     ) -> Result<(), E> {
-        let mut open_lookups = Vec::new();
-        visit_lookups(&self.pool, keys, |index, merged| {
-            if matches!(
-                merged.lookup,
-                Lookup::Finalized { .. } | Lookup::OtherUse { .. }
-            ) {
-                return visit(index, merged.into());
-            }
-            open_lookups.push((index, Some(merged)));
-            Ok(())
-        })
-        .await?;
+        let payments = Vec::from_iter(keys.iter().map(|key| Payment::from((*key).into())));
+        let visit_result = |index, result: PaymentResult| visit(index, result.into());
+        self.visit_payments(&payments, |_, _| true, visit_result)
+            .await
+    }
 
-        let (now_ms, parameters) = (get_unix_time_ms(), self.pool.verifier.get_parameters());
-        let get_claim = |index: usize| AbsenceClaim::from(keys[index].into());
-        let (mut ids, mut id_positions) = (Vec::new(), Vec::new());
-        let (mut probes, mut owner_positions) = (Vec::new(), Vec::new());
-        for (position, (index, merged)) in open_lookups.iter_mut().enumerate() {
-            let claim = get_claim(*index);
-            let deadline_ms = claim.get_deadline_ms(&parameters);
-            let Some(deadline_ms) =
-                deadline_ms.filter(|time_ms| *time_ms != AbsenceClaim::UNKNOWN_EXPIRY)
-            else {
-                continue;
-            };
-            // Before the deadline no history is read, so this claim must not stop a payment.
-            if let Some(MergedLookup {
-                lookup: lookup @ Lookup::Indeterminate { .. },
-                is_confirmed,
-            }) = merged
-                && deadline_ms > now_ms
-            {
-                (*lookup, *is_confirmed) = (Lookup::Unknown, false);
+    /// Looks up every body of each of `payments`, searches the other uses of its id, and calls `visit`
+    /// once for each index, in any order. `has_same_content` compares a payment with a use of its id.
+    pub async fn visit_payments<E: From<Error>>(
+        &self,
+        payments: &[Payment],
+        has_same_content: impl Fn(usize, TransferRef<'_>) -> bool,
+        mut visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let pool = &self.pool;
+        let mut open_findings = Vec::from_iter(payments.iter().map(|_| None::<Box<Findings>>));
+        let mut indices = Vec::from_iter(0..payments.len());
+        for body_index in 0.. {
+            let get_key = |index: &usize| payments[*index].get_body_key(body_index);
+            indices.retain(|index| get_key(index).is_some());
+            if indices.is_empty() {
+                break;
             }
-            // The proof of an absence ends a lookup, so one validator could hide a renewal in the
-            // current window, for which no such proof exists yet.
-            if merged
-                .as_ref()
-                .is_some_and(|merged| merged.lookup == Lookup::Expired)
-            {
-                probes.push(LookupKey::from(claim.key));
-                owner_positions.push(position);
-            }
-            let ends_ms = list_probe_expiries(claim.key, deadline_ms, now_ms, &parameters);
-            ids.extend(ends_ms.chunks(MAX_WINDOW_COUNT).map(|ends_ms| IdWindows {
-                key: claim.key,
-                ends_ms: ends_ms.to_vec(),
-            }));
-            id_positions.resize(ids.len(), position);
-        }
-        let is_unused = confirm_unused_ids(&self.pool, &ids).await;
-        for ((id, position), is_unused) in ids.into_iter().zip(id_positions).zip(is_unused) {
-            let expiries_ms = id.ends_ms.into_iter().filter(|_| !is_unused);
-            probes.extend(expiries_ms.map(|expiry_ms| LookupKey {
-                key: id.key,
-                expires_at_ms: Some(expiry_ms),
-            }));
-            owner_positions.resize(probes.len(), position);
-        }
-
-        let mut failures = HashMap::new();
-        visit_probes(&self.pool, &probes, |probe_index, probe| {
-            let position = owner_positions[probe_index];
-            let (index, open_lookup) = &mut open_lookups[position];
-            let reason = match probe.lookup {
-                Lookup::Expired => return Ok(()),
-                Lookup::Finalized { transfer, finality }
-                | Lookup::OtherUse { transfer, finality } => {
-                    let Some(merged) = open_lookup.take() else {
-                        return Ok(());
-                    };
-                    let (receipt, claim) = (&finality.receipt, get_claim(*index));
-                    if receipt.decides_claim(transfer.as_ref(), claim, &parameters) {
-                        return visit(*index, Lookup::Finalized { transfer, finality });
-                    }
-                    let is_confirmed = merged.is_confirmed
-                        && matches!(merged.lookup, Lookup::Unknown | Lookup::Expired);
-                    let lookup = Lookup::OtherUse { transfer, finality };
-                    return visit(
-                        *index,
-                        MergedLookup {
-                            lookup,
-                            is_confirmed,
-                        }
-                        .into(),
-                    );
+            let keys = Vec::from_iter(indices.iter().filter_map(get_key));
+            visit_lookups(pool, &keys, |position, mut merged| {
+                let (index, parameters) = (indices[position], pool.verifier.get_parameters());
+                let mut findings = (open_findings[index].take())
+                    .unwrap_or_else(|| Findings::new(&payments[index], &parameters).into());
+                // Before the deadline no history is read, so this status must not stop a payment.
+                let claim = AbsenceClaim::from(keys[position]);
+                if merged.state == BodyState::Indeterminate
+                    && claim.expires_at_ms != AbsenceClaim::UNKNOWN_EXPIRY
+                    && claim.get_deadline_ms(&parameters) > Some(get_unix_time_ms())
+                {
+                    merged.state = BodyState::Unconfirmed;
                 }
-                _ if probes[probe_index].expires_at_ms.is_none() => return Ok(()),
-                Lookup::Indeterminate { reason } => reason,
-                Lookup::Pending | Lookup::Unknown => "the validators gave no proof".into(),
-            };
-            failures.insert(position, reason);
-            Ok(())
+                let compare = |applied: TransferRef<'_>| has_same_content(index, applied);
+                findings.add_body_lookup(body_index, merged, &parameters, compare);
+                let decision = decide_status(&findings.evidence);
+                let is_last = payments[index].get_body_key(body_index + 1).is_none();
+                if decision.status == PaymentStatus::Finalized
+                    || is_last && decision.use_index.is_some()
+                {
+                    return visit(index, findings.into_result());
+                }
+                open_findings[index] = Some(findings);
+                Ok(())
+            })
+            .await?;
+            indices.retain(|index| open_findings[*index].is_some());
+        }
+
+        let (probes, owner_indices) = plan_probes(pool, payments, &open_findings).await;
+        visit_probes(pool, &probes, |probe_index, probe| {
+            let (index, parameters) = (owner_indices[probe_index], pool.verifier.get_parameters());
+            let findings = open_findings[index].as_mut().expect("its probes are open");
+            // Even a use that is ignored leaves the rest of the window unproved.
+            match probe.state {
+                _ if probes[probe_index].expires_at_ms.is_none() => {}
+                BodyState::Absent => {}
+                BodyState::Indeterminate => findings.add_uncleared_window(&probe.reason),
+                _ => findings.add_uncleared_window("the validators gave no proof"),
+            }
+            let compare = |applied: TransferRef<'_>| has_same_content(index, applied);
+            findings.add_uses(probe.uses, &parameters, compare);
+            Ok::<_, E>(())
         })
         .await?;
-
-        for (position, (index, merged)) in open_lookups.into_iter().enumerate() {
-            let Some(merged) = merged else { continue };
-            let lookup = match failures.remove(&position) {
-                Some(reason) => Lookup::Indeterminate {
-                    reason: format!(
-                        "cannot tell whether the id was used under another date: {reason}"
-                    ),
-                },
-                None => merged.into(),
-            };
-            visit(index, lookup)?;
+        for (index, findings) in open_findings.into_iter().enumerate() {
+            findings.map_or(Ok(()), |findings| visit(index, findings.into_result()))?;
         }
         Ok(())
     }
@@ -252,28 +263,26 @@ impl Client {
             expires_at_ms,
             ..body.clone()
         };
-        let renewed: Vec<_> = bodies.iter().map(renew_body).collect();
-        let previous_lookups = self.check_transfers(&Vec::from_iter(bodies)).await?;
-        let lookups = self.check_transfers(&Vec::from_iter(&renewed)).await?;
-
-        let (mut renewals, mut payable_indices, mut payable_bodies) =
-            (Vec::new(), Vec::new(), Vec::new());
-        for (body, lookups) in renewed
-            .into_iter()
-            .zip(previous_lookups.into_iter().zip(lookups))
-        {
-            let lookup = match lookups {
-                (Lookup::Expired, lookup @ (Lookup::Unknown | Lookup::Pending)) => {
-                    payable_indices.push(renewals.len());
-                    payable_bodies.push(body);
-                    lookup
-                }
-                (Lookup::Expired, lookup)
-                | (_, lookup @ Lookup::Finalized { .. })
-                | (lookup, _) => lookup,
-            };
-            renewals.push(Renewal::NotSigned(lookup));
-        }
+        let build_payment = |body: &TransferBody| Payment {
+            previous_expiry_ms: Some(body.expires_at_ms),
+            ..LookupKey::from(&renew_body(body)).into()
+        };
+        let payments = Vec::from_iter(bodies.iter().map(build_payment));
+        let mut renewals = vec![Renewal::NotSigned(Lookup::Unknown); bodies.len()];
+        let mut payable_indices = Vec::new();
+        let visit_result = |index: usize, result: PaymentResult| {
+            if matches!(
+                result.status,
+                PaymentStatus::Unknown | PaymentStatus::Pending
+            ) {
+                payable_indices.push(index);
+            }
+            renewals[index] = Renewal::NotSigned(result.into());
+            Ok::<_, Error>(())
+        };
+        (self.visit_payments(&payments, |_, _| true, visit_result)).await?;
+        let payable_bodies =
+            Vec::from_iter((payable_indices.iter()).map(|index| renew_body(&bodies[*index])));
         let transfers = sign_transfers(payable_bodies, &self.get_configuration(), get_secret_key);
         for (index, transfer) in payable_indices.into_iter().zip(transfers) {
             renewals[index] = Renewal::Signed(transfer?);

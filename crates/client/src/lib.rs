@@ -46,6 +46,7 @@ mod id_check;
 mod lookup;
 #[cfg(feature = "mock")]
 pub mod mock;
+mod payment;
 mod pool;
 mod proof_store;
 mod proof_verifier;
@@ -56,8 +57,10 @@ mod slots;
 mod statement;
 mod submit_request;
 mod submitter;
+mod tip;
 mod tls;
 mod unused_ids;
+mod verdict;
 
 pub use chain::{ChainEvidence, ChainVerifier};
 pub use client::{Client, Statistics};
@@ -68,10 +71,12 @@ pub use follower::BlockFollower;
 pub use governance::Activation;
 pub use id_check::{Renewal, compute_horizon_ms};
 pub use lookup::{Lookup, LookupKey};
+pub use payment::{Payment, PaymentResult};
 pub use proof_verifier::ProofVerifier;
 pub use resolution::{Finality, Resolution};
 pub use signing::{check_transfer, compute_expiry_ms, sign_transfer, sign_transfers};
 pub use statement::StatementFollower;
+pub use verdict::PaymentStatus;
 
 /// Returns a new UUIDv7. Store it before submitting: a retry under a new id pays twice.
 pub fn generate_transfer_id() -> [u8; 16] {

@@ -12,6 +12,7 @@ use crate::failover::timing::get_lookup_timeout;
 use crate::pool::Pool;
 use crate::results::decode_results;
 use crate::signing::get_key;
+use crate::verdict::BodyState;
 use crate::{Error, Finality};
 
 /// What to look up. It converts from a [`TransferKey`], a [`&TransferBody`](TransferBody) or a [`&Transfer`](Transfer).
@@ -63,7 +64,7 @@ impl From<LookupKey> for AbsenceClaim {
 /// The state of one transfer key. Only `Finalized` and `Expired` are proved.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lookup {
-    /// `transfer` took effect, and no other body with this key and `expires_at_ms` ever does.
+    /// `transfer` took effect with this key and deadline, or with an `expires_at_ms` of 0.
     /// Compare it with the expected content. Without an expiry, it is any use of the id.
     Finalized {
         /// The finalized content.
@@ -73,8 +74,8 @@ pub enum Lookup {
     },
     /// A transfer with this key and `expires_at_ms` never took effect and never will.
     Expired,
-    /// The id took effect under an earlier or later deadline. That says nothing about a body with
-    /// this `expires_at_ms`, of which f + 1 validators, or all of several listed ones, have no proof.
+    /// The id took effect under an earlier or later deadline. A body with this `expires_at_ms` did
+    /// not: by a proof, or because f + 1 validators, or all of several listed ones, have no record.
     OtherUse {
         /// The content that took effect.
         transfer: Transfer,
@@ -92,40 +93,34 @@ pub enum Lookup {
     Unknown,
 }
 
-impl Lookup {
-    fn is_proved(&self) -> bool {
-        matches!(self, Self::Finalized { .. } | Self::Expired)
-    }
-
-    /// Orders answers so that a lie cannot make a transfer look unpaid.
-    fn get_precedence(&self) -> u8 {
-        match self {
-            Self::Unknown => 0,
-            Self::OtherUse { .. } => 1,
-            Self::Indeterminate { .. } => 2,
-            Self::Pending => 3,
-            Self::Finalized { .. } | Self::Expired => 4,
-        }
-    }
-}
-
-/// The best of the validators' answers about one key.
+/// What one or several validators prove and state about one key.
 pub(crate) struct MergedLookup {
-    pub lookup: Lookup,
-    /// Whether it is proved, or so many validators answered that a better proof is not being withheld.
-    pub is_confirmed: bool,
+    /// The uses of the id, in distinct slots.
+    pub uses: Vec<(Transfer, Box<Finality>)>,
+    pub state: BodyState,
+    /// A validator's explanation of [`BodyState::Indeterminate`].
+    pub reason: String,
+    /// Whether a receipt or an absence certificate decides the key.
+    pub is_proved: bool,
 }
 
-impl From<MergedLookup> for Lookup {
-    fn from(merged: MergedLookup) -> Self {
-        match merged.lookup {
-            Self::OtherUse { finality, .. } if !merged.is_confirmed => Self::Indeterminate {
-                reason: format!(
-                    "the id took effect under another deadline in slot {}, and too few validators state that this transfer did not",
-                    finality.slot
-                ),
-            },
-            lookup => lookup,
+impl MergedLookup {
+    /// Keeps every proof, and the state that least suggests that the body is unpaid.
+    fn add_answer(&mut self, answer: Self) {
+        let get_precedence = |state| match state {
+            BodyState::Unknown | BodyState::Unconfirmed => 0,
+            BodyState::Indeterminate => 1,
+            BodyState::Pending => 2,
+            BodyState::Absent | BodyState::Skipped => 3,
+        };
+        if get_precedence(answer.state) > get_precedence(self.state) {
+            (self.state, self.reason) = (answer.state, answer.reason);
+        }
+        self.is_proved |= answer.is_proved;
+        for id_use in answer.uses {
+            if self.uses.iter().all(|known| known.1.slot != id_use.1.slot) {
+                self.uses.push(id_use);
+            }
         }
     }
 }
@@ -146,7 +141,7 @@ pub(crate) async fn look_up_keys(
         .read_with_failover(timeout, |endpoint| request_lookups(pool, endpoint, keys))
         .await?;
     let open_indices: Vec<_> = (0..keys.len())
-        .filter(|&index| !lookups[index].is_proved())
+        .filter(|&index| !lookups[index].is_proved)
         .collect();
     let open_keys: Vec<_> = open_indices.iter().map(|&index| keys[index]).collect();
     let max_faults = pool.verifier.get_configuration().get_max_faults();
@@ -164,16 +159,14 @@ pub(crate) async fn look_up_keys(
         .map(ask_endpoint)
         .collect();
     while missing_count > 0
-        && !lookups.iter().all(Lookup::is_proved)
+        && !lookups.iter().all(|lookup| lookup.is_proved)
         && let Some((endpoint, result)) = requests.next().await
     {
         match result {
             Ok(answers) => {
                 missing_count -= 1;
                 for (&index, answer) in open_indices.iter().zip(answers) {
-                    if answer.get_precedence() > lookups[index].get_precedence() {
-                        lookups[index] = answer;
-                    }
+                    lookups[index].add_answer(answer);
                 }
             }
             Err(error) => {
@@ -183,12 +176,12 @@ pub(crate) async fn look_up_keys(
         }
     }
     let answer_count = 1 + max_faults - missing_count;
-    let has_enough_answers = answer_count >= count_required_answers(pool);
-    let merge_lookup = |lookup: Lookup| MergedLookup {
-        is_confirmed: has_enough_answers || lookup.is_proved(),
-        lookup,
-    };
-    Ok(lookups.into_iter().map(merge_lookup).collect())
+    if answer_count >= count_required_answers(pool) {
+        (lookups.iter_mut().map(|lookup| &mut lookup.state))
+            .filter(|state| **state == BodyState::Unconfirmed)
+            .for_each(|state| *state = BodyState::Unknown);
+    }
+    Ok(lookups)
 }
 
 pub(crate) async fn request_results(
@@ -210,7 +203,7 @@ async fn request_lookups(
     pool: &Pool,
     endpoint: EndpointIndex,
     keys: &[LookupKey],
-) -> Result<Vec<Lookup>, RequestError> {
+) -> Result<Vec<MergedLookup>, RequestError> {
     let mut results = request_results(pool, endpoint, keys, true).await?;
     let verify_results = || -> delmora_types::Result<Vec<_>> {
         (keys.iter().zip(&mut results))
@@ -229,31 +222,34 @@ fn convert_result(
     endpoint: EndpointIndex,
     result: TransferResult,
     verdict: Option<Verdict>,
-) -> Result<Lookup, RequestError> {
+) -> Result<MergedLookup, RequestError> {
+    let mut uses = Vec::new();
     if let (Some(transfer), Some(receipt)) = (result.transfer, result.receipt) {
         if transfer.as_ref().get_signature() != receipt.get_signature() {
             return Err(RequestError::from_invalid(
                 "the transfer's signature is not the receipt's",
             ));
         }
-        let finality = Box::new(Finality::new(pool.connections[endpoint].validator, receipt));
-        return Ok(match verdict {
-            Some(Verdict::Finalized) => Lookup::Finalized { transfer, finality },
-            _ => Lookup::OtherUse { transfer, finality },
-        });
+        let finality = Finality::new(pool.connections[endpoint].validator, receipt);
+        uses = vec![(transfer, Box::new(finality))];
     }
-    if verdict == Some(Verdict::Expired) {
-        return Ok(Lookup::Expired);
-    }
-    match result.status {
-        TransferStatus::Pending => Ok(Lookup::Pending),
-        TransferStatus::Unknown | TransferStatus::Expired => Ok(Lookup::Unknown),
+    let mut reason = String::new();
+    let state = match result.status {
+        _ if verdict == Some(Verdict::Expired) => BodyState::Absent,
+        _ if !uses.is_empty() => BodyState::Unconfirmed,
+        TransferStatus::Pending => BodyState::Pending,
+        TransferStatus::Unknown | TransferStatus::Expired => BodyState::Unconfirmed,
         TransferStatus::Indeterminate => {
-            let reason = format!("{:?}", result.reason.unwrap_or_default());
-            Ok(Lookup::Indeterminate {
-                reason: pool.describe_failure(endpoint, reason),
-            })
+            let detail = format!("{:?}", result.reason.unwrap_or_default());
+            reason = pool.describe_failure(endpoint, detail);
+            BodyState::Indeterminate
         }
-        status => Err(RequestError::Invalid(format!("unproved status {status:?}"))),
-    }
+        status => return Err(RequestError::Invalid(format!("unproved status {status:?}"))),
+    };
+    Ok(MergedLookup {
+        uses,
+        state,
+        reason,
+        is_proved: verdict.is_some(),
+    })
 }

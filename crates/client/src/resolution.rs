@@ -32,8 +32,11 @@ impl Finality {
 /// The permanent outcome of a submission. Up to f Byzantine validators cannot falsify it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Resolution {
-    /// The transfer, or one that differs only in its expiry, took effect. These bytes never do so again.
+    /// The transfer took effect, or its content did with an `expires_at_ms` of 0. These bytes never do so again.
     Finalized(Finality),
+    /// A receipt proves that the id took effect with equal content under another deadline, that of
+    /// `applied_transfer`. This transfer never does: it is unpaid, unless it renews that one.
+    Duplicate(Finality),
     /// A receipt proves that the id took effect with other content. This transfer never does.
     Conflict,
     /// The signatures of f+1 validators prove that its deadline passed before it took effect.

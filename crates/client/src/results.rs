@@ -11,6 +11,7 @@ use futures_util::future::try_join_all;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::pool::Pool;
+use crate::slots::request_slot_proof;
 
 /// How long an omitted slot proof may take to arrive with an earlier response of the connection.
 /// The client may have cancelled that request.
@@ -51,15 +52,8 @@ async fn load_omitted_proof(
 ) -> Result<Arc<SlotProof>, RequestError> {
     let fetch_proof = async {
         tokio::time::sleep(OMITTED_PROOF_TIMEOUT).await;
-        let connection = &pool.connections[endpoint];
-        let _guard = connection.lock_proof_request(slot).await;
-        let bytes = connection
-            .get_binary(&format!("/v1/slots/{slot}/proof"))
-            .await?;
-        let mut proof = Arc::new(borsh::from_slice(&bytes).map_err(RequestError::from_invalid)?);
-        pool.verify_response(endpoint, || pool.verifier.accept_slot_proof(&mut proof))
-            .await?;
-        Ok(proof)
+        let _guard = pool.connections[endpoint].lock_proof_request(slot).await;
+        request_slot_proof(pool, endpoint, slot).await
     };
     tokio::select! {
         biased;

@@ -1,9 +1,10 @@
-//! Verified reads of single slots: blocks, chain proofs and the tip.
+//! Verified reads of single slots: blocks and chain proofs.
 
-use delmora_types::{CertifiedBlock, ChainProof, FinalizedBlock, Header, Slot};
+use std::sync::Arc;
+
+use delmora_types::{CertifiedBlock, ChainProof, FinalizedBlock, Header, Slot, SlotProof};
 use http::StatusCode;
 
-use crate::Error;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::failover::timing::PROOF_POLL_TIMEOUT;
@@ -31,6 +32,21 @@ pub(crate) async fn request_block(
         block: finalized.block,
         certificate: finalized.certificate,
     })
+}
+
+/// Requests the proof of `slot`, and verifies the one that `endpoint` returns.
+pub(crate) async fn request_slot_proof(
+    pool: &Pool,
+    endpoint: EndpointIndex,
+    slot: Slot,
+) -> Result<Arc<SlotProof>, RequestError> {
+    let bytes = pool.connections[endpoint]
+        .get_binary(&format!("/v1/slots/{slot}/proof"))
+        .await?;
+    let mut proof = Arc::new(borsh::from_slice(&bytes).map_err(RequestError::from_invalid)?);
+    pool.verify_response(endpoint, || pool.verifier.accept_slot_proof(&mut proof))
+        .await?;
+    Ok(proof)
 }
 
 /// Returns a slot from `slot` on that `endpoint` proves to be finalized, or `None` if it has no proof in time.
@@ -61,7 +77,7 @@ pub(crate) async fn request_anchor_header(
 }
 
 /// Returns a verified proof of `slot` or a later one, with the slot that it proves.
-async fn request_chain_proof(
+pub(crate) async fn request_chain_proof(
     pool: &Pool,
     endpoint: EndpointIndex,
     slot: Slot,
@@ -86,26 +102,4 @@ async fn request_chain_proof(
         )));
     }
     Ok(Some((proved_slot, proof)))
-}
-
-/// Returns the highest slot that one of the first validators to answer claims and proves.
-pub(crate) async fn find_finalized_slot(pool: &Pool) -> Result<Slot, Error> {
-    let prove_claim = |endpoint: EndpointIndex| async move {
-        let slot = pool.connections[endpoint].get_finalized_slot().await?;
-        // The tip's certified header is served at once as an anchor; its checkpoint takes another slot.
-        let anchored_slot =
-            slot.saturating_sub(pool.verifier.get_genesis().get_parameters().window);
-        if anchored_slot > Slot(0)
-            && let Some((_, ChainProof::Anchor { header, .. })) =
-                request_chain_proof(pool, endpoint, anchored_slot).await?
-        {
-            return Ok(header.slot);
-        }
-        let proved_slot = request_proof(pool, endpoint, slot).await?;
-        proved_slot.ok_or_else(|| {
-            RequestError::Transport(format!("no proof of its finalized slot {slot}"))
-        })
-    };
-    let slots = pool.read_from_several(prove_claim).await?;
-    Ok(slots.into_iter().max().unwrap_or_default())
 }

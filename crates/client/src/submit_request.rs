@@ -135,13 +135,25 @@ fn convert_result(
     verdict: Option<Verdict>,
 ) -> VerifiedResult {
     let resolution = match (verdict, result.receipt, result.status) {
-        (Some(Verdict::Finalized), Some(receipt), _) => {
+        (Some(Verdict::Finalized | Verdict::Duplicate), Some(receipt), _) => {
             let is_other_body =
                 |applied: &Transfer| applied.as_ref().get_body() != transfer.as_ref().get_body();
-            Resolution::Finalized(Finality {
+            let finality = Finality {
                 applied_transfer: result.transfer.filter(is_other_body),
                 ..Finality::new(pool.connections[endpoint].validator, receipt)
-            })
+            };
+            match verdict {
+                Some(Verdict::Finalized) => Resolution::Finalized(finality),
+                _ => Resolution::Duplicate(finality),
+            }
+        }
+        (Some(Verdict::Skipped), Some(receipt), _) => {
+            let slot = receipt.header.slot;
+            return VerifiedResult::Declined {
+                reason: format!(
+                    "a block skipped it as a repeat, and its id took effect under another deadline in slot {slot}"
+                ),
+            };
         }
         (Some(Verdict::Conflict), ..) => Resolution::Conflict,
         (Some(Verdict::Expired), ..) => Resolution::Expired,

@@ -193,11 +193,12 @@ proptest! {
                     ..TransferResult::new(transfer.as_ref().get_key(), TransferStatus::Finalized)
                 };
                 match verify_result(&result, submitted).unwrap() {
-                    Some(Verdict::Finalized) => {
+                    Some(Verdict::Finalized) => prop_assert!(transfer == submitted),
+                    Some(Verdict::Duplicate) => {
                         prop_assert!(transfer.as_ref().is_same_payment(submitted.as_ref()));
-                        let is_applied_later = own_slots.first() > Some(&receipt.header.slot);
-                        prop_assert!(!is_applied_later || outcome.is_repeat());
+                        prop_assert!(own_slots.is_empty());
                     }
+                    Some(Verdict::Skipped) => prop_assert!(outcome.is_repeat()),
                     Some(verdict) => prop_assert!(verdict == Verdict::Conflict && own_slots.is_empty()),
                     None => prop_assert!(transfer != submitted),
                 }

@@ -9,17 +9,19 @@ from itertools import pairwise
 from typing import Self, TypeVar
 from uuid import UUID
 
-from . import follower, id_check, statement
+from . import follower, id_check, statement, tip
 from .block import Block
 from .configuration import Configuration
 from .deadline import check_assumed_window, check_deadline
 from .failover import POLL_TIMEOUT_S, Submission, resolve_items
+from .findings import MergedLookup, convert_lookup
 from .genesis import Genesis
 from .history import store_proofs
+from .payment import BodyState
 from .pool import Pool, UnavailableError
 from .response import Answer, Status
 from .transfer import SignedTransfer, Transfer, encode_transfers
-from .verdict import KEY_BYTES, Result, build_other_use, verify_claim, verify_submission
+from .verdict import KEY_BYTES, Result, verify_submission
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -29,8 +31,6 @@ SUBMISSION_THREAD_COUNT = 16
 LOOKUP_THREAD_COUNT = 4
 # If most ids at this distance share a slot, a lookup needs no sorting.
 SAMPLE_INTERVAL = 100
-# Statuses without a proof. Of those that validators state for one transfer, the first listed is the result.
-UNPROVED_STATUSES = (Status.PENDING, Status.INDETERMINATE, Status.UNKNOWN)
 
 
 def map_chunks(process_chunk: Callable[[list[T]], list[R]], items: list[T], thread_count: int) -> list[R]:
@@ -65,7 +65,7 @@ class Client:
         self._pool.close()
 
     def submit_transfers(self, transfers: Iterable[SignedTransfer]) -> list[Result]:
-        """Wait until each transfer is proved FINALIZED, CONFLICT or EXPIRED, or is INDETERMINATE."""
+        """Wait until each transfer is proved FINALIZED, DUPLICATE, CONFLICT or EXPIRED, or is INDETERMINATE."""
         transfers = list(transfers)
         # Version 1 allowed any expiry, so such a transfer may already have taken effect.
         if self._genesis.configuration.protocol_version > 1:
@@ -81,7 +81,7 @@ class Client:
     def look_up_transfers(
         self, debtor_member: int, ids: Iterable[UUID], *, expires_at_ms: int | Iterable[int] | None = None
     ) -> list[Result]:
-        """Return FINALIZED for each id, or an unproved status once f + 1 validators have no receipt for it.
+        """Return FINALIZED for each id, or an unproved status once f + 1 validators, or all that answer, lack it.
 
         `expires_at_ms`, one for all ids or one for each, is the signed value. It lets validators find a transfer of any
         age, and prove EXPIRED. With it, a use of the id under another deadline is INDETERMINATE, with `other_use`.
@@ -90,7 +90,8 @@ class Client:
         if expires_at_ms is not None:
             expiries = [expires_at_ms] * len(queries) if isinstance(expires_at_ms, int) else expires_at_ms
             queries = [key + expiry.to_bytes(8) for key, expiry in zip(queries, expiries, strict=True)]
-        return self._look_up_claims(queries)
+        lookups = self._look_up_claims(queries)
+        return [convert_lookup(self._genesis, query, lookup) for query, lookup in zip(queries, lookups, strict=True)]
 
     def check_transfers(self, transfers: Iterable[Transfer]) -> list[Result]:
         """Look up each transfer, and search the other uses of its id in at least the last three windows.
@@ -121,7 +122,7 @@ class Client:
             self.fetch_configuration()
         check_assumed_window(self._genesis)
 
-    def _look_up_claims(self, queries: list[bytes]) -> list[Result]:
+    def _look_up_claims(self, queries: list[bytes]) -> list[MergedLookup]:
         """`queries` are keys, either all with or all without an expiry."""
         path = "/v1/lookups?deadlines=true&" if queries and len(queries[0]) > KEY_BYTES else "/v1/lookups?"
         look_up_chunk = partial(self._look_up_chunk, path + "receipts=true")
@@ -144,8 +145,11 @@ class Client:
         return self._genesis.configuration
 
     def get_finalized_slot(self) -> int:
-        """Return a recent slot that a certificate proves: the highest among three validators."""
-        return follower.find_highest(self._pool, partial(follower.fetch_certified_tip, self._pool, self._genesis))
+        """Return the highest slot that a listed validator proves.
+
+        It waits for each validator's answer or timeout, unless one proves a block that is stamped after the call.
+        """
+        return tip.find_finalized_slot(self._pool)
 
     def follow_blocks(self, from_slot: int = 1, to_slot: int | None = None) -> Iterator[Block]:
         """Yield each block through `to_slot` once, in slot order, after a chain proof confirms it.
@@ -167,25 +171,22 @@ class Client:
             raise ValueError(f"member is {member!r}, expected an integer from 0 to 2**32 - 1")
         return statement.follow_statement(self._pool, member, from_slot, to_slot)
 
-    def _tally_claims(self, claims: dict[int, Result]) -> Result | None:
-        """Return an unproved result once f + 1 validators, or all that are listed, have given no proof."""
-        if len(claims) < min(self._genesis.max_faults + 1, len(self._pool.urls)):
-            return None
-        return min(claims.values(), key=lambda claim: UNPROVED_STATUSES.index(claim.status))
-
     def _submit_chunk(self, transfers: list[SignedTransfer]) -> list[Result]:
-        claims: defaultdict[int, dict[int, Result]] = defaultdict(dict)
+        # The unproved results of each item, by endpoint.
+        refusals: defaultdict[int, dict[int, Result]] = defaultdict(dict)
         pool = self._pool
 
         def evaluate_answer(item: int, endpoint: int, answer: Answer) -> Result | None:
-            if result := verify_submission(self._genesis, answer, transfers[item]):
+            result = verify_submission(self._genesis, answer, transfers[item])
+            if result and result.status != Status.INDETERMINATE:
                 if result.receipt and result.receipt.header.slot > pool.receipt_slots[endpoint]:
                     pool.preferred_endpoint, pool.receipt_slots[endpoint] = endpoint, result.receipt.header.slot
                 return result
-            if answer.status in (Status.REJECTED, Status.INDETERMINATE):
-                reason = transfers[item].find_defect(self._genesis) or answer.reason
-                claims[item][endpoint] = Result(Status.INDETERMINATE, reason=reason)
-                return self._tally_claims(claims[item])
+            if result or answer.receipt or answer.status in (Status.REJECTED, Status.INDETERMINATE):
+                reason = transfers[item].find_defect(self._genesis) or answer.reason or "no proof decides its deadline"
+                refusals[item][endpoint] = result or Result(Status.INDETERMINATE, reason=reason)
+                if len(refusals[item]) >= min(self._genesis.max_faults + 1, len(pool.urls)):
+                    return min(refusals[item].values(), key=lambda refusal: refusal.other_use is None)
             return None
 
         path = f"/v1/transfers?timeout_ms={1000 * POLL_TIMEOUT_S}"
@@ -195,17 +196,19 @@ class Client:
         """Return the slot that one validator states for each query, unverified, or 0."""
         return resolve_items(self._pool, path, queries, b"".join, lambda _item, _endpoint, answer: answer.slot)
 
-    def _look_up_chunk(self, path: str, queries: list[bytes]) -> list[Result]:
-        claims: defaultdict[int, dict[int, Result]] = defaultdict(dict)
+    def _look_up_chunk(self, path: str, queries: list[bytes]) -> list[MergedLookup]:
+        genesis, lookups = self._genesis, [MergedLookup() for _ in queries]
 
-        def evaluate_answer(item: int, endpoint: int, answer: Answer) -> Result | None:
-            if result := verify_claim(self._genesis, answer, queries[item]):
+        def conclude_item(item: int) -> MergedLookup | None:
+            lookup, required_count = lookups[item], min(genesis.max_faults + 1, max(len(self._pool.urls), 2))
+            if lookup.state == BodyState.UNCONFIRMED and len(lookup.endpoints) >= required_count:
+                lookup.state = BodyState.UNKNOWN
+            return lookup if lookup.endpoints else None
+
+        def evaluate_answer(item: int, endpoint: int, answer: Answer) -> MergedLookup | None:
+            if lookups[item].add_answer(genesis, queries[item], endpoint, answer):
                 self._pool.preferred_endpoint = endpoint
-                return result
-            if answer.receipt and answer.transfer:
-                claims[item][endpoint] = build_other_use(answer.transfer, answer.receipt)
-            elif answer.status in UNPROVED_STATUSES:
-                claims[item][endpoint] = Result(answer.status, reason=answer.reason)
-            return self._tally_claims(claims[item])
+                return lookups[item]
+            return conclude_item(item) if len(lookups[item].endpoints) > genesis.max_faults else None
 
-        return resolve_items(self._pool, path, queries, b"".join, evaluate_answer)
+        return resolve_items(self._pool, path, queries, b"".join, evaluate_answer, conclude_item=conclude_item)

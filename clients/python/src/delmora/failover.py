@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from .backoff import MOVE_BACKOFF
 from .codec import JSON_ERRORS
-from .follower import fetch_proved_slot
+from .follower import fetch_chain_proof
 from .pool import VALIDATOR_ERRORS, FailureLog, OverloadedError, Pool
 from .response import Answer, Status, decode_answers
 
@@ -28,7 +28,7 @@ def is_chain_advancing(pool: Pool, endpoint: int) -> bool:
     """Return whether `endpoint` proves a slot beyond its present one within the checkpoint timeout."""
     with suppress(*VALIDATOR_ERRORS, *JSON_ERRORS):
         slot: int = json.loads(pool.fetch_body(endpoint, STATUS_PATH))["finalized_slot"]
-        return fetch_proved_slot(pool, pool.genesis, endpoint, slot + 1) > slot
+        return fetch_chain_proof(pool, pool.genesis, endpoint, slot + 1)[0] > slot
     return False
 
 
@@ -89,8 +89,13 @@ def resolve_items(
     encode_items: Callable[[list[T]], bytes],
     evaluate_answer: AnswerEvaluator[R],
     submission: Submission | None = None,
+    conclude_item: Callable[[int], R | None] | None = None,
 ) -> list[R]:
-    """A failure, or an answer that is no result, moves the items on at once, unless `submission` keeps them."""
+    """A failure, or an answer that is no result, moves the items on at once, unless `submission` keeps them.
+
+    Once every endpoint has answered or failed, `conclude_item` can give an item's result without a further answer.
+    """
+    untried_endpoints = set(range(len(pool.urls)))
     results: dict[int, R] = {}
     failures, endpoint = FailureLog(pool), select_first_endpoint(pool)
     while unresolved := [item for item in range(len(items)) if item not in results]:
@@ -125,6 +130,13 @@ def resolve_items(
             is_busy = isinstance(error, OverloadedError)
             if submission and is_busy:
                 submission.record_poll(0)
+        untried_endpoints.discard(endpoint)
+        if conclude_item and not untried_endpoints:
+            for item in unresolved:
+                if item not in results and (result := conclude_item(item)) is not None:
+                    results[item] = result
+            if len(results) == len(items):
+                break
         failures.check_timeout()
         if submission and is_busy:
             has_progress = pool.receipt_slots[endpoint] > previous_slot

@@ -4,7 +4,6 @@ import json
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from typing import TypeVar
 
 from .backoff import Backoff
@@ -135,22 +134,13 @@ def follow_stream(
         failures.wait_for_retry(endpoint)
 
 
-def fetch_proved_slot(pool: Pool, genesis: Genesis, endpoint: int, slot: int) -> int:
-    """Return the highest slot that the chain proof for `slot` shows to be decided."""
+def fetch_chain_proof(pool: Pool, genesis: Genesis, endpoint: int, slot: int) -> tuple[int, int]:
+    """Return the highest slot that the chain proof for `slot` shows to be decided, and its timestamp or 0."""
     proof = json.loads(pool.fetch_body(endpoint, f"/v1/checkpoints/{slot}?timeout_ms={CHECKPOINT_TIMEOUT_MS}"))
     proved_slot, _ = verify_chain_proof(genesis, Reader(CHAIN_PROOF.encode_json(proof)))
-    return int(proof["header"]["slot"]) if proof["type"] == "anchor" else proved_slot
-
-
-def fetch_certified_tip(pool: Pool, genesis: Genesis, endpoint: int) -> int:
-    """Return the finalized slot that one validator states and proves. It reads no block, which a member may not."""
-    slot = json.loads(pool.fetch_body(endpoint, "/v1/status?peers=false"))["finalized_slot"]
-    require(type(slot) is int and slot >= 0, f"finalized_slot is {slot!r}")
-    if 0 < slot <= genesis.window:
-        # These slots anchor no other, and in a halt the last ones have no checkpoint.
-        with suppress(VerificationError):
-            return fetch_proved_slot(pool, genesis, endpoint, slot)
-    return fetch_proved_slot(pool, genesis, endpoint, max(slot - genesis.window, 1)) if slot else 0
+    if proof["type"] != "anchor":
+        return proved_slot, 0
+    return int(proof["header"]["slot"]), int(proof["header"]["timestamp_ms"])
 
 
 def find_highest(pool: Pool, fetch_number: Callable[[int], int]) -> int:

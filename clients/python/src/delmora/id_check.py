@@ -9,21 +9,21 @@ from collections.abc import Callable, Mapping
 from dataclasses import replace
 
 from .deadline import check_deadline, compute_deadline_ms, get_time_ms
+from .findings import Findings, MergedLookup
 from .genesis import Genesis
-from .receipt import Receipt
-from .response import Status
+from .payment import BodyState, PaymentStatus, decide_status
 from .transfer import EncodedBody, SignedTransfer, Transfer, sign_transfers
-from .verdict import Result, build_conflict, build_other_use, is_claim_decided
+from .verdict import KEY_BYTES, Result
 
 # A deadline is at most one window ahead, so the probes reach this many windows back.
 PROBED_WINDOW_COUNT = 3
 # A probe without a proof is repeated for this many slots, in which a block decides a pending transfer.
 PROBE_RETRY_SLOTS = 8
-LookUpClaims = Callable[[list[bytes]], list[Result]]
+LookUpClaims = Callable[[list[bytes]], list[MergedLookup]]
 
 
 def list_probe_expiries(genesis: Genesis, id: bytes, deadline_ms: int, now_ms: int) -> list[int]:
-    """Cover the windows before the validity, all since an old deadline that left the index, and that of a UUIDv7."""
+    """Cover the windows before the validity, all from `deadline_ms` until a window before `now_ms`, and a UUIDv7's."""
     # Protocol version 1 forgets no id, but a validator can withhold the proof of the upgrade.
     window_ms = genesis.deduplication_window_ms
     expiries_ms = [deadline_ms - count * window_ms for count in range(1, PROBED_WINDOW_COUNT + 1)]
@@ -33,60 +33,67 @@ def list_probe_expiries(genesis: Genesis, id: bytes, deadline_ms: int, now_ms: i
     return [expiry_ms for expiry_ms in expiries_ms if expiry_ms >= genesis.genesis_time_ms]
 
 
-def look_up_probes(genesis: Genesis, look_up_claims: LookUpClaims, claims: list[bytes]) -> list[Result]:
+def look_up_probes(genesis: Genesis, look_up_claims: LookUpClaims, claims: list[bytes]) -> list[MergedLookup]:
     """Repeat each probe that gets no proof: a validator proves no absence of an id that another process has pending."""
-    results, slot_interval_s = look_up_claims(claims), genesis.slot_interval_ms / 1000
+    lookups, slot_interval_s = look_up_claims(claims), genesis.slot_interval_ms / 1000
     retry_deadline = time.monotonic() + PROBE_RETRY_SLOTS * slot_interval_s
+    final_states = (BodyState.ABSENT, BodyState.INDETERMINATE)
     while time.monotonic() < retry_deadline:
-        indices = [index for index, result in enumerate(results) if result.status in (Status.PENDING, Status.UNKNOWN)]
+        indices = [index for index, lookup in enumerate(lookups) if not (lookup.uses or lookup.state in final_states)]
         if not indices:
             break
         time.sleep(slot_interval_s)
-        for index, result in zip(indices, look_up_claims([claims[index] for index in indices]), strict=True):
-            results[index] = result
-    return results
+        for index, lookup in zip(indices, look_up_claims([claims[index] for index in indices]), strict=True):
+            lookups[index] = lookup
+    return lookups
 
 
-def get_use(result: Result) -> tuple[SignedTransfer, Receipt] | None:
-    return result.get_proof() if result.status == Status.FINALIZED else result.other_use
+def collect_findings(
+    genesis: Genesis, look_up_claims: LookUpClaims, payments: list[tuple[Transfer, ...]]
+) -> list[Findings]:
+    """Look up the bodies of each payment, starting with that of its first date, and search its id's other uses."""
+    all_findings = []
+    for transfers in payments:
+        bodies = [EncodedBody(transfer.encode()) for transfer in transfers]
+        for transfer in transfers:
+            transfer.require_deadline_ms(genesis)
+        all_findings.append(Findings(genesis, [body.get_claim() for body in bodies], bodies[0]))
+    open_findings = all_findings
+    for index in range(max(map(len, payments), default=0)):
+        lookups = look_up_claims([findings.claims[index] for findings in open_findings])
+        for findings, lookup in zip(open_findings, lookups, strict=True):
+            # Before the deadline no history is read, so this status must not stop a payment.
+            deadline_ms = findings.evidence.list_bodies()[index].deadline_ms or 0
+            if lookup.state == BodyState.INDETERMINATE and deadline_ms > get_time_ms():
+                lookup.state = BodyState.UNCONFIRMED
+            findings.add_body_lookup(index, lookup)
+        open_findings = [item for item in open_findings if decide_status(item.evidence)[0] != PaymentStatus.FINALIZED]
 
-
-def classify_use(genesis: Genesis, body: EncodedBody, applied: SignedTransfer, receipt: Receipt) -> Result:
-    if not is_claim_decided(genesis, applied, receipt, body.get_claim()):
-        return build_other_use(applied, receipt)
-    if not body.is_same_payment(applied):
-        return build_conflict(applied, receipt)
-    return Result(Status.FINALIZED, applied, receipt)
+    # A proof of absence ends a lookup, so one validator could hide a renewal in the current window, which has none yet.
+    open_findings = [findings for findings in open_findings if not findings.evidence.uses]
+    expired = [findings for findings in open_findings if findings.evidence.own.state == BodyState.ABSENT]
+    for findings, lookup in zip(expired, look_up_claims([item.claims[0][:KEY_BYTES] for item in expired]), strict=True):
+        findings.add_uses(lookup)
+    now_ms, probes = get_time_ms(), list[tuple[Findings, bytes]]()
+    for findings in open_findings:
+        key, deadlines_ms = (
+            findings.claims[0][:KEY_BYTES],
+            [body.deadline_ms or 0 for body in findings.evidence.list_bodies()],
+        )
+        expiries_ms = list_probe_expiries(genesis, key[4:], deadlines_ms[0], max(now_ms, deadlines_ms[-1]))
+        probes += [(findings, key + expiry_ms.to_bytes(8)) for expiry_ms in expiries_ms]
+    probe_lookups = look_up_probes(genesis, look_up_claims, [claim for _, claim in probes])
+    for (findings, _), lookup in zip(probes, probe_lookups, strict=True):
+        findings.add_uses(lookup)
+        if lookup.state != BodyState.ABSENT:
+            findings.add_uncleared_window(lookup.reason or "the validators gave no proof")
+    return all_findings
 
 
 def check_transfers(genesis: Genesis, look_up_claims: LookUpClaims, transfers: list[Transfer]) -> list[Result]:
     """Implements `Client.check_transfers`."""
-    bodies = [EncodedBody(transfer.encode()) for transfer in transfers]
-    deadlines_ms = [transfer.require_deadline_ms(genesis) for transfer in transfers]
-    results, now_ms = look_up_claims([body.get_claim() for body in bodies]), get_time_ms()
-    uses = [get_use(result) for result in results]
-    # A proof of absence ends a lookup, so one validator could hide a renewal in the current window, which has none yet.
-    expired_indices = [index for index, result in enumerate(results) if result.status == Status.EXPIRED]
-    recent_results = look_up_claims([bodies[index].get_key() for index in expired_indices])
-    for index, result in zip(expired_indices, recent_results, strict=True):
-        uses[index] = get_use(result)
-    probes = [
-        (index, body.get_key() + expiry_ms.to_bytes(8))
-        for index, body in enumerate(bodies)
-        if uses[index] is None
-        for expiry_ms in list_probe_expiries(genesis, transfers[index].id.bytes, deadlines_ms[index], now_ms)
-    ]
-    probe_results = look_up_probes(genesis, look_up_claims, [claim for _, claim in probes])
-    for (index, _), probe in zip(probes, probe_results, strict=True):
-        uses[index] = uses[index] or get_use(probe)
-        if probe.status != Status.EXPIRED:
-            cause = probe.reason or "the validators gave no proof"
-            reason = f"cannot tell whether the id was used under another date: {cause}"
-            results[index] = Result(Status.INDETERMINATE, reason=reason)
-    return [
-        classify_use(genesis, body, *use) if use else result
-        for body, use, result in zip(bodies, uses, results, strict=True)
-    ]
+    all_findings = collect_findings(genesis, look_up_claims, [(transfer,) for transfer in transfers])
+    return [findings.build_result() for findings in all_findings]
 
 
 def renew_transfers(
@@ -99,14 +106,13 @@ def renew_transfers(
     """Implements `Client.renew_transfers`."""
     check_deadline(genesis, expires_at_ms)
     renewed = [replace(transfer, expires_at_ms=expires_at_ms) for transfer in transfers]
-    previous_results = check_transfers(genesis, look_up_claims, transfers)
-    results: list[SignedTransfer | Result] = []
-    payable: dict[int, Transfer] = {}
-    for index, result in enumerate(check_transfers(genesis, look_up_claims, renewed)):
-        is_expired = previous_results[index].status == Status.EXPIRED
-        if is_expired and result.status in (Status.UNKNOWN, Status.PENDING):
-            payable[index] = renewed[index]
-        results.append(result if is_expired or result.status == Status.FINALIZED else previous_results[index])
+    all_findings = collect_findings(genesis, look_up_claims, list(zip(transfers, renewed, strict=True)))
+    results: list[SignedTransfer | Result] = [findings.build_result() for findings in all_findings]
+    payable = {
+        index: renewed[index]
+        for index, findings in enumerate(all_findings)
+        if decide_status(findings.evidence)[0] in (PaymentStatus.UNKNOWN, PaymentStatus.PENDING)
+    }
     for index, signed in zip(payable, sign_transfers(genesis, payable.values(), secret_keys), strict=True):
         results[index] = signed
     return results

@@ -21,9 +21,11 @@ class Status(Enum):
     OVERLOADED = 5
     UNKNOWN = 6
     INDETERMINATE = 7
+    # No validator states this one. The client derives it from the proofs of a submission.
+    DUPLICATE = 8
 
 
-STATUSES = tuple(Status)
+STATUSES = tuple(Status)[: Status.DUPLICATE.value]
 MAX_REASON_BYTES = 500
 # The tag of a receipt or transfer that is in a row of the table. Validators of release 0.2.0 use only 0 and 1.
 ROW_TAG = 2

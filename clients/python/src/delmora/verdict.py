@@ -7,6 +7,7 @@ from .deadline import compute_deadline_ms, compute_retention_ms
 from .execution import Outcome, ProofType, verify_attestations
 from .genesis import Genesis
 from .merkle import ABSENCE_TAG, apply_path, hash_absence_leaf
+from .payment import PERMANENT_MS
 from .receipt import Receipt
 from .response import Answer, Status
 from .transfer import SignedTransfer
@@ -18,8 +19,8 @@ KEY_BYTES = 20
 class Result:
     """`transfer` and `receipt` are present, and verified, exactly if `status` is FINALIZED.
 
-    `transfer` is the body that took effect, whose expiry can differ from the submitted one.
-    An INDETERMINATE lookup has `other_use` if the id provably took effect under an earlier or later deadline.
+    `transfer` is the body that took effect. It has the submitted deadline, or an `expires_at_ms` of 0.
+    `other_use` proves that the id took effect under another deadline. DUPLICATE has it, and INDETERMINATE can.
     """
 
     status: Status
@@ -53,30 +54,24 @@ def verify_repeat(genesis: Genesis, answer: Answer, submitted: SignedTransfer) -
     return outcome
 
 
-def compare_periods(genesis: Genesis, receipt: Receipt, claim: bytes) -> tuple[bool, bool]:
-    """Return whether the id of `receipt` is retained through the deadline of `claim`, and whether it precedes it."""
-    deadline_ms = compute_deadline_ms(genesis, claim[4:KEY_BYTES], int.from_bytes(claim[KEY_BYTES:]))
-    if deadline_ms is None or receipt.execution_proof[0] == ProofType.ATTESTATION:
-        return True, True
+def compute_excluded_deadlines_ms(genesis: Genesis, receipt: Receipt, key: bytes) -> tuple[int, int]:
+    """Return the inclusive range of deadlines with which no other body of `key`, that of `receipt`, takes effect."""
+    if receipt.execution_proof[0] == ProofType.ATTESTATION:
+        return 0, PERMANENT_MS
     timestamp_ms = receipt.header.timestamp_ms
     # The window is unknown until the upgrade from version 1 has its proof.
-    is_window_known = genesis.configuration.protocol_version > 1
-    is_covered = is_window_known and deadline_ms <= compute_retention_ms(genesis, claim[4:KEY_BYTES], timestamp_ms)
-    return is_covered, timestamp_ms <= deadline_ms
-
-
-def is_claim_decided(genesis: Genesis, applied: SignedTransfer, receipt: Receipt, claim: bytes) -> bool:
-    """Return whether `applied` is the only body that can take effect in the validity of `claim`."""
-    return applied.get_claim().startswith(claim) or all(compare_periods(genesis, receipt, claim))
+    if genesis.configuration.protocol_version == 1:
+        return timestamp_ms, timestamp_ms
+    return timestamp_ms, compute_retention_ms(genesis, key[4:], timestamp_ms)
 
 
 def build_conflict(applied: SignedTransfer, receipt: Receipt) -> Result:
     return Result(Status.CONFLICT, reason=f"slot {receipt.header.slot} applied {applied.decode_body()}")
 
 
-def build_other_use(applied: SignedTransfer, receipt: Receipt) -> Result:
-    reason = f"the id took effect under another deadline in slot {receipt.header.slot}"
-    return Result(Status.INDETERMINATE, reason=reason, other_use=(applied, receipt))
+def build_other_use(status: Status, applied: SignedTransfer, receipt: Receipt, detail: str = "") -> Result:
+    reason = f"the id took effect under another deadline in slot {receipt.header.slot}{detail}"
+    return Result(status, reason=reason, other_use=(applied, receipt))
 
 
 def verify_claim(
@@ -84,7 +79,8 @@ def verify_claim(
 ) -> Result | None:
     """Return the result that no later block contradicts, or None if the proofs do not suffice for one.
 
-    `claim` is a key with an optional expiry. A lookup has no `submitted`, and its caller compares the content.
+    `claim` is a key with an optional expiry. A lookup has no `submitted`, and its caller compares the content and the
+    deadline. INDETERMINATE means that a block skipped `submitted`, which may have taken effect before.
     """
     receipt, applied = answer.receipt, answer.transfer or submitted
     if receipt is None:
@@ -95,19 +91,28 @@ def verify_claim(
     if submitted and applied.body == submitted.body:
         return Result(Status.FINALIZED, submitted, receipt)
     require(receipt.get_signature() == applied.signature, "the applied signature is not the receipt's")
+    if len(claim) == KEY_BYTES or applied.get_claim() == claim and not submitted:
+        return Result(Status.FINALIZED, applied, receipt)
     # An id can take effect again after its retention, so `claim` may be the earlier or the later of two uses.
-    is_definite = is_claim_decided(genesis, applied, receipt, claim)
-    if submitted and not applied.is_same_payment(submitted):
-        is_definite = (
-            is_definite
-            or verify_repeat(genesis, answer, submitted) == Outcome.CONFLICT
-            or verify_absence(genesis, answer, claim)
-        )
-        return build_conflict(applied, receipt) if is_definite else None
-    if submitted and not is_definite:
-        is_covered, _ = compare_periods(genesis, receipt, claim)
-        is_definite = is_covered or verify_repeat(genesis, answer, submitted) is not None
-    return Result(Status.FINALIZED, applied, receipt) if is_definite else None
+    first_ms, last_ms = compute_excluded_deadlines_ms(genesis, receipt, applied.get_key())
+    deadline_ms = compute_deadline_ms(genesis, claim[4:KEY_BYTES], int.from_bytes(claim[KEY_BYTES:]))
+    is_decided = deadline_ms is None or applied.get_claim() == claim or first_ms <= deadline_ms <= last_ms
+    if not is_decided and verify_absence(genesis, answer, claim):
+        return Result(Status.EXPIRED)
+    if not submitted:
+        return Result(Status.FINALIZED, applied, receipt) if is_decided else None
+    repeat_outcome = None if is_decided else verify_repeat(genesis, answer, submitted)
+    if not applied.is_same_payment(submitted):
+        return build_conflict(applied, receipt) if is_decided or repeat_outcome == Outcome.CONFLICT else None
+    if not is_decided and repeat_outcome is None:
+        return None
+    if applied.expires_at_ms in (0, deadline_ms):
+        return Result(Status.FINALIZED, applied, receipt)
+    # The replay of a paid body is skipped too, so the skip must be due to the entry of `receipt`.
+    repeat = answer.repeat_receipt
+    if is_decided or repeat and repeat.header.slot >= receipt.header.slot and repeat.header.timestamp_ms <= last_ms:
+        return build_other_use(Status.DUPLICATE, applied, receipt)
+    return build_other_use(Status.INDETERMINATE, applied, receipt, ", and a block skipped this transfer as a repeat")
 
 
 def verify_submission(genesis: Genesis, answer: Answer, submitted: SignedTransfer) -> Result | None:

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use delmora_types::api::TransferStatus;
 use delmora_types::{AbsenceCertificate, AbsenceClaim, Assertion};
 
 use super::answer::Answer;
@@ -13,8 +14,11 @@ use crate::state::State;
 
 /// The memory of one signature with its signer.
 const SIGNATURE_BYTES: usize = 66;
+/// Half of a client's timeout for a lookup.
+const OPTIONAL_ABSENCE_TIMEOUT: Duration = Duration::from_secs(1);
+const OPTIONAL_ABSENCE_TIMEOUT_PER_KEY: Duration = Duration::from_millis(5);
 
-/// Gives the answer at each index the certificate of its claim, or else makes it retryable.
+/// Replaces the answer at each index by `expired` with the certificate of its claim, or else makes it retryable.
 pub(super) async fn attach_absences(
     state: &State,
     caller: &Caller,
@@ -28,7 +32,8 @@ pub(super) async fn attach_absences(
             outcome = certify_absences(state, caller, claims)
                 .await
                 .map(|certificates| {
-                    for (index, certificate) in indices.iter().zip(certificates) {
+                    for ((index, claim), certificate) in part.iter().zip(certificates) {
+                        answers[*index] = Answer::new(claim.key, TransferStatus::Expired);
                         answers[*index].result.absence = Some(certificate);
                     }
                 });
@@ -40,6 +45,27 @@ pub(super) async fn attach_absences(
         }
     }
     outcome
+}
+
+/// Adds the certificate of its claim to the answer at each index, which has the receipt of a later use.
+/// The receipt is an answer by itself, so a failure or a timeout leaves it unchanged.
+pub(super) async fn attach_optional_absences(
+    state: &State,
+    caller: &Caller,
+    answers: &mut [Answer],
+    claims: &[(usize, AbsenceClaim)],
+) {
+    for part in claims.chunks(AbsenceClaim::MAX_COUNT) {
+        let certifying = certify_absences(state, caller, part.iter().map(|item| item.1).collect());
+        let timeout =
+            OPTIONAL_ABSENCE_TIMEOUT + OPTIONAL_ABSENCE_TIMEOUT_PER_KEY * part.len() as u32;
+        let Ok(Ok(certificates)) = tokio::time::timeout(timeout, certifying).await else {
+            return;
+        };
+        for ((index, _), certificate) in part.iter().zip(certificates) {
+            answers[*index].result.absence = Some(certificate);
+        }
+    }
 }
 
 async fn certify_absences(

@@ -2,10 +2,10 @@
 
 use delmora_types::api::TransferResult;
 use delmora_types::api::TransferStatus::{Expired, Finalized, Indeterminate, Pending, Unknown};
-use delmora_types::{AbsenceClaim, ChainState, HistoryQuery, IndexEntry, TransferKey};
+use delmora_types::{AbsenceClaim, ChainState, HistoryQuery, IndexEntry};
 use tokio::time::{Instant, timeout_at};
 
-use super::absences::attach_absences;
+use super::absences::{attach_absences, attach_optional_absences};
 use super::answer::{ANSWER_BYTES, Answer};
 use super::pending::PERSISTENCE_TIMEOUT;
 use super::receipts::attach_receipts;
@@ -38,12 +38,17 @@ pub(crate) async fn look_up_claims(
 
     let persistence_deadline = Instant::now() + PERSISTENCE_TIMEOUT;
     let (mut answers, mut query_indices, mut queries) = (Vec::new(), Vec::new(), Vec::new());
-    for ((claim, entry), persistence) in claims.iter().zip(entries).zip(persistences) {
-        let slot = (entry.map(|entry| entry.slot)).filter(|slot| *slot <= finalized_slot);
-        let mut answer = Answer::new(claim.key, Unknown);
-        if let Some(slot) = slot {
-            answer = Answer::new(claim.key, Finalized).with_slot(slot);
-        } else if let Some(persistence) = persistence
+    for ((claim, entry), persistence) in
+        claims.iter().zip(entries.iter().copied()).zip(persistences)
+    {
+        let published = entry.filter(|entry| entry.slot <= finalized_slot);
+        let mut answer = match published {
+            Some(entry) => Answer::new(claim.key, Finalized).with_slot(entry.slot),
+            None => Answer::new(claim.key, Unknown),
+        };
+        // An entry that ends before the deadline is an earlier use, after which the claim can be pending.
+        if published.is_none_or(|entry| is_earlier_use(&entry, find_deadline_ms(&tip, claim)))
+            && let Some(persistence) = persistence
             && let Ok(Ok(())) = timeout_at(persistence_deadline, persistence).await
         {
             answer = Answer::new(claim.key, Pending);
@@ -57,20 +62,25 @@ pub(crate) async fn look_up_claims(
     }
 
     let findings = search_history(state, caller, &queries).await?;
-    let mut absences = Vec::new();
+    let (mut absences, mut searched_uses) = (Vec::new(), Vec::new());
     for (index, finding) in query_indices.into_iter().zip(findings) {
         let (claim, answer) = (claims[index], &mut answers[index]);
-        let is_unknown = answer.result.status == Unknown;
+        let deadline_ms = find_deadline_ms(&tip, &claim);
+        let has_later_use = answer.result.status == Finalized
+            && entries[index].is_some_and(|entry| !is_earlier_use(&entry, deadline_ms));
         match finding {
             Ok(Some(entry)) => *answer = Answer::new(claim.key, Finalized).with_slot(entry.slot),
-            Ok(None) if is_unknown && tip.find_history_query(&claim).is_some() => {
+            Ok(None) if deadline_ms.is_some() && !has_later_use => {
                 *answer = Answer::new(claim.key, Expired);
                 absences.extend(has_receipts.then_some((index, claim)));
             }
-            Err(reason) if is_unknown => {
+            Err(reason) if deadline_ms.is_some() || answer.result.status == Unknown => {
                 *answer = Answer::new(claim.key, Indeterminate).with_reason(reason);
             }
             _ => {}
+        }
+        if deadline_ms.is_some() && answer.result.status == Finalized {
+            searched_uses.push((index, claim));
         }
     }
     attach_receipts(
@@ -81,7 +91,23 @@ pub(crate) async fn look_up_claims(
     )
     .await?;
     attach_absences(state, caller, &mut answers, &absences).await?;
+    let parameters = tip.get_configuration().get_parameters();
+    searched_uses.retain(|(index, claim)| {
+        let receipt = answers[*index].result.receipt.as_ref();
+        receipt.is_some_and(|receipt| !receipt.precedes_deadline(*claim, parameters))
+    });
+    attach_optional_absences(state, caller, &mut answers, &searched_uses).await;
     Ok(answers.into_iter().map(|answer| answer.result).collect())
+}
+
+/// Returns the deadline of `claim`, or `None` in a lookup without one.
+fn find_deadline_ms(tip: &ChainState, claim: &AbsenceClaim) -> Option<u64> {
+    (claim.get_deadline_ms(tip.get_configuration().get_parameters()))
+        .filter(|time_ms| *time_ms != AbsenceClaim::UNKNOWN_EXPIRY)
+}
+
+fn is_earlier_use(entry: &IndexEntry, deadline_ms: Option<u64>) -> bool {
+    Some(entry.retain_until_ms) < deadline_ms
 }
 
 /// Returns what to ask the history about `claim`, for which the index has `entry`.
@@ -91,16 +117,15 @@ fn plan_queries(
     entry: Option<IndexEntry>,
 ) -> [Option<HistoryQuery>; 2] {
     let (key, parameters) = (claim.key, tip.get_configuration().get_parameters());
-    let deadline_ms = claim.get_deadline_ms(parameters);
-    if let Some(deadline_ms) =
-        deadline_ms.filter(|time_ms| *time_ms != AbsenceClaim::UNKNOWN_EXPIRY)
-    {
+    if let Some(deadline_ms) = find_deadline_ms(tip, claim) {
         let window_ms = parameters.get_deduplication_window_ms();
-        let is_answered =
-            entry.is_some_and(|entry| !can_be_second_use(&entry, deadline_ms, window_ms));
+        let is_answered = entry.is_some_and(|entry| {
+            !is_earlier_use(&entry, Some(deadline_ms))
+                && !can_be_second_use(&entry, deadline_ms, window_ms)
+        });
         return [tip.find_history_query(claim).filter(|_| !is_answered), None];
     }
-    if entry.is_some() || !can_have_left_index(tip, &key) {
+    if entry.is_some() || !can_have_left_index(tip) {
         return [None; 2];
     }
     // The time in a UUIDv7 suggests where to look, although the transfer may have had an expiry.
@@ -117,13 +142,9 @@ fn plan_queries(
     ]
 }
 
-fn can_have_left_index(tip: &ChainState, key: &TransferKey) -> bool {
-    let (parameters, start_ms) = (
-        tip.get_configuration().get_parameters(),
-        tip.get_next_start_ms(),
-    );
-    parameters.deduplication_window_ms.is_some_and(|window_ms| {
-        let is_recent = |time_ms: u64| time_ms.abs_diff(start_ms) <= window_ms;
-        !is_recent(parameters.genesis_time_ms) && !key.get_time_ms().is_some_and(is_recent)
-    })
+/// The time in a UUIDv7 is no bound: with an expiry, its transfer can take effect long before.
+fn can_have_left_index(tip: &ChainState) -> bool {
+    let parameters = tip.get_configuration().get_parameters();
+    let age_ms = tip.get_next_start_ms().abs_diff(parameters.genesis_time_ms);
+    (parameters.deduplication_window_ms).is_some_and(|window_ms| age_ms > window_ms)
 }

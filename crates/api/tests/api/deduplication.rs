@@ -67,18 +67,23 @@ async fn submit_verified(fixture: &Arc<Fixture>, transfer: &Transfer) -> Transfe
 }
 
 fn assert_proved(fixture: &Fixture, result: &TransferResult, transfer: &Transfer) {
+    let has_other_expiry = (result
+        .transfer
+        .iter()
+        .map(|applied| applied.as_ref().get_expires_at_ms()))
+    .any(|expiry_ms| ![0, transfer.as_ref().get_expires_at_ms()].contains(&expiry_ms));
     let expected = match result.status {
+        Finalized if has_other_expiry => Some(Verdict::Duplicate),
         Finalized => Some(Verdict::Finalized),
         Conflict => Some(Verdict::Conflict),
         Expired => Some(Verdict::Expired),
         _ => None,
     };
     let verifier = (&*fixture.network.genesis, &fixture.verifier.inner as _);
-    assert_eq!(
-        result.verify(transfer.as_ref(), &verifier),
-        Ok(expected),
-        "{result:?}"
-    );
+    let verdict = result.verify(transfer.as_ref(), &verifier).unwrap();
+    // Whose entry a block's skip was due to is proved only within the first retention.
+    let is_skipped = expected == Some(Verdict::Duplicate) && verdict == Some(Verdict::Skipped);
+    assert!(verdict == expected || is_skipped, "{verdict:?}: {result:?}");
 }
 
 async fn look_up_with_expiry(fixture: &Fixture, transfer: &Transfer) -> TransferResult {
@@ -191,7 +196,7 @@ async fn an_old_applied_transfer_is_finalized_or_indeterminate() {
         );
     }
     let recent = sign_undated(&fixture, build_uuid_v7(GENESIS_TIME_MS + 6 * WINDOW_MS, 2));
-    assert_eq!(fixture.look_up_transfer(&recent).await.status, Unknown);
+    assert_eq!(look_up_with_expiry(&fixture, &recent).await.status, Unknown);
     let valid = sign_payment(&fixture, 2, 100, 7 * WINDOW_MS);
     assert_eq!(look_up_with_expiry(&fixture, &valid).await.status, Unknown);
     assert_eq!(fixture.get_submitted(), []);
@@ -212,6 +217,71 @@ async fn a_repeat_gets_its_own_slot_after_its_payment_took_effect_again() {
             Some(slot)
         );
     }
+}
+
+#[tokio::test]
+async fn a_lookup_without_the_history_names_no_other_use() {
+    for looked_up_index in [0, 1] {
+        let fixture = Fixture::start().await;
+        let transfers =
+            [0, 2 * WINDOW_MS].map(|lifetime_ms| sign_payment(&fixture, 1, 100, lifetime_ms));
+        finalize_next(&fixture, &[&transfers[0]], 0);
+        advance_time(&fixture, 3 * WINDOW_MS / 2);
+        if looked_up_index == 0 {
+            assert_eq!(
+                finalize_next(&fixture, &[&transfers[1]], 0),
+                [Outcome::Applied]
+            );
+        } else {
+            advance_time(&fixture, WINDOW_MS);
+        }
+        fixture.backend.ledger.lock().is_history_missing = true;
+        let result = look_up_with_expiry(&fixture, &transfers[looked_up_index]).await;
+        assert_eq!(result.status, Indeterminate, "{looked_up_index}");
+    }
+}
+
+#[tokio::test]
+async fn an_expired_body_stays_expired_beside_a_pending_and_a_paid_renewal() {
+    let fixture = Fixture::start().await;
+    advance_time(&fixture, WINDOW_MS / 2);
+    let [expired, renewal] =
+        [0, WINDOW_MS].map(|lifetime_ms| sign_payment(&fixture, 1, 100, lifetime_ms));
+    assert_eq!(submit_verified(&fixture, &renewal).await.status, Pending);
+    assert_eq!(
+        look_up_with_expiry(&fixture, &expired).await.status,
+        Expired
+    );
+    finalize_next(&fixture, &[&renewal], 0);
+    assert_eq!(submit_verified(&fixture, &expired).await.status, Expired);
+    let result = look_up_with_expiry(&fixture, &expired).await;
+    assert_eq!(result.transfer.as_ref(), Some(&renewal));
+    let verifier = (&*fixture.network.genesis, &fixture.verifier.inner as _);
+    assert_eq!(
+        result.verify(expired.as_ref(), &verifier),
+        Ok(Some(Verdict::Expired))
+    );
+    fixture.backend.ledger.lock().are_peers_silent = true;
+    let result = look_up_with_expiry(&fixture, &expired).await;
+    assert_eq!((result.transfer, result.absence), (Some(renewal), None));
+}
+
+#[tokio::test]
+async fn a_paid_transfer_with_a_post_dated_uuid_v7_is_never_unknown() {
+    let fixture = Fixture::start().await;
+    let transfer = sign_payment(
+        &fixture,
+        build_uuid_v7(GENESIS_TIME_MS + 4 * WINDOW_MS, 1),
+        100,
+        0,
+    );
+    finalize_next(&fixture, &[&transfer], 0);
+    advance_time(&fixture, 4 * WINDOW_MS);
+    let fixture = fixture.restart().await;
+    assert_eq!(
+        fixture.look_up_transfer(&transfer).await.status,
+        Indeterminate
+    );
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use delmora_client::LookupKey;
-use delmora_types::{MemberId, Parameters, Transfer, TransferKey, TransferRef};
+use delmora_types::{MemberId, Parameters, Transfer, TransferKey};
 
 use super::{Column, compute_expiry_ms};
 
@@ -40,13 +40,6 @@ impl Row {
             expires_at_ms: Some(self.unsigned.as_ref().get_expires_at_ms())
                 .filter(|time_ms| *time_ms > 0),
         }
-    }
-
-    /// Returns whether `paid`, which took effect with this row's id at `timestamp_ms`, precedes the
-    /// row's date, so that the row may mean a new payment.
-    pub(crate) fn is_paid_before_date(&self, paid: TransferRef<'_>, timestamp_ms: u64) -> bool {
-        ![0, self.unsigned.as_ref().get_expires_at_ms()].contains(&paid.get_expires_at_ms())
-            && Some(timestamp_ms) < self.date_ms
     }
 
     /// Returns the row as it was signed under the date `date_ms`.

@@ -395,11 +395,11 @@ async fn a_batch_may_be_resumed_or_extended_but_not_edited() {
 }
 
 #[tokio::test]
-async fn a_paid_row_with_a_later_expiry_is_already_paid() {
+async fn a_paid_row_with_a_later_expiry_is_another_payment() {
     let (_mock, network) = start_network().await;
     let directory = tempfile::tempdir().unwrap();
-    for (hours, expected) in [(1, RowStatus::Finalized), (2, RowStatus::AlreadyFinalized)] {
-        let path = directory.path().join(hours.to_string());
+    for (hours, expected) in [(1, RowStatus::Finalized), (2, RowStatus::PaidBeforeDate)] {
+        let path = directory.path().join("receipts.jsonl");
         let paths = ResultPaths {
             results: None,
             receipts: Some(path.clone()),

@@ -13,7 +13,7 @@ use delmora_client::mock::Behavior;
 use delmora_client::sign_transfers;
 use delmora_types::api::{MAX_KEYS_PER_LOOKUP, TransferStatus};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Hash, Parameters, Signature};
+use delmora_types::{Hash, Parameters, Signature, Slot};
 
 use super::*;
 
@@ -96,6 +96,13 @@ impl Fixture {
         )
         .await
         .unwrap()
+    }
+
+    /// Looks up the first row of `text` as `status --id` does.
+    async fn look_up_id(&self, text: &str, age: u64) -> Summary {
+        let row = self.parse_rows(text, age).remove(0);
+        let (key, writer) = ((&row.unsigned).into(), self.create_writer());
+        (look_up_key(&self.network, "", key, row.date_ms, writer).await).unwrap()
     }
 
     fn count_sent_transfers(&self) -> usize {
@@ -246,7 +253,7 @@ async fn previous_date_signs_nothing_before_the_old_deadline_or_after_a_wrong_ol
 }
 
 #[tokio::test]
-async fn a_renewed_row_is_found_under_its_old_date_at_any_age() {
+async fn a_later_use_is_found_at_any_age_and_is_not_taken_for_the_row() {
     let text = format!("{HEADER}A,1,5,EUR");
     for (age, behavior) in [
         (5, Behavior::HiddenLaterUses),
@@ -256,22 +263,165 @@ async fn a_renewed_row_is_found_under_its_old_date_at_any_age() {
         let mut fixture = Fixture::start(&text, age).await;
         fixture.mock.set_behavior(0, behavior);
         let summary = fixture.look_up_text(&text, 95).await;
-        assert_counts(&summary, &[(Finalized, 1)], false);
-        assert!(summary.details[0].contains("a later date"), "{summary}");
-        let key = fixture.parse_rows(&text, 95)[0].unsigned.clone();
-        let summary = look_up_key(
-            &fixture.network,
-            "A",
-            (&key).into(),
-            fixture.create_writer(),
+        assert_counts(&summary, &[(PaidAfterDate, 1)], false);
+        let date = TimeMs(fixture.get_date_ms(age));
+        assert!(
+            summary.details[0].contains(&format!("a later date, {date}")),
+            "{summary}"
         );
-        assert_counts(&summary.await.unwrap(), &[(Finalized, 1)], false);
+        assert_counts(
+            &fixture.look_up_id(&text, 95).await,
+            &[(PaidAfterDate, 1)],
+            false,
+        );
 
         fixture.options.previous_date_ms = Some(fixture.get_date_ms(95));
-        let summary = fixture.submit_text(&text, 0).await.unwrap();
-        assert_counts(&summary, &[(AlreadyFinalized, 1)], false);
+        for reuses_ids in [false, true] {
+            fixture.options.reuses_ids = reuses_ids;
+            let summary = fixture.submit_text(&text, 0).await.unwrap();
+            assert_counts(&summary, &[(PaidAfterDate, 1)], false);
+        }
         assert_eq!(fixture.count_sent_transfers(), 0);
     }
+}
+
+#[tokio::test]
+async fn a_recorded_renewal_is_pending_and_then_finalized_under_the_first_date() {
+    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
+    let text = format!("{HEADER}B,1,5,EUR");
+    assert_counts(
+        &fixture.look_up_text(&text, 60).await,
+        &[(Expired, 1)],
+        false,
+    );
+    fixture.options.previous_date_ms = Some(fixture.get_date_ms(60));
+    fixture.network.set_timeout(Duration::from_millis(300));
+    fixture.mock.set_halted(true);
+    assert_counts(
+        &fixture.submit_text(&text, 1).await.unwrap(),
+        &[(Pending, 1)],
+        true,
+    );
+    fixture.options.previous_date_ms = None;
+    fixture.network.set_timeout(Duration::from_secs(60));
+    assert_counts(
+        &fixture.look_up_text(&text, 60).await,
+        &[(Pending, 1)],
+        true,
+    );
+    assert_counts(
+        &fixture.submit_text(&text, 60).await.unwrap(),
+        &[(Pending, 1)],
+        true,
+    );
+
+    fixture.mock.set_halted(false);
+    fixture.mock.finalize_transfers(&[]).await;
+    let summary = fixture.look_up_text(&text, 60).await;
+    assert_counts(&summary, &[(Finalized, 1)], false);
+    assert!(summary.details[0].contains("a later date"), "{summary}");
+    assert_counts(
+        &fixture.look_up_id(&text, 60).await,
+        &[(Finalized, 1)],
+        false,
+    );
+    fixture.options.previous_date_ms = Some(fixture.get_date_ms(60));
+    assert_counts(
+        &fixture.submit_text(&text, 0).await.unwrap(),
+        &[(AlreadyFinalized, 1)],
+        false,
+    );
+}
+
+#[tokio::test]
+async fn a_file_that_was_paid_after_the_next_date_does_not_confirm_the_next_file() {
+    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
+    let sweep = format!("{HEADER}SWEEP,1,5,EUR");
+    assert_counts(
+        &fixture.submit_text(&sweep, 4).await.unwrap(),
+        &[(Finalized, 1)],
+        false,
+    );
+    for (amount, expected) in [(5, PaidBeforeDate), (6, IdInUse)] {
+        let text = format!("{HEADER}SWEEP,1,{amount},EUR\nB,1,7,EUR");
+        let summary = fixture.submit_text(&text, 1).await.unwrap();
+        assert_counts(&summary, &[(expected, 1), (NotSent, 1)], false);
+    }
+    assert_counts(
+        &fixture.look_up_text(&sweep, 1).await,
+        &[(PaidBeforeDate, 1)],
+        false,
+    );
+    assert_counts(
+        &fixture.look_up_id(&sweep, 1).await,
+        &[(PaidBeforeDate, 1)],
+        false,
+    );
+    fixture.options.reuses_ids = true;
+    assert_counts(
+        &fixture.submit_text(&sweep, 1).await.unwrap(),
+        &[(PaidBeforeDate, 1)],
+        false,
+    );
+    assert_eq!(fixture.count_sent_transfers(), 1);
+}
+
+#[tokio::test]
+async fn one_payment_confirms_only_one_of_two_dates_that_are_pending_together() {
+    let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
+    let text = format!("{HEADER}SWEEP,1,5,EUR");
+    fixture.mock.set_halted(true);
+    let submit_after = async |age, sent_count| {
+        while fixture.count_sent_transfers() < sent_count {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        fixture.submit_text(&text, age).await.unwrap()
+    };
+    let resume_chain = async {
+        while fixture.count_sent_transfers() < 2 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        fixture.mock.set_halted(false);
+    };
+    let (first, second, ()) = tokio::join!(submit_after(4, 0), submit_after(1, 1), resume_chain);
+    assert_counts(&first, &[(Finalized, 1)], false);
+    assert_counts(&second, &[(PaidBeforeDate, 1)], false);
+}
+
+#[tokio::test]
+async fn an_expired_uuid_v7_needs_no_date() {
+    let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
+    for (age, expected) in [(20, Expired), (1, Unknown)] {
+        let id = uuid::Builder::from_unix_timestamp_millis(fixture.get_date_ms(age), &[1; 10]);
+        let key =
+            fixture.parse_rows(&format!("{HEADER}{},1,5,EUR", id.into_uuid()), 0)[0].get_key();
+        let summary = look_up_key(
+            &fixture.network,
+            "",
+            key.into(),
+            None,
+            fixture.create_writer(),
+        );
+        assert_counts(
+            &summary.await.unwrap(),
+            &[(expected, 1)],
+            expected == Unknown,
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_batch_is_not_sent_while_every_listed_validator_lags() {
+    let mut fixture = Fixture::start(&format!("{BATCH_HEADER}1,5,EUR"), 2).await;
+    (0..3).for_each(|index| fixture.mock.set_behavior(index, Behavior::CutOff(Slot(3))));
+    let edited = format!("{BATCH_HEADER}1,6,EUR");
+    let error = fixture.submit_text(&edited, 2).await.unwrap_err();
+    assert!(error.to_string().contains("an edited row"), "{error:#}");
+    fixture.network.client_config.endpoints.truncate(3);
+    fixture.network.set_timeout(Duration::from_millis(200));
+    let error = fixture.submit_text(&edited, 2).await.unwrap_err();
+    assert!(error.is::<OutcomeOpen>(), "{error:#}");
+    assert_eq!(fixture.count_sent_transfers(), 0);
 }
 
 #[tokio::test]
@@ -304,7 +454,7 @@ async fn the_search_for_a_renewal_spans_more_windows_than_a_request_has_keys() {
     let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), age).await;
     let text = format!("{HEADER}A,1,5,EUR\nB,1,5,EUR");
     let summary = fixture.look_up_text(&text, age + 50).await;
-    assert_counts(&summary, &[(Finalized, 1), (Expired, 1)], false);
+    assert_counts(&summary, &[(PaidAfterDate, 1), (Expired, 1)], false);
 }
 
 #[tokio::test]
@@ -367,7 +517,7 @@ async fn status_with_a_wrong_date_finds_the_payment_and_an_expired_row_names_its
     );
     assert_counts(
         &fixture.look_up_text(&text, 70).await,
-        &[(Finalized, 1)],
+        &[(PaidAfterDate, 1)],
         false,
     );
     let summary = fixture

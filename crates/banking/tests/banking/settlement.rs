@@ -159,7 +159,8 @@ async fn a_comparison_finds_missing_extra_and_different_transfers() {
             parse_text(network.verifier.get_genesis(), &text),
             Vec::new(),
         );
-        let comparison = Comparison::new(&file, MemberId(0), includes_incoming, &mut csv).unwrap();
+        let comparison =
+            Comparison::new(&network, &file, MemberId(0), includes_incoming, &mut csv).unwrap();
         let ComparisonCounts {
             matched,
             missing,
@@ -192,7 +193,8 @@ async fn a_csv_export_lists_applied_transfers_without_formulas() {
     let file =
         TransferFile::parse(csv.as_bytes(), network.verifier.get_genesis(), &options).unwrap();
     let mut differences = Vec::new();
-    let comparison = Comparison::new(&file, MemberId(0), false, &mut differences).unwrap();
+    let comparison =
+        Comparison::new(&network, &file, MemberId(0), false, &mut differences).unwrap();
     let result = reconcile_range(&network, Range::default(), Some(comparison))
         .await
         .unwrap();

@@ -202,7 +202,7 @@ async fn the_receipt_of_a_skipped_body_proves_neither_its_effect_nor_a_conflict(
 }
 
 #[tokio::test]
-async fn a_paid_transfer_with_a_later_expiry_is_finalized() {
+async fn a_paid_transfer_with_a_later_expiry_is_a_duplicate() {
     let network = MockNetwork::start(4).await;
     let (client, body) = (start_client(&network), build_body());
     let [paid, repeat] = [600_000, 900_000].map(|validity_ms| {
@@ -216,7 +216,12 @@ async fn a_paid_transfer_with_a_later_expiry_is_finalized() {
         )
     });
     let original = expect_finality(client.submit_transfer(paid.clone()).await);
-    let finality = expect_finality(client.submit_transfer(repeat).await);
+    let lookup = client.look_up_transfer(&repeat).await;
+    assert!(matches!(lookup, Ok(Lookup::OtherUse { .. })), "{lookup:?}");
+    let resolution = client.submit_transfer(repeat).await;
+    let Ok(Resolution::Duplicate(finality)) = resolution else {
+        panic!("{resolution:?}")
+    };
     assert_eq!(
         (
             finality.slot,

@@ -62,6 +62,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
                 .member
                 .context("--compare needs --member, because the config file has no key_file")?;
             Some(Comparison::new(
+                &network,
                 file,
                 member,
                 arguments.incoming,

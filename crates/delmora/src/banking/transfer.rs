@@ -323,5 +323,11 @@ fn run_status(arguments: StatusArguments) -> Result<Summary> {
         expires_at_ms: options.date_ms.map(apply_date).or(expires_at_ms),
     };
     let writer = ResultWriter::create(&network, &result_paths, 1)?;
-    run_lookup(status::look_up_key(&network, reference, key, writer))
+    run_lookup(status::look_up_key(
+        &network,
+        reference,
+        key,
+        options.date_ms,
+        writer,
+    ))
 }

@@ -66,8 +66,8 @@ pub struct TransferResult {
     /// effect. Needed only if its deadline is after the retention that `receipt` shows.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub repeat_receipt: Option<Box<Receipt>>,
-    /// The proof of `expired`, and of a `conflict` with a body that took effect after the submitted
-    /// one's deadline.
+    /// The proof of `expired`. A lookup also has it beside the `receipt` of a body that took effect
+    /// after the deadline that was looked up.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub absence: Option<AbsenceCertificate>,
 }

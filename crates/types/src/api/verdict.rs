@@ -1,10 +1,12 @@
 //! The definite answers that a client derives from a result's proofs, whatever its `status` says.
 
+use std::ops::RangeInclusive;
+
 use super::TransferResult;
 use crate::error::ensure;
 use crate::{
     AbsenceCertificate, AbsenceClaim, Configuration, Error, IndexEntry, Outcome, Parameters,
-    Receipt, Result, SlotProof, Transfer, TransferRef, Verifier,
+    Receipt, Result, SlotProof, Transfer, TransferKey, TransferRef, Verifier,
 };
 
 /// Verifies the signatures of proofs. An implementation may cache its results.
@@ -36,8 +38,13 @@ impl EvidenceVerifier for (&Configuration, &dyn Verifier) {
 /// A proved answer about one signed transfer. No later block contradicts it (P6).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// It, or a body that differs only in its expiry, took effect in the slot of `receipt`.
+    /// It took effect in the slot of `receipt`, or its content did with the same deadline or with
+    /// an `expires_at_ms` of 0.
     Finalized,
+    /// Its content took effect under the other deadline in `transfer`, and it never will.
+    Duplicate,
+    /// A block skipped it as a repeat. It cannot take effect any more, but may have done so before.
+    Skipped,
     /// The other body in `transfer` took effect with its key, and it never will.
     Conflict,
     /// It never took effect and never will.
@@ -45,6 +52,23 @@ pub enum Verdict {
 }
 
 impl Receipt {
+    /// Returns the deadlines with which no other body of `key`, this receipt's key, takes effect (R7).
+    pub fn get_excluded_deadlines_ms(
+        &self,
+        key: TransferKey,
+        parameters: &Parameters,
+    ) -> RangeInclusive<u64> {
+        let timestamp_ms = self.header.timestamp_ms;
+        match (self.get_commitment(), parameters.deduplication_window_ms) {
+            (None, _) => 0..=IndexEntry::PERMANENT,
+            // The window is unknown until the upgrade has its proof.
+            (Some(_), None) => timestamp_ms..=timestamp_ms,
+            (Some(_), Some(window_ms)) => {
+                timestamp_ms..=IndexEntry::compute_retention_ms(&key, timestamp_ms, window_ms)
+            }
+        }
+    }
+
     /// Returns whether the index entry that this receipt proves outlasts the deadline of `repeat`,
     /// another body with the same key (R7).
     pub fn covers_deadline(
@@ -53,14 +77,8 @@ impl Receipt {
         parameters: &Parameters,
     ) -> bool {
         let AbsenceClaim { key, expires_at_ms } = repeat.into();
-        let window_ms = parameters.get_deduplication_window_ms();
-        let retain_until_ms = match self.get_commitment() {
-            // The window is unknown until the upgrade has its proof.
-            Some(_) if parameters.deduplication_window_ms.is_none() => return false,
-            Some(_) => IndexEntry::compute_retention_ms(&key, self.header.timestamp_ms, window_ms),
-            None => IndexEntry::PERMANENT,
-        };
-        key.get_deadline_ms(expires_at_ms, window_ms) <= Some(retain_until_ms)
+        key.get_deadline_ms(expires_at_ms, parameters.get_deduplication_window_ms())
+            <= Some(*self.get_excluded_deadlines_ms(key, parameters).end())
     }
 
     /// Returns whether `other`, another body with the same key, cannot have taken effect before
@@ -102,7 +120,8 @@ impl TransferResult {
     }
 
     /// Like [`Self::verify`], for a submission or a lookup of `claim`. Without `submitted`,
-    /// [`Verdict::Finalized`] is about the body in `transfer`, whose content the caller compares.
+    /// [`Verdict::Finalized`] is about the body in `transfer`, whose content and deadline the caller
+    /// compares.
     pub fn verify_claim(
         &self,
         claim: AbsenceClaim,
@@ -127,18 +146,38 @@ impl TransferResult {
         // A key can take effect again after its retention, so `claim` may be the earlier or the
         // later of two applied bodies.
         let is_decided = receipt.decides_claim(applied, claim, parameters);
-        Ok(match submitted {
-            None => (is_decided || claim.expires_at_ms == AbsenceClaim::UNKNOWN_EXPIRY)
-                .then_some(Verdict::Finalized),
-            Some(submitted) if applied.is_same_payment(submitted) => (is_decided
-                || receipt.covers_deadline(claim, parameters)
-                || self.verify_repeat(submitted, verifier)?.is_some())
-            .then_some(Verdict::Finalized),
-            Some(submitted) => (is_decided
-                || self.verify_repeat(submitted, verifier)? == Some(Outcome::Conflict)
-                || self.verify_absence(claim, verifier)?)
-            .then_some(Verdict::Conflict),
-        })
+        if !is_decided && self.verify_absence(claim, verifier)? {
+            return Ok(Some(Verdict::Expired));
+        }
+        let Some(submitted) = submitted else {
+            let is_undated = claim.expires_at_ms == AbsenceClaim::UNKNOWN_EXPIRY;
+            return Ok((is_decided || is_undated).then_some(Verdict::Finalized));
+        };
+        let repeat_outcome = match is_decided {
+            true => None,
+            false => self.verify_repeat(submitted, verifier)?,
+        };
+        if !applied.is_same_payment(submitted) {
+            let is_proved = is_decided || repeat_outcome == Some(Outcome::Conflict);
+            return Ok(is_proved.then_some(Verdict::Conflict));
+        }
+        if !is_decided && repeat_outcome.is_none() {
+            return Ok(None);
+        }
+        let expires_at_ms = applied.get_expires_at_ms();
+        if expires_at_ms == 0 || Some(expires_at_ms) == claim.get_deadline_ms(parameters) {
+            return Ok(Some(Verdict::Finalized));
+        }
+        // The replay of a paid body is skipped too, so the skip must be due to the entry of `receipt`.
+        let is_skipped_for_applied = self.repeat_receipt.as_ref().is_some_and(|repeat| {
+            let excluded_ms = receipt.get_excluded_deadlines_ms(claim.key, parameters);
+            repeat.header.slot >= receipt.header.slot
+                && repeat.header.timestamp_ms <= *excluded_ms.end()
+        });
+        Ok(Some(match is_decided || is_skipped_for_applied {
+            true => Verdict::Duplicate,
+            false => Verdict::Skipped,
+        }))
     }
 
     fn verify_absence(&self, claim: AbsenceClaim, verifier: &dyn EvidenceVerifier) -> Result<bool> {

@@ -1,0 +1,114 @@
+"""Merges the validators' answers to lookups, and collects them as the evidence about one payment."""
+
+from dataclasses import dataclass, field
+
+from .deadline import compute_deadline_ms
+from .genesis import Genesis
+from .payment import BodyEvidence, BodyState, Evidence, IdUse, PaymentStatus, decide_status
+from .receipt import Receipt
+from .response import Answer, Status
+from .transfer import EncodedBody, SignedTransfer
+from .verdict import KEY_BYTES, Result, build_conflict, build_other_use, compute_excluded_deadlines_ms, verify_claim
+
+Use = tuple[SignedTransfer, Receipt]
+
+STATE_PRECEDENCE = tuple(BodyState)
+UNPROVED_STATES = {
+    Status.PENDING: BodyState.PENDING,
+    Status.INDETERMINATE: BodyState.INDETERMINATE,
+    Status.UNKNOWN: BodyState.UNCONFIRMED,
+}
+STATUSES_WITHOUT_USE = {
+    PaymentStatus.EXPIRED: Status.EXPIRED,
+    PaymentStatus.PENDING: Status.PENDING,
+    PaymentStatus.INDETERMINATE: Status.INDETERMINATE,
+}
+
+
+@dataclass(slots=True)
+class MergedLookup:
+    """What validators prove and state about one claim, which is a key with an optional expiry."""
+
+    state: BodyState = BodyState.UNCONFIRMED
+    # The uses of the id, in distinct slots.
+    uses: list[Use] = field(default_factory=list)
+    # A validator's explanation of INDETERMINATE.
+    reason: str = ""
+    # The endpoints that answered.
+    endpoints: set[int] = field(default_factory=set)
+
+    def add_answer(self, genesis: Genesis, claim: bytes, endpoint: int, answer: Answer) -> bool:
+        """Verify and merge `answer`. Return whether a receipt or an absence certificate decides `claim`."""
+        result = verify_claim(genesis, answer, claim)
+        state = UNPROVED_STATES.get(answer.status)
+        if answer.receipt and answer.transfer:
+            state, slot = BodyState.UNCONFIRMED, answer.receipt.header.slot
+            if all(receipt.header.slot != slot for _, receipt in self.uses):
+                self.uses.append((answer.transfer, answer.receipt))
+        if result and result.status == Status.EXPIRED:
+            state = BodyState.ABSENT
+        if state:
+            self.endpoints.add(endpoint)
+            if STATE_PRECEDENCE.index(state) > STATE_PRECEDENCE.index(self.state):
+                self.state, self.reason = state, answer.reason
+        return result is not None
+
+
+class Findings:
+    """The answers about one payment so far. `claims` are those of its first date and, in a renewal, of the new one.
+
+    Without `content`, every use of the id counts as having the payment's content.
+    """
+
+    __slots__ = ("_content", "_genesis", "_reason", "_uses", "claims", "evidence")
+
+    def __init__(self, genesis: Genesis, claims: list[bytes], content: EncodedBody | None = None) -> None:
+        self._genesis, self.claims, self._content, self._reason, self._uses = genesis, claims, content, "", list[Use]()
+        bodies = [
+            BodyEvidence(
+                compute_deadline_ms(genesis, claim[4:KEY_BYTES], int.from_bytes(claim[KEY_BYTES:]))
+                if len(claim) > KEY_BYTES
+                else None
+            )
+            for claim in claims
+        ]
+        self.evidence = Evidence(bodies[-1], bodies[0] if len(bodies) > 1 else None)
+
+    def add_body_lookup(self, index: int, lookup: MergedLookup) -> None:
+        """Add the answer about `claims[index]`."""
+        self.evidence.list_bodies()[index].state = lookup.state
+        if lookup.state == BodyState.INDETERMINATE:
+            self._reason = lookup.reason
+        self.add_uses(lookup)
+
+    def add_uses(self, lookup: MergedLookup) -> None:
+        for applied, receipt in lookup.uses:
+            excluded_ms = compute_excluded_deadlines_ms(self._genesis, receipt, applied.get_key())
+            has_same_content = self._content is None or self._content.is_same_payment(applied)
+            self.evidence.uses.append(IdUse(applied.expires_at_ms or None, excluded_ms, has_same_content))
+        self._uses += lookup.uses
+
+    def add_uncleared_window(self, cause: str) -> None:
+        self.evidence.has_uncleared_window = True
+        self._reason = f"cannot tell whether the id was used under another date: {cause}"
+
+    def build_result(self) -> Result:
+        status, index = decide_status(self.evidence)
+        if index is None:
+            reason = self._reason if status == PaymentStatus.INDETERMINATE else ""
+            return Result(STATUSES_WITHOUT_USE.get(status, Status.UNKNOWN), reason=reason)
+        applied, receipt = self._uses[index]
+        if status == PaymentStatus.FINALIZED:
+            return Result(Status.FINALIZED, applied, receipt)
+        if status == PaymentStatus.CONFLICT:
+            return build_conflict(applied, receipt)
+        is_open = status == PaymentStatus.INDETERMINATE
+        detail = ", and too few validators state that this transfer did not" if is_open else ""
+        return build_other_use(Status.INDETERMINATE, applied, receipt, detail)
+
+
+def convert_lookup(genesis: Genesis, claim: bytes, lookup: MergedLookup) -> Result:
+    """Return the result of a plain lookup, which searches no other window."""
+    findings = Findings(genesis, [claim])
+    findings.add_body_lookup(0, lookup)
+    return findings.build_result()

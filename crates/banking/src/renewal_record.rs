@@ -1,0 +1,211 @@
+//! Remembers under which deadlines expired rows were sent again.
+//!
+//! On the ledger, a renewal equals a separate payment with the same id and content. Only this record
+//! makes its deadline one of the row's.
+//!
+//! `renewals/NETWORK_ID/DEBTOR-PREVIOUS_DEADLINE.v1` lists `id (16) ‖ expires_at_ms be64`.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use delmora_client::{LookupKey, Payment};
+use delmora_types::{Parameters, TransferKey};
+
+use crate::input::{Row, compute_expiry_ms};
+use crate::network::Network;
+
+const ID_BYTES: usize = 16;
+const ENTRY_BYTES: usize = ID_BYTES + size_of::<u64>();
+
+/// The renewals that this machine has sent.
+pub struct RenewalRecord {
+    parameters: Parameters,
+    directory: PathBuf,
+    /// The entries of each file. They are `None` until it is read.
+    files: HashMap<String, Option<HashMap<[u8; ID_BYTES], Vec<u64>>>>,
+}
+
+impl RenewalRecord {
+    /// Lists the record of `network`. It creates no file.
+    pub fn open(network: &Network) -> Result<Self> {
+        let configuration = network.get_configuration();
+        let directory = (network.state_directory.join("renewals"))
+            .join(configuration.get_network_id().to_string());
+        Self::open_directory(directory, configuration.get_parameters().clone())
+    }
+
+    fn open_directory(directory: PathBuf, parameters: Parameters) -> Result<Self> {
+        let list_files = || match fs::read_dir(&directory) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(HashMap::new()),
+            entries => entries?
+                .map(|entry| Ok((entry?.file_name().to_string_lossy().into_owned(), None)))
+                .collect::<io::Result<_>>(),
+        };
+        Ok(Self {
+            parameters,
+            files: list_files().with_context(|| describe_failure("read", &directory))?,
+            directory,
+        })
+    }
+
+    /// Returns the payment that `row` stands for.
+    pub fn build_payment(&mut self, row: &Row) -> Result<Payment> {
+        self.build_key_payment(row.get_lookup_key(), row.date_ms)
+    }
+
+    /// Returns the payment with `key`, whose expiry follows from `date_ms` or replaces that one.
+    pub(crate) fn build_key_payment(
+        &mut self,
+        key: LookupKey,
+        date_ms: Option<u64>,
+    ) -> Result<Payment> {
+        let mut payment = Payment::from(key);
+        self.add_date(&mut payment, key.expires_at_ms, date_ms)?;
+        Ok(payment)
+    }
+
+    /// Adds to `payment` the expiry that `date_ms` implies, and the renewals of that one and of `expires_at_ms`.
+    pub(crate) fn add_date(
+        &mut self,
+        payment: &mut Payment,
+        expires_at_ms: Option<u64>,
+        date_ms: Option<u64>,
+    ) -> Result<()> {
+        let implied_ms = (date_ms.map(|date_ms| compute_expiry_ms(date_ms, 0, &self.parameters)))
+            .filter(|implied_ms| Some(*implied_ms) != expires_at_ms);
+        payment.implied_expiries_ms.extend(implied_ms);
+        for previous_ms in expires_at_ms.into_iter().chain(implied_ms) {
+            for renewal_ms in self.list_renewals(payment.key.key, previous_ms)? {
+                if payment.key.expires_at_ms != Some(renewal_ms)
+                    && !payment.renewal_expiries_ms.contains(&renewal_ms)
+                {
+                    payment.renewal_expiries_ms.push(renewal_ms);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the expiries of the renewals of `key` under `previous_ms`, and of their renewals.
+    pub(crate) fn list_renewals(&mut self, key: TransferKey, previous_ms: u64) -> Result<Vec<u64>> {
+        if self.files.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (mut expiries_ms, mut index) = (vec![previous_ms], 0);
+        while let Some(&expiry_ms) = expiries_ms.get(index) {
+            index += 1;
+            let name = self.build_file_name(key, expiry_ms);
+            let Some(entries) = self.files.get_mut(&name) else {
+                continue;
+            };
+            let entries = match entries {
+                Some(entries) => entries,
+                None => entries.insert(read_entries(&self.directory.join(name))?),
+            };
+            for renewal_ms in entries.get(&key.id).into_iter().flatten() {
+                if !expiries_ms.contains(renewal_ms) {
+                    expiries_ms.push(*renewal_ms);
+                }
+            }
+        }
+        Ok(expiries_ms.split_off(1))
+    }
+
+    /// Durably adds the renewals among `payments`, which are about to be sent.
+    pub(crate) fn append_payments<'a>(
+        mut self,
+        payments: impl Iterator<Item = &'a Payment>,
+    ) -> Result<()> {
+        let mut contents = BTreeMap::<String, Vec<u8>>::new();
+        for payment in payments {
+            let LookupKey { key, expires_at_ms } = payment.key;
+            if let Some((previous_ms, renewal_ms)) = payment.previous_expiry_ms.zip(expires_at_ms)
+                && !self.list_renewals(key, previous_ms)?.contains(&renewal_ms)
+            {
+                let bytes = contents.entry(self.build_file_name(key, previous_ms));
+                (bytes.or_default()).extend(key.id.into_iter().chain(renewal_ms.to_be_bytes()));
+            }
+        }
+        if contents.is_empty() {
+            return Ok(());
+        }
+        let append_contents = || {
+            fs::create_dir_all(&self.directory)?;
+            for (name, bytes) in &contents {
+                let path = self.directory.join(name);
+                let mut file = File::options().append(true).create(true).open(path)?;
+                file.lock()?;
+                let byte_count = file.metadata()?.len();
+                file.set_len(byte_count - byte_count % ENTRY_BYTES as u64)?;
+                file.write_all(bytes)?;
+                file.sync_all()?;
+            }
+            (self.directory.ancestors().take(3)).try_for_each(|path| File::open(path)?.sync_all())
+        };
+        append_contents().with_context(|| describe_failure("update", &self.directory))
+    }
+
+    fn build_file_name(&self, key: TransferKey, expires_at_ms: u64) -> String {
+        let window_ms = self.parameters.get_deduplication_window_ms();
+        let deadline_ms = key.get_deadline_ms(expires_at_ms, window_ms).unwrap_or(0);
+        format!("{}-{deadline_ms}.v1", key.debtor_member)
+    }
+}
+
+fn read_entries(path: &Path) -> Result<HashMap<[u8; ID_BYTES], Vec<u64>>> {
+    let bytes = fs::read(path).with_context(|| describe_failure("read", path))?;
+    let (entries, _torn_entry) = bytes.as_chunks::<ENTRY_BYTES>();
+    let mut expiries_ms = HashMap::<_, Vec<_>>::new();
+    for entry in entries {
+        let (id, expiry) = entry.split_at(ID_BYTES);
+        (expiries_ms.entry(id.try_into()?).or_default())
+            .push(u64::from_be_bytes(expiry.try_into()?));
+    }
+    Ok(expiries_ms)
+}
+
+fn describe_failure(action: &str, path: &Path) -> String {
+    format!("cannot {action} {} in state_directory", path.display())
+}
+
+#[cfg(test)]
+mod tests {
+    use delmora_types::MemberId;
+
+    use super::*;
+
+    #[test]
+    fn a_record_of_version_1_survives_a_torn_entry_and_follows_renewals_of_renewals() {
+        let state_directory = tempfile::tempdir().unwrap();
+        let directory = state_directory.path().join("renewals/network");
+        fs::create_dir_all(&directory).unwrap();
+        let entry = [&[9; ID_BYTES][..], &2000_u64.to_be_bytes()].concat();
+        fs::write(
+            directory.join("7-1000.v1"),
+            [&entry[..], &entry[..5]].concat(),
+        )
+        .unwrap();
+        let open_record =
+            || RenewalRecord::open_directory(directory.clone(), Parameters::new(0)).unwrap();
+        let key = TransferKey {
+            debtor_member: MemberId(7),
+            id: [9; ID_BYTES],
+        };
+        let payments = [(1000, 3000), (2000, 4000)].map(|(previous_ms, renewal_ms)| Payment {
+            previous_expiry_ms: Some(previous_ms),
+            ..LookupKey {
+                key,
+                expires_at_ms: Some(renewal_ms),
+            }
+            .into()
+        });
+        open_record().append_payments(payments.iter()).unwrap();
+        assert_eq!(
+            open_record().list_renewals(key, 1000).unwrap(),
+            [2000, 3000, 4000]
+        );
+    }
+}

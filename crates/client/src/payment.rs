@@ -1,0 +1,229 @@
+//! A payment's id and dates, and the conversion of the validators' answers about it to [`Evidence`].
+
+use delmora_types::{AbsenceClaim, Parameters, Transfer, TransferRef};
+
+use crate::lookup::MergedLookup;
+use crate::verdict::{BodyEvidence, BodyState, Evidence, IdUse, PaymentStatus, decide_status};
+use crate::{Finality, Lookup, LookupKey};
+
+/// A payment: an id, and the expiries under which a transfer with that id is this payment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Payment {
+    /// The id, and the expiry under the given date. Without one, any use of the id is this payment.
+    pub key: LookupKey,
+    /// The expiry under the first date, if `key` renews it.
+    pub previous_expiry_ms: Option<u64>,
+    /// The expiries of the other renewals that were sent.
+    pub renewal_expiries_ms: Vec<u64>,
+    /// The expiries that the dates imply, where a stated expiry replaces them.
+    pub implied_expiries_ms: Vec<u64>,
+    /// Earlier expiries of other payments with this id, which are searched at any age.
+    pub searched_expiries_ms: Vec<u64>,
+    /// Ignores the uses of the id before the validity of the first date.
+    pub reuses_ids: bool,
+}
+
+/// The status of a [`Payment`], with its evidence.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PaymentResult {
+    /// The status.
+    pub status: PaymentStatus,
+    /// The use of the id on which `status` rests, and its verified proof.
+    pub applied: Option<(Transfer, Box<Finality>)>,
+    /// The cause of [`PaymentStatus::Indeterminate`].
+    pub reason: String,
+    /// Whether the other payments of the same file may have been paid under another date.
+    pub blocks_file: bool,
+}
+
+impl From<LookupKey> for Payment {
+    fn from(key: LookupKey) -> Self {
+        Self {
+            key,
+            previous_expiry_ms: None,
+            renewal_expiries_ms: Vec::new(),
+            implied_expiries_ms: Vec::new(),
+            searched_expiries_ms: Vec::new(),
+            reuses_ids: false,
+        }
+    }
+}
+
+impl From<PaymentResult> for Lookup {
+    fn from(result: PaymentResult) -> Self {
+        use PaymentStatus::*;
+        match (result.status, result.applied) {
+            (Indeterminate, _) => Self::Indeterminate {
+                reason: result.reason,
+            },
+            (Finalized | Conflict, Some((transfer, finality))) => {
+                Self::Finalized { transfer, finality }
+            }
+            (_, Some((transfer, finality))) => Self::OtherUse { transfer, finality },
+            (Expired, _) => Self::Expired,
+            (Pending | RenewalPending, _) => Self::Pending,
+            (_, None) => Self::Unknown,
+        }
+    }
+}
+
+impl Payment {
+    /// Returns whether `applied`, a transfer with this id, has a deadline of this payment.
+    pub fn names_transfer(&self, applied: TransferRef<'_>, parameters: &Parameters) -> bool {
+        let id_use = IdUse {
+            deadline_ms: get_stated_deadline_ms(applied),
+            excluded_deadlines_ms: (1, 0),
+            has_same_content: true,
+        };
+        (Findings::new(self, parameters).evidence).names_use(&id_use)
+    }
+
+    /// Returns the status of a payable payment whose submission ended as a
+    /// [`Resolution::Duplicate`](crate::Resolution::Duplicate) of `duplicate`, or without one as expired.
+    pub fn decide_unapplied(
+        &self,
+        duplicate: Option<(Transfer, Box<Finality>)>,
+        parameters: &Parameters,
+    ) -> PaymentResult {
+        let mut findings = Findings::new(self, parameters);
+        let evidence = &mut findings.evidence;
+        // The ledger has skipped the body, so no earlier use can be ignored.
+        evidence.reuses_ids = false;
+        evidence.own.state = match duplicate {
+            Some(_) => BodyState::Skipped,
+            None => BodyState::Absent,
+        };
+        if let Some(previous) = &mut evidence.previous {
+            previous.state = BodyState::Absent;
+        }
+        findings.add_uses(duplicate, parameters, |_| true);
+        findings.into_result()
+    }
+
+    /// Returns the key of the body at `index`: the first date's, a renewing date's, then the other renewals'.
+    pub(crate) fn get_body_key(&self, index: usize) -> Option<LookupKey> {
+        let expires_at_ms = (self.previous_expiry_ms.map(Some).into_iter())
+            .chain([self.key.expires_at_ms])
+            .chain(self.renewal_expiries_ms.iter().copied().map(Some))
+            .nth(index)?;
+        Some(LookupKey {
+            expires_at_ms,
+            ..self.key
+        })
+    }
+}
+
+fn get_stated_deadline_ms(applied: TransferRef<'_>) -> Option<u64> {
+    Some(applied.get_expires_at_ms()).filter(|time_ms| *time_ms > 0)
+}
+
+/// The answers about one [`Payment`] so far.
+pub(crate) struct Findings {
+    pub evidence: Evidence,
+    /// The proofs of `evidence.uses`.
+    uses: Vec<(Transfer, Box<Finality>)>,
+    /// The last explanation of a missing proof.
+    reason: String,
+}
+
+impl Findings {
+    pub fn new(payment: &Payment, parameters: &Parameters) -> Self {
+        let build_body = |expires_at_ms: Option<u64>| BodyEvidence {
+            deadline_ms: (expires_at_ms.filter(|time_ms| *time_ms != AbsenceClaim::UNKNOWN_EXPIRY))
+                .and_then(|expires_at_ms| {
+                    let key = payment.key.key;
+                    AbsenceClaim { key, expires_at_ms }.get_deadline_ms(parameters)
+                }),
+            state: BodyState::Unconfirmed,
+        };
+        let renewal_expiries_ms = payment.renewal_expiries_ms.iter().copied();
+        Self {
+            evidence: Evidence {
+                own: build_body(payment.key.expires_at_ms),
+                previous: payment.previous_expiry_ms.map(Some).map(build_body),
+                renewals: renewal_expiries_ms.map(Some).map(build_body).collect(),
+                implied_deadlines_ms: payment.implied_expiries_ms.clone(),
+                uses: Vec::new(),
+                has_uncleared_window: false,
+                reuses_ids: payment.reuses_ids,
+            },
+            uses: Vec::new(),
+            reason: String::new(),
+        }
+    }
+
+    /// Adds the answer about the body at `index` of [`Payment::get_body_key`].
+    pub fn add_body_lookup(
+        &mut self,
+        index: usize,
+        merged: MergedLookup,
+        parameters: &Parameters,
+        has_same_content: impl Fn(TransferRef<'_>) -> bool,
+    ) {
+        let evidence = &mut self.evidence;
+        let body = (evidence.previous.iter_mut())
+            .chain([&mut evidence.own])
+            .chain(&mut evidence.renewals)
+            .nth(index)
+            .expect("index is that of a body");
+        body.state = merged.state;
+        if body.state == BodyState::Indeterminate {
+            self.reason = merged.reason;
+        }
+        self.add_uses(merged.uses, parameters, has_same_content);
+    }
+
+    pub fn add_uses(
+        &mut self,
+        uses: impl IntoIterator<Item = (Transfer, Box<Finality>)>,
+        parameters: &Parameters,
+        has_same_content: impl Fn(TransferRef<'_>) -> bool,
+    ) {
+        for (transfer, finality) in uses {
+            let applied = transfer.as_ref();
+            let excluded =
+                (finality.receipt).get_excluded_deadlines_ms(applied.get_key(), parameters);
+            self.evidence.uses.push(IdUse {
+                deadline_ms: get_stated_deadline_ms(applied),
+                excluded_deadlines_ms: excluded.into_inner(),
+                has_same_content: has_same_content(applied),
+            });
+            self.uses.push((transfer, finality));
+        }
+    }
+
+    pub fn add_uncleared_window(&mut self, cause: &str) {
+        self.evidence.has_uncleared_window = true;
+        self.reason = format!("cannot tell whether the id was used under another date: {cause}");
+    }
+
+    pub fn into_result(mut self) -> PaymentResult {
+        let decision = decide_status(&self.evidence);
+        let applied = decision.use_index.map(|index| self.uses.swap_remove(index));
+        let reason = match (decision.status, &applied) {
+            (PaymentStatus::Indeterminate, Some((_, finality))) => format!(
+                "the id took effect under another deadline in slot {}, and too few validators state that this transfer did not",
+                finality.slot
+            ),
+            (PaymentStatus::Indeterminate, None) => self.reason,
+            _ => String::new(),
+        };
+        PaymentResult {
+            status: decision.status,
+            applied,
+            reason,
+            blocks_file: decision.blocks_file,
+        }
+    }
+}
+
+/// Returns the result of a plain lookup of `key`, which searches no other window.
+pub(crate) fn convert_lookup(
+    key: LookupKey,
+    merged: MergedLookup,
+    parameters: &Parameters,
+) -> Lookup {
+    let mut findings = Findings::new(&key.into(), parameters);
+    findings.add_body_lookup(0, merged, parameters, |_| true);
+    findings.into_result().into()
+}

@@ -1,0 +1,121 @@
+//! The latest decided slot. Any number of listed validators may lag, so only a block's timestamp
+//! shows that a slot is current.
+
+use std::time::Duration;
+
+use delmora_types::api::EvidenceVerifier;
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{ChainProof, Header, Slot};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep};
+
+use crate::Error;
+use crate::connection::apply_timeout;
+use crate::error::RequestError;
+use crate::failover::EndpointIndex;
+use crate::failover::timing::REQUEST_TIMEOUT;
+use crate::pool::Pool;
+use crate::slots::{request_chain_proof, request_proof, request_slot_proof};
+
+/// A slot that is proved to be decided.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Tip {
+    pub slot: Slot,
+    /// The timestamp of its block, or 0 if the proof has no header.
+    timestamp_ms: u64,
+}
+
+impl From<&Header> for Tip {
+    fn from(header: &Header) -> Self {
+        Self {
+            slot: header.slot,
+            timestamp_ms: header.timestamp_ms,
+        }
+    }
+}
+
+/// Returns the finalized slot that `endpoint` states and proves.
+async fn request_tip(pool: &Pool, endpoint: EndpointIndex) -> Result<Tip, RequestError> {
+    let slot = pool.connections[endpoint].get_finalized_slot().await?;
+    let anchored_slot = slot.saturating_sub(pool.verifier.get_genesis().get_parameters().window);
+    if anchored_slot > Slot(0) {
+        // The tip's certified header is served at once as an anchor; its checkpoint takes another slot.
+        if let Some((_, ChainProof::Anchor { header, .. })) =
+            request_chain_proof(pool, endpoint, anchored_slot).await?
+        {
+            return Ok(Tip::from(&header));
+        }
+    } else if slot > Slot(0)
+        && let Ok(Ok(proof)) = tokio::time::timeout(
+            REQUEST_TIMEOUT / 2,
+            request_slot_proof(pool, endpoint, slot),
+        )
+        .await
+    {
+        return Ok(Tip::from(&proof.header));
+    }
+    let slot = request_proof(pool, endpoint, slot)
+        .await?
+        .ok_or_else(|| RequestError::Transport(format!("no proof of its finalized slot {slot}")))?;
+    Ok(Tip {
+        slot,
+        timestamp_ms: 0,
+    })
+}
+
+/// Returns the highest tip once one is stamped after `start_ms`, or every endpoint has answered or failed.
+pub(crate) async fn find_tip(pool: &Pool, start_ms: u64) -> Result<Tip, Error> {
+    let slot_interval = Duration::from_millis(pool.verifier.get_parameters().slot_interval_ms);
+    let ask_endpoint = async |endpoint: EndpointIndex, delay: Duration| {
+        sleep(delay).await;
+        let result = apply_timeout(REQUEST_TIMEOUT, request_tip(pool, endpoint)).await;
+        (endpoint, result)
+    };
+    let read_round = |first: EndpointIndex| async move {
+        let mut is_open = vec![true; pool.connections.len()];
+        let mut requests: FuturesUnordered<_> = (0..is_open.len())
+            .map(|endpoint| ask_endpoint(endpoint, Duration::ZERO))
+            .collect();
+        let (mut highest, mut first_error) = (None, RequestError::Timeout(REQUEST_TIMEOUT));
+        while is_open.contains(&true)
+            && highest.is_none_or(|tip: Tip| tip.timestamp_ms <= start_ms)
+            && let Some((endpoint, result)) = requests.next().await
+        {
+            is_open[endpoint] = false;
+            match result {
+                Ok(tip) => {
+                    highest = highest.max(Some(tip));
+                    // Its next blocks can end the wait for an endpoint that hangs.
+                    requests.push(ask_endpoint(endpoint, slot_interval / 2));
+                }
+                Err(error) if endpoint == first => first_error = error,
+                Err(error) => pool.record_failure(endpoint, &error),
+            }
+        }
+        highest.ok_or(first_error)
+    };
+    Ok((pool
+        .read_with_failover(2 * REQUEST_TIMEOUT, read_round)
+        .await?)
+        .1)
+}
+
+/// Implements [`crate::Client::wait_for_current_slot`].
+pub(crate) async fn wait_for_current_slot(pool: &Pool) -> Result<Slot, Error> {
+    let (started_at, start_ms) = (Instant::now(), get_unix_time_ms());
+    loop {
+        let Tip { slot, timestamp_ms } = find_tip(pool, start_ms).await?;
+        if timestamp_ms > start_ms {
+            return Ok(slot);
+        }
+        if started_at.elapsed() >= pool.read_timeout {
+            return Err(Error::Unavailable {
+                last_failure: format!(
+                    "slot {slot}, the highest that a listed validator proves, is stamped {timestamp_ms}, before this machine's time {start_ms}; the chain is halted, these validators lag, or this clock is ahead"
+                ),
+            });
+        }
+        sleep(Duration::from_millis(pool.verifier.get_parameters().slot_interval_ms) / 2).await;
+    }
+}
