@@ -63,6 +63,8 @@ pub enum Mutation {
     SkipResetOnRoleChange,
     /// R6.1: a validator is ready before it has executed the slots that its WAL certifies.
     ReadyBeforeReplay,
+    /// R6.2: an empty data directory counts as a first start.
+    TrustEmptyDirectory,
     /// R6: a validator that lost state sets no signing floor.
     SkipSigningFloor,
     /// R11: one peer's chain hash confirms a state.
@@ -83,6 +85,8 @@ pub enum Mutation {
     SignAsNonMember,
     /// G3: a slot's quorum is that of the genesis.
     KeepGenesisQuorum,
+    /// G4: a validator takes part in a key generation while it cannot sign.
+    DealBelowFloor,
     /// G5: a validator may be stopped before the new set has the chain.
     RetireAtOnce,
     /// G5: retired validators count towards the finalized slot that `f + 1` report.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use delmora_core::{Report, Retirement};
 
-pub(crate) use self::progress::get_network_slot;
+pub(crate) use self::progress::{NonVoters, get_network_slot};
 use self::progress::{describe_progress, describe_unknown_set, get_stall};
 pub(crate) use self::warnings::{describe_cold_store_failure, get_health, has_duplicate_key};
 use crate::state::SharedState;
@@ -34,7 +34,7 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
         (missing_count > 0).then(|| format!("restoring index: {missing_count} slots are missing")),
         // A rolling upgrade must wait here, or no validator could answer the search before a submission.
         index.is_rechecking_recent_history.then(|| {
-            "rechecking id history: the last three windows of release 0.2.0 are not loaded again yet"
+            "rechecking id history: the last three windows of an earlier release are not loaded again yet"
                 .to_owned()
         }),
         describe_signing_floor(report),
@@ -43,7 +43,7 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
             .map(|retirement| describe_retirement(retirement).to_owned()),
         (report.retirement.is_none() && !state.get_committee().has_validator(state.own_index))
             .then(|| "joining: this validator is not in the configuration yet".to_owned()),
-        describe_progress(&state.get_committee(), report, state.own_index, stall),
+        describe_progress(&state.get_committee(), report, stall),
         describe_unknown_set(&state.get_committee(), report, stall),
     ];
     let reasons: Vec<_> = reasons.into_iter().flatten().collect();
@@ -90,7 +90,10 @@ fn describe_signing_floor(report: &Report) -> Option<String> {
     } = report;
     if report.is_awaiting_floor {
         return Some(
-            "awaiting signing floor: state was lost, and too few intact peers have answered".into(),
+            "awaiting signing floor: data_dir is empty, damaged or restored, and too few intact peers have answered \
+             (if the validator set has changed, list current validators in bootstrap_peers; \
+             only if this key has never signed, remove data_dir and run `delmora init`)"
+                .into(),
         );
     }
     (finalized < signing_floor).then(|| {

@@ -13,8 +13,10 @@
 mod attester;
 mod backend;
 mod clock;
+mod clock_record;
 mod config;
 mod consensus;
+mod copy_detection;
 mod disk_health;
 mod error;
 mod health;
@@ -44,4 +46,4 @@ pub use error::Error;
 pub use log_queue::QueuedStderr;
 pub use outgoing::convert_lane;
 pub use process::run_validator;
-pub use validator::Validator;
+pub use validator::{Validator, initialize_data_directory};

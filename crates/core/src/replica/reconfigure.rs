@@ -8,7 +8,7 @@ use crate::job::Task;
 use crate::key_generation::CoinShares;
 use crate::message::SyncContent;
 use crate::recovery::ProvedConfigurations;
-use crate::{Action, Membership, Message, Mutation, Retirement, Role, StopReason};
+use crate::{Membership, Message, Mutation, Retirement, Role, StopReason};
 
 impl Replica {
     /// The driver passes it to the ingress, and links with its peers, before it performs an output.
@@ -50,8 +50,7 @@ impl Replica {
             self.recover_dropped_messages(&previous);
         }
         if let Some(reason) = self.find_stop_reason() {
-            self.is_stopped = true;
-            self.outbox.emit_action(Action::Stop(reason));
+            self.stop_replica(reason);
         }
     }
 
@@ -99,6 +98,27 @@ impl Replica {
                 slot: next.get_first_slot(),
             })
         }
+    }
+
+    /// Returns whether the newest set that lists the own key gives it another index. Call it only
+    /// once caught up: a key that was removed and added again syncs past its earlier index.
+    pub(super) fn has_other_index(&self) -> bool {
+        let context = &self.context;
+        if context.committee.has_validator(context.own_index)
+            || context.is_participant(context.own_index)
+        {
+            return false;
+        }
+        let own_key = context.secret_key.get_public_key();
+        let governance = context.chain.state.get_governance();
+        let participants = (governance.get_validator_change().into_iter())
+            .flat_map(|change| change.get_participants())
+            .map(|participant| (participant.index, participant.public_key));
+        let validators = (governance.get_latest().get_validators().iter())
+            .map(|validator| (validator.index, validator.public_key));
+        (participants.chain(validators))
+            .find(|(_, key)| *key == own_key)
+            .is_some_and(|(index, _)| index != context.own_index)
     }
 
     /// Returns the number of `trusted_configuration` if the genesis or its proof has another hash.
@@ -163,6 +183,7 @@ impl Replica {
             .filter_map(|peer| context.peers.get_status(peer));
         let successors = statuses.filter(|status| {
             status.finalized.next() >= current.get_first_slot()
+                && status.is_active()
                 && status.has_all_history
                 && status.proof_count >= current.get_number()
         });

@@ -62,6 +62,7 @@ impl Harness {
                 wall_ms: now_ms,
             },
         );
+        restorer.replay_record(Record::FIRST_START);
         durable_records
             .iter()
             .for_each(|record| restorer.replay_record(record.clone()));
@@ -73,7 +74,7 @@ impl Harness {
             durable_records,
             is_disk_stalled: false,
             ingress,
-            replica: restorer.finish(false, |_| true).0,
+            replica: restorer.finish(false).0,
             now_ms,
             unsynced_records: Vec::new(),
             pending_sync: None,
