@@ -233,7 +233,11 @@ fn stored_ceremony_files_yield_their_genesis_and_keys() {
                 load_json::<Value>(&sample.join(name)).unwrap()
             );
         }
-        let member = MemberKey::load(sample.join("member-key.json")).unwrap();
+        // A checkout does not keep the sample's mode.
+        let member_file = tempfile::NamedTempFile::new().unwrap();
+        let content = std::fs::read(sample.join("member-key.json")).unwrap();
+        std::fs::write(&member_file, content).unwrap();
+        let member = MemberKey::load(&member_file).unwrap();
         assert_eq!(
             genesis.get_members()[0].public_key,
             member.secret_key.get_public_key()
@@ -460,4 +464,14 @@ fn registration_rejects_invalid_arguments_without_writing_a_key() {
         assert_error_contains(result, expected);
     }
     assert!(!ceremony.exchange.get_path(MEMBERS, 8).exists());
+}
+
+#[test]
+fn a_roster_whose_version_was_lowered_after_the_dealings_is_not_signed() {
+    let ceremony = Ceremony::deal_all(4);
+    let (exchange, key) = (&ceremony.exchange, &ceremony.keys[0]);
+    edit_file(&exchange.get_roster_path(), "/version", 1.into());
+    assert_error_contains(confirm_genesis(exchange, key), "protocol version 2");
+    let roster = exchange.load_roster().unwrap();
+    assert_error_contains(create_dealing(exchange, &roster, key), "protocol version 2");
 }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
 use delmora_types::{
     Assertion, Block, CertifiedBlock, ChainLink, ChainState, Checkpoint, Configuration,
-    ExecutionCertificate, FinalizedBlock, Gap, Hash, IndexUpdate, SignatureSet, Slot, Transfer,
-    ValidatorIndex,
+    ExecutionCertificate, FinalizedBlock, Gap, Hash, IndexUpdate, MemberId, SignatureSet, Slot,
+    Transfer, ValidatorIndex,
 };
 
 use crate::message::SyncRequest;
@@ -38,7 +38,8 @@ pub enum Input {
     LinkReset(ValidatorIndex),
     /// The consensus link to this peer closed.
     LinkClosed(ValidatorIndex),
-    /// Transfers whose signatures the driver verified. The driver bounds their total size.
+    /// Transfers whose signatures the driver verified. The driver charges each its
+    /// [`Transfer::get_pending_size`], until [`Action::ReleaseQuota`], and bounds the total.
     Submit {
         id: u64,
         transfers: Vec<Transfer>,
@@ -65,11 +66,22 @@ pub enum Input {
     Archived(Slot),
     /// The ledger has durably performed the [`Action::InstallState`] with this state.
     StateInstalled(Arc<ChainState>),
-    /// All current gaps of the stores (R12). Report them at the start, after [`Input::StateInstalled`]
+    /// The gaps of the stores (R12). Report them at the start, after [`Input::StateInstalled`]
     /// and when they change, in order with [`Input::Restored`].
-    GapsListed(Vec<Gap>),
+    GapsListed(GapReport),
     /// The gaps after an [`Action::Restore`], whether or not it succeeded.
-    Restored(Vec<Gap>),
+    Restored(GapReport),
+}
+
+/// What the stores lack.
+#[derive(Clone, Debug)]
+pub struct GapReport {
+    /// The ledger's last slot, read before the other fields.
+    pub last_slot: Slot,
+    /// The gaps that peers should fill now. It omits those whose restoration is paused.
+    pub gaps: Vec<Gap>,
+    /// No block or live index entry is known to be missing or unreadable.
+    pub has_all_history: bool,
 }
 
 /// Work for the driver. V1 is enforced inside the core: an action that depends on a record
@@ -123,6 +135,8 @@ pub enum Action {
     },
     /// The transfers of this [`Input::Submit`] are on disk.
     ConfirmSubmission(u64),
+    /// The core no longer holds submitted or restored transfers of these members, with this pending size.
+    ReleaseQuota(BTreeMap<MemberId, usize>),
     /// Execute this undecided block of the next slot without effect, and report
     /// [`Input::Speculated`]. Skipping it only delays receipts.
     Speculate(Block),
@@ -162,6 +176,10 @@ pub enum StopReason {
         "trusted_configuration: the proofs give configuration {0} another hash; correct the setting, or start with an empty data_dir and current bootstrap_peers"
     )]
     UntrustedConfiguration(u64),
+    #[error(
+        "the local chain conflicts with a certified one at slot {0}; see \"Conflicting chains\" in docs/operations.md"
+    )]
+    ConflictingChain(Slot),
 }
 
 /// The progress of a validator that has left the validator set (G5).
@@ -226,9 +244,26 @@ pub struct PeerReport {
     /// Time since that status arrived.
     pub status_age_ms: Option<u64>,
     pub is_responsive: bool,
-    /// Its latest status shows that it is rejoining or below its signing floor.
+    /// It is rejoining or below its signing floor, by its latest status unless it is this validator.
     pub cannot_sign: bool,
+    /// It stores every block and configuration proof, as far as it knows.
+    pub has_all_history: bool,
     pub round_trip_ms: Option<u64>,
+}
+
+impl Report {
+    /// Counts the *holders*: validators that respond, can sign and store the whole chain.
+    pub fn count_holders(&self) -> usize {
+        (self.peers.iter())
+            .filter(|peer| peer.is_responsive && !peer.cannot_sign && peer.has_all_history)
+            .count()
+    }
+
+    /// Returns whether a validator with missing blocks must delay further maintenance. With no
+    /// holder the loss may be common to all validators, and waiting would not repair it.
+    pub fn is_restoration_urgent(&self, quorum: usize) -> bool {
+        (1..quorum).contains(&self.count_holders())
+    }
 }
 
 /// Sizes of the core's state, each of which is bounded (R8).

@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 
 use delmora_core::{LogEntry, Record};
-use delmora_persistence::recover_wal;
+use delmora_persistence::{log_first_start, recover_wal};
 use delmora_storage::{
-    ColdStore, DataDirectory, Ledger, LedgerOptions, LedgerReader, MemoryFileSystem, Result,
-    WalOptions,
+    ColdStore, DAMAGE_MARKER, DataDirectory, Ledger, LedgerOptions, LedgerReader, MemoryFileSystem,
+    Result, WalOptions,
 };
 use delmora_types::{Gap, Genesis, Hash, Manifest, Slot, ValidatorIndex};
 use rustc_hash::FxHashMap;
 
+use crate::queue::NodeIndex;
 use crate::scenario::Scenario;
+use crate::{Simulation, Store};
 
 pub(crate) struct Disk {
     pub file_system: MemoryFileSystem,
@@ -24,6 +26,8 @@ pub(crate) struct Disk {
     pub shared_entries: Vec<LogEntry>,
     /// The gaps, newest first, unless [`crate::Scenario::uses_real_storage`].
     pub model_gaps: Vec<Gap>,
+    /// When the outage of [`Simulation::start_read_outage`] ends.
+    read_outage_end_ms: Option<u64>,
 }
 
 /// What the synced WAL is obliged to keep, each item with its highest `retain_through`. The real
@@ -87,6 +91,7 @@ impl Disk {
             shared_entries: Vec::new(),
             model_gaps: Vec::new(),
             wal_contents: WalContents::default(),
+            read_outage_end_ms: None,
         }
     }
 
@@ -103,7 +108,44 @@ impl Disk {
             shared_entries: self.shared_entries.clone(),
             model_gaps: self.model_gaps.clone(),
             wal_contents: WalContents::default(),
+            read_outage_end_ms: None,
         }
+    }
+
+    /// Does what `delmora init` does.
+    pub fn log_first_start(
+        &mut self,
+        scenario: &Scenario,
+        genesis: &Genesis,
+        validator: ValidatorIndex,
+    ) {
+        if scenario.uses_real_storage {
+            let directory = self.open_directory(genesis, validator);
+            log_first_start(&directory.expect("a new disk works")).expect("a new disk works");
+        } else {
+            self.shared_entries.push(LogEntry {
+                retain_through: Slot(0),
+                record: Record::FIRST_START,
+            });
+        }
+    }
+
+    pub fn mark_wal_damaged(&self) -> Result<()> {
+        let wal = (self.file_system.get_root()).create_subdirectory(Store::Wal.into())?;
+        wal.create_file(DAMAGE_MARKER)?;
+        wal.sync_entries()
+    }
+
+    fn open_directory(
+        &self,
+        genesis: &Genesis,
+        validator: ValidatorIndex,
+    ) -> Result<DataDirectory> {
+        DataDirectory::open_unlocked(
+            self.file_system.get_root(),
+            &genesis.get_network_id(),
+            &delmora_types::PublicKey([validator.0 as u8; 32]),
+        )
     }
 
     /// Opens the production ledger of `validator` on this disk.
@@ -114,15 +156,11 @@ impl Disk {
         validator: ValidatorIndex,
         cold_disk: Option<&MemoryFileSystem>,
     ) -> Result<(DataDirectory, Ledger)> {
-        let public_key = &delmora_types::PublicKey([validator.0 as u8; 32]);
-        let directory = DataDirectory::open_unlocked(
-            self.file_system.get_root(),
-            &genesis.get_network_id(),
-            public_key,
-        )?;
+        let directory = self.open_directory(genesis, validator)?;
         let options = LedgerOptions {
             slots_per_segment: scenario.slots_per_segment,
             min_staged_bytes: scenario.min_staged_bytes,
+            max_unevicted_bytes: scenario.max_unevicted_bytes,
             index: scenario.index_options,
             ..LedgerOptions::default()
         };
@@ -163,5 +201,28 @@ impl Disk {
     pub fn has_certified_block(&self, slot: Slot, block_hash: &Hash) -> bool {
         self.has_block(slot, block_hash)
             && (slot <= self.archive_synced || self.wal_contents.certified_slots.contains(&slot))
+    }
+}
+
+impl Simulation {
+    /// Makes reads of `store` fail like bad sectors for `duration_ms`, while writes succeed. A start
+    /// of `validator` ends an outage of its own disk, because a real one would wait for that.
+    pub fn start_read_outage(&mut self, validator: ValidatorIndex, store: Store, duration_ms: u64) {
+        self.trace(format_args!("v{validator} cannot read {store:?}"));
+        self.summary.count_injection("read_outage");
+        let node = &mut self.nodes[validator.to_usize()];
+        node.disk.read_outage_end_ms = Some(self.queue.now_ms + duration_ms);
+        match store {
+            Store::ColdStore => node.cold_disk.set_read_outage(Some("")),
+            _ => node.disk.file_system.set_read_outage(Some(store.into())),
+        }
+    }
+
+    pub(crate) fn end_expired_read_outage(&mut self, node: NodeIndex) {
+        let node = &mut self.nodes[node];
+        if (node.disk.read_outage_end_ms).is_none_or(|end_ms| end_ms <= self.queue.now_ms) {
+            node.cold_disk.set_read_outage(None);
+            node.disk.file_system.set_read_outage(None);
+        }
     }
 }

@@ -46,6 +46,7 @@ pub enum PlannedChange {
     },
     /// Removes random validators, until the set just tolerates the scenario's faults.
     ShrinkValidators,
+    RemoveValidator(ValidatorIndex),
     /// It is abandoned if the key generation ends first.
     CancelValidatorChange,
 }
@@ -79,6 +80,7 @@ pub(crate) struct Operators {
     /// The validators that have reported that they may be stopped.
     pub retired: ValidatorSet,
     pub trusted_configuration: Option<TrustedConfiguration>,
+    pub has_bootstrap_peers: bool,
 }
 
 impl Simulation {
@@ -92,6 +94,11 @@ impl Simulation {
     /// Sets `trusted_configuration` for the validators that start from now on.
     pub fn set_trusted_configuration(&mut self, trusted: TrustedConfiguration) {
         self.operators.trusted_configuration = Some(trusted);
+    }
+
+    /// Lists the joining validators in `bootstrap_peers` of the validators that start from now on.
+    pub fn set_bootstrap_peers(&mut self) {
+        self.operators.has_bootstrap_peers = true;
     }
 
     /// Plans changes within `duration_ms` that add every joining validator. Every set tolerates the faults of the first.
@@ -202,6 +209,7 @@ impl Simulation {
                 protocol_version: latest.get_protocol_version() + 1,
                 deduplication_window_ms: None,
             },
+            PlannedChange::RemoveValidator(index) => Operation::RemoveValidator { index },
             PlannedChange::CancelValidatorChange => Operation::CancelValidatorChange,
             PlannedChange::ShrinkValidators => {
                 let spare_count = validators.len() - (3 * self.scenario.get_max_faults() + 1);
@@ -271,6 +279,7 @@ impl Simulation {
                     && matches!(
                         change,
                         PlannedChange::ReplaceValidators { .. }
+                            | PlannedChange::RemoveValidator(_)
                             | PlannedChange::ShrinkValidators
                             | PlannedChange::MoveValidator
                     ))
@@ -323,7 +332,7 @@ impl Simulation {
             .try_for_each(|validator| self.check_retirement(validator))
     }
 
-    /// G5: when a validator may be stopped, a quorum of its successors has finalized its last slot.
+    /// G5: when a validator may be stopped, a quorum of its successors stores the chain through its last slot.
     fn check_retirement(&mut self, validator: ValidatorIndex) -> Verdict {
         if self
             .get_report(validator)
@@ -341,16 +350,19 @@ impl Simulation {
         let is_replaced = successors.any(|committee| {
             let has_finalized = |peer: &ValidatorIndex| {
                 let node = &self.nodes[peer.to_usize()];
+                let has_history = !self.has_missing_blocks(peer.to_usize())
+                    || node.may_lack_blocks
+                    || node.complete_through.next() >= committee.get_first_slot();
                 !node.is_honest
                     || self.history.has_lost_disk(*peer)
-                    || node.published.next() >= committee.get_first_slot()
+                    || (node.published.next() >= committee.get_first_slot() && has_history)
             };
             committee.iter_validators().filter(has_finalized).count() >= committee.get_quorum()
         });
         require!(
             is_replaced,
             Durability,
-            "validator {validator} may be stopped before the new set has its last slot"
+            "validator {validator} may be stopped before the new set has the chain through its last slot"
         );
         self.trace(format_args!("v{validator} has retired"));
         self.summary.count_injection("retirement");

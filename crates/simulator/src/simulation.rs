@@ -93,6 +93,7 @@ fn create_nodes(scenario: &Scenario, random: &mut SmallRng) -> Vec<Node> {
             backup: None,
             may_lack_blocks: false,
             has_skipped_blocks: false,
+            complete_through: Slot(0),
             incarnation: 0,
             process: None,
             published: Slot(0),
@@ -111,7 +112,10 @@ impl Simulation {
         if scenario.charges_costs {
             meter.attach_to(&mut keyring);
         }
-        let nodes = create_nodes(&scenario, &mut random);
+        let mut nodes = create_nodes(&scenario, &mut random);
+        for node in &mut nodes {
+            (node.disk).log_first_start(&scenario, &keyring.genesis, node.validator);
+        }
         let network = Network::new(&scenario, &nodes, &mut random);
         let mut simulation = Self {
             queue: Queue::default(),

@@ -3,8 +3,10 @@
 mod backlog;
 mod data_path;
 mod fault_cases;
+mod isolation;
 mod leader_attacks;
 mod mutations;
+mod pending;
 mod reconfiguration;
 mod regressions;
 mod sampled_view_faults;
