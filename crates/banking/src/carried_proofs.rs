@@ -7,6 +7,9 @@ use delmora_types::governance::ConfigurationProof;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::json_fields::check_fields;
+
+pub(crate) const PROOF_FIELD: &str = "configuration_proofs";
 /// The limit on one line's proofs: about 4,000 changes at 100 validators.
 pub(crate) const MAX_CARRIED_BYTES: usize = 64 << 20;
 
@@ -64,15 +67,15 @@ pub(crate) fn add_carried_proofs(line: &[u8], verifier: &ProofVerifier) -> Resul
     Ok(())
 }
 
-/// Like [`add_carried_proofs`], and parses the rest of `line` as a type that allows no other field.
-pub(crate) fn parse_line<T: DeserializeOwned>(line: &[u8], verifier: &ProofVerifier) -> Result<T> {
-    if !has_proof_field(line)? {
-        return Ok(serde_json::from_slice(line)?);
-    }
+/// Like [`add_carried_proofs`], and parses the rest of `line`, which may have no field that `T` lacks.
+pub(crate) fn parse_line<T: DeserializeOwned + Serialize>(
+    line: &[u8],
+    verifier: &ProofVerifier,
+) -> Result<T> {
     add_carried_proofs(line, verifier)?;
-    let mut fields: serde_json::Map<_, _> = serde_json::from_slice(line)?;
-    fields.remove("configuration_proofs");
-    Ok(serde_json::from_value(fields.into())?)
+    let value = serde_json::from_slice(line)?;
+    check_fields(line, &value, &[PROOF_FIELD])?;
+    Ok(value)
 }
 
 /// The search is far cheaper than a second parse of every line.

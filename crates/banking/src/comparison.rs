@@ -33,7 +33,8 @@ pub(crate) fn iter_differences<'a>(
         })
         .filter(|(_, file_value, ledger_value)| {
             file_value != ledger_value
-                && *file_value != normalize_line_endings(escape_cell(ledger_value)).trim()
+                && escape_cell(file_value)
+                    != normalize_line_endings(escape_cell(ledger_value)).trim()
         })
 }
 

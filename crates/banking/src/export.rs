@@ -12,14 +12,18 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::carried_proofs::LineEncoder;
-use crate::input::{Column, NUMBER_COLUMN};
+use crate::input::Column;
 use crate::network::Network;
 use crate::output::{OutputKind, escape_cell};
-use crate::range::{Range, RangeReader, TimeMs, TimeRange};
+use crate::range::{Range, RangeReader, TimeRange};
 
 /// Version 2 can hold blocks of either protocol version, and version 3 also `omitted_blocks`.
 /// An export states the lowest version that it needs.
 pub(crate) const EXPORT_VERSIONS: RangeInclusive<u32> = 1..=3;
+
+/// The whole JSON Lines export of a range without blocks.
+pub(crate) const EMPTY_EXPORT: &str = "{\"slot\":null}\n";
+const CSV_HEADER: &str = "slot,timestamp,debtor_member,id,creditor_member,amount_minor,currency,expires_at_ms,debtor_account,creditor_account,remittance\n";
 
 /// The format of an export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +43,7 @@ impl ExportFormat {
                 is_evidence: true,
             },
             Self::Csv => OutputKind {
-                prefix: "slot,timestamp,",
+                prefix: CSV_HEADER,
                 is_evidence: false,
             },
         }
@@ -61,12 +65,12 @@ pub(crate) struct OmittedBlock {
 }
 
 #[derive(Serialize)]
-struct BlockLine<'a> {
+pub(crate) struct BlockLine<'a> {
     #[serde(flatten)]
-    block: &'a FinalizedBlock,
+    pub block: &'a FinalizedBlock,
     /// The slots between the previous line and this one.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    omitted_blocks: Vec<OmittedBlock>,
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    pub omitted_blocks: &'a [OmittedBlock],
 }
 
 /// What was read from the chain.
@@ -115,15 +119,12 @@ impl std::fmt::Display for Coverage {
             return formatter.write_str("no blocks");
         };
         if let Some(member) = member {
-            write!(formatter, "the statement of member {member}, ")?;
-            let TimeRange { from_ms, to_ms } = time_range.unwrap_or_default();
-            match (from_ms.map(TimeMs), to_ms.map(TimeMs)) {
-                (None, None) => write!(formatter, "slots {first_slot} to {last_slot}"),
-                (Some(from), None) => write!(formatter, "from {from} through slot {last_slot}"),
-                (None, Some(to)) => write!(formatter, "from slot {first_slot} and before {to}"),
-                (Some(from), Some(to)) => write!(formatter, "from {from} and before {to}"),
-            }?;
-            return write!(formatter, ": {applied_count} transfers");
+            // No proof covers the bounds of `time_range`, so they are not printed.
+            let selection = time_range.map_or("", |_| " in its time range");
+            return write!(
+                formatter,
+                "the statement of member {member}, slots {first_slot} to {last_slot}: {applied_count} transfers{selection}"
+            );
         }
         write!(
             formatter,
@@ -143,7 +144,7 @@ pub async fn export_blocks(
     let mut reader = RangeReader::open(&network.start_client()?, range).await?;
     let (mut coverage, mut stop) = (Coverage::default(), pin!(stop));
     if format == ExportFormat::Csv {
-        write_csv_header(&mut writer, false)?;
+        writer.write_all(format.get_output_kind().prefix.as_bytes())?;
     }
     let (mut encoder, mut buffer) = (LineEncoder::default(), Vec::new());
     let (mut omitted_blocks, mut export_version) = (Vec::new(), 2);
@@ -166,7 +167,7 @@ pub async fn export_blocks(
                 }
                 let line = BlockLine {
                     block: &block,
-                    omitted_blocks,
+                    omitted_blocks: &omitted_blocks,
                 };
                 encoder.append_line(&line, &network.verifier, &mut buffer)?
             }
@@ -204,17 +205,11 @@ pub async fn export_blocks(
         )?;
         writer.write_all(&buffer)?;
     }
+    if format == ExportFormat::JsonLines && coverage.slots.is_none() {
+        writer.write_all(EMPTY_EXPORT.as_bytes())?;
+    }
     writer.flush()?;
     Ok(coverage)
-}
-
-pub(crate) fn write_csv_header(mut writer: impl Write, is_numbered: bool) -> Result<()> {
-    let names: Vec<_> = Column::iter_body_fields()
-        .map(Column::get_name)
-        .chain(is_numbered.then_some(NUMBER_COLUMN))
-        .collect();
-    let prefix = ExportFormat::Csv.get_output_kind().prefix;
-    Ok(writeln!(writer, "{prefix}{}", names.join(","))?)
 }
 
 /// Appends one row for each of `transfers`, which were applied in `slot`. A statement numbers them.

@@ -20,7 +20,6 @@ use delmora_types::Configuration;
 
 use self::collector::RowCollector;
 pub use self::column::Column;
-pub(crate) use self::column::NUMBER_COLUMN;
 pub use self::control::check_totals;
 pub use self::date::compute_expiry_ms;
 pub use self::identity::parse_id;

@@ -10,6 +10,7 @@ mod carried_proofs;
 mod comparison;
 pub mod export;
 pub mod input;
+mod json_fields;
 pub mod network;
 pub mod output;
 pub mod range;

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Read, Write};
+use std::io::{self, BufWriter, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -33,14 +33,7 @@ impl OutputFile {
     /// Prepares to create `path`, or to replace it if it is empty or of the same `kind`.
     pub fn create(path: &Path, kind: OutputKind) -> Result<Self> {
         let name = path.display();
-        if let Ok(metadata) = path.symlink_metadata() {
-            ensure!(metadata.is_file(), "output {name} is not a regular file");
-            let prefix = read_prefix(path, kind.prefix.len())?;
-            ensure!(
-                prefix.is_empty() || prefix == kind.prefix.as_bytes(),
-                "output {name} exists and is not an earlier output of this type; choose another path"
-            );
-        }
+        check_replaceable(path, kind)?;
         let path = std::path::absolute(path)?;
         let file = NamedTempFile::new_in(path.parent().unwrap_or(&path))
             .with_context(|| format!("cannot create {name}"))?;
@@ -51,30 +44,65 @@ impl OutputFile {
         })
     }
 
-    /// Moves the file to its path.
-    pub fn commit(self) -> Result<()> {
+    /// Moves the file to its path, and returns it open for appending.
+    pub fn commit(self) -> Result<File> {
         let persist_file = || {
-            let file = self.writer.into_inner()?;
-            file.as_file().sync_all()?;
-            if self.kind.is_evidence
-                && self
-                    .path
-                    .metadata()
-                    .is_ok_and(|metadata| metadata.len() > 0)
-            {
-                let mut backups =
-                    (1..).map(|number| self.path.with_added_extension(format!("~{number}~")));
-                let backup = backups
-                    .find(|backup| !backup.exists())
-                    .expect("the range is unbounded");
-                fs::rename(&self.path, &backup)?;
-                print_diagnostic!("the previous file is now {}", backup.display());
-            }
-            file.persist(&self.path)?;
-            sync_parent_directory(&self.path)
+            let mut temporary = self.writer.into_inner()?;
+            temporary.as_file().sync_all()?;
+            let file = loop {
+                check_replaceable(&self.path, self.kind)?;
+                if !self.kind.is_evidence {
+                    break temporary.persist(&self.path)?;
+                }
+                // Another process can create the path at any time, so no step replaces a file.
+                match temporary.persist_noclobber(&self.path) {
+                    Err(failure) if failure.error.kind() == ErrorKind::AlreadyExists => {
+                        temporary = failure.file
+                    }
+                    result => break result?,
+                }
+                move_to_backup(&self.path)?;
+            };
+            sync_parent_directory(&self.path).map(|()| file)
         };
         persist_file().with_context(|| format!("cannot write {}", self.path.display()))
     }
+}
+
+fn check_replaceable(path: &Path, kind: OutputKind) -> Result<()> {
+    let (name, Ok(metadata)) = (path.display(), path.symlink_metadata()) else {
+        return Ok(());
+    };
+    ensure!(metadata.is_file(), "output {name} is not a regular file");
+    let prefix = match read_prefix(path, kind.prefix.len()) {
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::NotFound) => {
+            return Ok(());
+        }
+        result => result?,
+    };
+    ensure!(
+        prefix.is_empty() || prefix == kind.prefix.as_bytes(),
+        "output {name} exists and is not an earlier output of this type; choose another path"
+    );
+    Ok(())
+}
+
+/// Renames `path` to the first free `NAME.~N~`, which it reserves first, unless `path` is gone by then.
+fn move_to_backup(path: &Path) -> io::Result<()> {
+    for number in 1.. {
+        let backup = path.with_added_extension(format!("~{number}~"));
+        match File::create_new(&backup) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => continue,
+            result => result?,
+        };
+        match fs::rename(path, &backup) {
+            Ok(()) => print_diagnostic!("the previous file is now {}", backup.display()),
+            Err(error) if error.kind() == ErrorKind::NotFound => fs::remove_file(&backup)?,
+            Err(error) => return fs::remove_file(&backup).and(Err(error)),
+        }
+        break;
+    }
+    Ok(())
 }
 
 /// Returns the first `byte_count` bytes of `path`, or all if it has fewer.
@@ -135,6 +163,20 @@ pub fn escape_cell(text: &str) -> Cow<'_, str> {
     escaped.into()
 }
 
+/// Returns text that [`escape_cell`] turns into `escaped`, and that is no longer than the original.
+pub(crate) fn unescape_cell(escaped: &str) -> String {
+    let unescape_segment = |segment: &str| {
+        let text = segment
+            .strip_prefix('\'')
+            .filter(|text| escape_cell(text) == segment);
+        text.unwrap_or(segment).replace('\u{fffd}', "\u{1}")
+    };
+    escaped
+        .split_inclusive([';', '\t', '\r', '\n'])
+        .map(unescape_segment)
+        .collect()
+}
+
 /// Returns a bar on standard error, which is hidden unless that is a terminal.
 pub(crate) fn create_progress_bar(total: u64, unit: &'static str) -> ProgressBar {
     let style =
@@ -162,6 +204,40 @@ mod tests {
             ("\0=1\x1b[2J", "\u{fffd}=1\u{fffd}[2J"),
         ] {
             assert_eq!(escape_cell(text), expected);
+        }
+    }
+
+    #[test]
+    fn concurrent_commits_keep_every_file() {
+        const WRITER_COUNT: usize = 8;
+        let kind = OutputKind {
+            prefix: "block",
+            is_evidence: true,
+        };
+        for _ in 0..30 {
+            let directory = tempfile::tempdir().unwrap();
+            let (path, barrier) = (
+                directory.path().join("blocks.jsonl"),
+                std::sync::Barrier::new(WRITER_COUNT),
+            );
+            let write_file = |index: usize| {
+                let mut file = OutputFile::create(&path, kind).unwrap();
+                write!(file, "block {index}").unwrap();
+                barrier.wait();
+                file.commit().unwrap();
+            };
+            std::thread::scope(|scope| {
+                (0..WRITER_COUNT).for_each(|index| drop(scope.spawn(move || write_file(index))))
+            });
+            let entries = fs::read_dir(&directory).unwrap();
+            let mut contents = Vec::from_iter(
+                entries.map(|entry| fs::read_to_string(entry.unwrap().path()).unwrap()),
+            );
+            contents.sort();
+            assert_eq!(
+                contents,
+                Vec::from_iter((0..WRITER_COUNT).map(|index| format!("block {index}")))
+            );
         }
     }
 

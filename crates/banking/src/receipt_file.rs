@@ -13,7 +13,7 @@ pub(crate) use self::appender::ReceiptAppender;
 use self::line::StoredLine;
 pub(crate) use self::line::{ReceiptParser, StoredReceipt};
 use self::reader::LINE_PREFIX;
-pub(crate) use self::reader::{iter_lines, iter_receipt_lines};
+pub(crate) use self::reader::{iter_complete_lines, iter_lines};
 use crate::input::Row;
 use crate::output::read_prefix;
 
@@ -24,7 +24,7 @@ pub fn read_receipt_rows(path: &Path) -> Result<Option<Vec<Row>>> {
         return Ok(None);
     }
     let mut rows = Vec::new();
-    for item in iter_receipt_lines(&File::open(path)?) {
+    for item in iter_complete_lines(&File::open(path)?) {
         let (line, text) = item?;
         let parse_line = || serde_json::from_slice::<StoredLine>(&text)?.into_transfers();
         let transfers = parse_line().with_context(|| format!("{}: line {line}", path.display()))?;

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::pin::pin;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use delmora_client::{Client, StatementFollower};
 use delmora_types::api::{StatementFrame, StatementPart, StatementSlot};
 use delmora_types::{Configuration, EncodedBody, MemberId, Slot, Transfer};
@@ -11,7 +11,7 @@ use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 
 use crate::carried_proofs::LineEncoder;
-use crate::export::{Coverage, ExportFormat, write_csv_header, write_csv_rows};
+use crate::export::{Coverage, ExportFormat, write_csv_rows};
 use crate::network::Network;
 use crate::output::OutputKind;
 use crate::range::{Range, TimeMs, TimeRange, resolve_range, retry_while_following};
@@ -21,6 +21,15 @@ pub const STATEMENT_OUTPUT: OutputKind = OutputKind {
     prefix: "{\"start\":",
     is_evidence: true,
 };
+
+/// A statement in CSV.
+pub const CSV_STATEMENT_OUTPUT: OutputKind = OutputKind {
+    prefix: "slot,timestamp,debtor_member,id,creditor_member,amount_minor,currency,expires_at_ms,debtor_account,creditor_account,remittance,statement_number\n",
+    is_evidence: false,
+};
+
+/// The whole JSON Lines statement of a range without slots.
+pub(crate) const EMPTY_STATEMENT: &str = "{\"start\":null}\n";
 
 /// A line of a saved statement. Only the first has `time_range`.
 #[derive(Serialize, Deserialize)]
@@ -128,7 +137,7 @@ pub async fn export_statement(
     let (mut encoder, mut buffer) = (LineEncoder::default(), Vec::new());
     let (mut stop, mut last_frame) = (pin!(stop), None);
     if format == ExportFormat::Csv {
-        write_csv_header(&mut buffer, true)?;
+        buffer.extend(CSV_STATEMENT_OUTPUT.prefix.as_bytes());
     }
     while let Some(mut part) =
         tokio::select! { biased; _ = &mut stop => None, part = reader.read_part() => part? }
@@ -169,15 +178,16 @@ pub async fn export_statement(
         buffer.clear();
         last_frame = part.frames.pop();
     }
-    let last_frame = last_frame.context("the range holds no finalized slot")?;
-    if let (ExportFormat::JsonLines, StatementFrame::Proof(proof)) = (format, last_frame) {
-        encoder.append_line(
+    match (format, last_frame) {
+        (ExportFormat::JsonLines, Some(StatementFrame::Proof(proof))) => encoder.append_line(
             &StatementFrame::End(proof.slot_proof),
             &network.verifier,
             &mut buffer,
-        )?;
-        writer.write_all(&buffer)?;
-        writer.flush()?;
+        )?,
+        (ExportFormat::JsonLines, None) => buffer.extend(EMPTY_STATEMENT.as_bytes()),
+        _ => {}
     }
+    writer.write_all(&buffer)?;
+    writer.flush()?;
     Ok(reader.coverage)
 }

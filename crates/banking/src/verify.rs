@@ -23,8 +23,21 @@ pub use self::proof_rebuild::rebuild_proofs;
 pub use self::receipts::{ReceiptReport, verify_receipts};
 use self::source::{Item, Source};
 pub use self::statement::{PaymentStatus, StatementReport, is_statement_file, verify_statement};
-use crate::export::{Coverage, EXPORT_VERSIONS, OmittedBlock};
-use crate::output::create_progress_bar;
+use crate::export::{Coverage, EMPTY_EXPORT, EXPORT_VERSIONS, OmittedBlock};
+use crate::output::{create_progress_bar, read_prefix};
+use crate::statement::EMPTY_STATEMENT;
+
+/// Returns whether `path` is the export or statement of a range without slots, which proves nothing.
+pub fn is_empty_export(path: &Path) -> bool {
+    let is_empty = |content: Vec<u8>| {
+        [EMPTY_EXPORT, EMPTY_STATEMENT]
+            .iter()
+            .any(|line| line.as_bytes().trim_ascii() == content.trim_ascii())
+    };
+    let max_bytes = EMPTY_STATEMENT.len() + "\r".len();
+    (path.metadata()).is_ok_and(|metadata| metadata.is_file() && metadata.len() <= max_bytes as u64)
+        && read_prefix(path, max_bytes).is_ok_and(is_empty)
+}
 
 /// What the audit of one data directory or export established.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -129,6 +129,12 @@ struct InputArguments {
 }
 
 impl InputArguments {
+    /// Returns whether `argument` is one of these options.
+    fn has_argument(argument: &clap::Arg) -> bool {
+        let command = Self::augment_args(clap::Command::new("input"));
+        (command.get_arguments()).any(|other| other.get_id() == argument.get_id())
+    }
+
     /// Returns the options for rows that are looked up and not paid.
     fn into_options(self, network: &Network) -> InputOptions {
         self.into_member_options(network.get_default_member())

@@ -3,6 +3,7 @@
 import json
 from base64 import b64decode, b64encode
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import asdict, replace
 from itertools import groupby, islice
 from os import PathLike
@@ -12,13 +13,15 @@ from uuid import UUID
 from .bundle import Bundle
 from .codec import JSON_ERRORS, Reader, VerificationError, decode_hex, decode_json, require
 from .genesis import Genesis
-from .history import add_proofs
+from .history import add_proofs, logger
 from .json_form import RECEIPT, Json
 from .receipt import Leaf, Receipt, read_slot_proof
 from .receipt_table import encode_table, read_table
 from .transfer import EXPIRY, SignedTransfer, Transfer
 
 INCLUSION_VERSION, SINGLE_VERSION, SHARED_VERSION = 1, 2, 3
+LINE_PREFIX = b'{"version":'
+LINE_FIELDS = {SINGLE_VERSION: {"transfer", "receipt"}, SHARED_VERSION: {"transfer_count", "receipts", "anchors"}}
 # The receipts that are collected for one line, and the size of their encoding beyond which they are divided.
 MAX_COLLECTED_COUNT, MAX_SHARED_BYTES = 8192, 16 << 20
 INCLUSION_ONLY = (
@@ -104,12 +107,25 @@ def write_receipts(file: TextIO, proofs: Iterable[Proof]) -> None:
 
 
 def parse_line(document: Json) -> list[Proof]:
+    require(document["version"] in LINE_FIELDS, f"version {document['version']!r} is not supported")
+    unproved = document.keys() - {"version", "configuration_proofs", *LINE_FIELDS[document["version"]]}
+    require(not unproved, f"the fields {sorted(unproved)} are not covered by any proof")
     if document["version"] == SINGLE_VERSION:
         return [(parse_transfer(document["transfer"]), Receipt.decode(RECEIPT.encode_json(document["receipt"])))]
-    require(document["version"] == SHARED_VERSION, f"version {document['version']!r} is not supported")
     proofs = decode_receipts(b64decode(document["receipts"], validate=True))
     require(document["transfer_count"] == len(proofs), f"transfer_count is not {len(proofs)}, the number of receipts")
     return proofs
+
+
+def is_torn_line(line: bytes) -> bool:
+    """Return whether `line` is the part of a last line that a killed run, a full disk or a power loss leaves."""
+    text = line.rstrip(b"\0")
+    if text.endswith(b"\n") or not LINE_PREFIX.startswith(text[: len(LINE_PREFIX)]):
+        return False
+    with suppress(*JSON_ERRORS):
+        json.loads(text)
+        return False
+    return True
 
 
 def get_undated_body(transfer: SignedTransfer) -> bytes:
@@ -125,6 +141,9 @@ def read_receipts(genesis: Genesis, path: str | PathLike[str]) -> Iterator[Proof
     with open(path, "rb") as file:
         for line_number, line in enumerate(file, 1):
             if not line.strip():
+                continue
+            if is_torn_line(line):
+                logger.warning("%s: line %d is incomplete and was skipped", path, line_number)
                 continue
             try:
                 document = decode_json(line)

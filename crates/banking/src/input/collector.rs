@@ -15,6 +15,7 @@ use super::identity::{
 use super::spreadsheet::is_convertible;
 use super::{Column, InputOptions, Row, TransferFile};
 use crate::amount::{DecimalSeparator, parse_amount};
+use crate::output::unescape_cell;
 use crate::range::TimeMs;
 
 const MAX_LISTED_ERROR_COUNT: usize = 20;
@@ -213,6 +214,11 @@ impl<'a> RowCollector<'a> {
             Some(member) if fields.get_text(Column::DebtorMember).is_empty() => self
                 .check_member(member)
                 .map_err(|reason| format!("--member: {reason}"))?,
+            None if fields.get_text(Column::DebtorMember).is_empty() => {
+                return Err(
+                    "debtor_member: a value is required; add the column or pass --member".into(),
+                );
+            }
             _ => fields.parse_required(Column::DebtorMember, |text| self.parse_member(text))?,
         };
         let currency =
@@ -302,7 +308,11 @@ impl<'a> RowCollector<'a> {
     }
 
     fn parse_text(&self, text: &str) -> Result<String, String> {
-        if self.csv_delimiter.is_some() && !self.is_export && is_scientific_notation(text) {
+        // Escaping can lengthen a text beyond the limit of its field.
+        if self.is_export {
+            return Ok(unescape_cell(text));
+        }
+        if self.csv_delimiter.is_some() && is_scientific_notation(text) {
             return Err(format!(
                 "{text:?} is a number that a spreadsheet has rounded; format the column as text and restore its digits"
             ));

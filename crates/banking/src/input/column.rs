@@ -8,7 +8,7 @@ use uuid::Uuid;
 use super::InputOptions;
 
 /// The last column of a statement in CSV.
-pub(crate) const NUMBER_COLUMN: &str = "statement_number";
+const NUMBER_COLUMN: &str = "statement_number";
 
 /// A CSV column or JSON key. All but `Amount` and `Date` are fields of the transfer body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,31 +1,15 @@
 //! JSON Lines: one object per line, with the CSV's column names as keys.
 
 use std::borrow::Cow;
-use std::fmt;
 
-use serde::de::{Deserializer, MapAccess, Visitor};
-use serde_json::value::RawValue;
+use serde::Deserializer;
 
 use super::Column;
 use super::collector::{RowCollector, TEXT_COLUMNS};
+use crate::json_fields::EntryVisitor;
 
 /// The largest integer that every JSON tool keeps, since many read numbers as 64-bit floats.
 const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
-
-/// Keeps repeated keys, so that they are reported, and the text of numbers, so that none becomes a float.
-struct EntryVisitor;
-
-impl<'de> Visitor<'de> for EntryVisitor {
-    type Value = Vec<(String, &'de RawValue)>;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("one JSON object on each line")
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        std::iter::from_fn(|| map.next_entry().transpose()).collect()
-    }
-}
 
 pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) {
     for (line, source) in (1..)

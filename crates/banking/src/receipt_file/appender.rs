@@ -12,7 +12,7 @@ use delmora_client::ProofVerifier;
 use delmora_types::{Hash, Receipt, Transfer};
 
 use super::line::{INCLUSION_VERSION, NewLine, StoredLine};
-use super::{LINE_PREFIX, iter_receipt_lines};
+use super::reader::{is_torn_line, iter_receipt_lines};
 use crate::carried_proofs::LineEncoder;
 use crate::output::sync_parent_directory;
 
@@ -47,14 +47,12 @@ impl ReceiptAppender {
         for item in iter_receipt_lines(&file) {
             let (number, line) = item?;
             let describe_error = || format!("line {number} is not a receipt; choose another file");
-            let stored = match serde_json::from_slice::<StoredLine>(&line) {
-                // A killed run leaves a part of a line, which proves nothing.
-                Err(error) if error.is_eof() && is_torn_line(&line) => {
-                    file.set_len(file.metadata()?.len() - line.len() as u64)?;
-                    continue;
-                }
-                result => result.with_context(describe_error)?,
-            };
+            // A file that holds only zeros may be another program's.
+            if is_torn_line(&line) && (number > 1 || line[0] != 0) {
+                file.set_len(file.metadata()?.len() - line.len() as u64)?;
+                continue;
+            }
+            let stored: StoredLine = serde_json::from_slice(&line).with_context(describe_error)?;
             proof_slots.extend(
                 (stored.configuration_proofs.iter()).map(|proof| proof.amendment.first_slot),
             );
@@ -127,8 +125,4 @@ impl Drop for ReceiptAppender {
     fn drop(&mut self) {
         let _ = self.write_collected();
     }
-}
-
-fn is_torn_line(line: &[u8]) -> bool {
-    !line.ends_with(b"\n") && (line.starts_with(LINE_PREFIX) || LINE_PREFIX.starts_with(line))
 }

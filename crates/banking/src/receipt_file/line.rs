@@ -13,6 +13,8 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use crate::json_fields::check_fields;
+
 /// A line with one transfer, whose receipt proves only its inclusion.
 pub(super) const INCLUSION_VERSION: u32 = 1;
 /// A line with one transfer and its receipt.
@@ -70,9 +72,10 @@ impl NewLine {
 
 /// A line that was read.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct StoredLine<R = IgnoredAny> {
     pub version: u32,
-    transfer: Option<Transfer>,
+    transfer: Option<Box<RawValue>>,
     receipt: Option<R>,
     transfer_count: Option<usize>,
     receipts: Option<String>,
@@ -88,11 +91,24 @@ enum Content<R> {
 impl<R> StoredLine<R> {
     fn into_content(self) -> Result<Content<R>> {
         match self.version {
-            INCLUSION_VERSION | SINGLE_VERSION => Ok(Content::Single(
-                self.transfer.context("the line lacks the field transfer")?,
-                self.receipt.context("the line lacks the field receipt")?,
-            )),
+            INCLUSION_VERSION | SINGLE_VERSION => {
+                ensure!(
+                    self.transfer_count.is_none() && self.receipts.is_none(),
+                    "only version {SHARED_VERSION} has the fields transfer_count and receipts"
+                );
+                let source = self.transfer.context("the line lacks the field transfer")?;
+                let transfer = serde_json::from_str(source.get()).context("transfer")?;
+                check_fields(source.get().as_bytes(), &transfer, &[])?;
+                Ok(Content::Single(
+                    transfer,
+                    self.receipt.context("the line lacks the field receipt")?,
+                ))
+            }
             SHARED_VERSION => {
+                ensure!(
+                    self.transfer.is_none() && self.receipt.is_none(),
+                    "version {SHARED_VERSION} has neither of the fields transfer and receipt"
+                );
                 let text = self.receipts.context("the line lacks the field receipts")?;
                 let bytes = BASE64_STANDARD.decode(text).context("receipts")?;
                 let receipts = decode_receipts(&bytes)?;
@@ -117,6 +133,7 @@ impl<R> StoredLine<R> {
 
 /// A receipt of version 1 or 2, with the fields that a slot's receipts share left as text.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct ReceiptFields<'a> {
     signature: Signature,
     transfer_path: Vec<Sibling>,

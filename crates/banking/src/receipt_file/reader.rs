@@ -4,6 +4,8 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 
 use anyhow::{Result, ensure};
+use delmora_types::print_diagnostic;
+use serde::de::IgnoredAny;
 
 use super::line::MAX_SHARED_BYTES;
 use crate::carried_proofs::MAX_CARRIED_BYTES;
@@ -36,6 +38,32 @@ pub(crate) fn iter_lines(
 }
 
 /// Yields the lines of a receipts file. See [`iter_lines`].
-pub(crate) fn iter_receipt_lines(file: &File) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
+pub(super) fn iter_receipt_lines(file: &File) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
     iter_lines(file, MAX_LINE_BYTES)
+}
+
+/// Like [`iter_receipt_lines`], without a torn last line.
+pub(crate) fn iter_complete_lines(file: &File) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
+    iter_receipt_lines(file).filter(|item| match item {
+        Ok((number, line)) if is_torn_line(line) => {
+            print_diagnostic!(
+                "line {number} is incomplete and was skipped; repeat the command that wrote it"
+            );
+            false
+        }
+        _ => true,
+    })
+}
+
+/// Returns whether `line` is the part of a last line that a killed run or a full disk leaves. After
+/// a power loss, zeros can follow it.
+pub(super) fn is_torn_line(line: &[u8]) -> bool {
+    let length = line
+        .iter()
+        .rposition(|byte| *byte != 0)
+        .map_or(0, |index| index + 1);
+    let text = &line[..length];
+    !text.ends_with(b"\n")
+        && (text.starts_with(LINE_PREFIX) || LINE_PREFIX.starts_with(text))
+        && serde_json::from_slice::<IgnoredAny>(text).is_err_and(|error| error.is_eof())
 }

@@ -11,8 +11,8 @@ use delmora_types::{Fingerprints, Transfer};
 
 use crate::amount::Totals;
 use crate::carried_proofs::add_carried_proofs;
-use crate::export::{write_csv_header, write_csv_rows};
-use crate::receipt_file::{ReceiptParser, StoredReceipt, iter_receipt_lines};
+use crate::export::{ExportFormat, write_csv_rows};
+use crate::receipt_file::{ReceiptParser, StoredReceipt, iter_complete_lines};
 use crate::results::{MAX_LISTED_ROW_COUNT, describe_content, describe_key};
 
 /// What a receipts file proves.
@@ -38,7 +38,7 @@ pub fn verify_receipts(
 ) -> Result<ReceiptReport> {
     listing
         .as_mut()
-        .map(|listing| write_csv_header(listing, false))
+        .map(|listing| listing.write_all(ExportFormat::Csv.get_output_kind().prefix.as_bytes()))
         .transpose()?;
     let (mut report, mut parser) = (ReceiptReport::default(), ReceiptParser::default());
     let (mut applied, mut included) = (HashSet::new(), HashSet::new());
@@ -91,7 +91,7 @@ pub fn verify_receipts(
         add_carried_proofs(line, verifier)?;
         receipts.into_iter().try_for_each(&mut verify_receipt)
     };
-    for item in iter_receipt_lines(&File::open(path)?) {
+    for item in iter_complete_lines(&File::open(path)?) {
         let (number, line) = item?;
         verify_line(&line).with_context(|| format!("line {number}"))?;
     }

@@ -6,7 +6,7 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use delmora_client::ProofVerifier;
+use delmora_client::{ProofVerifier, compute_horizon_ms};
 use delmora_types::api::{StatementFrame, StatementVerifier};
 use delmora_types::{MemberId, Slot, TransferKey};
 use serde::Serialize;
@@ -17,7 +17,7 @@ use crate::carried_proofs::parse_line;
 use crate::export::Coverage;
 use crate::input::Row;
 use crate::output::{escape_cell, read_prefix};
-use crate::range::TimeMs;
+use crate::range::{TimeMs, TimeRange};
 use crate::statement::{STATEMENT_OUTPUT, StatementLine};
 
 /// What a statement proves about one row.
@@ -26,11 +26,11 @@ use crate::statement::{STATEMENT_OUTPUT, StatementLine};
 pub enum PaymentStatus {
     /// The statement lists a transfer with the row's debtor and id.
     Paid,
-    /// It lists none, and covers the row's whole validity. That says nothing about times outside the statement.
+    /// It lists none, and covers the time from the row's horizon through its deadline. That says nothing about times outside the statement.
     NotPaid,
-    /// The same for the part of the validity since an upgrade, before which there are no statements.
+    /// The same for the part of that time since an upgrade, before which there are no statements.
     NotPaidSinceUpgrade,
-    /// It lists none, but lacks a part of the validity or belongs to neither party.
+    /// It lists none, but lacks a part of that time or belongs to neither party.
     NotCovered,
 }
 
@@ -46,6 +46,13 @@ pub struct StatementReport {
 }
 
 impl StatementReport {
+    /// Returns whether `times` reaches both bounds of the time range that the file states, if any.
+    pub fn covers_time_range(&self) -> bool {
+        let TimeRange { from_ms, to_ms } = self.coverage.time_range.unwrap_or_default();
+        from_ms.is_none_or(|from_ms| self.times.start.0 <= from_ms && from_ms < self.times.end.0)
+            && to_ms.is_none_or(|to_ms| self.times.start.0 < to_ms && to_ms <= self.times.end.0)
+    }
+
     /// Writes `rows` as CSV.
     pub fn write_csv(&self, writer: impl Write) -> Result<()> {
         let mut writer = csv::Writer::from_writer(writer);
@@ -105,9 +112,17 @@ pub fn verify_statement(
     };
     let frames = lines.map(|item| {
         let (number, line) = item?;
+        let parse_frame = || {
+            let StatementLine { frame, time_range } = parse_line(&line, verifier)?;
+            ensure!(
+                time_range.is_none(),
+                "only the first line may have time_range"
+            );
+            Ok(frame)
+        };
         anyhow::Ok((
             number,
-            parse_line(&line, verifier).with_context(|| format!("line {number}"))?,
+            parse_frame().with_context(|| format!("line {number}"))?,
         ))
     });
     let listed_times_ms = std::ops::Range::from(time_range.unwrap_or_default());
@@ -167,11 +182,17 @@ pub fn verify_statement(
         let paid_slot = paid_slots[&row.get_key()];
         let status = match (paid_slot, deadline_ms) {
             (Some(_), _) => PaymentStatus::Paid,
-            (None, Some(deadline_ms)) => classify_unpaid_row(
-                deadline_ms.saturating_sub(window_ms),
-                times.start,
-                has_first_version_2_slot,
-            ),
+            (None, Some(deadline_ms)) => {
+                // The claimant chooses the date, so the row may have been paid under an earlier one.
+                let horizon_ms = compute_horizon_ms(deadline_ms, configuration.get_parameters());
+                let id_validity_ms = (row.get_key().get_deadline_ms(0, window_ms))
+                    .map_or(u64::MAX, |implied_ms| implied_ms.saturating_sub(window_ms));
+                classify_unpaid_row(
+                    horizon_ms.min(id_validity_ms),
+                    times.start,
+                    has_first_version_2_slot,
+                )
+            }
             (None, None) => PaymentStatus::NotCovered,
         };
         (row, status, paid_slot)
@@ -183,7 +204,7 @@ pub fn verify_statement(
     })
 }
 
-/// Returns the status of a row that is valid from `valid_from_ms`, and that a statement lacks from
+/// Returns the status of a row that may have been paid from `valid_from_ms`, and that a statement lacks from
 /// `start` until after its deadline.
 fn classify_unpaid_row(valid_from_ms: u64, start: TimeMs, is_from_upgrade: bool) -> PaymentStatus {
     match (start.0 <= valid_from_ms, is_from_upgrade) {

@@ -5,6 +5,7 @@ mod misreads;
 mod payments;
 mod repeats;
 mod samples;
+mod saved_files;
 mod settlement;
 mod statements;
 

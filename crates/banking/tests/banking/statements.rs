@@ -249,3 +249,35 @@ async fn an_unpaid_row_names_the_period_of_its_proof() {
     report.unwrap().write_csv(&mut csv).unwrap();
     assert!(csv.ends_with(format!(",not_paid,,X,{},{end}\n", TimeMs(0)).as_bytes()));
 }
+
+#[tokio::test]
+async fn a_later_date_and_statement_do_not_prove_a_paid_row_unpaid() {
+    let window_ms = delmora_types::Parameters::new(0).get_deduplication_window_ms();
+    let mock = MockNetwork::start_in_past(4, 10 * window_ms).await;
+    let network = connect_network(&mock);
+    let mut first_slots = Vec::new();
+    for lag_ms in [6 * window_ms, 2 * window_ms, 0] {
+        mock.set_lag_ms(lag_ms).await;
+        first_slots.push(mock.finalize_transfers(&[]).await.link.slot + 20);
+        mock.wait_for_block(first_slots[first_slots.len() - 1] + 2)
+            .await;
+    }
+    let options = InputOptions {
+        date_ms: Some(*DATE_MS - window_ms),
+        ..get_default_options()
+    };
+    let text = "id,creditor_member,amount,currency\nA,1,5,EUR";
+    let rows = TransferFile::parse(text.as_bytes(), &mock.keys.genesis, &options)
+        .unwrap()
+        .rows;
+    for (from_slot, expected) in first_slots.into_iter().zip([NotPaid, NotCovered]) {
+        let range = Range {
+            from_slot: Some(from_slot),
+            ..Range::default()
+        };
+        let text = export_text(&network, range, ExportFormat::JsonLines).await;
+        let report = verify_text(&mock, &text, &rows).unwrap();
+        assert!(report.times.start.0 < *DATE_MS - window_ms * 9 / 8);
+        assert_eq!(report.rows[0].1, expected, "from slot {from_slot}");
+    }
+}

@@ -16,13 +16,13 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
-    let (network, kind) = (
+    let (network, kinds) = (
         arguments.network.load_network()?,
-        ExportFormat::JsonLines.get_output_kind(),
+        [ExportFormat::JsonLines, ExportFormat::Csv].map(ExportFormat::get_output_kind),
     );
     arguments
         .export
-        .run_export(kind, async |range, format, writer| {
+        .run_export(kinds, async |range, format, writer| {
             export_blocks(&network, range, format, writer, wait_for_stop(range)).await
         })
 }

@@ -1,6 +1,5 @@
 //! What `delmora blocks` and `delmora statement` share.
 
-use std::fs::File;
 use std::io::{self, ErrorKind, Write, stdout};
 use std::path::PathBuf;
 
@@ -45,19 +44,17 @@ pub async fn wait_for_stop(range: Range) -> io::Result<()> {
 }
 
 impl ExportArguments {
-    /// Runs `export` on the chosen output. A JSON Lines file has `json_kind`.
+    /// Runs `export` on the chosen output. A file has `json_kind` or `csv_kind`.
     pub fn run_export(
         self,
-        json_kind: OutputKind,
+        [json_kind, csv_kind]: [OutputKind; 2],
         export: impl AsyncFnOnce(Range, ExportFormat, &mut dyn Write) -> Result<Coverage>,
     ) -> Result<()> {
         let range = self.range.into_range(self.follow);
         let has_csv_extension = (self.output.as_ref().and_then(|path| path.extension()))
             .is_some_and(|extension| extension.eq_ignore_ascii_case("csv"));
         let (format, kind) = match (self.format, has_csv_extension) {
-            (Some(Format::Csv), _) | (None, true) => {
-                (ExportFormat::Csv, ExportFormat::Csv.get_output_kind())
-            }
+            (Some(Format::Csv), _) | (None, true) => (ExportFormat::Csv, csv_kind),
             _ => (ExportFormat::JsonLines, json_kind),
         };
         let write_output =
@@ -68,7 +65,7 @@ impl ExportArguments {
         let result = match self.output {
             Some(path) if range.follow => {
                 // The earlier file is kept, because the new one replaces it before it has content.
-                OutputFile::create(
+                let mut file = OutputFile::create(
                     &path,
                     OutputKind {
                         is_evidence: true,
@@ -76,7 +73,6 @@ impl ExportArguments {
                     },
                 )?
                 .commit()?;
-                let mut file = File::options().append(true).open(path)?;
                 let coverage = write_output(&mut file, "interrupted")?;
                 file.sync_all()?;
                 Ok(coverage)
@@ -84,7 +80,7 @@ impl ExportArguments {
             Some(path) => {
                 let mut file = OutputFile::create(&path, kind)?;
                 let coverage = write_output(&mut file, "interrupted; no file was written")?;
-                file.commit().map(|()| coverage)
+                file.commit().map(|_| coverage)
             }
             None => write_output(&mut stdout(), "interrupted"),
         };

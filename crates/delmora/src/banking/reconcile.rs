@@ -4,7 +4,7 @@ use std::io::{Write, stdout};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use clap::Args;
+use clap::{Arg, Args};
 use delmora_banking::input::TransferFile;
 use delmora_banking::output::OutputFile;
 use delmora_banking::reconcile::{
@@ -15,6 +15,7 @@ use delmora_types::{MemberId, print_diagnostic};
 use super::{InputArguments, NetworkArguments, RangeArguments, run_until_interrupt};
 
 #[derive(Args)]
+#[command(mut_args(require_compared_file))]
 pub struct Arguments {
     /// Writes the positions to this CSV file instead of standard output. --member limits them to one member.
     #[arg(long, value_name = "FILE")]
@@ -31,6 +32,14 @@ pub struct Arguments {
     input: InputArguments,
     #[command(flatten)]
     network: NetworkArguments,
+}
+
+/// The options of a transfer file have no effect without one. `--member` also selects the positions.
+fn require_compared_file(argument: Arg) -> Arg {
+    match InputArguments::has_argument(&argument) && argument.get_id() != "member" {
+        true => argument.requires("compare"),
+        false => argument,
+    }
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {

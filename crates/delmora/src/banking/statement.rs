@@ -2,7 +2,9 @@
 
 use anyhow::{Context, Result};
 use clap::Args;
-use delmora_banking::statement::{STATEMENT_OUTPUT, export_statement, find_default_first_slot};
+use delmora_banking::statement::{
+    CSV_STATEMENT_OUTPUT, STATEMENT_OUTPUT, export_statement, find_default_first_slot,
+};
 use delmora_types::{MemberId, print_diagnostic};
 
 use super::NetworkArguments;
@@ -28,7 +30,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     .context("pass --member, because the config file has no key_file")?;
     arguments
         .export
-        .run_export(STATEMENT_OUTPUT, async |mut range, format, writer| {
+        .run_export([STATEMENT_OUTPUT, CSV_STATEMENT_OUTPUT], async |mut range, format, writer| {
             if let Some(slot) = find_default_first_slot(&network.get_configuration(), range) {
                 print_diagnostic!("the statement starts at slot {slot}, the first of protocol version 2; earlier transfers are only in `delmora blocks`");
                 range.from_slot = Some(slot);

@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::Args;
+use clap::{Arg, Args};
 use delmora_banking::export::ExportFormat;
 use delmora_banking::input::TransferFile;
 use delmora_banking::output::OutputFile;
 use delmora_banking::verify::{
     AuditOptions, PaymentStatus, ValidatorCheck, audit_chains, compare_validators,
-    confirm_chain_hashes, is_statement_file, verify_receipts, verify_statement,
+    confirm_chain_hashes, is_empty_export, is_statement_file, verify_receipts, verify_statement,
 };
 use delmora_client::ProofVerifier;
 use delmora_types::{print_diagnostic, print_line};
@@ -19,6 +19,7 @@ use delmora_types::{print_diagnostic, print_line};
 use super::{InputArguments, NetworkArguments, OfflineArguments, run_until_interrupt};
 
 #[derive(Args)]
+#[command(mut_args(restrict_argument))]
 pub struct Arguments {
     /// Data directories, JSON Lines exports and statements to verify offline. With none, running validators are compared.
     #[arg(group = "offline")]
@@ -35,18 +36,35 @@ pub struct Arguments {
     )]
     output: Option<PathBuf>,
     /// Also checks every transfer's signature and recomputes the outcomes, with every id in memory.
-    #[arg(long, requires = "paths")]
+    #[arg(long, requires = "paths", conflicts_with_all = ["receipts", "unpaid"])]
     replay: bool,
     /// The validators' cold store, for blocks that have left their data directories: once, or once for each directory. S3 settings come from AWS_* variables.
-    #[arg(long, value_name = "URL", requires = "paths")]
+    #[arg(long, value_name = "URL", requires = "paths", conflicts_with_all = ["receipts", "unpaid"])]
     cold_store: Vec<url::Url>,
-    /// Requires that the statement proves that no row of this transfer file was paid in the period that it covers.
-    #[arg(long, value_name = "FILE", requires = "paths")]
+    /// Requires that the statement proves that no row of this transfer file was paid from its horizon through its deadline.
+    #[arg(
+        long,
+        value_name = "FILE",
+        requires = "paths",
+        conflicts_with = "receipts"
+    )]
     unpaid: Option<PathBuf>,
     #[command(flatten)]
     input: InputArguments,
     #[command(flatten)]
     offline: OfflineArguments,
+}
+
+/// Refuses the options that would have no effect.
+fn restrict_argument(argument: Arg) -> Arg {
+    match argument.get_id().as_str() {
+        "timeout" => argument.conflicts_with("genesis"),
+        // clap waives a requirement that conflicts with a given argument.
+        _ if InputArguments::has_argument(&argument) => {
+            (argument.requires("unpaid")).conflicts_with_all(["receipts", "replay", "cold_store"])
+        }
+        _ => argument,
+    }
 }
 
 /// Verifies saved files offline, and asks validators only about the slots of a set that has ended.
@@ -90,15 +108,33 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     if let Some(path) = arguments.receipts {
         return print_receipt_report(files, &path, arguments.output.as_deref());
     }
-    let (statements, paths): (Vec<_>, Vec<_>) = arguments
+    let (empty_exports, paths): (Vec<_>, Vec<_>) = arguments
         .paths
         .into_iter()
-        .partition(|path| is_statement_file(path));
+        .partition(|path| is_empty_export(path));
+    let (statements, paths): (Vec<_>, Vec<_>) =
+        paths.into_iter().partition(|path| is_statement_file(path));
+    ensure!(
+        !arguments.replay || !paths.is_empty(),
+        "--replay needs a data directory or an export of blocks"
+    );
+    ensure!(
+        arguments.cold_store.is_empty() || paths.iter().any(|path| path.is_dir()),
+        "--cold-store needs a data directory"
+    );
     if let Some(unpaid) = arguments.unpaid {
-        let ([statement], []) = (&statements[..], &paths[..]) else {
-            bail!("--unpaid needs exactly one path, a JSON Lines file from `delmora statement`");
+        let ([statement], [], []) = (&statements[..], &paths[..], &empty_exports[..]) else {
+            bail!(
+                "--unpaid needs exactly one path, a JSON Lines file from `delmora statement` that is not empty"
+            );
         };
         return print_statement_report(files, statement, Some((unpaid, arguments.input)));
+    }
+    for path in &empty_exports {
+        print_line!(
+            "{}: empty; it covers no slot and proves nothing",
+            path.display()
+        );
     }
     for path in &statements {
         print_statement_report(files, path, None)?;
@@ -133,14 +169,19 @@ fn print_statement_report(
     unpaid: Option<(PathBuf, InputArguments)>,
 ) -> Result<()> {
     let (verifier, has_rows) = (&*files.verifier, unpaid.is_some());
-    let load_rows = |member| match unpaid {
-        Some((path, input)) => Ok(TransferFile::read(
-            &path,
-            &verifier.get_configuration(),
-            &input.into_member_options(Some(member)),
-        )?
-        .rows),
-        None => Ok(Vec::new()),
+    // The claimant chooses the statement, so its member is never the default debtor.
+    let load_rows = |_| {
+        let Some((path, input)) = unpaid else {
+            return Ok(Vec::new());
+        };
+        let network =
+            (files.offline.genesis.is_none()).then(|| files.offline.network.load_network().ok());
+        let options = input.into_member_options(
+            network
+                .flatten()
+                .and_then(|network| network.get_default_member()),
+        );
+        Ok(TransferFile::read(&path, &verifier.get_configuration(), &options)?.rows)
     };
     let name = path.display();
     let report = verify_statement(verifier, path, load_rows).with_context(|| name.to_string())?;
@@ -149,11 +190,15 @@ fn print_statement_report(
         .with_context(|| name.to_string())?;
     let (start, end) = (report.times.start, report.times.end);
     let times = match start.0 {
-        _ if start >= end => String::new(),
+        _ if start >= end => "\n  complete for no period of time".into(),
         0 => format!("\n  complete for blocks stamped before {end}"),
         _ => format!("\n  complete for blocks stamped from {start} and before {end}"),
     };
-    let description = format!("{name}: verified {}{times}", report.coverage);
+    let warning = match report.covers_time_range() {
+        true => "",
+        false => "\n  INCOMPLETE for the time range that its first line states",
+    };
+    let description = format!("{name}: verified {}{times}{warning}", report.coverage);
     if !has_rows {
         print_line!("{description}");
         return Ok(());
@@ -167,7 +212,7 @@ fn print_statement_report(
         .count();
     ensure!(
         unproved_count == 0,
-        "{unproved_count} of {} rows are not proved unpaid; the proof needs the statement of a party from one deduplication window before a row's deadline until after it",
+        "{unproved_count} of {} rows are not proved unpaid; the proof needs the statement of a party from four deduplication windows before a row's deadline, or from the first slot, until after it",
         report.rows.len()
     );
     Ok(())

@@ -19,3 +19,4 @@ mod standard_streams;
 mod state_sync;
 mod support;
 mod upgrade;
+mod verify_options;

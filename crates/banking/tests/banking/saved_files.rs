@@ -1,0 +1,245 @@
+//! Saved files that are altered, torn or empty.
+
+use std::future::{pending, ready};
+use std::path::{Path, PathBuf};
+
+use delmora_banking::export::{ExportFormat, export_blocks};
+use delmora_banking::input::Column;
+use delmora_banking::output::OutputFile;
+use delmora_banking::range::{Range, TimeMs};
+use delmora_banking::receipt_file::read_receipt_rows;
+use delmora_banking::reconcile::{Comparison, reconcile_member};
+use delmora_banking::statement::{CSV_STATEMENT_OUTPUT, export_statement};
+use delmora_banking::verify::{
+    AuditOptions, StatementReport, audit_chains, is_empty_export, verify_receipts, verify_statement,
+};
+use delmora_types::{Signature, Slot, TransferBody};
+use tempfile::NamedTempFile;
+
+use super::*;
+
+fn get_sample_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/samples")
+        .join(name)
+}
+
+/// Returns the text of the sample `name`, and a verifier of its network.
+fn load_sample(name: &str) -> (String, Arc<ProofVerifier>) {
+    let path = get_sample_path(name);
+    let genesis = Genesis::load(path.with_file_name("genesis.json")).unwrap();
+    (
+        std::fs::read_to_string(path).unwrap(),
+        create_verifier(&genesis),
+    )
+}
+
+fn write_file(content: impl AsRef<[u8]>) -> NamedTempFile {
+    let file = NamedTempFile::new().unwrap();
+    std::fs::write(&file, content).unwrap();
+    file
+}
+
+fn verify_text(text: &str, verifier: &Arc<ProofVerifier>) -> anyhow::Result<()> {
+    let file = write_file(text);
+    let verifier = create_verifier(verifier.get_genesis());
+    if text.starts_with("{\"start\"") {
+        verify_statement(&verifier, file.path(), |_| Ok(Vec::new())).map(drop)
+    } else if text.starts_with("{\"version\"") {
+        verify_receipts(&verifier, file.path(), None).map(drop)
+    } else {
+        audit_chains(&verifier, &[file.path().into()], &AuditOptions::default()).map(drop)
+    }
+}
+
+#[test]
+fn no_line_or_transfer_may_have_a_field_without_a_proof() {
+    for name in [
+        "v2/export.jsonl",
+        "v2/receipts.jsonl",
+        "receipts-v3/receipts.jsonl",
+        "statement-v1/statement.jsonl",
+    ] {
+        let (text, verifier) = load_sample(name);
+        verify_text(
+            &text.replace("\":", "\": ").replace('\n', " \r\n"),
+            &verifier,
+        )
+        .unwrap();
+        let line_ends = Vec::from_iter(text.match_indices("}\n").map(|(offset, _)| offset));
+        let currencies = text
+            .match_indices(",\"currency\"")
+            .map(|(offset, _)| offset);
+        for offset in [line_ends[0], line_ends[line_ends.len() - 1]]
+            .into_iter()
+            .chain(currencies)
+        {
+            for field in ["entries", "transfer", "amount"] {
+                let forged = format!("{},\"{field}\":9000000{}", &text[..offset], &text[offset..]);
+                assert!(
+                    verify_text(&forged, &verifier).is_err(),
+                    "{name}: {field} at {offset}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_statement_reports_only_its_proved_period() {
+    let (text, verifier) = load_sample("upgraded-v3/statement-0.3.0.jsonl");
+    let verify_report = |text: &str| {
+        verify_statement(&verifier, write_file(text).path(), |_| Ok(Vec::new())).unwrap()
+    };
+    let genuine = verify_report(&text);
+    let to_ms = genuine.coverage.time_range.unwrap().to_ms.unwrap();
+    assert!(genuine.covers_time_range());
+    let StatementReport { coverage, .. } = genuine;
+    let (first_slot, last_slot) = coverage.slots.unwrap();
+    let description = coverage.to_string();
+    assert!(
+        description.contains(&format!("slots {first_slot} to {last_slot}")),
+        "{description}"
+    );
+    assert!(
+        !description.contains(&TimeMs(to_ms).to_string()),
+        "{description}"
+    );
+
+    let (text, verifier) = load_sample("statement-v1/statement.jsonl");
+    let label = format!(
+        ",\"time_range\":{{\"from_ms\":null,\"to_ms\":{}}}}}\n",
+        u64::MAX / 2
+    );
+    let forged = write_file(text.replacen("}\n", &label, 1));
+    assert!(
+        !verify_statement(&verifier, forged.path(), |_| Ok(Vec::new()))
+            .unwrap()
+            .covers_time_range()
+    );
+}
+
+#[test]
+fn a_torn_last_line_hides_no_other_receipt() {
+    let (text, verifier) = load_sample("receipts-v3/receipts.jsonl");
+    for tail in [
+        &text[..5],
+        &text[..500],
+        "\0\0\0",
+        &format!("{}\0\0", &text[..50]),
+    ] {
+        let file = write_file(format!("{text}{tail}"));
+        assert_eq!(
+            verify_receipts(&verifier, file.path(), None)
+                .unwrap()
+                .transfer_count,
+            5
+        );
+        assert_eq!(read_receipt_rows(file.path()).unwrap().unwrap().len(), 5);
+    }
+    verify_text(&format!("{}\n{text}", &text[..500]), &verifier).unwrap_err();
+}
+
+#[test]
+fn a_csv_statement_is_replaced_only_by_another() {
+    let names = Vec::from_iter(Column::iter_body_fields().map(Column::get_name)).join(",");
+    let export_kind = ExportFormat::Csv.get_output_kind();
+    assert_eq!(export_kind.prefix, format!("slot,timestamp,{names}\n"));
+    let statement = write_file(format!("slot,timestamp,{names},statement_number\n"));
+    assert!(OutputFile::create(statement.path(), export_kind).is_err());
+    assert!(OutputFile::create(statement.path(), CSV_STATEMENT_OUTPUT).is_ok());
+}
+
+#[tokio::test]
+async fn a_range_without_slots_gives_a_file_that_says_so() {
+    let (mock, network) = start_network().await;
+    mock.wait_for_block(Slot(2)).await;
+    let range = Range {
+        follow: true,
+        ..Range::default()
+    };
+    let (mut blocks, mut statement) =
+        (NamedTempFile::new().unwrap(), NamedTempFile::new().unwrap());
+    export_blocks(
+        &network,
+        range,
+        ExportFormat::JsonLines,
+        &mut blocks,
+        ready(()),
+    )
+    .await
+    .unwrap();
+    export_statement(
+        &network,
+        MemberId(0),
+        range,
+        ExportFormat::JsonLines,
+        &mut statement,
+        ready(()),
+    )
+    .await
+    .unwrap();
+    assert!(is_empty_export(blocks.path()) && is_empty_export(statement.path()));
+    for content in ["", "{\"slot\":null}\n\n\n\n\n{\"slot\":1}"] {
+        assert!(!is_empty_export(write_file(content).path()));
+    }
+}
+
+#[tokio::test]
+async fn a_csv_statement_matches_whatever_text_it_escapes() {
+    let (mock, network) = start_network().await;
+    let texts = [
+        format!("-{}", "a".repeat(4095)),
+        "\0".repeat(4096),
+        ";=".repeat(2048),
+        "'=a\u{fffd}\r\n\t+1 ".into(),
+        "\t-1".into(),
+        " \"=1".into(),
+    ];
+    let sign_transfer = |(index, remittance): (usize, String)| {
+        let body = TransferBody {
+            id: [index as u8; 16],
+            currency: "EUR".into(),
+            expires_at_ms: *DATE_MS + 3_600_000,
+            remittance,
+            ..TransferBody::default()
+        };
+        body.with_signature(Signature([0; 64])).unwrap()
+    };
+    let transfers = Vec::from_iter(texts.into_iter().enumerate().map(sign_transfer));
+    let slot = mock.finalize_transfers(&transfers).await.link.slot;
+    mock.wait_for_block(slot + 20).await;
+    let (range, mut csv) = (
+        Range {
+            to_slot: Some(slot),
+            ..Range::default()
+        },
+        Vec::new(),
+    );
+    export_statement(
+        &network,
+        MemberId(0),
+        range,
+        ExportFormat::Csv,
+        &mut csv,
+        pending::<()>(),
+    )
+    .await
+    .unwrap();
+    let options = InputOptions {
+        is_lookup: true,
+        ..InputOptions::default()
+    };
+    let file = TransferFile::parse(&csv, &mock.keys.genesis, &options).unwrap();
+    let mut differences = Vec::new();
+    let comparison = Comparison::new(&network, &file, MemberId(0), true, &mut differences).unwrap();
+    let result = reconcile_member(&network, MemberId(0), range, Some(comparison))
+        .await
+        .unwrap();
+    assert_eq!(
+        result.comparison.unwrap().matched,
+        transfers.len() as u64,
+        "{}",
+        String::from_utf8_lossy(&differences)
+    );
+}
