@@ -9,7 +9,7 @@ use std::time::Instant;
 use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
-use axum::http::{StatusCode, Version};
+use axum::http::Version;
 use axum::response::{IntoResponse, Response};
 use bytes::{Buf, Bytes};
 use futures_util::FutureExt;
@@ -18,7 +18,6 @@ use hyper::body::{Frame, SizeHint};
 use tower_service::Service;
 
 use super::pool::ConnectionPool;
-use crate::error::ApiError;
 use crate::isolation::connection::{Caller, Connection};
 use crate::isolation::memory::{ConnectionMemory, Priority, Reservation};
 
@@ -51,25 +50,18 @@ pub(super) fn handle_request(
     let base_bytes = admission.as_ref().map_or(REFUSAL_BYTES, |()| request_bytes);
     set_charge(&caller, base_bytes);
     async move {
-        let version = request.version();
-        if version == Version::HTTP_2 && !request.is_end_stream() {
+        if request.version() == Version::HTTP_2 && !request.is_end_stream() {
             let body = std::mem::take(request.body_mut());
             let memory = caller.connection.memory.clone();
             *request.body_mut() = Body::new(Http2RequestBody { body, memory });
         }
-        let mut response = match admission {
+        let response = match admission {
             Ok(()) => {
                 request.extensions_mut().insert(caller.clone());
                 router.call(*request).await?
             }
             Err(error) => error.into_response(),
         };
-        if version == Version::HTTP_10 && response.size_hint().exact().is_none() {
-            let detail =
-                "a stream needs HTTP/1.1 or HTTP/2, since HTTP/1.0 cannot show that it was aborted";
-            let status = StatusCode::HTTP_VERSION_NOT_SUPPORTED;
-            response = ApiError::new(status, detail).into_response();
-        }
         if let Some(body_bytes) = response.size_hint().exact() {
             set_charge(&caller, base_bytes + body_bytes as usize);
         }

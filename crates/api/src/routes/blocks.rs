@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tokio::time::Instant;
 use utoipa::IntoParams;
 
-use super::extract::{Context, Path, Query, parse_slot};
+use super::extract::{Context, Path, Query, StreamCheck, parse_slot};
 use super::openapi::BinaryBody;
 use super::response_body::build_response;
 use crate::block_stream::{BlockWriter, SlotRange, encode_block};
@@ -114,6 +114,7 @@ pub(super) struct StreamParameters {
     responses((status = OK, description = "One block per line or frame", content((FinalizedBlock = "application/x-ndjson"), (BinaryBody = "application/vnd.delmora.v1")))),
 )]
 pub(super) async fn stream_blocks(
+    _: StreamCheck,
     context: Context,
     Query(range): Query<RangeParameters>,
     Query(parameters): Query<StreamParameters>,
@@ -144,6 +145,7 @@ pub(super) async fn stream_blocks(
     responses((status = OK, description = "One summary per line", content((BlockSummary = "application/x-ndjson")))),
 )]
 pub(super) async fn stream_summaries(
+    _: StreamCheck,
     context: Context,
     Query(range): Query<RangeParameters>,
 ) -> Result<Response, ApiError> {

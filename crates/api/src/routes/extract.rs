@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::extract::FromRequestParts;
-use axum::http::header;
 use axum::http::request::Parts;
+use axum::http::{StatusCode, Version, header};
 use delmora_types::Slot;
 use serde::de::DeserializeOwned;
 
@@ -16,6 +16,25 @@ use crate::error::ApiError;
 use crate::format::Format;
 use crate::isolation::connection::Caller;
 use crate::state::State;
+
+/// Refuses a stream in HTTP/1.0, where an abort after any frame looks like the end of the response.
+pub(super) struct StreamCheck;
+
+impl<S: Sync> FromRequestParts<S> for StreamCheck {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        if parts.version != Version::HTTP_10 {
+            return Ok(Self);
+        }
+        let detail =
+            "a stream needs HTTP/1.1 or HTTP/2, since HTTP/1.0 cannot show that it was aborted";
+        Err(ApiError::new(
+            StatusCode::HTTP_VERSION_NOT_SUPPORTED,
+            detail,
+        ))
+    }
+}
 
 /// What a transfer or block endpoint needs. Extraction fails unless the validator is ready.
 pub(super) struct Context {

@@ -5,7 +5,7 @@ use delmora_types::MemberId;
 use delmora_types::api::{BINARY_CONTENT_TYPE, StatementFrame, StatementRange};
 
 use super::blocks::{JSON_LINES_CONTENT_TYPE, RangeParameters};
-use super::extract::{Context, Path, Query, parse_field};
+use super::extract::{Context, Path, Query, StreamCheck, parse_field};
 use super::openapi::BinaryBody;
 use super::response_body::build_response;
 use crate::block_stream::SlotRange;
@@ -25,6 +25,7 @@ use crate::statement_stream::{CHUNK_BYTES, StatementStream};
     responses((status = OK, description = "One frame per line", content((StatementFrame = "application/x-ndjson"), (BinaryBody = "application/vnd.delmora.v1")))),
 )]
 pub(super) async fn stream_statement(
+    _: StreamCheck,
     Context {
         state,
         caller,

@@ -96,7 +96,9 @@ async fn http_1_0_gets_no_stream() {
     fixture.finalize_block(&[]);
     for (path, expected) in [
         ("/v1/status", "200"),
+        ("/v1/blocks/1", "200"),
         ("/v1/blocks?to=1", "505"),
+        ("/v1/block-summaries?to=1", "505"),
         ("/v1/members/0/statement?to=1", "505"),
     ] {
         let address = fixture.url.trim_start_matches("http://");

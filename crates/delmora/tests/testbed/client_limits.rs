@@ -1,7 +1,7 @@
 //! One client exceeds each limit of a real validator, whose memory is measured from outside.
 
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -160,7 +160,10 @@ fn stalled_block_streams_take_little_memory_and_refuse_no_other_reader() {
         stream
     });
     devnet.run_load("--rate 750 --transfer-bytes 4000");
-    let response = fetch_response(&devnet.address.to_string(), "/v1/blocks?to=1").unwrap();
+    let (mut stream, mut response) = (TcpStream::connect(devnet.address).unwrap(), String::new());
+    let request = b"GET /v1/blocks?to=1 HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+    stream.write_all(request).unwrap();
+    stream.read_to_string(&mut response).unwrap();
     assert!(response.contains("\"chain_hash\""), "{response}");
     devnet.assert_healthy("512 stalled streams");
     drop(streams);

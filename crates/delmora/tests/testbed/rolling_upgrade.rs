@@ -1,8 +1,9 @@
-//! A running network of release 0.2.0 is upgraded under load, one validator at a time, and then
-//! switched to protocol version 3.
+//! A running network of an earlier release is upgraded under load, one validator at a time. One of
+//! release 0.2.0 is then switched to protocol version 3.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,12 +18,14 @@ use crate::local_network::{Host, LocalNetwork};
 use crate::operators::*;
 use crate::support::*;
 
-const BINARY_VARIABLE: &str = "DELMORA_PREVIOUS_BINARY";
+const RELEASE_0_2_0: &str = "DELMORA_PREVIOUS_BINARY";
+const RELEASE_0_3_1: &str = "DELMORA_0_3_1";
 const TRANSFERS_PER_REQUEST: usize = 20;
 
-fn spawn_previous_release(host: &Host) -> BackgroundProcess {
-    let binary = std::env::var_os(BINARY_VARIABLE)
-        .unwrap_or_else(|| panic!("set {BINARY_VARIABLE} to the delmora binary of release 0.2.0"));
+/// Starts the binary that the environment variable `release` names.
+fn spawn_release(release: &str, host: &Host) -> BackgroundProcess {
+    let binary = std::env::var_os(release)
+        .unwrap_or_else(|| panic!("set {release} to the delmora binary of that release"));
     BackgroundProcess::spawn_command(
         Command::new(binary)
             .args(["validator", "--config", "validator.toml"])
@@ -147,24 +150,52 @@ fn the_upgrade_and_the_switch_work_while_every_slot_falls_back() {
     assert_eq!(views, [1, u64::from(View::DECISION.0)].into());
 }
 
+#[test]
+#[ignore = "needs the binary of release 0.3.1 in DELMORA_0_3_1"]
+fn a_network_of_release_0_3_1_is_upgraded_rolled_back_and_restarted_under_load() {
+    let parameters = Parameters {
+        slot_interval_ms: 100,
+        window: 16,
+        ..Parameters::new(get_unix_time_ms())
+    };
+    let network = LocalNetwork::create(4, parameters, true);
+    let hosts = &network.hosts;
+    run_under_load(&network, RELEASE_0_3_1, |load, validators, _| {
+        let steps = [
+            (0, true),
+            (1, true),
+            (1, false),
+            (1, true),
+            (2, true),
+            (3, true),
+        ];
+        for (index, is_upgrade) in steps {
+            load.wait_for_progress();
+            assert!(validators.remove(index).stop_with(Signal::SIGTERM));
+            load.wait_for_progress();
+            let process = match is_upgrade {
+                true => hosts[index].spawn_validator(),
+                false => spawn_release(RELEASE_0_3_1, &hosts[index]),
+            };
+            validators.insert(index, process);
+            hosts[index].wait_until_ready();
+        }
+        // A directory that counted as lost state would not resume without running peers.
+        validators.clear();
+        validators.extend(hosts.iter().map(Host::spawn_validator));
+        load.wait_for_progress();
+        for host in hosts {
+            host.wait_for_text("/v1/status", "\"signing_floor\":0");
+            host.wait_for_text("/v1/status", "\"banned\":[]");
+        }
+    });
+}
+
 /// Returns the views of all commit certificates.
 fn upgrade_network(network: &LocalNetwork) -> BTreeSet<u64> {
-    let validator_count = network.hosts.len();
+    let (hosts, validator_count) = (&network.hosts, network.hosts.len());
     let quorum = network.keys.genesis.get_quorum();
-    let (directory, hosts) = (network.create_operator_directory(), &network.hosts);
-    let path = directory.path();
-    let mut validators: Vec<_> = hosts.iter().map(spawn_previous_release).collect();
-    hosts.iter().for_each(Host::wait_until_ready);
-    let load = Load {
-        network,
-        is_stopped: AtomicBool::new(false),
-        slots: Mutex::default(),
-    };
-    thread::scope(|scope| {
-        let (load, _guard) = (&load, StopGuard(&load.is_stopped));
-        for index in 0..hosts.len() {
-            scope.spawn(move || load.run_client(index));
-        }
+    run_under_load(network, RELEASE_0_2_0, |load, validators, path| {
         for (index, host) in hosts.iter().enumerate() {
             load.wait_for_progress();
             assert!(validators.remove(index).stop_with(Signal::SIGTERM));
@@ -183,7 +214,7 @@ fn upgrade_network(network: &LocalNetwork) -> BTreeSet<u64> {
 
                 // A rollback keeps the data directory, and withdraws the report.
                 assert!(validators.remove(index).stop_with(Signal::SIGTERM));
-                let previous = spawn_previous_release(host);
+                let previous = spawn_release(RELEASE_0_2_0, host);
                 host.wait_until_ready();
                 wait_for_version_reports(&hosts[0].api_address, 0);
                 load.wait_for_progress();
@@ -201,6 +232,33 @@ fn upgrade_network(network: &LocalNetwork) -> BTreeSet<u64> {
             host.wait_for_text("/v1/status", "\"banned\":[]");
         }
         load.wait_for_progress();
+    })
+}
+
+/// Starts every validator with `release`, and passes `upgrade` the load, the processes and an operator's
+/// directory. Then compares the responses with the blocks, and returns the views of their commit certificates.
+fn run_under_load(
+    network: &LocalNetwork,
+    release: &str,
+    upgrade: impl FnOnce(&Load, &mut Vec<BackgroundProcess>, &Path),
+) -> BTreeSet<u64> {
+    let (directory, hosts) = (network.create_operator_directory(), &network.hosts);
+    let path = directory.path();
+    // An earlier release creates its directory itself.
+    (hosts.iter()).for_each(|host| fs::remove_dir_all(host.directory.join("data")).unwrap());
+    let mut validators = Vec::from_iter(hosts.iter().map(|host| spawn_release(release, host)));
+    hosts.iter().for_each(Host::wait_until_ready);
+    let load = Load {
+        network,
+        is_stopped: AtomicBool::new(false),
+        slots: Mutex::default(),
+    };
+    thread::scope(|scope| {
+        let (load, _guard) = (&load, StopGuard(&load.is_stopped));
+        for index in 0..hosts.len() {
+            scope.spawn(move || load.run_client(index));
+        }
+        upgrade(load, &mut validators, path);
     });
 
     let slots = load.slots.into_inner().unwrap();
