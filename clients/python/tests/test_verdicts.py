@@ -59,6 +59,12 @@ def test_a_validator_that_is_down_or_lacks_history_stops_no_renewal(devnet, star
             assert isinstance(renewed, SignedTransfer), renewed
 
 
+def test_a_proof_of_expiry_is_fetched_from_beyond_f_plus_1_validators(devnet, start_proxy):
+    unknown = (1).to_bytes(4) + bytes([Status.UNKNOWN.value]) + bytes(19)
+    with Client(devnet.genesis, [*(start_proxy(lambda _: unknown) for _ in range(3)), devnet.urls[1]]) as client:
+        assert client.look_up_transfers(0, [devnet.sign_transfer().id], expires_at_ms=1)[0].status == Status.EXPIRED
+
+
 def test_three_lagging_validators_do_not_hide_the_tip(devnet, start_proxy):
     def state_first_slot(body):
         return b'{"finalized_slot": 0}' if body.startswith(b'{"state"') else body

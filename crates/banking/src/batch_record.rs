@@ -6,10 +6,10 @@
 //! `NAME.v2` lists `id (16) ‖ date_ms be64`. `NAME.v1` lists only ids, and is only read.
 
 use std::collections::HashMap;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use delmora_types::Hash;
@@ -22,6 +22,7 @@ use crate::submit::SubmitOptions;
 
 const ID_BYTES: usize = 16;
 const ENTRY_BYTES: usize = ID_BYTES + size_of::<u64>();
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) const EDIT_REMEDY: &str = "an edited row would be paid beside its original. Nothing was sent; put only the rows that expired or were never submitted into a file with a new --batch-id";
 
@@ -44,7 +45,7 @@ pub(crate) struct BatchRecord<'a> {
 }
 
 impl<'a> BatchRecord<'a> {
-    pub fn open(network: &Network, batch_id: &'a str, rows: &[Row]) -> Result<Self> {
+    pub async fn open(network: &Network, batch_id: &'a str, rows: &[Row]) -> Result<Self> {
         ensure!(
             !batch_id.trim().is_empty(),
             "an empty --batch-id only looks up a file that was paid without one; to pay the rest of that file, submit its --dry-run output"
@@ -61,14 +62,20 @@ impl<'a> BatchRecord<'a> {
         };
         // Names that yield the same ids share a record.
         let path = build_path(&normalize_text(batch_id), "v2");
-        let read_record = || {
+        let read_record = async || {
             fs::create_dir_all(&directory)?;
             let mut file = File::options()
                 .read(true)
                 .append(true)
                 .create(true)
                 .open(&path)?;
-            file.lock()?;
+            // A blocking wait would also block the command's handling of SIGINT.
+            while let Err(error) = file.try_lock() {
+                match error {
+                    TryLockError::WouldBlock => tokio::time::sleep(LOCK_POLL_INTERVAL).await,
+                    TryLockError::Error(error) => return Err(error.into()),
+                }
+            }
             let mut bytes = Vec::new();
             file.read_to_end(&mut bytes)?;
             let (entries, _torn_entry) = bytes.as_chunks::<ENTRY_BYTES>();
@@ -86,7 +93,7 @@ impl<'a> BatchRecord<'a> {
                 dates,
             })
         };
-        (read_record().with_context(|| describe_failure(&path)))
+        (read_record().await.with_context(|| describe_failure(&path)))
             .with_context(OutcomeOpen::before_sending)
     }
 
@@ -180,8 +187,8 @@ mod tests {
     use crate::input::{InputOptions, TransferFile};
 
     /// Release 0.2.0 paid the sample's file as `payroll`, and release 0.3.0 as `bonus`.
-    #[test]
-    fn stored_records_of_both_versions_list_their_rows() {
+    #[tokio::test]
+    async fn stored_records_of_both_versions_list_their_rows() {
         let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/upgraded-v3");
         let state_directory = tempfile::tempdir().unwrap();
         let record_directory = state_directory.path().join("batches");
@@ -197,7 +204,7 @@ mod tests {
             member_keys: Vec::new(),
             state_directory: state_directory.path().into(),
         };
-        let read_dates = |batch_id: &str| {
+        let read_dates = async |batch_id: &str| {
             let options = InputOptions {
                 member: Some(MemberId(1)),
                 batch_id: Some(batch_id.into()),
@@ -205,7 +212,9 @@ mod tests {
                 ..InputOptions::default()
             };
             let file = TransferFile::read(&sample.join("payroll.csv"), &genesis, &options).unwrap();
-            let record = BatchRecord::open(&network, batch_id, &file.rows).unwrap();
+            let record = BatchRecord::open(&network, batch_id, &file.rows)
+                .await
+                .unwrap();
             Vec::from_iter(
                 file.rows
                     .iter()
@@ -215,8 +224,8 @@ mod tests {
                     }),
             )
         };
-        assert_eq!(read_dates("payroll"), [None; 2]);
+        assert_eq!(read_dates("payroll").await, [None; 2]);
         let date = "2027-01-08T11:44:33Z".parse().unwrap();
-        assert_eq!(read_dates("bonus"), [Some(date); 2]);
+        assert_eq!(read_dates("bonus").await, [Some(date); 2]);
     }
 }

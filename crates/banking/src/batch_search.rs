@@ -7,13 +7,14 @@ use delmora_client::{Client, Lookup, LookupKey, compute_horizon_ms};
 use delmora_types::{MemberId, TransferBody};
 
 use crate::batch_record::EDIT_REMEDY;
-use crate::input::{Row, iter_content_ids};
+use crate::input::{Row, compute_expiry_ms, iter_content_ids};
 use crate::range::{Range, TimeMs};
 use crate::results::{OutcomeOpen, describe_content};
 use crate::statement::{StatementReader, list_unsigned_transfers};
 use crate::submit::SubmitOptions;
 
-/// Fails if a transfer of `batch_id` that `rows` lack took effect since their date.
+/// Fails if a transfer of `batch_id` that `rows` lack took effect since their horizon, or since their
+/// date if ids are reused.
 pub(crate) async fn check_paid_batch(
     client: &Client,
     batch_id: &str,
@@ -27,11 +28,20 @@ pub(crate) async fn check_paid_batch(
     if last_version_1_slot >= finalized_slot {
         return Ok(());
     }
+    let configuration = client.get_configuration();
+    let parameters = configuration.get_parameters();
     let dates_ms = rows.iter().filter_map(|row| row.date_ms);
+    let first_date_ms = dates_ms.chain(options.previous_date_ms).min();
+    let from_time_ms = first_date_ms.map(|date_ms| match options.reuses_ids {
+        true => date_ms,
+        false => {
+            compute_horizon_ms(compute_expiry_ms(date_ms, 0, parameters), parameters).min(date_ms)
+        }
+    });
     let range = Range {
         from_slot: Some(last_version_1_slot.next()),
         to_slot: Some(finalized_slot),
-        from_time: dates_ms.chain(options.previous_date_ms).min().map(TimeMs),
+        from_time: from_time_ms.map(TimeMs),
         ..Range::default()
     };
     let ids: HashSet<_> = rows.iter().map(|row| row.get_key().id).collect();

@@ -6,8 +6,8 @@
 //! `renewals/NETWORK_ID/DEBTOR-PREVIOUS_DEADLINE.v1` lists `id (16) ‖ expires_at_ms be64`.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -16,9 +16,7 @@ use delmora_types::{Parameters, TransferKey};
 
 use crate::input::{Row, compute_expiry_ms};
 use crate::network::Network;
-
-const ID_BYTES: usize = 16;
-const ENTRY_BYTES: usize = ID_BYTES + size_of::<u64>();
+use crate::state_file::{ID_BYTES, append_entries, decode_entries, describe_failure, encode_entry};
 
 /// The renewals that this machine has sent.
 pub struct RenewalRecord {
@@ -39,7 +37,11 @@ impl RenewalRecord {
 
     fn open_directory(directory: PathBuf, parameters: Parameters) -> Result<Self> {
         let list_files = || match fs::read_dir(&directory) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(HashMap::new()),
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
+            {
+                Ok(HashMap::new())
+            }
             entries => entries?
                 .map(|entry| Ok((entry?.file_name().to_string_lossy().into_owned(), None)))
                 .collect::<io::Result<_>>(),
@@ -126,26 +128,11 @@ impl RenewalRecord {
                 && !self.list_renewals(key, previous_ms)?.contains(&renewal_ms)
             {
                 let bytes = contents.entry(self.build_file_name(key, previous_ms));
-                (bytes.or_default()).extend(key.id.into_iter().chain(renewal_ms.to_be_bytes()));
+                (bytes.or_default()).extend(encode_entry(key.id, renewal_ms));
             }
         }
-        if contents.is_empty() {
-            return Ok(());
-        }
-        let append_contents = || {
-            fs::create_dir_all(&self.directory)?;
-            for (name, bytes) in &contents {
-                let path = self.directory.join(name);
-                let mut file = File::options().append(true).create(true).open(path)?;
-                file.lock()?;
-                let byte_count = file.metadata()?.len();
-                file.set_len(byte_count - byte_count % ENTRY_BYTES as u64)?;
-                file.write_all(bytes)?;
-                file.sync_all()?;
-            }
-            (self.directory.ancestors().take(3)).try_for_each(|path| File::open(path)?.sync_all())
-        };
-        append_contents().with_context(|| describe_failure("update", &self.directory))
+        (contents.iter())
+            .try_for_each(|(name, bytes)| append_entries(&self.directory.join(name), bytes))
     }
 
     fn build_file_name(&self, key: TransferKey, expires_at_ms: u64) -> String {
@@ -157,18 +144,11 @@ impl RenewalRecord {
 
 fn read_entries(path: &Path) -> Result<HashMap<[u8; ID_BYTES], Vec<u64>>> {
     let bytes = fs::read(path).with_context(|| describe_failure("read", path))?;
-    let (entries, _torn_entry) = bytes.as_chunks::<ENTRY_BYTES>();
     let mut expiries_ms = HashMap::<_, Vec<_>>::new();
-    for entry in entries {
-        let (id, expiry) = entry.split_at(ID_BYTES);
-        (expiries_ms.entry(id.try_into()?).or_default())
-            .push(u64::from_be_bytes(expiry.try_into()?));
+    for (id, expiry_ms) in decode_entries(&bytes) {
+        expiries_ms.entry(id).or_default().push(expiry_ms);
     }
     Ok(expiries_ms)
-}
-
-fn describe_failure(action: &str, path: &Path) -> String {
-    format!("cannot {action} {} in state_directory", path.display())
 }
 
 #[cfg(test)]

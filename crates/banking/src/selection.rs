@@ -3,10 +3,11 @@
 use anyhow::{Context, Result};
 use delmora_client::{Client, LookupKey, Payment, PaymentResult, PaymentStatus, check_transfer};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Parameters, TransferRef};
+use delmora_types::{Parameters, TransferRef, print_diagnostic};
 
 use crate::batch_record::BatchRecord;
 use crate::batch_search::{check_paid_batch, check_unnamed_batch};
+use crate::date_record::DateRecord;
 use crate::input::Row;
 use crate::network::Network;
 use crate::range::TimeMs;
@@ -23,8 +24,10 @@ pub(crate) async fn select_payable_rows<'a>(
     options: &SubmitOptions,
     writer: &mut ResultWriter,
 ) -> Result<Vec<&'a Row>> {
-    let open_record = |batch_id| BatchRecord::open(network, batch_id, rows);
-    let record = options.batch_id.as_deref().map(open_record).transpose()?;
+    let record = match options.batch_id.as_deref() {
+        Some(batch_id) => Some(BatchRecord::open(network, batch_id, rows).await?),
+        None => None,
+    };
     if let Some(record) = &record {
         record.check_rows(rows, options)?;
         if !options.reuses_ids && !rows.iter().all(|row| record.contains_id(row)) {
@@ -32,7 +35,9 @@ pub(crate) async fn select_payable_rows<'a>(
         }
     }
     let mut renewals = RenewalRecord::open(network).with_context(OutcomeOpen::before_sending)?;
-    let checking = check_rows(client, rows, options, &mut renewals, writer);
+    let dates = DateRecord::open(network, rows.iter().map(Row::get_key))
+        .with_context(OutcomeOpen::before_sending)?;
+    let checking = check_rows(client, rows, options, &mut renewals, &dates, writer);
     let (payable_rows, payments): (Vec<_>, Vec<_>) = (checking
         .await
         .with_context(OutcomeOpen::before_sending)?
@@ -45,6 +50,19 @@ pub(crate) async fn select_payable_rows<'a>(
         (record.append_rows(&payable_rows)).with_context(OutcomeOpen::before_sending)?;
     }
     (renewals.append_payments(payments.iter())).with_context(OutcomeOpen::before_sending)?;
+    let window_ms = client
+        .get_configuration()
+        .get_parameters()
+        .get_deduplication_window_ms();
+    let deadlines_ms =
+        (payable_rows.iter()).filter_map(|row| row.unsigned.as_ref().get_deadline_ms(window_ms));
+    // This record only extends the search, so a bank without a writable directory can still pay.
+    if let Some(Err(error)) = deadlines_ms
+        .min()
+        .map(|deadline_ms| dates.append_deadline(deadline_ms))
+    {
+        print_diagnostic!("warning: {error:#}");
+    }
     Ok(payable_rows)
 }
 
@@ -72,6 +90,7 @@ async fn check_rows<'a>(
     rows: &'a [Row],
     options: &SubmitOptions,
     renewals: &mut RenewalRecord,
+    dates: &DateRecord,
     writer: &mut ResultWriter,
 ) -> Result<Vec<(&'a Row, Payment)>> {
     let (configuration, now_ms) = (client.get_configuration(), get_unix_time_ms());
@@ -87,7 +106,10 @@ async fn check_rows<'a>(
             writer.write_row(row, RowResult::new(RowStatus::Rejected, error.to_string()))?;
         } else {
             due_rows.push(row);
-            payments.push(build_payment(row, options, renewals, parameters)?);
+            payments.push(Payment {
+                searched_expiries_ms: dates.deadlines_ms.clone(),
+                ..build_payment(row, options, renewals, parameters)?
+            });
         }
     }
 

@@ -6,6 +6,7 @@ use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Parameters, TransferRef};
 
 use crate::comparison::iter_differences;
+use crate::date_record::DateRecord;
 use crate::input::{Column, Row, compute_expiry_ms};
 use crate::network::Network;
 use crate::range::TimeMs;
@@ -22,7 +23,7 @@ pub async fn look_up_key(
 ) -> Result<Summary> {
     let payment = RenewalRecord::open(network)?.build_key_payment(key, date_ms)?;
     let write_result = |_, result| writer.write_result(1, reference, key.key, result);
-    visit_results(network, &[payment], |_| None, write_result).await?;
+    visit_results(network, vec![payment], |_| None, write_result).await?;
     writer.finish()
 }
 
@@ -36,17 +37,21 @@ pub async fn look_up_rows(
     let payments =
         (rows.iter().map(|row| record.build_payment(row))).collect::<Result<Vec<_>>>()?;
     let write_result = |index: usize, result| writer.write_row(&rows[index], result);
-    visit_results(network, &payments, |index| rows.get(index), write_result).await?;
+    visit_results(network, payments, |index| rows.get(index), write_result).await?;
     writer.finish()
 }
 
 /// Calls `visit` once for each of `payments`. `get_row` returns its content, if that is known.
 async fn visit_results<'a>(
     network: &Network,
-    payments: &[Payment],
+    mut payments: Vec<Payment>,
     get_row: impl Fn(usize) -> Option<&'a Row>,
     mut visit: impl FnMut(usize, RowResult) -> Result<()>,
 ) -> Result<()> {
+    let dates = DateRecord::open(network, payments.iter().map(|payment| payment.key.key))?;
+    for payment in &mut payments {
+        payment.searched_expiries_ms = dates.deadlines_ms.clone();
+    }
     let client = connect_client(network).await?;
     let configuration = client.get_configuration();
     let parameters = configuration.get_parameters();
@@ -75,7 +80,7 @@ async fn visit_results<'a>(
         )
     };
     client
-        .visit_payments(payments, compare, visit_result)
+        .visit_payments(&payments, compare, visit_result)
         .await?;
     let compare =
         |position: usize, applied: TransferRef<'_>| compare(dated_indices[position], applied);

@@ -77,14 +77,16 @@ pub(crate) async fn visit_lookups<E: From<Error>>(
 }
 
 /// Looks up the keys at `indices`, in that order.
-pub(crate) async fn look_up_indices<E: From<Error>>(
+async fn look_up_indices<E: From<Error>>(
     pool: &Arc<Pool>,
     keys: &[impl Into<LookupKey> + Copy + Sync],
     indices: &[usize],
     mut visit: impl FnMut(usize, MergedLookup) -> Result<(), E>,
 ) -> Result<(), E> {
-    let mut responses = request_in_chunks(pool, keys, indices, async |pool, keys| {
-        look_up_keys(&pool, &keys).await
+    let hung_endpoints = Arc::default();
+    let mut responses = request_in_chunks(pool, keys, indices, move |pool, keys| {
+        let hung_endpoints = Arc::clone(&hung_endpoints);
+        async move { look_up_keys(&pool, &keys, &hung_endpoints).await }
     });
     let mut remaining_indices = indices.iter();
     while let Some(lookups) = responses.try_next().await? {

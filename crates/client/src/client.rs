@@ -15,7 +15,7 @@ use crate::connection::apply_timeout;
 use crate::failover::timing::{REQUEST_TIMEOUT, RETRY_BACKOFF};
 use crate::payment::convert_lookup;
 use crate::pool::Pool;
-use crate::signing::{check_transfer, encode_unsigned};
+use crate::signing::{check_date, check_transfer, compute_dated_deadline_ms, encode_unsigned};
 use crate::submitter::{Callback, Entry, SharedState, Submitter};
 use crate::{
     BlockFollower, ClientConfig, Error, Finality, Lookup, LookupKey, ProofVerifier, Resolution,
@@ -85,6 +85,20 @@ impl Client {
     /// Asks several validators for later configurations, and returns the latest that any proves.
     pub async fn fetch_configuration(&self) -> Result<Configuration, Error> {
         self.pool.fetch_configuration().await
+    }
+
+    /// Like [`crate::compute_expiry_ms`], with the network's window. While the latest known
+    /// configuration has protocol version 1, each call asks the validators for a later one.
+    pub async fn compute_expiry_ms(&self, date_ms: u64) -> Result<u64, Error> {
+        check_date(date_ms)?;
+        let mut configuration = self.get_configuration();
+        if configuration.get_protocol_version() == 1 {
+            configuration = self.fetch_configuration().await?;
+        }
+        Ok(compute_dated_deadline_ms(
+            date_ms,
+            configuration.get_parameters(),
+        ))
     }
 
     /// Waits, for at most `read_timeout`, until the active validator is ready, and returns it.
@@ -210,7 +224,7 @@ impl Client {
     }
 
     /// Looks up transfers, in order, without submitting anything. Keys for which the first validator
-    /// has no proof are also looked up at f others, or at all that answer.
+    /// has no proof are also looked up at f others, and at all others once their deadline has passed.
     pub async fn look_up_transfers(
         &self,
         keys: &[impl Into<LookupKey> + Copy + Sync],

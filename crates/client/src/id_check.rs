@@ -2,24 +2,24 @@
 //!
 //! The ledger itself skips a body if its id took effect in the window before the body's deadline.
 //! Each earlier window is covered by a *probe*: a lookup with an expiry at that window's end, whose
-//! absence certificate proves that the id did not take effect in it. Ids that several validators
+//! absence certificate proves that the id did not take effect in it. Ids that f + 1 validators
 //! state to be unused need no certificate.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_types::api::EvidenceVerifier;
+use delmora_types::api::{EvidenceVerifier, MAX_KEYS_PER_LOOKUP};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
     AbsenceClaim, MemberId, Parameters, SecretKey, Transfer, TransferBody, TransferRef,
 };
 use tokio::time::{Instant, sleep};
 
-use crate::bulk_lookup::{look_up_indices, visit_lookups};
-use crate::lookup::MergedLookup;
+use crate::bulk_lookup::visit_lookups;
+use crate::lookup::{MergedLookup, look_up_keys};
 use crate::payment::Findings;
 use crate::pool::Pool;
-use crate::unused_ids::{IdWindows, MAX_WINDOW_COUNT, confirm_unused_ids};
+use crate::unused_ids::{IdWindows, MAX_WINDOW_COUNT, confirm_unused_ids, run_searches};
 use crate::verdict::{BodyState, Evidence, decide_status};
 use crate::{
     Client, Error, Lookup, LookupKey, Payment, PaymentResult, PaymentStatus, sign_transfers,
@@ -79,26 +79,56 @@ async fn visit_probes<E: From<Error>>(
 ) -> Result<(), E> {
     let slot_interval = Duration::from_millis(pool.verifier.get_parameters().slot_interval_ms);
     let (mut indices, mut retry_deadline) = (Vec::from_iter(0..probes.len()), None);
+    let hung_endpoints = Arc::default();
     loop {
         let may_repeat = retry_deadline.is_none_or(|deadline| Instant::now() < deadline);
         let mut unproved_indices = Vec::new();
-        look_up_indices(pool, probes, &indices, |index, probe| {
+        let start_search = |chunk: &[usize]| {
+            let keys = Vec::from_iter(chunk.iter().map(|index| probes[*index]));
+            let (pool, hung_endpoints) = (pool.clone(), Arc::clone(&hung_endpoints));
+            let search = async move { look_up_keys(&pool, &keys, &hung_endpoints).await };
+            async { tokio::spawn(search).await.unwrap_or(Err(Error::Closed)) }
+        };
+        let searches = indices
+            .chunks(MAX_KEYS_PER_LOOKUP)
+            .map(start_search)
+            .collect();
+        for (index, probe) in indices.into_iter().zip(run_searches(searches).await?) {
             let is_unproved = probes[index].expires_at_ms.is_some()
                 && probe.uses.is_empty()
                 && !matches!(probe.state, BodyState::Absent | BodyState::Indeterminate);
             if is_unproved && may_repeat {
                 unproved_indices.push(index);
-                return Ok(());
+            } else {
+                visit(index, probe)?;
             }
-            visit(index, probe)
-        })
-        .await?;
+        }
         if unproved_indices.is_empty() {
             return Ok(());
         }
         indices = unproved_indices;
         retry_deadline.get_or_insert(Instant::now() + PROBE_RETRY_SLOTS * slot_interval);
         sleep(slot_interval).await;
+    }
+}
+
+/// Withdraws the statuses that say nothing about the body with `key` before its deadline.
+fn discount_open_state(
+    payment: &Payment,
+    key: LookupKey,
+    merged: &mut MergedLookup,
+    parameters: &Parameters,
+) {
+    let deadline_ms =
+        (key.expires_at_ms).and_then(|_| AbsenceClaim::from(key).get_deadline_ms(parameters));
+    let Some(deadline_ms) = deadline_ms.filter(|deadline_ms| *deadline_ms >= get_unix_time_ms())
+    else {
+        return;
+    };
+    let is_sent = payment.searched_expiries_ms.contains(&deadline_ms);
+    // No history is read yet, and a body that was sent can be pending at any other validator.
+    if merged.state == BodyState::Indeterminate || is_sent && merged.state == BodyState::Unknown {
+        merged.state = BodyState::Unconfirmed;
     }
 }
 
@@ -152,7 +182,7 @@ impl Client {
     /// Like [`Self::look_up_transfers`], and searches each id's other uses since [`compute_horizon_ms`].
     ///
     /// `Unknown`, `Pending` and `Expired` are returned only if the id has no use that the ledger has
-    /// forgotten, by proofs or by the statuses of f + 1 or all of several listed validators. Only
+    /// forgotten, by proofs or by the statuses of f + 1 validators. Only
     /// such a body is safe to submit under a date that may be new.
     /// A key without a deadline is only looked up.
     pub async fn check_transfers(
@@ -202,14 +232,7 @@ impl Client {
                 let (index, parameters) = (indices[position], pool.verifier.get_parameters());
                 let mut findings = (open_findings[index].take())
                     .unwrap_or_else(|| Findings::new(&payments[index], &parameters).into());
-                // Before the deadline no history is read, so this status must not stop a payment.
-                let claim = AbsenceClaim::from(keys[position]);
-                if merged.state == BodyState::Indeterminate
-                    && claim.expires_at_ms != AbsenceClaim::UNKNOWN_EXPIRY
-                    && claim.get_deadline_ms(&parameters) > Some(get_unix_time_ms())
-                {
-                    merged.state = BodyState::Unconfirmed;
-                }
+                discount_open_state(&payments[index], keys[position], &mut merged, &parameters);
                 let compare = |applied: TransferRef<'_>| has_same_content(index, applied);
                 findings.add_body_lookup(body_index, merged, &parameters, compare);
                 let decision = decide_status(&findings.evidence);

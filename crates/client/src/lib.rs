@@ -6,22 +6,22 @@
 //! ```no_run
 //! use std::sync::Arc;
 //!
-//! use delmora_client::{Client, ClientConfig, Devnet, ProofVerifier, Resolution, compute_expiry_ms};
+//! use delmora_client::{Client, ClientConfig, Devnet, ProofVerifier, Resolution};
 //! use delmora_types::TransferBody;
 //!
 //! # async fn pay(id: [u8; 16], date_ms: u64) -> Result<(), Box<dyn std::error::Error>> {
 //! let devnet = Devnet::load("devnet")?;
+//! let client = Client::new(ClientConfig::new(devnet.endpoints), Arc::new(ProofVerifier::new(devnet.genesis)))?;
 //! // `id` and `date_ms` come from the payment's record, so running this again never pays twice.
 //! let body = TransferBody {
 //!     debtor_member: devnet.members[0].id,
 //!     id,
-//!     expires_at_ms: compute_expiry_ms(date_ms, devnet.genesis.get_parameters()),
+//!     expires_at_ms: client.compute_expiry_ms(date_ms).await?,
 //!     creditor_member: devnet.members[1].id,
 //!     amount_minor: 1250,
 //!     currency: "EUR".into(),
 //!     ..TransferBody::default()
 //! };
-//! let client = Client::new(ClientConfig::new(devnet.endpoints), Arc::new(ProofVerifier::new(devnet.genesis)))?;
 //! if let Resolution::Finalized(finality) = client.submit_body(&body, &devnet.members[0].secret_key).await? {
 //!     println!("finalized in slot {}", finality.slot);
 //! }
@@ -74,7 +74,9 @@ pub use lookup::{Lookup, LookupKey};
 pub use payment::{Payment, PaymentResult};
 pub use proof_verifier::ProofVerifier;
 pub use resolution::{Finality, Resolution};
-pub use signing::{check_transfer, compute_expiry_ms, sign_transfer, sign_transfers};
+pub use signing::{
+    check_transfer, compute_dated_deadline_ms, compute_expiry_ms, sign_transfer, sign_transfers,
+};
 pub use statement::StatementFollower;
 pub use verdict::PaymentStatus;
 

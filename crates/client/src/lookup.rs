@@ -1,9 +1,13 @@
 //! Verified reads: transfers by key, single blocks and the finalized slot.
 
-use delmora_types::api::{LookupRequest, TransferResult, TransferStatus, Verdict};
+use delmora_types::api::{
+    EvidenceVerifier, LookupRequest, TransferResult, TransferStatus, Verdict,
+};
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{AbsenceClaim, Transfer, TransferBody, TransferKey};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
 
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
@@ -125,16 +129,19 @@ impl MergedLookup {
     }
 }
 
-/// Returns how many validators must agree on an unproved answer: f + 1, or all of several listed ones.
-pub(crate) fn count_required_answers(pool: &Pool) -> usize {
+/// Returns how many answers make a body [`BodyState::Unknown`]. That state never clears an id.
+fn count_required_answers(pool: &Pool) -> usize {
     let max_faults = pool.verifier.get_configuration().get_max_faults();
     (max_faults + 1).min(pool.connections.len().max(2))
 }
 
 /// Asks one validator, then up to f more about the keys that it did not prove, so that no faulty one can hide a transfer.
+/// About a deadline that has passed it asks all others, since a validator that lags has no proof yet.
+/// It adds those that time out to `hung_endpoints`, and does not wait for them again.
 pub(crate) async fn look_up_keys(
     pool: &Pool,
     keys: &[LookupKey],
+    hung_endpoints: &Mutex<Vec<EndpointIndex>>,
 ) -> Result<Vec<MergedLookup>, Error> {
     let timeout = get_lookup_timeout(keys.len());
     let (first, mut lookups) = pool
@@ -152,25 +159,39 @@ pub(crate) async fn look_up_keys(
             apply_timeout(timeout, request_lookups(pool, endpoint, &open_keys)).await,
         )
     };
-    let mut alternatives = pool.list_alternatives(first).into_iter();
+    let mut alternatives = (pool.list_alternatives(first).into_iter())
+        .filter(|endpoint| !hung_endpoints.lock().contains(endpoint));
     let mut requests: FuturesUnordered<_> = alternatives
         .by_ref()
         .take(missing_count + missing_count.div_ceil(2))
         .map(ask_endpoint)
         .collect();
-    while missing_count > 0
-        && !lookups.iter().all(|lookup| lookup.is_proved)
-        && let Some((endpoint, result)) = requests.next().await
+    let (parameters, now_ms) = (pool.verifier.get_parameters(), get_unix_time_ms());
+    let is_provable = |key: &LookupKey| {
+        let deadline_ms = AbsenceClaim::from(*key).get_deadline_ms(&parameters);
+        deadline_ms.is_some_and(|deadline_ms| deadline_ms < now_ms)
+    };
+    while (keys.iter().zip(&lookups))
+        .any(|(key, lookup)| !lookup.is_proved && (missing_count > 0 || is_provable(key)))
     {
+        if missing_count == 0 {
+            requests.extend(alternatives.by_ref().map(ask_endpoint));
+        }
+        let Some((endpoint, result)) = requests.next().await else {
+            break;
+        };
         match result {
             Ok(answers) => {
-                missing_count -= 1;
+                missing_count = missing_count.saturating_sub(1);
                 for (&index, answer) in open_indices.iter().zip(answers) {
                     lookups[index].add_answer(answer);
                 }
             }
             Err(error) => {
                 pool.record_failure(endpoint, &error);
+                if matches!(error, RequestError::Timeout(_)) {
+                    hung_endpoints.lock().push(endpoint);
+                }
                 requests.extend(alternatives.next().map(ask_endpoint));
             }
         }

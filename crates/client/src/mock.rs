@@ -40,10 +40,28 @@ impl MockNetwork {
 
     /// Like [`Self::start`], with a genesis and block timestamps `lag_ms` ago. See [`Self::set_lag_ms`].
     pub async fn start_in_past(validator_count: usize, lag_ms: u64) -> Self {
+        let parameters = Parameters::new(get_unix_time_ms() - lag_ms);
+        Self::start_with_parameters(validator_count, parameters, lag_ms).await
+    }
+
+    /// Like [`Self::start`], with a deduplication window of `window_ms`.
+    pub async fn start_with_window(validator_count: usize, window_ms: u64) -> Self {
+        let parameters = Parameters {
+            deduplication_window_ms: Some(window_ms),
+            ..Parameters::new(get_unix_time_ms())
+        };
+        Self::start_with_parameters(validator_count, parameters, 0).await
+    }
+
+    async fn start_with_parameters(
+        validator_count: usize,
+        parameters: Parameters,
+        lag_ms: u64,
+    ) -> Self {
         let parameters = Parameters {
             slot_interval_ms: 50,
             window: 8,
-            ..Parameters::new(get_unix_time_ms() - lag_ms)
+            ..parameters
         };
         let locations: Vec<_> = (0..validator_count)
             .map(|index| {

@@ -17,7 +17,7 @@ pub struct Payment {
     pub renewal_expiries_ms: Vec<u64>,
     /// The expiries that the dates imply, where a stated expiry replaces them.
     pub implied_expiries_ms: Vec<u64>,
-    /// Earlier expiries of other payments with this id, which are searched at any age.
+    /// Deadlines under which this id may have been sent before. They are searched at any age.
     pub searched_expiries_ms: Vec<u64>,
     /// Ignores the uses of the id before the validity of the first date.
     pub reuses_ids: bool,

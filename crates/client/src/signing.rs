@@ -12,10 +12,34 @@ use crate::Error;
 ///
 /// Take the date from the payment's record, never from the clock: an id is paid at most once for
 /// each date. This is a stored format, since a later deadline would let an old payment be repeated.
-pub fn compute_expiry_ms(date_ms: u64, parameters: &Parameters) -> u64 {
+///
+/// # Errors
+/// [`Error::InvalidTransfer`] for a date in the future, since a signed transfer takes effect at once.
+/// Also for `parameters` of protocol version 1, whose upgrade may have set any window; use
+/// [`Client::compute_expiry_ms`](crate::Client::compute_expiry_ms) then.
+pub fn compute_expiry_ms(date_ms: u64, parameters: &Parameters) -> Result<u64, Error> {
+    if parameters.deduplication_window_ms.is_none() {
+        return Err(build_error(
+            "parameters are of protocol version 1 and may be outdated; use Client::compute_expiry_ms",
+        ));
+    }
+    check_date(date_ms).map(|()| compute_dated_deadline_ms(date_ms, parameters))
+}
+
+/// Like [`compute_expiry_ms`] without its checks, for a lookup with the latest `parameters`.
+pub fn compute_dated_deadline_ms(date_ms: u64, parameters: &Parameters) -> u64 {
     // An eighth of the window remains for a clock that runs ahead of the chain.
     let window_ms = parameters.get_deduplication_window_ms();
     date_ms + window_ms - window_ms / 8
+}
+
+pub(crate) fn check_date(date_ms: u64) -> Result<(), Error> {
+    match get_unix_time_ms() {
+        now_ms if date_ms > now_ms => Err(build_error(format_args!(
+            "date_ms = {date_ms} is after the current time {now_ms}; sign the transfer on its date"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// Signs `body`, which needs an expiry or a UUIDv7 id. Signing the same body again never pays twice.

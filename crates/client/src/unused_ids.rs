@@ -1,14 +1,15 @@
-//! Clears unused ids by the statuses of several validators (`journal/repeated-payments.md`).
+//! Clears unused ids by the statuses of f + 1 validators (`journal/repeated-payments.md`).
 //!
 //! An absence certificate makes every validator read history. A status makes only the asked one do
 //! so, and `expired` for a deadline `d` states that the id has no use from `d - w` through `d + w`.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use delmora_types::TransferKey;
 use delmora_types::api::{EvidenceVerifier, MAX_KEYS_PER_LOOKUP, TransferStatus};
-use futures_util::StreamExt;
 use futures_util::stream::{FuturesOrdered, FuturesUnordered};
+use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -17,7 +18,7 @@ use crate::bulk_lookup::OPEN_REQUEST_COUNT;
 use crate::connection::apply_timeout;
 use crate::failover::EndpointIndex;
 use crate::failover::timing::get_lookup_timeout;
-use crate::lookup::{count_required_answers, request_results};
+use crate::lookup::request_results;
 use crate::pool::Pool;
 
 /// The windows of one [`IdWindows`], which share a request with one more key.
@@ -31,19 +32,22 @@ pub(crate) struct IdWindows {
     pub ends_ms: Vec<u64>,
 }
 
-/// Returns for each of `ids` whether enough validators state that it has no use in its windows.
+/// Returns for each of `ids` whether f + 1 validators state that it has no use in its windows.
 pub(crate) async fn confirm_unused_ids(pool: &Pool, ids: &[IdWindows]) -> Vec<bool> {
     let first = pool.get_read_endpoint();
     let endpoints = Mutex::new([vec![first], pool.list_alternatives(first)].concat());
     let max_window_count = ids.iter().map(|id| id.ends_ms.len()).max().unwrap_or(0);
     let chunks = ids.chunks(MAX_WINDOW_COUNT / max_window_count.max(1));
-    let requests = Vec::from_iter(chunks.map(|chunk| confirm_chunk(pool, &endpoints, chunk)));
-    run_searches(requests).await
+    let confirm = |chunk| confirm_chunk(pool, &endpoints, chunk).map(Ok::<_, Infallible>);
+    let Ok(is_unused) = run_searches(chunks.map(confirm).collect()).await;
+    is_unused
 }
 
 /// Concatenates the results of `searches`. A validator runs one search of a connection at a time, and
 /// the wait counts towards its timeout. So searches overlap only while the last one was fast.
-async fn run_searches(searches: Vec<impl Future<Output = Vec<bool>>>) -> Vec<bool> {
+pub(crate) async fn run_searches<T, E>(
+    searches: Vec<impl Future<Output = Result<Vec<T>, E>>>,
+) -> Result<Vec<T>, E> {
     let mut searches = searches.into_iter();
     let (mut open_searches, mut max_open_count) = (FuturesOrdered::new(), 1);
     let mut results = Vec::new();
@@ -55,9 +59,9 @@ async fn run_searches(searches: Vec<impl Future<Output = Vec<bool>>>) -> Vec<boo
             open_searches.push_back(async move { (search.await, started_at.elapsed()) });
         }
         let Some((result, duration)) = open_searches.next().await else {
-            return results;
+            return Ok(results);
         };
-        results.extend(result);
+        results.extend(result?);
         max_open_count = match duration <= MAX_FAST_SEARCH_DURATION {
             true => OPEN_REQUEST_COUNT,
             false => 1,
@@ -109,7 +113,10 @@ async fn confirm_chunk(
     };
     keys.push(build_key(id, end_ms));
 
-    let (mut missing_count, candidates) = (count_required_answers(pool), endpoints.lock().clone());
+    let (mut missing_count, candidates) = (
+        pool.verifier.get_configuration().get_max_faults() + 1,
+        endpoints.lock().clone(),
+    );
     if candidates.len() < missing_count {
         return vec![false; ids.len()];
     }
@@ -174,10 +181,10 @@ mod tests {
                     let _guard = thread.lock().await;
                     sleep(Duration::from_millis(search_ms)).await;
                 };
-                vec![timeout(SEARCH_TIMEOUT, search).await.is_ok()]
+                Ok::<_, Infallible>(vec![timeout(SEARCH_TIMEOUT, search).await.is_ok()])
             };
             let results = run_searches((0..9).map(request_search).collect()).await;
-            assert_eq!(results, [true; 9], "search_ms: {search_ms}");
+            assert_eq!(results.unwrap(), [true; 9], "search_ms: {search_ms}");
             if search_ms == 0 {
                 assert_eq!(started_at.elapsed(), 3 * ROUND_TRIP);
             }

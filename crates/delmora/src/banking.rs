@@ -62,9 +62,10 @@ impl NetworkArguments {
     }
 }
 
+/// It installs no handler of SIGINT, which would stay installed while nothing listens.
 fn update_configuration(network: &Network) -> Result<()> {
     let fetch = async { Ok(network.start_client()?.fetch_configuration().await?) };
-    run_until_interrupt(fetch, "interrupted").map(drop)
+    tokio::runtime::Runtime::new()?.block_on(fetch).map(drop)
 }
 
 /// For commands with an argument group `offline`.
@@ -185,11 +186,15 @@ pub fn run_until_interrupt<T>(
     work: impl Future<Output = Result<T>>,
     interrupt_message: impl Display + Debug + Send + Sync + 'static,
 ) -> Result<T> {
-    tokio::runtime::Runtime::new()?.block_on(async {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(async {
         tokio::select! {
             biased;
             _ = tokio::signal::ctrl_c() => bail!(interrupt_message),
             result = work => result,
         }
-    })
+    });
+    // A blocking task of `work` may still wait for its input or a lock.
+    runtime.shutdown_background();
+    result
 }

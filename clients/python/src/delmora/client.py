@@ -12,9 +12,9 @@ from uuid import UUID
 from . import follower, id_check, statement, tip
 from .block import Block
 from .configuration import Configuration
-from .deadline import check_assumed_window, check_deadline
+from .deadline import check_assumed_window, check_deadline, get_time_ms
 from .failover import POLL_TIMEOUT_S, Submission, resolve_items
-from .findings import MergedLookup, convert_lookup
+from .findings import MergedLookup, compute_claim_deadline_ms, convert_lookup
 from .genesis import Genesis
 from .history import store_proofs
 from .payment import BodyState
@@ -209,6 +209,9 @@ class Client:
             if lookups[item].add_answer(genesis, queries[item], endpoint, answer):
                 self._pool.preferred_endpoint = endpoint
                 return lookups[item]
-            return conclude_item(item) if len(lookups[item].endpoints) > genesis.max_faults else None
+            # A validator that lags has no proof yet of a deadline that has passed, so all others are asked.
+            deadline_ms = compute_claim_deadline_ms(genesis, queries[item])
+            is_provable = deadline_ms is not None and deadline_ms < get_time_ms()
+            return None if is_provable or len(lookups[item].endpoints) <= genesis.max_faults else conclude_item(item)
 
         return resolve_items(self._pool, path, queries, b"".join, evaluate_answer, conclude_item=conclude_item)

@@ -25,6 +25,12 @@ STATUSES_WITHOUT_USE = {
 }
 
 
+def compute_claim_deadline_ms(genesis: Genesis, claim: bytes) -> int | None:
+    if len(claim) == KEY_BYTES:
+        return None
+    return compute_deadline_ms(genesis, claim[4:KEY_BYTES], int.from_bytes(claim[KEY_BYTES:]))
+
+
 @dataclass(slots=True)
 class MergedLookup:
     """What validators prove and state about one claim, which is a key with an optional expiry."""
@@ -64,14 +70,7 @@ class Findings:
 
     def __init__(self, genesis: Genesis, claims: list[bytes], content: EncodedBody | None = None) -> None:
         self._genesis, self.claims, self._content, self._reason, self._uses = genesis, claims, content, "", list[Use]()
-        bodies = [
-            BodyEvidence(
-                compute_deadline_ms(genesis, claim[4:KEY_BYTES], int.from_bytes(claim[KEY_BYTES:]))
-                if len(claim) > KEY_BYTES
-                else None
-            )
-            for claim in claims
-        ]
+        bodies = [BodyEvidence(compute_claim_deadline_ms(genesis, claim)) for claim in claims]
         self.evidence = Evidence(bodies[-1], bodies[0] if len(bodies) > 1 else None)
 
     def add_body_lookup(self, index: int, lookup: MergedLookup) -> None:

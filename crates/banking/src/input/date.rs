@@ -29,7 +29,7 @@ pub fn compute_expiry_ms(date_ms: u64, stated_ms: u64, parameters: &Parameters) 
     if (1..=date_ms + window_ms).contains(&stated_ms) {
         return stated_ms;
     }
-    delmora_client::compute_expiry_ms(date_ms, parameters)
+    delmora_client::compute_dated_deadline_ms(date_ms, parameters)
 }
 
 /// Parses a cell of the `date` column into Unix milliseconds.

@@ -2,6 +2,7 @@
 
 mod files;
 mod misreads;
+mod model;
 mod payments;
 mod repeats;
 mod samples;

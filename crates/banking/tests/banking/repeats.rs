@@ -36,8 +36,13 @@ fn convert_age_to_ms(age: u64) -> u64 {
 impl Fixture {
     /// Starts a chain on which `text` was paid at `age`, with that time as its date.
     async fn start(text: &str, age: u64) -> Self {
+        Self::start_validators(4, text, age).await
+    }
+
+    async fn start_validators(validator_count: usize, text: &str, age: u64) -> Self {
         let now_ms = get_unix_time_ms();
-        let mock = MockNetwork::start_in_past(4, convert_age_to_ms(age.max(100))).await;
+        let mock =
+            MockNetwork::start_in_past(validator_count, convert_age_to_ms(age.max(100))).await;
         let state_directory = tempfile::tempdir().unwrap();
         let fixture = Self {
             network: Network {
@@ -77,6 +82,13 @@ impl Fixture {
         TransferFile::parse(text.as_bytes(), &self.mock.keys.genesis, &options)
             .unwrap()
             .rows
+    }
+
+    /// Returns a time that is over two windows of slots after every block so far.
+    async fn wait_for_later_time(&self) -> u64 {
+        self.mock.set_lag_ms(0).await;
+        self.mock.set_lag_ms(0).await;
+        get_unix_time_ms()
     }
 
     fn create_writer(&self) -> ResultWriter {
@@ -186,6 +198,103 @@ async fn an_unused_id_is_cleared_by_two_statuses_or_by_the_proofs_of_one_validat
         &[(Finalized, 1)],
         false,
     );
+}
+
+#[tokio::test]
+async fn the_statuses_of_f_listed_validators_clear_no_id() {
+    let text = format!("{HEADER}A,1,5,EUR");
+    let mut fixture = Fixture::start_validators(7, &text, 25).await;
+    fixture.network.client_config.endpoints.truncate(2);
+    (0..2).for_each(|index| {
+        fixture
+            .mock
+            .set_behavior(index, Behavior::FixedStatus(TransferStatus::Expired))
+    });
+    assert_counts(
+        &fixture.submit_text(&text, 0).await.unwrap(),
+        &[(Indeterminate, 1)],
+        true,
+    );
+    assert_eq!(fixture.count_sent_transfers(), 0);
+    fixture.mock.set_behavior(1, Behavior::Honest);
+    let summary = fixture.submit_text(&format!("{HEADER}B,1,5,EUR"), 0).await;
+    assert_counts(&summary.unwrap(), &[(Finalized, 1)], false);
+}
+
+#[tokio::test]
+async fn a_file_that_this_machine_paid_is_refused_under_a_new_date_beyond_the_horizon() {
+    let text = format!("{HEADER}A,1,5,EUR\nB,1,7,EUR");
+    let mut fixture = Fixture::start(&text, 60).await;
+    let key = |row: &Row| [&0_u32.to_be_bytes()[..], &row.get_key().id].concat();
+    let rows = fixture.parse_rows(&text, 60);
+    let mut keys = Vec::from_iter(rows.iter().map(key));
+    keys.sort();
+    let digest = Hash::compute(&[&keys.concat()]).0;
+    let network_id = fixture.mock.keys.genesis.get_network_id();
+    let path =
+        (fixture.state_directory.path()).join(format!("dates/{network_id}/{:02x}.v1", digest[0]));
+    let build_entry = |row: &Row| {
+        [
+            &digest[..16],
+            &row.unsigned.as_ref().get_expires_at_ms().to_be_bytes(),
+        ]
+        .concat()
+    };
+    std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+    std::fs::write(&path, build_entry(&rows[0])).unwrap();
+
+    let reordered = format!("{HEADER}B,1,7,EUR\nA,1,5,EUR");
+    for previous_age in [None, Some(10)] {
+        fixture.options.previous_date_ms = previous_age.map(|age| fixture.get_date_ms(age));
+        assert_counts(
+            &fixture.submit_text(&reordered, 0).await.unwrap(),
+            &[(PaidBeforeDate, 2)],
+            false,
+        );
+    }
+    assert_counts(
+        &fixture.look_up_text(&reordered, 0).await,
+        &[(PaidBeforeDate, 2)],
+        false,
+    );
+
+    // Without the record the file is a new one, whose submission is recorded in the same format.
+    std::fs::remove_file(&path).unwrap();
+    fixture.options.previous_date_ms = None;
+    assert_counts(
+        &fixture.submit_text(&text, 0).await.unwrap(),
+        &[(Finalized, 2)],
+        false,
+    );
+    assert_eq!(
+        std::fs::read(&path).unwrap(),
+        build_entry(&fixture.parse_rows(&text, 0)[0])
+    );
+}
+
+/// A known issue: beyond the horizon, only the record of the same set of ids reveals a payment.
+#[tokio::test]
+#[should_panic = "the id is paid again"]
+async fn an_id_that_another_machine_paid_is_refused_beyond_the_horizon() {
+    let text = format!("{HEADER}A,1,5,EUR");
+    let fixture = Fixture::start(&text, 60).await;
+    let summary = fixture.submit_text(&text, 0).await.unwrap();
+    assert_eq!(summary.count_unfinalized(), 1, "the id is paid again");
+}
+
+#[tokio::test]
+async fn an_edited_batch_with_a_new_date_is_refused_without_a_local_record() {
+    let fixture = Fixture::start(&format!("{BATCH_HEADER}1,5,EUR"), 25).await;
+    // The search also reads one window of slots before its first time.
+    let fixture = Fixture {
+        now_ms: fixture.wait_for_later_time().await,
+        ..fixture
+    };
+    let error = (fixture
+        .submit_text(&format!("{BATCH_HEADER}1,6,EUR"), 0)
+        .await)
+        .unwrap_err();
+    assert!(error.to_string().contains("an edited row"), "{error:#}");
 }
 
 #[tokio::test]
@@ -417,6 +526,8 @@ async fn a_batch_is_not_sent_while_every_listed_validator_lags() {
     let edited = format!("{BATCH_HEADER}1,6,EUR");
     let error = fixture.submit_text(&edited, 2).await.unwrap_err();
     assert!(error.to_string().contains("an edited row"), "{error:#}");
+    // Without the search for earlier uses, which these validators cannot complete either.
+    fixture.options.reuses_ids = true;
     fixture.network.client_config.endpoints.truncate(3);
     fixture.network.set_timeout(Duration::from_millis(200));
     let error = fixture.submit_text(&edited, 2).await.unwrap_err();
@@ -525,7 +636,7 @@ async fn status_with_a_wrong_date_finds_the_payment_and_an_expired_row_names_its
         .await;
     assert_counts(&summary, &[(Expired, 1)], false);
     let deadline_ms =
-        delmora_client::compute_expiry_ms(fixture.get_date_ms(10), &Parameters::new(0));
+        delmora_client::compute_dated_deadline_ms(fixture.get_date_ms(10), &Parameters::new(0));
     let [start, deadline] = [deadline_ms - convert_age_to_ms(10), deadline_ms].map(TimeMs);
     assert!(
         summary.details[0].contains(&format!("from {start} through its deadline, {deadline}")),

@@ -345,8 +345,11 @@ impl Validator {
     }
 
     fn find_result(&self, claim: AbsenceClaim, behavior: Behavior) -> Option<TransferResult> {
-        let genesis = &self.chain.keys.genesis;
+        // The time is read before the chain, so that no block in between contradicts an absence.
+        let (genesis, now_ms) = (&self.chain.keys.genesis, get_unix_time_ms());
         match behavior {
+            Behavior::CutOff(last_slot) => (self.chain.find_applied_result(claim, true))
+                .filter(|result| result.slot <= Some(last_slot)),
             Behavior::FixedStatus(status) => Some(TransferResult::new(claim.key, status)),
             Behavior::ShortAbsences => {
                 Some(self.chain.attest_absence(claim, genesis.get_max_faults()))
@@ -362,7 +365,7 @@ impl Validator {
             .or_else(|| {
                 let window_ms = genesis.get_parameters().get_deduplication_window_ms();
                 let deadline_ms = claim.key.get_deadline_ms(claim.expires_at_ms, window_ms)?;
-                (deadline_ms < get_unix_time_ms()).then(|| {
+                (deadline_ms < now_ms).then(|| {
                     self.chain
                         .attest_absence(claim, genesis.get_max_faults() + 1)
                 })

@@ -12,14 +12,18 @@ async fn start_network_with_old_payment() -> (MockNetwork, TransferBody, u64) {
     let network = MockNetwork::start_in_past(4, age_ms).await;
     let paid = TransferBody {
         id: [1; 16],
-        expires_at_ms: compute_expiry_ms(now_ms - age_ms, &parameters),
+        expires_at_ms: compute_expiry_ms(now_ms - age_ms, &parameters).unwrap(),
         ..build_body()
     };
     network
         .finalize_transfers(&[sign_body(&network, &paid)])
         .await;
     network.set_lag_ms(0).await;
-    (network, paid, compute_expiry_ms(now_ms, &parameters))
+    (
+        network,
+        paid,
+        compute_expiry_ms(now_ms, &parameters).unwrap(),
+    )
 }
 
 #[tokio::test]
@@ -124,5 +128,49 @@ async fn a_check_waits_while_another_process_has_the_id_pending() {
     assert!(
         matches!(lookups[..], [Lookup::Pending | Lookup::Finalized { .. }]),
         "{lookups:?}"
+    );
+}
+
+#[tokio::test]
+async fn no_expiry_is_computed_from_outdated_parameters_or_a_future_date() {
+    let network = MockNetwork::start(4).await;
+    let (client, now_ms) = (start_client(&network), get_unix_time_ms());
+    let parameters = network.keys.genesis.get_parameters();
+    assert_eq!(
+        client.compute_expiry_ms(now_ms).await.unwrap(),
+        compute_expiry_ms(now_ms, parameters).unwrap()
+    );
+    let version_1 = Parameters {
+        deduplication_window_ms: None,
+        ..parameters.clone()
+    };
+    for (result, expected) in [
+        (compute_expiry_ms(now_ms, &version_1), "protocol version 1"),
+        (compute_expiry_ms(now_ms + 3_600_000, parameters), "date_ms"),
+        (
+            client.compute_expiry_ms(now_ms + 3_600_000).await,
+            "date_ms",
+        ),
+    ] {
+        assert!(result.unwrap_err().to_string().contains(expected));
+    }
+}
+
+/// A known issue: only `check_transfers` searches the windows that the ledger has forgotten.
+#[tokio::test]
+#[should_panic = "the id is paid again"]
+async fn a_plain_submission_under_a_new_date_does_not_pay_an_id_again() {
+    let (network, paid, expires_at_ms) = start_network_with_old_payment().await;
+    let redated = sign_body(
+        &network,
+        &TransferBody {
+            expires_at_ms,
+            ..paid
+        },
+    );
+    let resolution = start_client(&network).submit_transfer(redated).await;
+    assert!(
+        !matches!(resolution, Ok(Resolution::Finalized(_))),
+        "the id is paid again"
     );
 }

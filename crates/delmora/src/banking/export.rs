@@ -10,6 +10,7 @@ use delmora_banking::export::{Coverage, ExportFormat};
 use delmora_banking::output::{OutputFile, OutputKind};
 use delmora_banking::range::Range;
 use delmora_types::print_diagnostic;
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::{RangeArguments, run_until_interrupt};
 
@@ -36,11 +37,15 @@ enum Format {
     Csv,
 }
 
-/// Completes on the signal that ends a followed `range`.
-pub async fn wait_for_stop(range: Range) -> io::Result<()> {
-    match range.follow {
-        true => tokio::signal::ctrl_c().await,
-        false => std::future::pending().await,
+/// Completes on the signal that ends a followed `range`, also if that arrives before the first poll.
+pub fn wait_for_stop(range: Range) -> impl Future<Output = io::Result<()>> {
+    let listener = range.follow.then(|| signal(SignalKind::interrupt()));
+    async {
+        match listener {
+            Some(listener) => listener?.recv().await,
+            None => std::future::pending().await,
+        };
+        Ok(())
     }
 }
 

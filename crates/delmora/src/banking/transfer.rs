@@ -1,14 +1,15 @@
 //! `delmora transfer submit` and `delmora transfer status`.
 
-use std::io::{BufWriter, stdout};
+use std::io::{self, BufWriter, ErrorKind, stdout};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use delmora_banking::input::{
-    Column, InputOptions, Row, TransferFile, compute_expiry_ms, parse_id,
+    Column, InputOptions, Row, TransferFile, check_totals, compute_expiry_ms, parse_id,
 };
+use delmora_banking::network::Network;
 use delmora_banking::range::TimeMs;
 use delmora_banking::receipt_file::read_receipt_rows;
 use delmora_banking::results::{OutcomeOpen, ResultPaths, ResultWriter, RowStatus, Summary};
@@ -16,10 +17,20 @@ use delmora_banking::submit::SubmitOptions;
 use delmora_banking::{status, submit};
 use delmora_client::{LookupKey, compute_horizon_ms};
 use delmora_types::{Configuration, TransferKey, print_diagnostic, print_line};
+use tokio::task::spawn_blocking;
 
 use super::{InputArguments, NetworkArguments, run_until_interrupt, update_configuration};
 
 const REPEAT_HINT: &str = "run the same command again";
+/// The options that have no effect without a file.
+const FILE_OPTIONS: [&str; 6] = [
+    "batch_id",
+    "control_sum",
+    "decimal_separator",
+    "encoding",
+    "expected_rows",
+    "ignore_column",
+];
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -67,7 +78,7 @@ struct SingleTransfer {
     /// The ISO 4217 code, such as EUR.
     #[arg(long, value_name = "CODE")]
     currency: Option<String>,
-    /// A UUID or a reference of your own. Unless it is a UUIDv7, it needs --date or --expires-at-ms [default: a new UUIDv7].
+    /// A UUID or a reference of your own. Unless it is a UUIDv7, it needs --date or --expires-at-ms. Required with --config [default on a devnet: a new UUIDv7].
     #[arg(long)]
     id: Option<String>,
     /// The account at the paying member.
@@ -148,7 +159,7 @@ pub struct StatusArguments {
     #[arg(required_unless_present = "id", conflicts_with = "id")]
     file: Option<PathBuf>,
     /// The UUID or reference of one transfer.
-    #[arg(long)]
+    #[arg(long, conflicts_with_all = FILE_OPTIONS)]
     id: Option<String>,
     /// The expiry of that transfer. Like --date, it finds a transfer of any age.
     #[arg(long, value_name = "MILLISECONDS", conflicts_with = "file")]
@@ -172,10 +183,14 @@ struct CommonArguments {
 }
 
 pub fn run_command(command: Command) -> Result<()> {
-    let summary = match command {
-        Command::Submit(arguments) => run_submit(*arguments)?,
-        Command::Status(arguments) => Some(run_status(*arguments)?),
+    // One listener covers the whole command, so its blocking steps run on another thread.
+    let work = async {
+        match command {
+            Command::Submit(arguments) => run_submit(*arguments).await,
+            Command::Status(arguments) => run_status(*arguments).await.map(Some),
+        }
     };
+    let summary = run_until_interrupt(work, OutcomeOpen("interrupted".into()))?;
     let Some(summary) = summary else {
         return Ok(());
     };
@@ -186,7 +201,62 @@ pub fn run_command(command: Command) -> Result<()> {
     Ok(())
 }
 
-fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
+/// Marks `error` as [`OutcomeOpen`] if this machine failed to read or write a file: an earlier run may
+/// have sent the rows. With `is_named_input`, a path that does not exist is invalid input instead.
+fn mark_file_failure(error: anyhow::Error, is_named_input: bool) -> anyhow::Error {
+    let is_failure = error
+        .chain()
+        .any(|cause| match cause.downcast_ref::<io::Error>() {
+            Some(cause) => !is_named_input || cause.kind() != ErrorKind::NotFound,
+            None => matches!(
+                cause.downcast_ref(),
+                Some(delmora_types::Error::File { .. })
+            ),
+        });
+    match is_failure {
+        true => error.context(OutcomeOpen::before_sending()),
+        false => error,
+    }
+}
+
+fn mark_input_failure(error: anyhow::Error) -> anyhow::Error {
+    mark_file_failure(error, true)
+}
+
+fn create_writer(network: &Network, paths: &ResultPaths, row_count: usize) -> Result<ResultWriter> {
+    ResultWriter::create(network, paths, row_count).map_err(|error| mark_file_failure(error, false))
+}
+
+/// A validated submission whose result files are open.
+struct Submission {
+    network: Network,
+    rows: Vec<Row>,
+    options: SubmitOptions,
+    writer: ResultWriter,
+}
+
+async fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
+    let has_file = arguments.file.is_some();
+    let Some(submission) = spawn_blocking(|| prepare_submission(arguments)).await?? else {
+        return Ok(None);
+    };
+    let Submission {
+        network,
+        rows,
+        options,
+        writer,
+    } = submission;
+    let summary = submit::submit_rows(&network, &rows, &options, writer).await?;
+    if has_file && summary.counts.contains_key(&RowStatus::AlreadyFinalized) {
+        print_diagnostic!(
+            "already_finalized rows were not paid again; to pay equal rows anew, give them new ids or a new --batch-id"
+        );
+    }
+    Ok(Some(summary))
+}
+
+/// Returns `None` after a dry run.
+fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> {
     let SubmitArguments {
         file: path,
         dry_run,
@@ -195,7 +265,13 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
         common,
         single,
     } = arguments;
-    let mut network = common.network.load_network()?;
+    let has_new_id = path.is_none() && single.id.is_none();
+    ensure!(
+        !has_new_id || dry_run || common.network.config.is_none(),
+        "--config needs --id, because a repeated command would otherwise pay again; nothing was sent. Pass your own reference with --date, or --id {}",
+        uuid::Uuid::now_v7()
+    );
+    let mut network = common.network.load_network().map_err(mark_input_failure)?;
     if dry_run {
         network.set_timeout(Duration::ZERO);
     }
@@ -208,10 +284,10 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
         previous_date_ms: previous_date.map(|date| date.0),
         ..common.input.into_options(&network)
     };
-    let has_new_id = path.is_none() && single.id.is_none();
     let (file, retry_hint) = match &path {
         Some(path) => (
-            TransferFile::read(path, &network.get_configuration(), &options)?,
+            TransferFile::read(path, &network.get_configuration(), &options)
+                .map_err(mark_input_failure)?,
             REPEAT_HINT.to_owned(),
         ),
         None => single.build_file(&network.get_configuration(), &options)?,
@@ -227,7 +303,7 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
         print_diagnostic!("{description}; nothing was sent");
         return Ok(None);
     }
-    let writer = ResultWriter::create(
+    let writer = create_writer(
         &network,
         &ResultPaths {
             results: common.output,
@@ -245,16 +321,12 @@ fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
     if !options.reuses_ids {
         print_horizon(&file.rows, &network.get_configuration());
     }
-    let summary = run_until_interrupt(
-        submit::submit_rows(&network, &file.rows, &options, writer),
-        OutcomeOpen("interrupted".into()),
-    )?;
-    if path.is_some() && summary.counts.contains_key(&RowStatus::AlreadyFinalized) {
-        print_diagnostic!(
-            "already_finalized rows were not paid again; to pay equal rows anew, give them new ids or a new --batch-id"
-        );
-    }
-    Ok(Some(summary))
+    Ok(Some(Submission {
+        network,
+        rows: file.rows,
+        options,
+        writer,
+    }))
 }
 
 /// Prints from when on the ids of all `rows` are searched for other uses.
@@ -271,23 +343,42 @@ fn print_horizon(rows: &[Row], configuration: &Configuration) {
     }
 }
 
-/// Runs `lookup`. Its failure says nothing about any row.
-fn run_lookup(lookup: impl Future<Output = Result<Summary>>) -> Result<Summary> {
-    run_until_interrupt(lookup, "interrupted").with_context(build_lookup_failure)
-}
-
+/// The failure of a lookup says nothing about any row.
 fn build_lookup_failure() -> OutcomeOpen {
     OutcomeOpen("the lookup failed".into())
 }
 
-fn run_status(arguments: StatusArguments) -> Result<Summary> {
+/// What `status` looks up.
+enum Query {
+    Rows(Vec<Row>),
+    Key {
+        reference: String,
+        key: LookupKey,
+        date_ms: Option<u64>,
+    },
+}
+
+async fn run_status(arguments: StatusArguments) -> Result<Summary> {
+    let (network, query, writer) = spawn_blocking(|| prepare_query(arguments)).await??;
+    let summary = match query {
+        Query::Rows(rows) => status::look_up_rows(&network, &rows, writer).await,
+        Query::Key {
+            reference,
+            key,
+            date_ms,
+        } => status::look_up_key(&network, &reference, key, date_ms, writer).await,
+    };
+    summary.with_context(build_lookup_failure)
+}
+
+fn prepare_query(arguments: StatusArguments) -> Result<(Network, Query, ResultWriter)> {
     let StatusArguments {
         file: path,
         id,
         expires_at_ms,
         common,
     } = arguments;
-    let network = common.network.load_network()?;
+    let network = common.network.load_network().map_err(mark_input_failure)?;
     update_configuration(&network).with_context(build_lookup_failure)?;
     let options = common.input.into_options(&network);
     let result_paths = ResultPaths {
@@ -295,13 +386,14 @@ fn run_status(arguments: StatusArguments) -> Result<Summary> {
         receipts: common.receipts,
     };
     if let Some(path) = path {
-        let rows = match read_receipt_rows(&path)? {
-            Some(rows) => rows,
-            None => TransferFile::read(&path, &network.get_configuration(), &options)?.rows,
+        let read_rows = || match read_receipt_rows(&path)? {
+            Some(rows) => check_totals(&rows, &options).map(|()| rows),
+            None => Ok(TransferFile::read(&path, &network.get_configuration(), &options)?.rows),
         };
-        let writer = ResultWriter::create(&network, &result_paths, rows.len())?;
+        let rows = read_rows().map_err(mark_input_failure)?;
+        let writer = create_writer(&network, &result_paths, rows.len())?;
         print_horizon(&rows, &network.get_configuration());
-        return run_lookup(status::look_up_rows(&network, &rows, writer));
+        return Ok((network, Query::Rows(rows), writer));
     }
     let reference = id.as_deref().unwrap_or_default().trim();
     let key = TransferKey {
@@ -322,12 +414,11 @@ fn run_status(arguments: StatusArguments) -> Result<Summary> {
         key,
         expires_at_ms: options.date_ms.map(apply_date).or(expires_at_ms),
     };
-    let writer = ResultWriter::create(&network, &result_paths, 1)?;
-    run_lookup(status::look_up_key(
-        &network,
-        reference,
+    let writer = create_writer(&network, &result_paths, 1)?;
+    let query = Query::Key {
+        reference: reference.into(),
         key,
-        options.date_ms,
-        writer,
-    ))
+        date_ms: options.date_ms,
+    };
+    Ok((network, query, writer))
 }

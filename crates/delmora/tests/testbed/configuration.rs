@@ -37,7 +37,7 @@ fn start_client(runtime: &Runtime, path: &Path) -> Client {
 /// Exit status 3, because an earlier run with the same key may have paid.
 #[track_caller]
 fn assert_key_is_refused(path: &Path, expected: &str) {
-    let output = build_command(path, &format!("{PAY} member.toml"))
+    let output = build_command(path, &add_new_id(&format!("{PAY} member.toml")))
         .output()
         .unwrap();
     let stderr = String::from_utf8(output.stderr).unwrap();
@@ -73,7 +73,7 @@ fn a_member_joins_with_a_quorum_of_valid_approvals() {
     write_client_config(path, "joining", &[(2, &network.hosts[2].api_address)]);
     assert_fails_with(
         path,
-        &format!("{PAY} joining.toml"),
+        &add_new_id(&format!("{PAY} joining.toml")),
         "member 7 does not exist",
     );
     assert_fails_with(
@@ -147,10 +147,10 @@ fn a_member_joins_with_a_quorum_of_valid_approvals() {
     assert_fails_with(path, &competing, "another change took its number");
 
     network.hosts[2].wait_for_text("/v1/configuration", "\"number\":1");
-    run_successfully(path, &format!("{PAY} joining.toml"));
+    run_successfully(path, &add_new_id(&format!("{PAY} joining.toml")));
     run_successfully(
         path,
-        "transfer submit --to 7 --amount 3 --currency EUR --config member.toml",
+        &add_new_id("transfer submit --to 7 --amount 3 --currency EUR --config member.toml"),
     );
     assert_prints(
         path,
@@ -239,7 +239,7 @@ fn a_stolen_key_is_suspended_and_replaced() {
             1..4,
         ),
     );
-    run_successfully(path, &format!("{PAY} new.toml"));
+    run_successfully(path, &add_new_id(&format!("{PAY} new.toml")));
     assert_key_is_refused(path, "key_file is not the key of member 0");
     assert_fails_with(
         path,
@@ -266,7 +266,7 @@ fn clients_and_saved_files_follow_a_set_that_shares_no_validator_with_the_genesi
     let (path, runtime, first_port) =
         (directory.path(), Runtime::new().unwrap(), find_free_ports());
     let get_address = |offset: u16| format!("127.0.0.1:{}", first_port + offset);
-    run_successfully(path, &format!("{PAY} member.toml"));
+    run_successfully(path, &add_new_id(&format!("{PAY} member.toml")));
     let mut operations = "--remove-validator 0 1 2 3 --add-validator".to_owned();
     let start_validator = |index: u16| {
         let entry =
@@ -300,7 +300,7 @@ fn clients_and_saved_files_follow_a_set_that_shares_no_validator_with_the_genesi
         &approve_change(path, "replace", &operations, 0..3),
         "the new validator set is in force from slot",
     );
-    run_successfully(path, &format!("{PAY} member.toml"));
+    run_successfully(path, &add_new_id(&format!("{PAY} member.toml")));
     wait_for_response_text(&api_address, "/metrics", "delmora_archive_missing_slots 0");
     network.hosts[0].wait_for_text("/readyz", "may be stopped");
     drop(retiring);

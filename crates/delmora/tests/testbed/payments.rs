@@ -1,6 +1,7 @@
 //! The banking commands on a devnet whose deduplication window passes during the test.
 
 use std::fs;
+use std::process::Command;
 
 use jiff::{SignedDuration, Timestamp};
 use nix::sys::signal::Signal;
@@ -133,4 +134,53 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
     assert_output(&format!("{single} --date {end}"), 0, "horizon");
     assert_output("reconcile", 0, "CHF 5.00 in 1 transfers");
     assert!(devnet.stop_with(Signal::SIGTERM));
+}
+
+#[test]
+fn a_local_failure_or_an_interrupt_leaves_the_outcome_open_and_sends_nothing() {
+    let directory = create_test_directory();
+    let directory = directory.path();
+    let _devnet = BackgroundProcess::spawn_command(&mut build_command(directory, "devnet"));
+    wait_until("the devnet is ready", || {
+        directory.join("devnet/devnet.json").exists().then_some(())
+    });
+    let single = "transfer submit --to 1 --amount 5 --currency EUR";
+    assert_fails_with(
+        directory,
+        &format!("{single} --config bank.toml"),
+        "--config needs --id",
+    );
+
+    let rows = "id,creditor_member,amount,currency\nA,1,5,EUR\n";
+    fs::write(directory.join("payments.csv"), rows).unwrap();
+    let date = Timestamp::now();
+    let get_exit_status = |arguments: &str| {
+        let mut command = build_command(directory, &format!("transfer {arguments} --date {date}"));
+        command.output().unwrap().status.code()
+    };
+    for command in ["submit", "status"] {
+        for option in ["--output", "--receipts"] {
+            let arguments = format!("{command} payments.csv {option} unmounted/file");
+            assert_eq!(get_exit_status(&arguments), Some(3), "{arguments}");
+        }
+        assert_eq!(get_exit_status(&format!("{command} missing.csv")), Some(1));
+    }
+
+    // Opening the pipe for writing waits until the command reads its input, which then never ends.
+    let pipe_path = directory.join("pipe.csv");
+    assert!(
+        Command::new("mkfifo")
+            .arg(&pipe_path)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let submit = format!("transfer submit pipe.csv --date {date}");
+    let mut child = build_command(directory, &submit).spawn().unwrap();
+    let _pipe = fs::File::options().write(true).open(pipe_path).unwrap();
+    send_signal(child.id().into(), Signal::SIGINT);
+    let status = wait_until("SIGINT ends the command", || child.try_wait().unwrap());
+    assert_eq!(status.code(), Some(3));
+    let statement = run_successfully(directory, "statement --member 1 --format csv");
+    assert_eq!(statement.lines().count(), 1, "{statement}");
 }

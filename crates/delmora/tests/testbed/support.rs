@@ -28,6 +28,11 @@ pub fn build_command(directory: &Path, arguments: &str) -> Command {
     command
 }
 
+/// Returns the arguments of a single transfer with a new `--id`.
+pub fn add_new_id(arguments: &str) -> String {
+    format!("{arguments} --id {}", uuid::Uuid::now_v7())
+}
+
 pub fn run_with_status(directory: &Path, arguments: &str, is_success: bool) -> Output {
     let output = build_command(directory, arguments).output().unwrap();
     let [stdout, stderr] =

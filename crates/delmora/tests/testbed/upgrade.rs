@@ -203,7 +203,9 @@ fn files_of_version_1_stay_paid_and_their_receipts_are_replaced() {
     );
     run_successfully(
         path,
-        "transfer submit --to 1 --amount 5000 --currency EUR --receipts receipts.jsonl --config member.toml",
+        &add_new_id(
+            "transfer submit --to 1 --amount 5000 --currency EUR --receipts receipts.jsonl --config member.toml",
+        ),
     );
     assert_prints(
         path,
@@ -225,7 +227,7 @@ fn statements_start_at_the_upgrade_and_reconcile_reads_earlier_blocks() {
     network.switch_to_version_2();
     run_successfully(
         path,
-        "transfer submit --to 1 --amount 5 --currency EUR --config member.toml",
+        &add_new_id("transfer submit --to 1 --amount 5 --currency EUR --config member.toml"),
     );
     let shown = run_successfully(path, "configuration show --json --config member.toml");
     let shown: Value = serde_json::from_str(&shown).unwrap();
@@ -274,7 +276,8 @@ fn a_member_certificate_reconciles_from_the_upgrade() {
     network.switch_to_version_2();
     network.restart_with_member_certificate();
     let path = network.directory.path();
-    let submit = "transfer submit --to 1 --amount 5 --currency EUR --config member.toml";
+    let submit =
+        &add_new_id("transfer submit --to 1 --amount 5 --currency EUR --config member.toml");
     run_successfully(path, submit);
     let end = jiff::Timestamp::now();
     run_successfully(
@@ -346,7 +349,9 @@ fn files_of_version_2_stay_valid_across_the_switch_to_version_3() {
     network.switch_to_version_3();
     run_successfully(
         path,
-        "transfer submit --to 1 --amount 5 --currency EUR --receipts receipts.jsonl --config member.toml",
+        &add_new_id(
+            "transfer submit --to 1 --amount 5 --currency EUR --receipts receipts.jsonl --config member.toml",
+        ),
     );
     let verify = "verify --receipts receipts.jsonl --genesis genesis.json";
     assert_prints(path, verify, "valid receipts: 3");
