@@ -5,12 +5,15 @@ use std::mem;
 use std::ops::RangeInclusive;
 use std::pin::pin;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use delmora_client::ChainEvidence;
-use delmora_types::{ChainStep, FinalizedBlock, Header, MemberId, Outcome, Slot, TransferRef};
+use delmora_types::{
+    ChainProof, ChainStep, FinalizedBlock, Header, MemberId, Outcome, Slot, TransferRef,
+};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use crate::anchors::AnchorSource;
 use crate::carried_proofs::LineEncoder;
 use crate::input::Column;
 use crate::network::Network;
@@ -141,7 +144,8 @@ pub async fn export_blocks(
     mut writer: impl Write,
     stop: impl Future,
 ) -> Result<Coverage> {
-    let mut reader = RangeReader::open(&network.start_client()?, range).await?;
+    let client = network.start_client()?;
+    let mut reader = RangeReader::open(&client, range).await?;
     let (mut coverage, mut stop) = (Coverage::default(), pin!(stop));
     if format == ExportFormat::Csv {
         writer.write_all(format.get_output_kind().prefix.as_bytes())?;
@@ -194,6 +198,20 @@ pub async fn export_blocks(
         (format, coverage.slots, reader.build_evidence())
     {
         (evidence.steps).splice(..0, omitted_blocks.into_iter().map(|omitted| omitted.step));
+        if let (true, ChainProof::Checkpoint(checkpoint)) =
+            (range.waits_for_anchors, &evidence.proof)
+            && let Some(anchor) = AnchorSource::new(&client)
+                .fetch_anchor(checkpoint.slot)
+                .await
+        {
+            let expected = (checkpoint.slot, checkpoint.chain_hash);
+            ensure!(
+                network.verifier.verify_chain_proof(&anchor)? == expected,
+                "the anchor of slot {} contradicts its checkpoint",
+                checkpoint.slot
+            );
+            evidence.proof = anchor;
+        }
         buffer.clear();
         encoder.append_line(
             &Trailer {

@@ -4,6 +4,7 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 pub mod amount;
+mod anchors;
 mod batch_record;
 mod batch_search;
 mod carried_proofs;

@@ -54,6 +54,8 @@ pub struct Range {
     pub to_time: Option<TimeMs>,
     /// Wait for new blocks. Otherwise the range ends at the finalized slot by default and must not end later.
     pub follow: bool,
+    /// Wait until certified headers anchor the proofs of a JSON Lines export, which takes up to one window.
+    pub waits_for_anchors: bool,
 }
 
 impl Range {

@@ -4,17 +4,21 @@ mod appender;
 mod line;
 mod reader;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use delmora_types::Slot;
 
 pub(crate) use self::appender::ReceiptAppender;
 use self::line::StoredLine;
 pub(crate) use self::line::{ReceiptParser, StoredReceipt};
 use self::reader::LINE_PREFIX;
 pub(crate) use self::reader::{iter_complete_lines, iter_lines};
+use crate::anchors::AnchorSource;
 use crate::input::Row;
+use crate::network::Network;
 use crate::output::read_prefix;
 
 /// Returns the transfers of `path` as rows, or `None` if it is not a receipts file.
@@ -36,4 +40,21 @@ pub fn read_receipt_rows(path: &Path) -> Result<Option<Vec<Row>>> {
         }));
     }
     Ok(Some(rows))
+}
+
+/// Waits for the anchors of `slots` and appends them to the receipts file `path`, so that it
+/// verifies offline after the validator set has changed. It does not hold the file's lock while it waits.
+pub async fn anchor_receipts(network: &Network, path: &Path, slots: &BTreeSet<Slot>) -> Result<()> {
+    let client = network.start_client()?;
+    let (mut source, mut anchors) = (AnchorSource::new(&client), Vec::new());
+    for slot in slots {
+        anchors.extend(source.fetch_anchor(*slot).await);
+    }
+    let (path, verifier) = (path.to_owned(), network.verifier.clone());
+    let append_anchors = move || {
+        let mut appender = ReceiptAppender::open(&path, verifier)?;
+        appender.append_anchors(&anchors)?;
+        appender.sync_file().map(drop)
+    };
+    tokio::task::spawn_blocking(append_anchors).await?
 }

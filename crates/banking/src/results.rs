@@ -1,6 +1,6 @@
 //! Per-row results of `transfer submit` and `transfer status`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -162,6 +162,8 @@ pub struct Summary {
     pub blocked_count: u64,
     /// Descriptions of the first rows that are not finalized, or of the only row.
     pub details: Vec<String>,
+    /// The slots for [`crate::receipt_file::anchor_receipts`].
+    pub unanchored_slots: BTreeSet<Slot>,
 }
 
 impl Summary {
@@ -314,7 +316,7 @@ impl ResultWriter {
     }
 
     pub(crate) fn finish(mut self) -> Result<Summary> {
-        self.receipts.map(ReceiptAppender::sync_file).transpose()?;
+        let unanchored_slots = self.receipts.map(ReceiptAppender::sync_file).transpose()?;
         self.records.sort_unstable_by_key(|record| record.line);
         let mut results_file = create_results_file(self.results_path.as_deref())?;
         if let Some(file) = &mut results_file {
@@ -363,6 +365,7 @@ impl ResultWriter {
             counts,
             blocked_count: self.blocked_count,
             details,
+            unanchored_slots: unanchored_slots.unwrap_or_default(),
         })
     }
 }

@@ -5,11 +5,14 @@ use std::pin::pin;
 
 use anyhow::Result;
 use delmora_client::{Client, StatementFollower};
-use delmora_types::api::{StatementFrame, StatementPart, StatementSlot};
+use delmora_types::api::{
+    EvidenceVerifier, HeadProof, StatementFrame, StatementPart, StatementSlot, StatementStart,
+};
 use delmora_types::{Configuration, EncodedBody, MemberId, Slot, Transfer};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 
+use crate::anchors::AnchorSource;
 use crate::carried_proofs::LineEncoder;
 use crate::export::{Coverage, ExportFormat, write_csv_rows};
 use crate::network::Network;
@@ -133,7 +136,9 @@ pub async fn export_statement(
     mut writer: impl Write,
     stop: impl Future,
 ) -> Result<Coverage> {
-    let mut reader = StatementReader::open(&network.start_client()?, member, range).await?;
+    let client = network.start_client()?;
+    let mut reader = StatementReader::open(&client, member, range).await?;
+    let mut anchors = AnchorSource::new(&client);
     let (mut encoder, mut buffer) = (LineEncoder::default(), Vec::new());
     let (mut stop, mut last_frame) = (pin!(stop), None);
     if format == ExportFormat::Csv {
@@ -149,6 +154,15 @@ pub async fn export_statement(
                         && !range.contains_time(TimeMs(slot.timestamp_ms))
                     {
                         *frame = StatementFrame::Step(slot.compute_step());
+                    }
+                    if let StatementFrame::Start(StatementStart { slot_proof, .. })
+                    | StatementFrame::Proof(HeadProof { slot_proof, .. })
+                    | StatementFrame::End(slot_proof) = frame
+                        && range.waits_for_anchors
+                        && let Some(anchored) = anchors.anchor_slot_proof(slot_proof).await
+                    {
+                        network.verifier.verify_slot_proof(&anchored)?;
+                        *slot_proof = anchored.into();
                     }
                     let is_start = matches!(frame, StatementFrame::Start(_));
                     let time_range = range.get_time_range().filter(|_| is_start);

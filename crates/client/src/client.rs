@@ -316,6 +316,17 @@ impl Client {
         Ok(header.anchor)
     }
 
+    /// Returns the certified header that anchors `slot`, which exists one window later. Unlike `f + 1`
+    /// signatures, it still verifies after its validator set has ended.
+    pub async fn fetch_anchor(&self, slot: Slot) -> Result<delmora_types::ChainProof, Error> {
+        let request_anchor = |endpoint| slots::request_anchor(&self.pool, endpoint, slot);
+        let (_, (_, anchor)) = self
+            .pool
+            .read_with_failover(REQUEST_TIMEOUT, request_anchor)
+            .await?;
+        Ok(anchor)
+    }
+
     /// Follows the blocks from `first_slot` through `last_slot`, or without end.
     pub fn follow_blocks(&self, first_slot: Slot, last_slot: Option<Slot>) -> BlockFollower {
         BlockFollower::new(self.pool.clone(), first_slot, last_slot)

@@ -1,7 +1,11 @@
 //! Follows the configuration through the proofs of whichever validator has answered (G6).
 
+use std::time::Duration;
+
 use delmora_types::Configuration;
 use delmora_types::api::ConfigurationProofPage;
+use futures_util::future::join_all;
+use tokio::time::Instant;
 
 use crate::Error;
 use crate::connection::apply_timeout;
@@ -9,6 +13,8 @@ use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::pool::Pool;
+
+const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(60);
 
 impl Pool {
     /// Returns one page, or all pages through the trusted configuration.
@@ -99,10 +105,31 @@ impl Pool {
             && self.verifier.get_configuration().get_number() > known_number
     }
 
+    /// Asks every endpoint for later configurations, and returns whether any answered. The keys of an
+    /// ended set can forge `f + 1` signatures, and one honest endpoint proves that the set has ended.
+    async fn update_from_all(&self) -> bool {
+        let update = |endpoint| apply_timeout(REQUEST_TIMEOUT, self.update_configuration(endpoint));
+        let results = join_all((0..self.connections.len()).map(update)).await;
+        results.iter().any(Result::is_ok)
+    }
+
+    /// Call it before an absence is verified. It asks all endpoints at most once in [`SYNCHRONIZATION_INTERVAL`].
+    pub async fn synchronize_configuration(&self) {
+        let mut synchronized_at = self.verifier.synchronized_at.lock().await;
+        if synchronized_at.is_none_or(|time| time.elapsed() >= SYNCHRONIZATION_INTERVAL) {
+            self.update_from_all().await;
+            *synchronized_at = Some(Instant::now());
+        }
+    }
+
     /// Implements [`crate::Client::fetch_configuration`].
     pub async fn fetch_configuration(&self) -> Result<Configuration, Error> {
-        self.read_from_several(|endpoint| self.update_configuration(endpoint))
-            .await?;
+        if self.update_from_all().await {
+            *self.verifier.synchronized_at.lock().await = Some(Instant::now());
+        } else {
+            self.read_from_several(|endpoint| self.update_configuration(endpoint))
+                .await?;
+        }
         self.store_proofs();
         Ok(self.verifier.get_configuration())
     }

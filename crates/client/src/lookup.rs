@@ -143,6 +143,7 @@ pub(crate) async fn look_up_keys(
     keys: &[LookupKey],
     hung_endpoints: &Mutex<Vec<EndpointIndex>>,
 ) -> Result<Vec<MergedLookup>, Error> {
+    pool.synchronize_configuration().await;
     let timeout = get_lookup_timeout(keys.len());
     let (first, mut lookups) = pool
         .read_with_failover(timeout, |endpoint| request_lookups(pool, endpoint, keys))

@@ -162,6 +162,11 @@ impl MockNetwork {
         *self.validators[index].submission_counts.lock()
     }
 
+    /// Returns how often validator `index` has been asked for configuration proofs.
+    pub fn count_configuration_requests(&self, index: usize) -> usize {
+        *self.validators[index].configuration_request_count.lock()
+    }
+
     /// Returns how many keys validator `index` has been asked to look up.
     pub fn count_looked_up_keys(&self, index: usize) -> usize {
         *self.validators[index].looked_up_key_count.lock()

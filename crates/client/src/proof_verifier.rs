@@ -36,6 +36,8 @@ pub struct ProofVerifier {
     absence_digest: Mutex<Option<Hash>>,
     /// See [`Self::take_unconfirmed_hashes`]. `None` unless this verifies saved files.
     unconfirmed_hashes: Option<Mutex<BTreeSet<(Slot, Hash)>>>,
+    /// When a client last asked all its endpoints for configurations. It stays locked while one does.
+    pub(crate) synchronized_at: tokio::sync::Mutex<Option<tokio::time::Instant>>,
 }
 
 impl ProofVerifier {
@@ -51,6 +53,7 @@ impl ProofVerifier {
             slot_proof_verified: Notify::new(),
             absence_digest: Mutex::default(),
             unconfirmed_hashes: None,
+            synchronized_at: Default::default(),
         }
     }
 
@@ -97,6 +100,13 @@ impl ProofVerifier {
     pub fn take_unconfirmed_hashes(&self) -> BTreeSet<(Slot, Hash)> {
         let hashes = self.unconfirmed_hashes.as_ref();
         hashes.map_or_else(BTreeSet::new, |hashes| std::mem::take(&mut hashes.lock()))
+    }
+
+    /// Confirms the unconfirmed chain hashes that are among `anchored_hashes`, which a quorum has certified.
+    pub fn confirm_hashes(&self, anchored_hashes: &BTreeSet<(Slot, Hash)>) {
+        if let Some(hashes) = &self.unconfirmed_hashes {
+            hashes.lock().retain(|hash| !anchored_hashes.contains(hash));
+        }
     }
 
     /// Replaces [`Error::EndedSet`] by the record of the stated chain hash, in a verifier of files.

@@ -68,11 +68,20 @@ pub(crate) async fn request_anchor_header(
     endpoint: EndpointIndex,
     anchored_slot: Slot,
 ) -> Result<Header, RequestError> {
-    match request_chain_proof(pool, endpoint, anchored_slot).await? {
-        Some((slot, ChainProof::Anchor { header, .. })) if slot == anchored_slot => Ok(header),
-        _ => Err(RequestError::Transport(format!(
-            "no anchor of slot {anchored_slot}"
-        ))),
+    Ok(request_anchor(pool, endpoint, anchored_slot).await?.0)
+}
+
+/// Returns the verified anchor of `slot`, with its header.
+pub(crate) async fn request_anchor(
+    pool: &Pool,
+    endpoint: EndpointIndex,
+    slot: Slot,
+) -> Result<(Header, ChainProof), RequestError> {
+    match request_chain_proof(pool, endpoint, slot).await? {
+        Some((proved_slot, proof @ ChainProof::Anchor { header, .. })) if proved_slot == slot => {
+            Ok((header, proof))
+        }
+        _ => Err(RequestError::Transport(format!("no anchor of slot {slot}"))),
     }
 }
 

@@ -110,6 +110,9 @@ async fn verify_results(
             })
             .collect()
     };
+    if results.iter().any(|result| result.absence.is_some()) {
+        pool.synchronize_configuration().await;
+    }
     let verdicts = pool.verify_response(endpoint, || verify(results)).await?;
     let is_declined = |(verdict, result): (&Option<Verdict>, &TransferResult)| {
         verdict.is_none()

@@ -183,6 +183,7 @@ impl RangeArguments {
             from_time: self.from_time,
             to_time: self.to_time,
             follow,
+            waits_for_anchors: false,
         }
     }
 }

@@ -139,7 +139,7 @@ class Client:
         return [results[query] for query in queries]
 
     def fetch_configuration(self) -> Configuration:
-        """Ask three validators for later configurations, and return the latest that any proves."""
+        """Ask every listed validator for later configurations, and return the latest that any proves."""
         follower.find_highest(self._pool, self._pool.update_configuration)
         store_proofs(self._genesis)
         return self._genesis.configuration

@@ -106,6 +106,8 @@ def resolve_items(
             body = encode_items([items[item] for item in unresolved])
             response = pool.fetch_body(endpoint, path, body)
             answers = decode_answers(response, len(unresolved), pool.genesis.configuration_proofs)
+            if any(answer.absence for answer in answers):
+                pool.synchronize_configuration()
             if any(answer.status == Status.REJECTED for answer in answers):
                 pool.update_configuration(endpoint)
             for item, answer in zip(unresolved, answers, strict=True):

@@ -32,7 +32,6 @@ CREDIT_PER_BYTE_S = 1e-7
 # Exceeds the credit that a proof's bytes add, so that repeated proofs cannot postpone the timeout.
 REDUNDANT_PROOF_COST_S = 0.1
 MAX_CREDIT_S = 64
-TIP_PROBE_COUNT = 3
 CHECKPOINT_TIMEOUT_MS = 1000
 
 
@@ -144,7 +143,7 @@ def fetch_chain_proof(pool: Pool, genesis: Genesis, endpoint: int, slot: int) ->
 
 
 def find_highest(pool: Pool, fetch_number: Callable[[int], int]) -> int:
-    """Return the highest result of `fetch_number` among TIP_PROBE_COUNT endpoints, or among all that answer."""
+    """Return the highest result of `fetch_number` among all endpoints that answer."""
 
     def ask_endpoint(endpoint: int) -> int | Exception:
         known_number = pool.genesis.configuration.number
@@ -155,18 +154,13 @@ def find_highest(pool: Pool, fetch_number: Callable[[int], int]) -> int:
 
     failures, numbers = FailureLog(pool), list[int]()
     while True:
-        endpoints = [(pool.preferred_endpoint + offset) % len(pool.urls) for offset in range(len(pool.urls))]
-        with ThreadPoolExecutor(TIP_PROBE_COUNT) as executor:
-            while probed := endpoints[: TIP_PROBE_COUNT - len(numbers)]:
-                answers = executor.map(ask_endpoint, probed)
-                for endpoint, answer in zip(probed, answers, strict=True):
-                    if isinstance(answer, Exception):
-                        failures.record_failure(endpoint, answer)
-                    else:
-                        numbers.append(answer)
-                del endpoints[: len(probed)]
-                if not numbers:
-                    failures.check_timeout()
+        with ThreadPoolExecutor(len(pool.urls)) as executor:
+            for endpoint, answer in enumerate(executor.map(ask_endpoint, range(len(pool.urls)))):
+                if isinstance(answer, Exception):
+                    failures.record_failure(endpoint, answer)
+                else:
+                    numbers.append(answer)
         if numbers:
             return max(numbers)
+        failures.check_timeout()
         failures.wait_for_retry(pool.preferred_endpoint)

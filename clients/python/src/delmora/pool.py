@@ -23,6 +23,7 @@ BINARY_TYPE = "application/vnd.delmora.v1"
 RESULTS_TYPE = "application/vnd.delmora.results.v2"
 SILENCE_TIMEOUT_S = 2.5
 RESPONSE_TIMEOUT_S = 20
+SYNCHRONIZATION_INTERVAL_S = 60
 MAX_RESPONSE_BYTES = 64 << 20
 # OpenSSL's names of the errors that no retry cures, and whose certificate they concern.
 CERTIFICATE_ERRORS = {
@@ -87,6 +88,7 @@ class Pool:
         # The highest slot in which each endpoint proved a submitted transfer.
         self.receipt_slots = [0] * len(urls)
         self.retry_budget = RetryBudget()
+        self._synchronization_lock, self._synchronized_until = threading.Lock(), 0.0
         self._trial_lock = threading.Lock()
         self._trial_timer, self._return_timer = BackoffTimer(AVOIDANCE_BACKOFF), BackoffTimer(RETURN_BACKOFF)
         # An empty context trusts nobody, and spares plain HTTP the loading of a CA bundle.
@@ -173,6 +175,30 @@ class Pool:
             store_proofs(self.genesis)
             if not has_more or self.genesis.configuration.number == known_number:
                 return self.genesis.configuration.number
+
+    def synchronize_configuration(self) -> None:
+        """Ask every endpoint for later configurations, at most once in SYNCHRONIZATION_INTERVAL_S.
+
+        The keys of an ended set can forge an absence, and one honest endpoint proves that the set has ended.
+        """
+
+        def ask_endpoint(endpoint: int) -> None:
+            # httpx raises RuntimeError once the client is closed.
+            with suppress(*VALIDATOR_ERRORS, RuntimeError):
+                self.update_configuration(endpoint)
+
+        with self._synchronization_lock:
+            if time.monotonic() < self._synchronized_until:
+                return
+            threads = [
+                threading.Thread(target=ask_endpoint, args=(item,), daemon=True) for item in range(len(self.urls))
+            ]
+            deadline = time.monotonic() + SILENCE_TIMEOUT_S
+            for thread in threads:
+                thread.start()
+            for thread in threads:
+                thread.join(max(deadline - time.monotonic(), 0))
+            self._synchronized_until = time.monotonic() + SYNCHRONIZATION_INTERVAL_S
 
     def update_if_outdated(self, endpoint: int) -> None:
         if self.genesis.is_outdated():

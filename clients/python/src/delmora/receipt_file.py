@@ -2,19 +2,22 @@
 
 import json
 from base64 import b64decode, b64encode
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import asdict, replace
+from functools import cache, partial
 from itertools import groupby, islice
 from os import PathLike
 from typing import TextIO
 from uuid import UUID
 
 from .bundle import Bundle
-from .codec import JSON_ERRORS, Reader, VerificationError, decode_hex, decode_json, require
-from .genesis import Genesis
+from .certificate import verify_chain_proof
+from .codec import JSON_ERRORS, Reader, SignerError, VerificationError, decode_hex, decode_json, require
+from .execution import COMMITMENT_SIZE, ProofType
+from .genesis import ENDED_SET, Genesis
 from .history import add_proofs, logger
-from .json_form import RECEIPT, Json
+from .json_form import CHAIN_PROOF, RECEIPT, Json
 from .receipt import Leaf, Receipt, read_slot_proof
 from .receipt_table import encode_table, read_table
 from .transfer import EXPIRY, SignedTransfer, Transfer
@@ -132,12 +135,37 @@ def get_undated_body(transfer: SignedTransfer) -> bytes:
     return transfer.body[: EXPIRY.start] + transfer.body[EXPIRY.stop :]
 
 
+def read_anchors(genesis: Genesis, path: str | PathLike[str]) -> dict[int, bytes]:
+    """Return the unverified anchors of a file by the slot that each proves."""
+    with open(path, "rb") as file:
+        lines = (decode_json(line) for line in file if b'"anchors"' in line and not is_torn_line(line))
+        anchors = [anchor for line in lines for anchor in line["anchors"]]
+    return {anchor["header"]["slot"] - genesis.window: CHAIN_PROOF.encode_json(anchor) for anchor in anchors}
+
+
+def verify_saved_receipt(
+    genesis: Genesis, transfer: SignedTransfer, receipt: Receipt, load_anchors: Callable[[], dict[int, bytes]]
+) -> Receipt:
+    """Return `receipt`, with its slot's anchor in place of f + 1 signatures of a validator set that has ended."""
+    try:
+        receipt.verify(genesis, transfer)
+    except SignerError as error:
+        anchor = load_anchors().get(receipt.header.slot) if str(error) == ENDED_SET else None
+        if anchor is None or receipt.execution_proof[0] == ProofType.ATTESTATION:
+            raise
+        commitment = receipt.execution_proof[1 : 1 + COMMITMENT_SIZE]
+        receipt = replace(receipt, execution_proof=ProofType.CHAIN.to_bytes() + commitment + bytes(4) + anchor)
+        receipt.verify(genesis, transfer)
+    return receipt
+
+
 def read_receipts(genesis: Genesis, path: str | PathLike[str]) -> Iterator[Proof]:
     """Yield each transfer and its receipt after verifying them offline, or raise VerificationError.
 
     A line of version 1 is skipped. The error for one that no later line replaces follows the last receipt.
     """
     unreplaced_lines: dict[bytes, int] = {}
+    load_anchors = cache(partial(read_anchors, genesis, path))
     with open(path, "rb") as file:
         for line_number, line in enumerate(file, 1):
             if not line.strip():
@@ -152,8 +180,12 @@ def read_receipts(genesis: Genesis, path: str | PathLike[str]) -> Iterator[Proof
                     unreplaced_lines.setdefault(get_undated_body(parse_transfer(document["transfer"])), line_number)
                     continue
                 proofs = parse_line(document)
-                for transfer, receipt in proofs:
-                    receipt.verify(genesis, transfer)
+                for anchor in document.get("anchors", ()):
+                    require(anchor["type"] == "anchor", "a checkpoint is no anchor")
+                    verify_chain_proof(genesis, Reader(CHAIN_PROOF.encode_json(anchor)))
+                proofs = [
+                    (item, verify_saved_receipt(genesis, item, receipt, load_anchors)) for item, receipt in proofs
+                ]
             except JSON_ERRORS as error:
                 raise VerificationError(f"{path}: line {line_number}: {error!r}") from error
             for transfer, receipt in proofs:

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
-    CommitCertificate, ExpandedReceipt, Header, InclusionProof, OutcomeProof, Receipt, Sibling,
-    Signature, SlotProof, Transfer, decode_receipts, encode_receipts,
+    ChainProof, CommitCertificate, ExpandedReceipt, Header, InclusionProof, OutcomeProof, Receipt,
+    Sibling, Signature, SlotProof, Transfer, decode_receipts, encode_receipts,
 };
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,9 @@ const SHARED_VERSION: u32 = 3;
 /// Receipts whose encoding exceeds this are divided between lines.
 pub(super) const MAX_SHARED_BYTES: usize = 16 << 20;
 
+/// The lengths of the slot proofs, the transfers, the batches and the rows.
+const EMPTY_RECEIPTS: [u8; 16] = [0; 16];
+
 /// A line to write.
 #[derive(Serialize)]
 #[serde(untagged)]
@@ -37,10 +40,22 @@ pub(super) enum NewLine {
         version: u32,
         transfer_count: usize,
         receipts: String,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        anchors: Vec<ChainProof>,
     },
 }
 
 impl NewLine {
+    /// Returns a line without receipts, which readers that do not know `anchors` skip.
+    pub fn from_anchors(anchors: Vec<ChainProof>) -> Self {
+        Self::Shared {
+            version: SHARED_VERSION,
+            transfer_count: 0,
+            receipts: BASE64_STANDARD.encode(EMPTY_RECEIPTS),
+            anchors,
+        }
+    }
+
     /// Returns the lines that hold `pairs` in order. A lone receipt gets a line that people can read.
     pub fn build_all(pairs: &[(Transfer, Receipt)]) -> Result<Vec<Self>> {
         let mut lines = Vec::new();
@@ -64,6 +79,7 @@ impl NewLine {
                 version: SHARED_VERSION,
                 transfer_count: run.len(),
                 receipts: BASE64_STANDARD.encode(bytes),
+                anchors: Vec::new(),
             });
         }
         Ok(lines)
@@ -81,6 +97,9 @@ pub(super) struct StoredLine<R = IgnoredAny> {
     receipts: Option<String>,
     #[serde(default)]
     pub configuration_proofs: Vec<ConfigurationProof>,
+    /// The certified headers that confirm the `f + 1` signatures of the file's receipts.
+    #[serde(default)]
+    pub anchors: Vec<ChainProof>,
 }
 
 enum Content<R> {
@@ -160,11 +179,14 @@ pub(crate) enum StoredReceipt {
 #[derive(Default)]
 pub(crate) struct ReceiptParser {
     previous: Option<([String; 3], Arc<SlotProof>)>,
+    /// The unverified anchors of the lines since the caller last took them.
+    pub anchors: Vec<ChainProof>,
 }
 
 impl ReceiptParser {
     pub fn parse_line(&mut self, line: &[u8]) -> Result<Vec<(Transfer, StoredReceipt)>> {
-        let line: StoredLine<ReceiptFields<'_>> = serde_json::from_str(str::from_utf8(line)?)?;
+        let mut line: StoredLine<ReceiptFields<'_>> = serde_json::from_str(str::from_utf8(line)?)?;
+        self.anchors.append(&mut line.anchors);
         let version = line.version;
         Ok(match line.into_content()? {
             Content::Single(transfer, fields) => {

@@ -1,6 +1,6 @@
 //! Verifies a receipts file offline.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
@@ -86,9 +86,17 @@ pub fn verify_receipts(
         }
         anyhow::Ok(())
     };
+    let mut anchored_hashes = BTreeSet::new();
     let mut verify_line = |line: &[u8]| {
         let receipts = parser.parse_line(line)?;
         add_carried_proofs(line, verifier)?;
+        for anchor in parser.anchors.drain(..) {
+            ensure!(
+                anchor.get_minority_signatures().is_none(),
+                "anchors: a checkpoint is no anchor"
+            );
+            anchored_hashes.insert(verifier.verify_chain_proof(&anchor).context("anchors")?);
+        }
         receipts.into_iter().try_for_each(&mut verify_receipt)
     };
     for item in iter_complete_lines(&File::open(path)?) {
@@ -99,6 +107,7 @@ pub fn verify_receipts(
         applied.len() + included.len() > 0,
         "the file has no receipts"
     );
+    verifier.confirm_hashes(&anchored_hashes);
     for (_, undated) in &applied {
         included.remove(undated);
     }

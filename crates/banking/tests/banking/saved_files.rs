@@ -243,3 +243,41 @@ async fn a_csv_statement_matches_whatever_text_it_escapes() {
         String::from_utf8_lossy(&differences)
     );
 }
+
+#[tokio::test]
+async fn an_anchored_export_and_statement_rest_only_on_quorum_signatures() {
+    let (mock, network) = start_network().await;
+    let slot = mock.finalize_transfers(&[]).await.link.slot + 1;
+    mock.wait_for_block(slot).await;
+    let range = Range {
+        to_slot: Some(slot),
+        waits_for_anchors: true,
+        ..Range::default()
+    };
+    let (mut blocks, mut statement) = (Vec::new(), Vec::new());
+    let (first, second) = tokio::join!(
+        export_blocks(
+            &network,
+            range,
+            ExportFormat::JsonLines,
+            &mut blocks,
+            pending::<()>()
+        ),
+        export_statement(
+            &network,
+            MemberId(0),
+            range,
+            ExportFormat::JsonLines,
+            &mut statement,
+            pending::<()>()
+        )
+    );
+    first.and(second).unwrap();
+    for text in [blocks, statement].map(|bytes| String::from_utf8(bytes).unwrap()) {
+        assert!(
+            !text.contains("\"votes\"") && !text.contains("\"checkpoint\""),
+            "{text}"
+        );
+        verify_text(&text, &network.verifier).unwrap();
+    }
+}

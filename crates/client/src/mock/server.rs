@@ -80,6 +80,7 @@ pub(super) struct Validator {
     pub behavior: Mutex<Behavior>,
     pub submission_counts: Mutex<(usize, usize)>,
     pub looked_up_key_count: Mutex<usize>,
+    pub configuration_request_count: Mutex<usize>,
 }
 
 impl Validator {
@@ -90,6 +91,7 @@ impl Validator {
             behavior: Mutex::new(Behavior::Honest),
             submission_counts: Mutex::default(),
             looked_up_key_count: Mutex::default(),
+            configuration_request_count: Mutex::default(),
         }
     }
 
@@ -146,9 +148,12 @@ impl Validator {
                 Err(StatusCode::FORBIDDEN)
             }
             "/v1/status" => Ok(self.encode_status(behavior)),
-            "/v1/configuration/proofs" => Ok(serde_json::json!(ConfigurationProofPage::default())
-                .to_string()
-                .into()),
+            "/v1/configuration/proofs" => {
+                *self.configuration_request_count.lock() += 1;
+                Ok(serde_json::json!(ConfigurationProofPage::default())
+                    .to_string()
+                    .into())
+            }
             "/v1/transfers" => {
                 let timeout = Duration::from_millis(get_parameter("timeout_ms").unwrap_or(0));
                 Ok(encode_results(

@@ -1,6 +1,7 @@
 //! The client against mock validators that are honest, silent or Byzantine.
 
 mod bundles;
+mod configurations;
 mod failover;
 mod reads;
 mod renewals;

@@ -55,7 +55,10 @@ impl ExportArguments {
         [json_kind, csv_kind]: [OutputKind; 2],
         export: impl AsyncFnOnce(Range, ExportFormat, &mut dyn Write) -> Result<Coverage>,
     ) -> Result<()> {
-        let range = self.range.into_range(self.follow);
+        let range = Range {
+            waits_for_anchors: self.output.is_some() && !self.follow,
+            ..self.range.into_range(self.follow)
+        };
         let has_csv_extension = (self.output.as_ref().and_then(|path| path.extension()))
             .is_some_and(|extension| extension.eq_ignore_ascii_case("csv"));
         let (format, kind) = match (self.format, has_csv_extension) {

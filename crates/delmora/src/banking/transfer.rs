@@ -11,7 +11,7 @@ use delmora_banking::input::{
 };
 use delmora_banking::network::Network;
 use delmora_banking::range::TimeMs;
-use delmora_banking::receipt_file::read_receipt_rows;
+use delmora_banking::receipt_file::{anchor_receipts, read_receipt_rows};
 use delmora_banking::results::{OutcomeOpen, ResultPaths, ResultWriter, RowStatus, Summary};
 use delmora_banking::submit::SubmitOptions;
 use delmora_banking::{status, submit};
@@ -173,7 +173,7 @@ struct CommonArguments {
     /// Writes each row's status and slot as CSV.
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
-    /// Writes the receipts as JSON Lines, for `delmora verify --receipts`.
+    /// Writes the receipts as JSON Lines, for `delmora verify --receipts`, and waits up to 64 slots for their anchors.
     #[arg(long, value_name = "FILE")]
     receipts: Option<PathBuf>,
     #[command(flatten)]
@@ -183,6 +183,10 @@ struct CommonArguments {
 }
 
 pub fn run_command(command: Command) -> Result<()> {
+    let receipts_path = match &command {
+        Command::Submit(arguments) => arguments.common.receipts.clone(),
+        Command::Status(arguments) => arguments.common.receipts.clone(),
+    };
     // One listener covers the whole command, so its blocking steps run on another thread.
     let work = async {
         match command {
@@ -191,12 +195,22 @@ pub fn run_command(command: Command) -> Result<()> {
         }
     };
     let summary = run_until_interrupt(work, OutcomeOpen("interrupted".into()))?;
-    let Some(summary) = summary else {
+    let Some((summary, network)) = summary else {
         return Ok(());
     };
     print_line!("{summary}");
     let message = format!("transfers not finalized: {}", summary.count_unfinalized());
     ensure!(!summary.has_open_rows(), OutcomeOpen(message));
+    if let Some(path) = receipts_path.filter(|_| !summary.unanchored_slots.is_empty()) {
+        // The exit status describes the rows, and their receipts are saved by now.
+        let anchoring = anchor_receipts(&network, &path, &summary.unanchored_slots);
+        if let Err(error) = run_until_interrupt(anchoring, "interrupted") {
+            print_diagnostic!(
+                "{} has no anchors: {error:#}; {REPEAT_HINT}",
+                path.display()
+            );
+        }
+    }
     ensure!(summary.count_unfinalized() == 0, message);
     Ok(())
 }
@@ -235,7 +249,7 @@ struct Submission {
     writer: ResultWriter,
 }
 
-async fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
+async fn run_submit(arguments: SubmitArguments) -> Result<Option<(Summary, Network)>> {
     let has_file = arguments.file.is_some();
     let Some(submission) = spawn_blocking(|| prepare_submission(arguments)).await?? else {
         return Ok(None);
@@ -252,7 +266,7 @@ async fn run_submit(arguments: SubmitArguments) -> Result<Option<Summary>> {
             "already_finalized rows were not paid again; to pay equal rows anew, give them new ids or a new --batch-id"
         );
     }
-    Ok(Some(summary))
+    Ok(Some((summary, network)))
 }
 
 /// Returns `None` after a dry run.
@@ -358,7 +372,7 @@ enum Query {
     },
 }
 
-async fn run_status(arguments: StatusArguments) -> Result<Summary> {
+async fn run_status(arguments: StatusArguments) -> Result<(Summary, Network)> {
     let (network, query, writer) = spawn_blocking(|| prepare_query(arguments)).await??;
     let summary = match query {
         Query::Rows(rows) => status::look_up_rows(&network, &rows, writer).await,
@@ -368,7 +382,7 @@ async fn run_status(arguments: StatusArguments) -> Result<Summary> {
             date_ms,
         } => status::look_up_key(&network, &reference, key, date_ms, writer).await,
     };
-    summary.with_context(build_lookup_failure)
+    Ok((summary.with_context(build_lookup_failure)?, network))
 }
 
 fn prepare_query(arguments: StatusArguments) -> Result<(Network, Query, ResultWriter)> {

@@ -90,7 +90,7 @@ impl FileVerifier {
         );
         ensure!(
             self.offline.genesis.is_none(),
-            "{cause}; pass --config instead of --genesis, so that validators confirm it. `delmora transfer status FILE --receipts FILE` replaces such receipts with ones that verify offline"
+            "{cause}; pass --config instead of --genesis, so that validators confirm it. `delmora transfer status FILE --receipts FILE` adds the anchors with which such receipts verify offline"
         );
         let confirm_hashes = || {
             let network = self.offline.network.load_network()?;
@@ -147,6 +147,9 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     files.confirm_ended_sets()?;
     for (path, report) in paths.iter().zip(reports) {
         print_line!("{}: verified {}", path.display(), report.coverage);
+        if path.is_dir() {
+            print_line!("  checked the blocks only, not wal/, index/ or configurations/");
+        }
         if let Some(((_, last_slot), chain_hash)) = report.coverage.slots.zip(report.chain_hash) {
             print_line!("  chain hash of slot {last_slot}: {chain_hash}");
             if report.proved_slot < last_slot {

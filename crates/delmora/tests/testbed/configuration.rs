@@ -419,17 +419,32 @@ fn assert_ended_set_is_confirmed(path: &Path) {
     };
     fs::create_dir(path.join("home")).unwrap();
     std::os::unix::fs::symlink(path.join("member-state"), path.join("home/delmora")).unwrap();
-    let output = verify_offline("receipts.jsonl");
+    assert!(verify_offline("receipts.jsonl").status.success());
+
+    // Earlier releases and the Python client write no anchors.
+    let text = fs::read_to_string(path.join("receipts.jsonl")).unwrap();
+    let lines = text
+        .split_inclusive('\n')
+        .filter(|line| !line.contains("\"anchors\""));
+    fs::write(path.join("unanchored.jsonl"), String::from_iter(lines)).unwrap();
+    assert_prints(
+        path,
+        "verify --receipts unanchored.jsonl --config member.toml",
+        "valid receipts: 2",
+    );
+    let output = verify_offline("unanchored.jsonl");
     let stderr = String::from_utf8(output.stderr).unwrap();
     assert!(
         !output.status.success() && stderr.contains("set that has ended"),
         "{stderr}"
     );
-    run_successfully(
-        path,
-        "transfer status receipts.jsonl --receipts refreshed.jsonl --config member.toml",
-    );
-    assert!(verify_offline("refreshed.jsonl").status.success());
+    for file in ["refreshed.jsonl", "unanchored.jsonl"] {
+        run_successfully(
+            path,
+            &format!("transfer status unanchored.jsonl --receipts {file} --config member.toml"),
+        );
+        assert!(verify_offline(file).status.success(), "{file}");
+    }
 }
 
 fn assert_trusted_configuration_is_required(path: &Path) {

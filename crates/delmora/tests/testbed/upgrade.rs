@@ -262,7 +262,7 @@ fn statements_start_at_the_upgrade_and_reconcile_reads_earlier_blocks() {
     ] {
         let output = run_with_status(
             path,
-            &format!("{verify} --unpaid paid.csv --date {date}"),
+            &format!("{verify} --unpaid paid.csv --member 0 --date {date}"),
             false,
         );
         let stdout = String::from_utf8_lossy(&output.stdout);

@@ -1,0 +1,74 @@
+"""A network from which f + 1 validators have retired, and whose keys are then misused."""
+
+import json
+from datetime import UTC, datetime
+
+import httpx
+import pytest
+from conftest import run_devnet
+from nacl.signing import SigningKey
+
+from delmora import Client, Genesis, Status, VerificationError, read_receipts
+from delmora.codec import SignerError, compute_domain_hash, encode_text, require
+from delmora.genesis import ENDED_SET
+from delmora.merkle import hash_absence_leaf
+
+# Six validators tolerate one fault, and so do the four that remain.
+RETIRED_INDEXES = (4, 5)
+
+
+@pytest.fixture(scope="module")
+def devnet(tmp_path_factory):
+    """Its receipts.jsonl is from before the change."""
+    directory = tmp_path_factory.mktemp("ended")
+    with run_devnet(directory / "net", "--validators", "6") as network:
+        payment = f"--to 1 --amount 5 --currency EUR --id A --date {datetime.now(UTC).date()}".split()
+        network.run_command("transfer", "submit", *payment, "--receipts", directory / "receipts.jsonl")
+        change = directory / "change.json"
+        removals = [f"--remove-validator={index}" for index in RETIRED_INDEXES]
+        change_hash = network.run_command("configuration", "propose", *removals, "--output", change)
+        change_hash = change_hash.split("change_hash")[1].split()[0]
+        approvals = [directory / f"approval-{index}.json" for index in range(6)]
+        for index, approval in enumerate(approvals):
+            key_file = network.directory / f"validator-{index}/validator-key.json"
+            options = "--change-hash", change_hash, "--key-file", key_file, "--output", approval
+            network.run_command("configuration", "approve", change, *options)
+        network.run_command("configuration", "submit", change, *approvals)
+        yield network
+
+
+def forge_expiry(devnet, transfer):
+    digest = compute_domain_hash("delmora/v2/absences", hash_absence_leaf(transfer.get_claim()))
+    message = encode_text("delmora/v2/attestation") + devnet.genesis.network_id + digest
+    signatures = (1).to_bytes(4) + sum(1 << index for index in RETIRED_INDEXES).to_bytes()
+    for index in RETIRED_INDEXES:
+        key = json.loads((devnet.directory / f"validator-{index}/validator-key.json").read_text())
+        signatures += SigningKey(bytes.fromhex(key["secret_key"])).sign(message).signature
+    result = bytes([Status.EXPIRED.value]) + bytes(6) + b"\1" + bytes(9)
+    return (1).to_bytes(4) + result + bytes(4) + (1).to_bytes(4) + signatures
+
+
+def test_retired_keys_prove_no_expiry_to_a_client_without_state(devnet, start_proxy):
+    transfer = devnet.sign_transfer()
+    with Client(devnet.genesis, devnet.urls[:4]) as client:
+        assert client.submit_transfers([transfer])[0].status == Status.FINALIZED
+
+    def forge_response(path):
+        if path.startswith("/v1/configuration/proofs"):
+            return httpx.Response(200, json={"proofs": [], "has_more": False})
+        return httpx.Response(200, content=forge_expiry(devnet, transfer))
+
+    lying_urls = [start_proxy(bytes, intercept_path=forge_response) for _ in range(3)]
+    for urls, expected in [(lying_urls, Status.EXPIRED), ([*lying_urls, devnet.urls[0]], Status.FINALIZED)]:
+        with Client(Genesis.load(devnet.directory / "genesis.json"), urls) as client:
+            assert client.submit_transfers([transfer])[0].status == expected
+
+
+def test_anchors_keep_a_receipt_valid_after_its_signers_have_left(devnet, monkeypatch):
+    genesis, path = Genesis.load(devnet.directory / "genesis.json"), devnet.directory.parent / "receipts.jsonl"
+    # Whichever validators signed the receipt count as retired.
+    monkeypatch.setattr(genesis, "require_attesters", lambda _: require(False, ENDED_SET, SignerError))
+    assert [transfer.amount_minor for transfer, _ in read_receipts(genesis, path)] == [500]
+    path.write_text(path.read_text().splitlines(keepends=True)[0])
+    with pytest.raises(VerificationError, match="set that has ended"):
+        list(read_receipts(genesis, path))

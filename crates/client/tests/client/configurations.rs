@@ -1,0 +1,43 @@
+//! Any one honest endpoint must be able to show that a validator set has ended.
+
+use super::*;
+
+const VALIDATOR_COUNT: usize = 7;
+
+fn list_request_counts(network: &MockNetwork) -> Vec<usize> {
+    Vec::from_iter((0..VALIDATOR_COUNT).map(|index| network.count_configuration_requests(index)))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_endpoint_is_asked_for_configurations_before_the_first_absence() {
+    let network = MockNetwork::start(VALIDATOR_COUNT).await;
+    let sign_expired = || {
+        sign_body(
+            &network,
+            &TransferBody {
+                expires_at_ms: 1,
+                ..build_body()
+            },
+        )
+    };
+    let client = start_client(&network);
+    assert_eq!(
+        client.submit_transfer(sign_expired()).await,
+        Ok(Resolution::Expired)
+    );
+    assert!(!list_request_counts(&network).contains(&0));
+
+    let previous_counts = list_request_counts(&network);
+    let key = sign_expired().as_ref().get_key();
+    start_client(&network)
+        .look_up_transfers(&[key])
+        .await
+        .unwrap();
+    let counts = list_request_counts(&network);
+    assert!(
+        counts
+            .iter()
+            .zip(previous_counts)
+            .all(|(count, previous)| *count > previous)
+    );
+}

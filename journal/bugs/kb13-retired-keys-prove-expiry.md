@@ -1,0 +1,15 @@
+# KB13: retired keys proved `expired` for a paid transfer
+
+**Found** in a model's review, and shown on real processes by a model tester. Two retired validators signed an absence, and both libraries accepted it when they had no stored state, although honest validators were listed.
+
+**Cause.** A client learned configurations only from the validator whose answer failed to verify. A forged answer verifies under the old set, so nobody else was asked.
+
+**Fix.** Before it verifies an absence, a client asks all its endpoints for configurations, at most once a minute; Rust does so before any lookup. `fetch_configuration` asks all endpoints instead of the first three that answer.
+
+**Rejected.** The same wait before a client's first receipt: one hung endpoint would delay the first payment of every process.
+
+**Tests.** Python's `test_retired_keys_prove_no_expiry_to_a_client_without_state` forges the proof on a devnet. `every_endpoint_is_asked_for_configurations_before_the_first_absence` checks the Rust client's requests.
+
+**Cost.** One request to each endpoint a minute. A hung endpoint adds 2 s (2.5 s in Python) to that call, and to the start of each command.
+
+**Remains.** A library client that has no state and never calls `fetch_configuration` accepts retired keys' false outcome for a transfer that a block of their own set skipped. If no honest endpoint answers in time, or a quorum of retired keys is used against a client that lists none, only `trusted_configuration` helps: such a client sees nothing that differs from a true chain.
