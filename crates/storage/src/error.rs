@@ -47,9 +47,9 @@ pub enum StorageError {
     /// The block does not match its certificate, or the chain hash that the archive recorded.
     #[error("the block of slot {slot} does not match its certificate or the archived chain hash")]
     WrongBlock { slot: Slot },
-    /// A certified anchor contradicts the outcomes that this ledger computed.
+    /// A certified anchor, or a restored block, contradicts the chain that this ledger holds.
     #[error(
-        "the local chain hash of slot {slot} differs from the certified anchor; move the data directory away to sync from peers"
+        "the local chain hash of slot {slot} differs from the certified chain; move the data directory away to sync from peers"
     )]
     Diverged { slot: Slot },
     /// The transfer index cannot answer until its missing entries are restored.

@@ -62,6 +62,9 @@ impl Archive {
             else {
                 return Ok(false);
             };
+            if first == range.first {
+                self.check_parent_hash(first, parent_chain_hash)?;
+            }
             let mut state = self.state.lock();
             state
                 .catalog

@@ -1,6 +1,6 @@
 //! Extends the archive at its end, and fills its gaps.
 
-use delmora_types::{ChainState, FinalizedBlock, Slot};
+use delmora_types::{ChainState, FinalizedBlock, Hash, Slot};
 
 use super::gaps::SlotRange;
 use super::{Archive, BatchOffsets, Files};
@@ -102,8 +102,7 @@ impl Archive {
 
     /// Durably stores those of the verified `blocks` that are in a gap. The next commit records that.
     pub fn restore_blocks(&self, blocks: &[FinalizedBlock]) -> Result<()> {
-        let mut files = self.files.lock();
-        let mut missing = Vec::new();
+        let (mut missing, mut closing_blocks) = (Vec::new(), Vec::new());
         for block in blocks {
             let (state, slot) = (self.state.lock(), block.link.slot);
             let Some(range) = state.catalog.gaps.find_range(slot) else {
@@ -117,7 +116,12 @@ impl Archive {
                 return Err(StorageError::WrongBlock { slot });
             }
             missing.extend((state.adopting_slot != Some(range.first)).then_some(block));
+            closing_blocks.extend((slot == range.first).then_some(block));
         }
+        for block in closing_blocks {
+            self.check_parent_hash(block.link.slot, block.parent_chain_hash)?;
+        }
+        let mut files = self.files.lock();
         missing.sort_unstable_by_key(|block| block.link.slot);
         for (number, blocks) in self.group_by_segment(&missing).rev() {
             files
@@ -136,6 +140,23 @@ impl Archive {
             state.status.restored_slot_count += blocks.len() as u64;
         }
         Ok(())
+    }
+
+    /// Requires that the stored slot before `first`, the first slot of a gap, has `parent_chain_hash`.
+    pub(super) fn check_parent_hash(&self, first: Slot, parent_chain_hash: Hash) -> Result<()> {
+        let slot = first.saturating_sub(1);
+        if slot == Slot(0) {
+            return Ok(());
+        }
+        match self.read_summary(slot) {
+            Ok(summary) if summary.link.chain_hash != parent_chain_hash => {
+                self.state.lock().status.conflicting_slot = Some(slot);
+                Err(StorageError::Diverged { slot })
+            }
+            // A damaged slot has joined the gap, and an outage of the store delays no local repair.
+            Ok(_) | Err(StorageError::Corrupt { .. } | StorageError::ColdStore { .. }) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     fn group_by_segment<'a>(

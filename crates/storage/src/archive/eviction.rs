@@ -8,7 +8,7 @@ use super::layout::Version;
 use super::segment::Segment;
 use super::table::SlotTable;
 use super::{Archive, Source, Tier};
-use crate::{ColdStore, OpenMode, Result};
+use crate::{ColdStore, OpenMode, Result, StorageError};
 
 /// The WAL can refer to batches that are staged in these newest segments.
 const PINNED_SEGMENT_COUNT: u64 = 2;
@@ -72,8 +72,12 @@ impl Archive {
         if has_gap() {
             return Ok(false);
         }
-        // An object that cannot be read is replaced. The upload reports an outage.
-        let (version, table) = if let Ok(Some(table)) = self.find_redundant_file(store, number) {
+        let conflicting_name = match self.find_conflicting_object(store, number) {
+            Err(StorageError::Corrupt { .. }) => return Ok(false),
+            result => result?,
+        };
+        store.report_conflict(conflicting_name)?;
+        let (version, table) = if let Some(table) = self.find_redundant_file(store, number)? {
             (Version::Two, table)
         } else if let Some((version, table)) = self.prepare_upload(number)? {
             let name = layout.format_name(version, number);
@@ -120,6 +124,26 @@ impl Archive {
         let name = layout.format_name(version, number);
         tracing::info!(segment = name, "moved an archive segment to the cold store");
         result.map(|()| true)
+    }
+
+    /// Returns the name of an object of segment `number` with a link that this archive contradicts.
+    fn find_conflicting_object(&self, store: &ColdStore, number: u64) -> Result<Option<String>> {
+        let layout = &self.reader.layout;
+        for version in self.reader.iter_versions(number) {
+            let name = layout.format_name(version, number);
+            let source = Source::Cold(store.clone(), name.clone());
+            let Some(object) = Segment::open(source, layout, version, number)? else {
+                continue;
+            };
+            for slot in layout.iter_slots(number, self.get_last_slot()) {
+                if let Some(stored) = object.read_summary(slot)?
+                    && stored.link != self.read_summary(slot)?.link
+                {
+                    return Ok(Some(name));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the table of the local version 2 file of segment `number` if `store` already holds the

@@ -65,6 +65,8 @@ struct State {
     unevicted_restored_bytes: u64,
     /// What each scrub pass has spent beyond the budgets of its steps, by tier and depth.
     scrub_excess_costs: [[u64; 2]; 2],
+    /// The consecutive failures of each scrub pass.
+    scrub_failure_counts: [[u32; 2]; 2],
     status: StorageStatus,
 }
 

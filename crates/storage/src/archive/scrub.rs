@@ -18,6 +18,10 @@ const IDLE_STEP_COUNT: u64 = 60;
 /// The least that a slot counts toward the rate, by tier. It bounds the requests for small blocks.
 const MIN_SLOT_BYTES: [u64; 2] = [32 << 10, 256 << 10];
 
+/// A pass skips a segment that fails in this many consecutive steps. They outlast the retries of a
+/// read, after which a bad sector is damage and no error.
+const MAX_FAILED_STEP_COUNT: u32 = 90;
+
 #[derive(Clone, Copy, PartialEq)]
 enum Depth {
     Tables,
@@ -55,9 +59,24 @@ impl Archive {
                 (slot, _) => slot,
             };
             drop(state);
-            let (next_slot, slot_cost) = self.check_position(tier, depth, slot)?;
-            cost += slot_cost;
+            let result = self.check_position(tier, depth, slot);
             state = self.state.lock();
+            // A pass that fails at its first slot must not follow the growing chain.
+            state.catalog.scrub_slots[tier_index][depth_index] = slot;
+            let failure_count = &mut state.scrub_failure_counts[tier_index][depth_index];
+            *failure_count += 1;
+            let (next_slot, slot_cost) = match result {
+                Err(error) if *failure_count < MAX_FAILED_STEP_COUNT => return Err(error),
+                Err(error) => {
+                    tracing::error!(%slot, %error, "the scrub skips a segment that it cannot read");
+                    let layout = &self.reader.layout;
+                    let first_slot = layout.get_first_slot(layout.get_segment_number(slot));
+                    (first_slot.saturating_sub(1), 0)
+                }
+                Ok(position) => position,
+            };
+            *failure_count = 0;
+            cost += slot_cost;
             state.catalog.scrub_slots[tier_index][depth_index] = next_slot;
             let is_finished = next_slot == Slot(0);
             if depth == Depth::Blocks {

@@ -31,6 +31,9 @@ pub struct StorageStatus {
     pub last_cold_slot: Slot,
     /// The size of the local segments. It is measured only with a cold store.
     pub local_segment_bytes: u64,
+    /// A stored slot whose chain hash is not the parent of the verified blocks above it. The
+    /// validator must stop, because its archive would join two chains.
+    pub conflicting_slot: Option<Slot>,
     pub local_scrub: ScrubStatus,
     pub cold_scrub: ScrubStatus,
     /// `None` without a cold store.

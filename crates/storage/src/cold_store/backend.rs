@@ -4,11 +4,26 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 
-use crate::{Result, StorageError};
+use crate::{File, Result, StorageError};
 
 pub(super) fn build_error(reason: impl Display) -> StorageError {
     StorageError::ColdStore {
         reason: reason.to_string(),
+    }
+}
+
+/// Reads an object that is a file. A sector counts as bad at once if an end of the file is readable,
+/// so that an outage of the whole store is an error and no damage.
+pub(super) fn read_object_file(file: &File, offset: u64, length: usize) -> Result<Bytes> {
+    match file.read_confirmed(offset, length) {
+        Err(error @ StorageError::Unreadable { .. }) => {
+            let end_offsets = [0, file.read_length()?.saturating_sub(1)];
+            match (end_offsets.iter()).any(|offset| file.read_confirmed(*offset, 1).is_ok()) {
+                true => file.read_at(offset, length),
+                false => Err(error),
+            }
+        }
+        result => result,
     }
 }
 

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use super::backend::read_object_file;
 use super::{Backend, build_error};
 use crate::{File, MemoryFileSystem, OpenMode, Result};
 
@@ -26,7 +27,7 @@ impl MemoryBackend {
 
 impl Backend for MemoryBackend {
     fn read_range(&self, name: &str, offset: u64, length: usize) -> Result<Bytes> {
-        self.read_object(name, |file| file.read_at(offset, length))
+        self.read_object(name, |file| read_object_file(&file, offset, length))
     }
 
     fn read_confirmed(&self, name: &str, offset: u64, length: usize) -> Result<Bytes> {

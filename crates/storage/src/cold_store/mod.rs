@@ -28,7 +28,7 @@ pub(crate) const PART_BYTES: usize = 8 << 20;
 /// The health of a [`ColdStore`]. Counts start with the process.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ColdStoreStatus {
-    /// Why the last request failed, or else the last upload, if it did.
+    /// Why the last request failed, or else the last upload, or else why eviction has stopped.
     pub error: Option<String>,
     pub failure_count: u64,
     pub uploaded_bytes: u64,
@@ -40,6 +40,7 @@ pub struct ColdStoreStatus {
 struct Statistics {
     request_error: Option<String>,
     upload_error: Option<String>,
+    conflict_error: Option<String>,
     failure_count: u64,
     uploaded_bytes: u64,
 }
@@ -85,7 +86,9 @@ impl ColdStore {
     pub fn get_status(&self) -> ColdStoreStatus {
         let statistics = self.statistics.lock();
         ColdStoreStatus {
-            error: (statistics.request_error.clone()).or(statistics.upload_error.clone()),
+            error: (statistics.request_error.clone())
+                .or(statistics.upload_error.clone())
+                .or(statistics.conflict_error.clone()),
             failure_count: statistics.failure_count,
             uploaded_bytes: statistics.uploaded_bytes,
             oldest_request_age: self.tracker.get_oldest_age(),
@@ -123,6 +126,17 @@ impl ColdStore {
     /// Removes the object `name` if it exists.
     pub fn remove_object(&self, name: &str) -> Result<()> {
         self.record_result(self.backend.remove_object(name))
+    }
+
+    /// Fails if `name` is an object of another chain. The status shows that until a call with `None`.
+    pub(crate) fn report_conflict(&self, name: Option<String>) -> Result<()> {
+        let error = name.map(|name| {
+            build_error(format!(
+                "object {name} holds blocks of another chain; eviction waits until it is moved away"
+            ))
+        });
+        self.statistics.lock().conflict_error = error.as_ref().map(StorageError::to_string);
+        error.map_or(Ok(()), Err)
     }
 
     /// Requires that the bucket or directory exists and can be listed.

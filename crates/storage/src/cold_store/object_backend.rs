@@ -2,7 +2,6 @@
 
 use std::fmt::Display;
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,10 +12,11 @@ use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt};
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
+use super::backend::read_object_file;
 use super::{Backend, ColdStoreConfig, build_error};
-use crate::Result;
 use crate::data_directory::Identity;
 use crate::operation_tracker::OperationTracker;
+use crate::{Directory, DiskFileSystem, File, OpenMode, Result};
 
 /// The limit on one request to a directory, which may be a network mount. It equals the default
 /// `timeout` of the S3 client.
@@ -30,7 +30,9 @@ pub(super) struct ObjectBackend {
     client: Arc<dyn ObjectStore>,
     prefix: ObjectPath,
     /// The directory of a `file://` store.
-    directory: Option<PathBuf>,
+    directory: Option<Directory>,
+    /// `NETWORK_ID/PUBLIC_KEY`, the end of `prefix`.
+    owner_path: String,
     tracker: Arc<OperationTracker>,
     cancellation: CancellationToken,
     /// `None` only during drop.
@@ -50,15 +52,17 @@ impl ObjectBackend {
             .thread_name("cold-store-io")
             .enable_all()
             .build();
+        // Validators hold different certificates, so they must never share an object.
+        let owner_path = format!("{}/{}", identity.network_id, identity.public_key);
         Ok(Self {
             client,
-            // Validators hold different certificates, so they must never share an object.
-            prefix: prefix
-                .join(identity.network_id.to_string())
-                .join(identity.public_key.to_string()),
+            prefix: owner_path.split('/').fold(prefix, ObjectPath::join),
+            owner_path,
             directory: (config.url.scheme() == "file")
                 .then(|| config.url.to_file_path().ok())
-                .flatten(),
+                .flatten()
+                .map(|path| DiskFileSystem::get_directory(&path))
+                .transpose()?,
             tracker,
             cancellation: CancellationToken::new(),
             runtime: Some(runtime.map_err(build_error)?),
@@ -67,6 +71,62 @@ impl ObjectBackend {
 
     fn get_object_path(&self, name: &str) -> ObjectPath {
         name.split('/').fold(self.prefix.clone(), ObjectPath::join)
+    }
+
+    /// Returns the directory of the objects in a `file://` store.
+    fn get_object_directory(&self) -> Option<Directory> {
+        Some((self.directory.as_ref()?).get_subdirectory(&self.owner_path))
+    }
+
+    /// Reads a directory with `read_file`, because `object_store` fails a whole read for one bad sector.
+    fn read_objects(
+        &self,
+        starts: &[(String, u64)],
+        length: usize,
+        read_file: fn(&File, u64, usize) -> Result<Bytes>,
+    ) -> Result<Vec<Bytes>> {
+        let requests = starts.iter().cloned().map(|(name, offset)| {
+            let (client, path) = (self.client.clone(), self.get_object_path(&name));
+            let directory = self.get_object_directory();
+            async move {
+                let Some(directory) = directory else {
+                    let result = get_range(client, path, offset..offset + length as u64).await;
+                    return result.map_err(|error| error.to_string());
+                };
+                run_blocking(
+                    move || match directory.find_file(&name, OpenMode::ReadCached)? {
+                        Some(file) => read_file(&file, offset, length),
+                        None => Ok(Bytes::new()),
+                    },
+                )
+                .await
+            }
+        });
+        let ranges = self.run_request(try_join_all(Vec::from_iter(requests)))?;
+        if ranges.iter().any(Bytes::is_empty) {
+            self.check_access()?;
+        }
+        Ok(ranges)
+    }
+
+    /// `object_store` writes an upload to a directory as `NAME#NUMBER`, with the first free number
+    /// from 1, and leaves that file after a failed fsync or a crash.
+    fn remove_staging_files(&self, name: &str) -> Result<()> {
+        let (Some(directory), name) = (self.get_object_directory(), name.to_owned()) else {
+            return Ok(());
+        };
+        self.run_request(run_blocking(move || {
+            for staging_name in (1..).map(|number| format!("{name}#{number}")) {
+                if directory
+                    .find_file(&staging_name, OpenMode::ReadCached)?
+                    .is_none()
+                {
+                    break;
+                }
+                directory.remove_file(&staging_name)?;
+            }
+            Ok(())
+        }))
     }
 
     fn upload_parts(
@@ -112,14 +172,26 @@ impl ObjectBackend {
     }
 }
 
-/// Returns no bytes if the object is missing or ends before `range`.
+async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T, String> {
+    let result = tokio::task::spawn_blocking(operation).await;
+    (result.map_err(|error| error.to_string())?).map_err(|error| error.to_string())
+}
+
+/// Returns no bytes if the S3 object is missing or ends before `range`.
 async fn get_range(
     client: Arc<dyn ObjectStore>,
     path: ObjectPath,
     range: Range<u64>,
 ) -> object_store::Result<Bytes> {
     match client.get_range(&path, range.clone()).await {
-        Err(object_store::Error::NotFound { .. }) => Ok(Bytes::new()),
+        // A missing bucket, or a gateway without a route, also has the status 404.
+        Err(object_store::Error::NotFound { source, .. })
+            if source.to_string().contains("NoSuchKey") =>
+        {
+            Ok(Bytes::new())
+        }
         // A range after the end of a truncated object has no error kind of its own.
         Err(_) if (client.head(&path).await).is_ok_and(|head| head.size <= range.start) => {
             Ok(Bytes::new())
@@ -135,19 +207,13 @@ impl Backend for ObjectBackend {
     }
 
     fn read_confirmed(&self, name: &str, offset: u64, length: usize) -> Result<Bytes> {
-        self.read_range(name, offset, length)
+        let mut ranges =
+            self.read_objects(&[(name.into(), offset)], length, File::read_confirmed)?;
+        Ok(ranges.pop().unwrap_or_default())
     }
 
     fn read_ranges(&self, starts: &[(String, u64)], length: usize) -> Result<Vec<Bytes>> {
-        let requests = starts.iter().map(|(name, offset)| {
-            let range = *offset..offset + length as u64;
-            get_range(self.client.clone(), self.get_object_path(name), range)
-        });
-        let ranges = self.run_request(try_join_all(Vec::from_iter(requests)))?;
-        if ranges.iter().any(Bytes::is_empty) {
-            self.check_access()?;
-        }
-        Ok(ranges)
+        self.read_objects(starts, length, read_object_file)
     }
 
     fn write_object(
@@ -158,6 +224,7 @@ impl Backend for ObjectBackend {
         // The upload would create a missing directory below the mount point of an unmounted volume,
         // and the next mount would hide the only copy.
         self.check_access()?;
+        self.remove_staging_files(name)?;
         let (client, path) = (self.client.clone(), self.get_object_path(name));
         let upload = self.run_request(async move { client.put_multipart(&path).await })?;
         let upload = SharedUpload::new(upload.into());
@@ -181,7 +248,8 @@ impl Backend for ObjectBackend {
     }
 
     fn check_access(&self) -> Result<()> {
-        if let Some(directory) = self.directory.clone() {
+        if let Some(directory) = &self.directory {
+            let directory = directory.get_path().to_owned();
             return self.run_request(async move {
                 (tokio::fs::metadata(&directory).await.map(drop))
                     .map_err(|error| format!("directory {}: {error}", directory.display()))

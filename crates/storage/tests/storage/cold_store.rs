@@ -160,7 +160,7 @@ fn shutdown_aborts_an_unfinished_upload() {
     config
         .options
         .insert("timeout".to_owned(), "1day".to_owned());
-    // Answers listings and the start of an upload, and returns the first request with `method`.
+    // Answers reads, listings and the start of an upload, and returns the first request with `method`.
     let serve_until = |method| loop {
         let mut stream = listener.accept().unwrap().0;
         let lines = BufReader::new(&stream).lines().map_while(Result::ok);
@@ -168,10 +168,13 @@ fn shutdown_aborts_an_unfinished_upload() {
         if head.starts_with(method) {
             return (head, stream);
         }
-        let body = "<Result><UploadId>first</UploadId></Result>";
+        let (status, body) = match head.starts_with("GET") && !head.contains("list-type") {
+            true => ("404 Not Found", "<Error><Code>NoSuchKey</Code></Error>"),
+            false => ("200 OK", "<Result><UploadId>first</UploadId></Result>"),
+        };
         let _ = write!(
             stream,
-            "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
+            "HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
             body.len()
         );
     };
@@ -196,6 +199,51 @@ fn shutdown_aborts_an_unfinished_upload() {
         stream.write_all(b"DELETE\r\n\r\n").unwrap();
         assert!(server.join().unwrap().contains("uploadId=first"));
     });
+}
+
+#[test]
+fn upload_removes_the_staging_files_of_failed_uploads() {
+    let mut fixture = Fixture::new();
+    let config = build_directory_config(&fixture, 0);
+    let paths = [1, 2]
+        .map(|number| get_object_path(&fixture, &format!("v2-000000000001.segment#{number}")));
+    fs::create_dir_all(paths[0].parent().unwrap()).unwrap();
+    paths
+        .iter()
+        .for_each(|path| fs::write(path, "partial").unwrap());
+    open_evicted_ledger(&mut fixture, &config, 1);
+    assert!(paths.iter().all(|path| !path.exists()));
+}
+
+#[test]
+fn status_404_is_damage_only_with_the_code_no_such_key() {
+    let mut fixture = Fixture::new();
+    let config = build_directory_config(&fixture, 0);
+    drop(open_evicted_ledger(&mut fixture, &config, 1));
+    for code in ["NoSuchBucket", "", "NoSuchKey"] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let config = build_s3_config(listener.local_addr().unwrap().port());
+        // Listings succeed, as if another gateway answered them.
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().map_while(Result::ok) {
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                let head: String = lines.take_while(|line| !line.is_empty()).collect();
+                let (status, body) = match head.contains("list-type") {
+                    true => (200, "<ListBucketResult></ListBucketResult>".to_owned()),
+                    false => (404, format!("<Error><Code>{code}</Code></Error>")),
+                };
+                let _ = write!(
+                    stream,
+                    "HTTP/1.1 {status} \r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
+                    body.len()
+                );
+            }
+        });
+        let archive = ArchiveReader::open(&fixture.get_data_path(), Some(&config)).unwrap();
+        let error = archive.read_block(Slot(1)).err().unwrap();
+        let is_damage = matches!(error, StorageError::Corrupt { .. });
+        assert_eq!(is_damage, code == "NoSuchKey", "{error}");
+    }
 }
 
 #[test]

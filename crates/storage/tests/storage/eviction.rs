@@ -265,16 +265,60 @@ fn segment_from_peers_does_not_replace_an_intact_object() {
     assert!(read_file(&cold_disk, &get_object_name(1)) == object);
 }
 
+static FORK: LazyLock<ModelChain> = LazyLock::new(|| {
+    ModelChain::generate_fork(1, 40, Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS, 1)
+});
+
 #[test]
-fn objects_of_another_chain_with_the_same_genesis_are_replaced() {
-    static FORK: LazyLock<ModelChain> = LazyLock::new(|| {
-        ModelChain::generate_fork(1, 40, Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS, 1)
-    });
+fn object_of_another_chain_with_the_same_genesis_is_kept_until_it_is_moved_away() {
     let mut machine = Machine::new(MemoryFileSystem::new(1), true);
     machine.chain = &FORK;
-    machine.fill_ledger(40);
-    machine.chain = &CHAIN;
-    restore_first_segment_from_peers(&mut machine);
+    machine.fill_ledger(24);
+    let (cold_disk, name) = (machine.cold_disk.clone().unwrap(), &get_object_name(1));
+    let object = read_file(&cold_disk, name);
+    (machine.chain, machine.disk) = (&CHAIN, MemoryFileSystem::new(2));
+    let mut ledger = machine.open_ledger().unwrap();
+    CHAIN.append_through(&mut ledger, 80).unwrap();
+    ledger.sync_archive().unwrap();
+    let reader = ledger.get_reader();
+    let get_error = || reader.get_status().cold_store.unwrap().error;
+    // Neither an object that cannot be read nor one of another chain is replaced.
+    for outage_prefix in [Some(name.as_str()), None] {
+        cold_disk.set_read_outage(outage_prefix);
+        ledger.run_step(BackgroundTask::ArchiveEvict).unwrap_err();
+        assert_eq!(count_local_segments(&machine), 10);
+    }
+    assert!(read_file(&cold_disk, name) == object);
+    assert!(get_error().unwrap().contains("another chain"));
+
+    cold_disk.get_root().rename_file(name, "fork").unwrap();
+    machine.repair_ledger(&ledger);
+    assert_eq!((count_local_segments(&machine), get_error()), (2, None));
+}
+
+#[test]
+fn gap_does_not_close_on_a_slot_of_another_chain() {
+    for is_adopted in [false, true] {
+        let (mut machine, ..) = prepare_ledger(if is_adopted { 40 } else { 0 });
+        (machine.chain, machine.disk) = (&FORK, MemoryFileSystem::new(2));
+        let mut ledger = machine.fill_ledger(8);
+        CHAIN.install_state(&mut ledger, 17).unwrap();
+        // A restart finds the conflict again.
+        for _ in 0..2 {
+            let reader = ledger.get_reader();
+            let result = match is_adopted {
+                true => ledger.run_step(BackgroundTask::ArchiveAdopt).map(drop),
+                false => reader.restore_blocks(&CHAIN.blocks[8..16]),
+            };
+            assert!(matches!(
+                result,
+                Err(StorageError::Diverged { slot: Slot(8) })
+            ));
+            assert_eq!(reader.get_status().conflicting_slot, Some(Slot(8)));
+            assert_eq!(list_block_gaps(&reader), [9..=16]);
+            ledger = machine.open_ledger().unwrap();
+        }
+    }
 }
 
 #[test]
@@ -295,4 +339,20 @@ fn interrupted_upload_is_repeated_although_its_object_is_readable() {
         let object_bytes = read_file(&cold_disk, &get_object_name(1)).len() as u64;
         assert!(reader.get_status().cold_store.unwrap().uploaded_bytes >= object_bytes);
     }
+}
+
+#[test]
+fn bad_sector_in_an_object_is_repaired_and_an_unreadable_object_stops_no_scrub() {
+    let (machine, cold_disk, ledger) = prepare_ledger(48);
+    let reader = ledger.get_reader();
+    cold_disk.mark_bad_sector(&get_object_name(1), 2 * TABLE_BYTES + 100);
+    cold_disk.set_read_outage(Some(&get_object_name(17)));
+    for _ in 0..400 {
+        let _ = ledger.run_step(BackgroundTask::ColdScrub);
+    }
+    // During an outage the simulated disk confirms no bad sector, so the readable ends of the object do.
+    assert_eq!(list_block_gaps(&reader), [1..=1]);
+    cold_disk.set_read_outage(None);
+    machine.repair_ledger(&ledger);
+    assert_eq!(count_local_segments(&machine), 2);
 }

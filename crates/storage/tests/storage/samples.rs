@@ -4,7 +4,9 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use delmora_storage::{ArchiveReader, ColdStoreConfig, Ledger, LedgerOptions, LedgerReader};
+use delmora_storage::{
+    ArchiveReader, BackgroundTask, ColdStoreConfig, Ledger, LedgerOptions, LedgerReader,
+};
 use delmora_types::{Configuration, Genesis, MemberId, Slot, StatementHead, TransferBody};
 
 use crate::chain::{GENESIS_TIME_MS, build_ascending_id, build_body, deal_genesis};
@@ -133,7 +135,7 @@ fn replace_chain_hashes(path: &Path) {
 }
 
 #[test]
-fn version_1_object_of_another_chain_is_never_served_and_is_replaced() {
+fn version_1_object_of_another_chain_is_neither_served_nor_replaced() {
     let (fixture, config) = load_sample("ledger-v1", None);
     let object_path = get_object_path(&fixture, "v1-000000000001.segment");
     replace_chain_hashes(&object_path);
@@ -143,8 +145,10 @@ fn version_1_object_of_another_chain_is_never_served_and_is_replaced() {
     run_tasks(&ledger, 1);
     assert_eq!(list_block_gaps(&reader), [1..=256]);
     reader.restore_blocks(&fixture.blocks).unwrap();
+    ledger.run_step(BackgroundTask::ArchiveEvict).unwrap_err();
+    fs::remove_file(object_path).unwrap();
     run_tasks(&ledger, 1);
-    assert!(!object_path.exists() && !fixture.get_segment_path(1).exists());
+    assert!(!fixture.get_segment_path(1).exists());
     fixture.check_reader(&reader);
 }
 
