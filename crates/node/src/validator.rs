@@ -14,6 +14,7 @@ use parking_lot::RwLock;
 use crate::attester::start_attester;
 use crate::backend::RuntimeBackend;
 use crate::clock::Clock;
+use crate::clock_record::ClockRecorder;
 use crate::consensus::{ConsensusLoop, Sinks, build_topology};
 use crate::copy_detection::{mark_copied_wal, renew_origin};
 use crate::history::HistoryServer;
@@ -37,6 +38,7 @@ pub struct Validator {
     threads: Threads,
     state: Arc<SharedState>,
     inbox: Inbox,
+    clock_recorder: ClockRecorder,
     directory: DataDirectory,
 }
 
@@ -82,6 +84,7 @@ impl Validator {
         let (inbox, commands) = Inbox::new();
 
         let clock = Clock::new();
+        let (clock_recorder, start_time) = ClockRecorder::open(directory.get_root(), clock);
         let Recovered {
             replica,
             wal,
@@ -92,7 +95,7 @@ impl Validator {
             &directory,
             &ledger,
             WalOptions::default(),
-            clock.get_now(),
+            start_time,
             |_| {},
         )?;
         let tip = ledger.get_reader().get_state().get_link();
@@ -164,6 +167,7 @@ impl Validator {
             threads,
             state,
             inbox,
+            clock_recorder,
             directory,
         })
     }
@@ -183,12 +187,14 @@ impl Validator {
             threads,
             state,
             inbox,
+            clock_recorder,
             directory,
         } = self;
         let shutdown = async {
             tokio::select! {
                 () = shutdown => {}
                 _ = state.stop_reason.wait() => {}
+                () = clock_recorder.record_changes() => {}
             }
         };
         server.serve(api, shutdown).await;

@@ -11,6 +11,7 @@ use delmora_types::ValidatorIndex;
 use delmora_types::api::Health;
 use delmora_types::clock::get_unix_time_ms;
 
+use super::describe_holders;
 use super::progress::{
     NonVoters, describe_unknown_set, describe_validators, get_network_slot, get_stall,
 };
@@ -52,7 +53,7 @@ pub(crate) fn describe_cold_store_failure(status: &ColdStoreStatus) -> Option<St
 
 pub(crate) fn get_health(state: &SharedState) -> Health {
     let (configuration, report) = (&state.get_committee(), state.core.lock().report.clone());
-    let non_voters = NonVoters::from_report(configuration, &report, state.own_index);
+    let non_voters = NonVoters::from_report(configuration, &report);
     let banned = list_peers(state, |peer| peer.is_banned);
     let duplicate_key = list_peers(state, |peer| peer.has_duplicate_key);
     let (storage, index) = (
@@ -82,6 +83,7 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
                 .then(|| "one more failure halts the chain".to_owned()),
         },
         (non_voters.iter_descriptions()).reduce(|first, second| format!("{first}; {second}")),
+        (report.count_holders() < configuration.get_quorum()).then(|| describe_holders(&report)),
         describe_validators("banned", &banned),
         describe_validators("duplicate key", &duplicate_key),
         storage
