@@ -59,20 +59,27 @@ pub(crate) async fn encode_block(
             .encode()
             .into(),
     };
-    let (bytes, bound) = if let Some(recent) = state.chain.get_recent_block(slot) {
+    let mut shared = None;
+    if let Some(recent) = state.chain.get_recent_block(slot) {
         let cached = recent.encodings[format as usize].get().cloned();
+        let memory = caller.connection.memory.clone();
         let job = move || {
-            let encoding = &recent.encodings[format as usize];
-            encoding
-                .get_or_init(|| encode(recent.block.clone()))
-                .clone()
+            let build_encoding = || match (format, encode(recent.block.clone())) {
+                // It takes up to twenty times the block's size, so the cache's limit does not bound it.
+                (Format::Json, bytes) => memory.share_buffer(bytes),
+                (Format::Binary, bytes) => Some(bytes),
+            };
+            (recent.encodings[format as usize].get_or_init(build_encoding)).clone()
         };
-        match cached {
-            Some(bytes) => (bytes, None),
+        shared = match cached {
+            Some(bytes) => bytes,
             // This is one copy of the block. A job would return behind the block's responses.
-            None if format == Format::Binary => (job(), None),
-            None => (caller.run_job(WorkClass::Tip, job).await?, None),
-        }
+            None if format == Format::Binary => job(),
+            None => caller.run_job(WorkClass::Tip, job).await?,
+        };
+    }
+    let (bytes, bound) = if let Some(bytes) = shared {
+        (bytes, None)
     } else {
         let encoding = state
             .chain

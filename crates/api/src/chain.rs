@@ -29,8 +29,8 @@ const RECENT_SUMMARY_COUNT: usize = 256;
 /// A block with its encodings, which are built on first use and shared by all readers.
 pub(crate) struct RecentBlock {
     pub block: Arc<FinalizedBlock>,
-    /// By [`crate::format::Format`].
-    pub encodings: [OnceLock<Bytes>; 2],
+    /// By [`crate::format::Format`]. `None` if the clients' memory had no capacity for it.
+    pub encodings: [OnceLock<Option<Bytes>>; 2],
     /// The applied transfers by member.
     pub body_locations: OnceLock<Vec<BodyLocation>>,
 }

@@ -14,6 +14,23 @@ use crate::log_throttle::LogThrottle;
 
 pub(crate) const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
 
+/// The longest `reason` of a malformed transfer, and the longest `field` of a problem.
+pub(crate) const MAX_REASON_BYTES: usize = 200;
+const MAX_DETAIL_BYTES: usize = 1000;
+
+/// Replaces the middle of a `message` that exceeds `max_bytes`. A decoder's message quotes the
+/// client's input with escapes, at up to six times its size.
+pub(crate) fn truncate_message(message: String, max_bytes: usize) -> String {
+    const ELLIPSIS: &str = "...";
+    if message.len() <= max_bytes {
+        return message;
+    }
+    let part_bytes = (max_bytes - ELLIPSIS.len()) / 2;
+    let head = &message[..message.floor_char_boundary(part_bytes)];
+    let tail = &message[message.ceil_char_boundary(message.len() - part_bytes)..];
+    [head, ELLIPSIS, tail].concat()
+}
+
 /// A refusal of a whole request.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{detail}")]
@@ -28,7 +45,7 @@ impl ApiError {
     pub fn new(status: StatusCode, detail: impl Into<String>) -> Self {
         Self {
             status,
-            detail: detail.into(),
+            detail: truncate_message(detail.into(), MAX_DETAIL_BYTES),
             field: None,
             limit: None,
         }
@@ -80,7 +97,7 @@ impl ApiError {
     }
 
     pub fn with_field(mut self, field: &str) -> Self {
-        self.field = Some(field.to_owned());
+        self.field = Some(truncate_message(field.to_owned(), MAX_REASON_BYTES));
         self
     }
 

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+
 use crate::error::ApiError;
 
 /// The TLS and HTTP buffers, the tasks and the kernel's socket structure of one connection.
@@ -44,6 +46,8 @@ impl Priority {
 pub(crate) struct MemoryBudget {
     pub max_bytes: usize,
     used_bytes: AtomicUsize,
+    /// The part of `used_bytes` that belongs to no client.
+    shared_bytes: AtomicUsize,
 }
 
 impl MemoryBudget {
@@ -51,6 +55,7 @@ impl MemoryBudget {
         Arc::new(Self {
             max_bytes,
             used_bytes: AtomicUsize::new(0),
+            shared_bytes: AtomicUsize::new(0),
         })
     }
 
@@ -63,6 +68,26 @@ impl MemoryBudget {
             budget: self.clone(),
             used_bytes: AtomicUsize::new(0),
         })
+    }
+}
+
+/// A buffer that all clients share, which is charged to the budget until it is dropped.
+struct SharedBuffer {
+    bytes: Bytes,
+    budget: Arc<MemoryBudget>,
+}
+
+impl AsRef<[u8]> for SharedBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for SharedBuffer {
+    fn drop(&mut self) {
+        for counter in [&self.budget.used_bytes, &self.budget.shared_bytes] {
+            counter.fetch_sub(self.bytes.len(), Relaxed);
+        }
     }
 }
 
@@ -124,6 +149,16 @@ pub(crate) struct ConnectionMemory {
 impl ConnectionMemory {
     pub fn get_used_bytes(&self) -> usize {
         self.usage.lock().get_total_bytes()
+    }
+
+    /// Charges `bytes` to the budget of all clients, unless shared buffers would exceed a quarter of it.
+    pub fn share_buffer(&self, bytes: Bytes) -> Option<Bytes> {
+        let (budget, byte_count) = (self.client.budget.clone(), bytes.len());
+        budget.used_bytes.fetch_add(byte_count, Relaxed);
+        let shared_bytes = budget.shared_bytes.fetch_add(byte_count, Relaxed) + byte_count;
+        let is_admitted = shared_bytes <= budget.max_bytes / 4;
+        let buffer = SharedBuffer { bytes, budget };
+        is_admitted.then(|| Bytes::from_owner(buffer))
     }
 
     pub fn has_requests(&self) -> bool {

@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 use tokio::time::timeout;
 
 use super::extract::{Context, convert_decode_error};
-use crate::error::ApiError;
+use crate::error::{ApiError, MAX_REASON_BYTES, truncate_message};
 use crate::format::Format;
 use crate::isolation::memory::Priority;
 use crate::transfers::admission::Candidate;
@@ -157,7 +157,7 @@ fn decode_json_transfer(element: &RawValue) -> Candidate {
         MalformedTransfer {
             debtor_member: decode_field(key.debtor_member),
             id: decode_field(key.id),
-            reason: error.to_string(),
+            reason: truncate_message(error.to_string(), MAX_REASON_BYTES),
         }
     })
 }

@@ -52,10 +52,7 @@ impl Submission<'_> {
         &self,
         candidates: &[Candidate],
     ) -> Result<SubmissionResults, ApiError> {
-        // Decoding has copied each transfer of a bundle, with its path.
-        let transfers = candidates.iter().flatten();
-        let bundled = transfers.filter(|transfer| transfer.as_ref().get_bundle().is_some());
-        let copied_bytes: usize = bundled.map(|transfer| transfer.as_bytes().len()).sum();
+        let copied_bytes: usize = candidates.iter().map(count_copied_bytes).sum();
         let byte_count = candidates.len() * ELEMENT_BYTES + copied_bytes;
         (self.caller.reservation).add_bytes(byte_count, Priority::Admission)?;
         let admissions = self
@@ -256,6 +253,16 @@ impl Submission<'_> {
         }
         let _ = attach_absences(state, caller, answers, &claims).await;
         unproved
+    }
+}
+
+/// Returns the bytes of `candidate` that are not part of the request's body.
+fn count_copied_bytes(candidate: &Candidate) -> usize {
+    match candidate {
+        // Decoding gives each transfer of a bundle its own path.
+        Ok(transfer) if transfer.as_ref().get_bundle().is_some() => transfer.as_bytes().len(),
+        Ok(_) => 0,
+        Err(malformed) => malformed.reason.len(),
     }
 }
 

@@ -199,3 +199,20 @@ async fn the_search_by_time_equals_a_linear_scan_when_timestamps_are_not_monoton
         }
     }
 }
+
+#[tokio::test]
+async fn cached_json_encodings_are_charged_up_to_a_quarter_of_the_memory() {
+    let max_memory_bytes = 8 << 20;
+    let fixture = Fixture::start_with_limits(delmora_api::Limits {
+        max_memory_bytes,
+        ..Default::default()
+    })
+    .await;
+    for slot in 1..=6 {
+        fixture.finalize_block(&fixture.sign_large_transfers(slot * 200..slot * 200 + 200));
+        let response = fixture.get_path(&format!("/v1/blocks/{slot}")).await;
+        assert!(response.bytes().await.unwrap().len() > 800_000);
+    }
+    let expected_bytes = 1_600_000..max_memory_bytes as u64 / 4 + 300_000;
+    wait_until(|| expected_bytes.contains(&fixture.get_metric("memory_bytes").unwrap())).await;
+}

@@ -128,7 +128,8 @@ async fn the_kernels_queues_are_small_and_charged() {
     let mut sockets = Vec::new();
     for _ in 0..SOCKET_COUNT {
         let mut socket = open_socket(&fixture, BUSY_ADDRESS).await;
-        let request = b"GET /v1/blocks HTTP/1.1\r\nHost: localhost\r\n\r\n";
+        // A JSON encoding would be charged too.
+        let request = b"GET /v1/blocks HTTP/1.1\r\nHost: localhost\r\nAccept: application/vnd.delmora.v1\r\n\r\n";
         socket.write_all(request).await.unwrap();
         socket.peek(&mut [0]).await.unwrap();
         sockets.push(socket);

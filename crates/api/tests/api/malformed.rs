@@ -44,6 +44,32 @@ async fn a_malformed_json_transfer_is_rejected_by_field() {
 }
 
 #[tokio::test]
+async fn a_reason_or_a_detail_quotes_only_a_part_of_a_long_value() {
+    let fixture = Fixture::start().await;
+    let long_text = "\u{7f}é".repeat(3000);
+    let mut transfer = serde_json::to_value(&fixture.sign_transfers(0, [1])[0]).unwrap();
+    transfer["expires_at_ms"] = json!(long_text);
+    let request = fixture.build_post("/v1/transfers");
+    let response = request.json(&json!({ "transfers": [transfer] })).send();
+    let SubmitResponse { results } = response.await.unwrap().json().await.unwrap();
+    let reason = results[0].reason.as_deref().unwrap();
+    assert!(reason.len() <= 200, "{} bytes", reason.len());
+    assert!(
+        reason.starts_with("expires_at_ms") && reason.contains("expected u64"),
+        "{reason}"
+    );
+
+    let request = fixture.build_post("/v1/transfers");
+    let response = request.json(&json!({ "transfers": long_text })).send();
+    let problem = expect_problem(response.await.unwrap(), 400, Some("transfers")).await;
+    assert!(
+        problem.detail.len() <= 1000,
+        "{} bytes",
+        problem.detail.len()
+    );
+}
+
+#[tokio::test]
 async fn a_malformed_binary_transfer_is_skipped_and_a_truncated_one_fails_the_request() {
     let fixture = Fixture::start().await;
     let transfers = fixture.sign_transfers(0, 0..2);
