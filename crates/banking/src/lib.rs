@@ -11,6 +11,7 @@ mod comparison;
 mod date_record;
 pub mod export;
 pub mod input;
+mod json_fields;
 pub mod network;
 pub mod output;
 pub mod range;

@@ -6,6 +6,7 @@ mod model;
 mod payments;
 mod repeats;
 mod samples;
+mod saved_files;
 mod settlement;
 mod statements;
 
