@@ -11,6 +11,13 @@ Receipts are saved at once as before, and their anchors follow in a line without
 
 **Tests.** `assert_ended_set_is_confirmed` in the testbed's `configuration.rs`, `an_anchored_export_and_statement_rest_only_on_quorum_signatures`, and Python's `test_anchors_keep_a_receipt_valid_after_its_signers_have_left`.
 
-**Cost.** A command that saves fresh proofs ends up to 64 slots, or 16 s, later.
+**Cost.** A command that saves fresh proofs ends about 64 slots, or 16 s, later; its results are printed before the wait. Each slot's anchor adds about 930 bytes with four validators.
+
+| `transfer submit --receipts`, one run each on a busy machine | 1 row | 1,000 rows | 200,000 rows |
+|---|---|---|---|
+| Release 0.3.1 | 0.5 s | 0.8 s | 14 s |
+| With anchors, and this release's other changes, in a debug build | 16.9 s | 16.7 s | 38 s |
+
+The tester's script passes. It took the leaving validator from the files' last lines, which now have no `f + 1` signatures, so it takes it from the receipt's line.
 
 **Remains.** Files from `--follow`, standard output or Python's `write_receipts`, which has no client, have no anchors. They need `verify --config`, or the remedy of KB59.

@@ -8,7 +8,7 @@
 
 **Rejected.** The same wait before a client's first receipt: one hung endpoint would delay the first payment of every process.
 
-**Tests.** Python's `test_retired_keys_prove_no_expiry_to_a_client_without_state` forges the proof on a devnet. `every_endpoint_is_asked_for_configurations_before_the_first_absence` checks the Rust client's requests.
+**Tests.** Python's `test_retired_keys_prove_no_expiry_to_a_client_without_state` forges the proof on a devnet. `every_endpoint_is_asked_for_configurations_before_the_first_absence` checks the Rust client's requests. The tester's script passes.
 
 **Cost.** One request to each endpoint a minute. A hung endpoint adds 2 s (2.5 s in Python) to that call, and to the start of each command.
 

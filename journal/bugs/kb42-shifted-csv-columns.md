@@ -11,7 +11,7 @@ The same kind of misread, from the testers' leads, is refused as well: `"12"34`,
 
 **Rejected.** Accepting a surplus that every row has: a one-row file, or one in which every amount exceeds 999, has it too.
 
-**Tests.** `misreads.rs`: `an_unquoted_delimiter_never_shifts_a_value`, `text_after_a_closing_quotation_mark_is_refused`, `dates_with_missing_digits_are_refused`.
+**Tests.** `misreads.rs`: `an_unquoted_delimiter_never_shifts_a_value`, `text_after_a_closing_quotation_mark_is_refused`, `dates_with_missing_digits_are_refused`. The tester's script passes.
 
 **Cost.** If only the rows end with a delimiter and two or more columns follow `currency`, the header needs that delimiter too.
 

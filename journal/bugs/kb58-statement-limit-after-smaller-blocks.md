@@ -6,6 +6,6 @@
 
 **Fix.** It follows the highest `max_block_bytes` of any known configuration. Python also fetches later configurations when the limit is exceeded, as Rust does.
 
-**Tests.** `a_lower_block_size_leaves_earlier_statements_readable`, and Python's `test_stored_proofs.py`.
+**Tests.** `a_lower_block_size_leaves_earlier_statements_readable`, and Python's `test_stored_proofs.py`. The tester's script passes.
 
 **Cost.** Lowering the block size no longer lowers a reader's bound on memory.

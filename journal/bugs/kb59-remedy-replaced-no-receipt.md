@@ -6,6 +6,6 @@
 
 **Fix.** The command appends the anchor of each such slot that the file lacks, as in KB12. `verify` and Python's `read_receipts` accept the old line if an anchor confirms its chain hash.
 
-**Test.** `assert_ended_set_is_confirmed`, which now also repairs a file in place.
+**Test.** `assert_ended_set_is_confirmed`, which now also repairs a file in place. The tester's script passes, with `--id` added and the first run's anchors removed.
 
 **Remains.** A slot of protocol version 1 has no commitment for an anchor to confirm, so its receipts have to be fetched into a new file.

@@ -36,7 +36,7 @@ fn a_lower_block_size_leaves_earlier_statements_readable() {
             last_slot: Slot(0),
             hash: Hash([0; 32]),
         },
-        slot_proof: chain.network.prove_slot(&block).into(),
+        slot_proof: chain.network.prove_slot(&block),
     };
     let mut statement = StatementVerifier::new(range);
     statement
