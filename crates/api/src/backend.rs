@@ -81,6 +81,11 @@ pub trait Backend: Send + Sync + 'static {
     fn look_up_history(&self, queries: &[HistoryQuery])
     -> Result<Vec<HistoryAnswer>, BackendError>;
 
+    /// Returns whether [`Self::look_up_history`] needs no history for `queries`, and so no cold store.
+    fn can_answer_from_live_tables(&self, _queries: &[HistoryQuery]) -> bool {
+        false
+    }
+
     /// Returns the state after the last executed block, which later lookups reflect. That block
     /// need not be published yet.
     fn get_chain_state(&self) -> Arc<ChainState>;

@@ -127,6 +127,10 @@ impl Backend for RuntimeBackend {
         Ok(self.state.reader.look_up_history(queries)?)
     }
 
+    fn can_answer_from_live_tables(&self, queries: &[HistoryQuery]) -> bool {
+        self.state.reader.can_answer_from_live_tables(queries)
+    }
+
     fn get_chain_state(&self) -> Arc<ChainState> {
         self.state.reader.get_state()
     }

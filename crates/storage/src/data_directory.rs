@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::WithPath;
-use crate::{Directory, DiskFileSystem, OpenMode, Result, StorageError};
+use crate::{Directory, DiskFileSystem, OpenMode, Result, StorageError, wal};
 
 const IDENTITY_FILE: &str = "identity.json";
 
@@ -32,14 +32,25 @@ pub(crate) struct Identity {
 
 impl Identity {
     pub fn load(root: &Directory) -> Result<Self> {
+        let cause = "the file is damaged; remove it if the directory belongs to this validator";
+        (Self::read_file(root)?.ok_or(io::Error::other(cause)))
+            .with_path(&root.get_file_path(IDENTITY_FILE))
+    }
+
+    /// Returns `None` if the file is damaged. An unreadable sector is an error however long it lasts,
+    /// so that no start repairs other files during an outage of the volume.
+    fn read_file(root: &Directory) -> Result<Option<Self>> {
         let file = root.open_file(IDENTITY_FILE, OpenMode::Read)?;
         match serde_json::from_slice::<Self>(&file.read_all()?) {
+            _ if file.has_bad_sector() => Err(io::Error::other(
+                "cannot read the file; remove it if the other files are readable",
+            )),
             Ok(Self { version, .. }) if !(1..=LAYOUT_VERSION).contains(&version) => {
                 Err(io::Error::other(format!(
                     "expected a version from 1 to {LAYOUT_VERSION}, found {version}"
                 )))
             }
-            result => result.map_err(io::Error::other),
+            result => Ok(result.ok()),
         }
         .with_path(file.get_path())
     }
@@ -124,13 +135,21 @@ impl DataDirectory {
         network_id: &Hash,
         public_key: &PublicKey,
     ) -> Result<Self> {
+        let owner_id = xxh3_64(&[network_id.0, public_key.0].concat());
+        let expected = Identity {
+            version: LAYOUT_VERSION,
+            network_id: *network_id,
+            public_key: *public_key,
+        };
+        // The file has no checksum, but the names of the WAL's files prove both of its fields.
         if root.find_file(IDENTITY_FILE, OpenMode::Read)?.is_none() {
-            let identity = Identity {
-                version: LAYOUT_VERSION,
-                network_id: *network_id,
-                public_key: *public_key,
-            };
-            identity.save(&root)?;
+            expected.save(&root)?;
+        } else if Identity::read_file(&root)?.is_none_or(|stored| {
+            (stored.network_id == *network_id) != (stored.public_key == *public_key)
+        }) && wal::has_owner(&root.get_subdirectory("wal"), owner_id)
+        {
+            tracing::warn!("{IDENTITY_FILE} is damaged; writing it again");
+            expected.save(&root)?;
         }
         let identity = Identity::load(&root)?;
         for (field, stored, configured) in [
@@ -154,7 +173,6 @@ impl DataDirectory {
                 });
             }
         }
-        let owner_id = xxh3_64(&[network_id.0, public_key.0].concat());
         Ok(Self {
             root,
             owner_id,

@@ -54,9 +54,12 @@ pub(super) async fn search_history(
     let mut findings = Vec::with_capacity(queries.len());
     for part in queries.chunks(QUERIES_PER_JOB) {
         let (backend, job_queries) = (state.backend.clone(), part.to_vec());
-        let job = caller.run_job(WorkClass::History, move || {
-            backend.look_up_history(&job_queries)
-        });
+        // A hung cold store can hold every permit of the history.
+        let class = match backend.can_answer_from_live_tables(part) {
+            true => WorkClass::Index,
+            false => WorkClass::History,
+        };
+        let job = caller.run_job(class, move || backend.look_up_history(&job_queries));
         let max_duration = HISTORY_TIMEOUT + HISTORY_TIMEOUT_PER_KEY * part.len() as u32;
         let answers = match timeout(max_duration, job)
             .await

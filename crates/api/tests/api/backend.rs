@@ -46,6 +46,8 @@ pub struct Ledger {
     pub deferred_writes: Option<Vec<oneshot::Sender<()>>>,
     pub corrupt_slots: HashSet<Slot>,
     pub cold_slots: HashSet<Slot>,
+    /// Queries about these keys need no history.
+    pub live_keys: HashSet<TransferKey>,
     pub is_index_corrupt: bool,
     /// Runs once, between reading the index and returning the result.
     pub lookup_hook: Option<Box<dyn FnOnce() + Send>>,
@@ -150,11 +152,18 @@ impl Backend for MemoryBackend {
         Ok(entries)
     }
 
+    fn can_answer_from_live_tables(&self, queries: &[HistoryQuery]) -> bool {
+        let ledger = self.ledger.lock();
+        (queries.iter()).all(|query| ledger.live_keys.contains(&query.key))
+    }
+
     fn look_up_history(
         &self,
         queries: &[HistoryQuery],
     ) -> Result<Vec<HistoryAnswer>, BackendError> {
-        drop(self.cold_store_lock.blocking_read());
+        if !self.can_answer_from_live_tables(queries) {
+            drop(self.cold_store_lock.blocking_read());
+        }
         let (mut ledger, parameters) = (self.ledger.lock(), self.network.genesis.get_parameters());
         ledger.history_query_count += queries.len();
         let start_ms = self.get_chain_state().get_next_start_ms();

@@ -320,6 +320,11 @@ async fn a_hung_history_is_indeterminate_and_delays_no_recent_answer() {
     assert_eq!(get_statuses(&results), [Indeterminate; 4]);
     assert_eq!(submit_verified(&fixture, &recent).await.status, Finalized);
     assert_eq!(fixture.look_up_transfer(&recent).await.status, Finalized);
+
+    // The hung searches hold every permit of the history.
+    let expired = sign_payment(&fixture, 3, 100, WINDOW_MS);
+    (fixture.backend.ledger.lock().live_keys).insert(expired.as_ref().get_key());
+    assert_eq!(submit_verified(&fixture, &expired).await.status, Expired);
 }
 
 #[tokio::test]

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use super::budget::IoBudget;
 use super::read_failures::ReadFailures;
 use super::{File, FileHandle, FileSystem, OpenMode, ReadRequest};
-use crate::Result;
 use crate::error::WithPath;
+use crate::{Result, StorageError};
 
 /// A handle to a directory.
 #[derive(Clone)]
@@ -117,6 +117,17 @@ impl Directory {
         let path = self.get_file_path(name);
         let handle = self.file_system.create_file(&path).with_path(&path)?;
         Ok(self.wrap_handle(handle, path))
+    }
+
+    /// Like [`Self::create_file`], but first creates this directory again if it was removed.
+    pub(crate) fn create_file_with_directory(&self, name: &str) -> Result<File> {
+        match self.create_file(name) {
+            Err(StorageError::Io { error, .. }) if error.kind() == io::ErrorKind::NotFound => {
+                self.create_durably()?;
+                self.create_file(name)
+            }
+            result => result,
+        }
     }
 
     /// Opens the file `name`, which must exist.

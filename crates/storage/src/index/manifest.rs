@@ -148,7 +148,9 @@ impl ManifestFiles {
                 manifest.convert_tables(|table| Ok::<_, Infallible>(table.descriptor.clone()));
             let bytes = encode_with_trailer(&stored, &stored.recheck);
             for _ in COPY_NAMES {
-                let file = self.directory.create_file(COPY_NAMES[self.weaker_index])?;
+                let file = self
+                    .directory
+                    .create_file_with_directory(COPY_NAMES[self.weaker_index])?;
                 // Covers the entries of the new tables, and that of this copy.
                 self.directory.sync_entries()?;
                 file.write_at(0, &bytes)?;

@@ -50,7 +50,7 @@ impl PageWriter {
                 page_count: 0,
                 ..layout
             },
-            file: context.directory.create_file(&name)?,
+            file: context.directory.create_file_with_directory(&name)?,
             unlisted: UnlistedFile {
                 context: context.clone(),
                 name: Some(name),

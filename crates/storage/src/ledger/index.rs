@@ -145,6 +145,11 @@ impl LedgerReader {
         self.0.index.look_up_history(queries, self.get_last_slot())
     }
 
+    /// See [`DiskIndex::can_answer_from_live_tables`].
+    pub fn can_answer_from_live_tables(&self, queries: &[HistoryQuery]) -> bool {
+        self.0.index.can_answer_from_live_tables(queries)
+    }
+
     /// See [`DiskIndex::list_missing_ranges`].
     pub fn list_missing_ranges(&self) -> Vec<RangeInclusive<Slot>> {
         self.0.index.list_missing_ranges()

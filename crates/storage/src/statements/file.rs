@@ -124,10 +124,7 @@ impl StatementIndex {
     ) -> Result<()> {
         let name = format_name(period);
         let content = encode_file(slots, state, self.archive.reader.layout.compute_seed(&name));
-        let file = self.directory.create_file(temporary_name).or_else(|_| {
-            self.directory.create_durably()?;
-            self.directory.create_file(temporary_name)
-        })?;
+        let file = self.directory.create_file_with_directory(temporary_name)?;
         file.write_at(0, &content)?;
         self.directory.rename_file(temporary_name, &name)
     }

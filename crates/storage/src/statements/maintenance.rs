@@ -44,14 +44,17 @@ impl StatementIndex {
         let needs_file =
             |period: Period| period.last <= durable_slot && !self.state.lock().is_in_memory(period);
         let damaged = self.state.lock().damaged_periods.pop_first();
-        if let Some(period) = damaged.filter(|period| needs_file(*period))
-            && let Some((first_missing, state)) = self.find_rebuild_start(genesis, period)?
-            && self.rebuild_file(first_missing, state)?
-        {
-            if first_missing < period {
-                self.state.lock().record_damage(period);
+        if let Some(period) = damaged.filter(|period| needs_file(*period)) {
+            if let Some((first_missing, state)) = self.find_rebuild_start(genesis, period)? {
+                if self.rebuild_file(first_missing, state)? {
+                    if first_missing < period {
+                        self.state.lock().record_damage(period);
+                    }
+                    return Ok(true);
+                }
+            } else {
+                self.move_scan_to_first_missing(genesis, period)?;
             }
-            return Ok(true);
         }
         for _ in 0..SCANNED_PERIODS_PER_STEP {
             let (scan_slot, last_version_1_slot) = {
@@ -67,9 +70,10 @@ impl StatementIndex {
             let period = self.get_period(scan_slot.max(last_version_1_slot.next()));
             if needs_file(period) && allow_missing(self.open_file(period))?.is_none() {
                 // Heads follow from earlier ones, so the scan waits here for missing blocks.
-                if let Some((first_missing, state)) = self.find_rebuild_start(genesis, period)? {
-                    return self.rebuild_file(first_missing, state);
-                }
+                return match self.find_rebuild_start(genesis, period)? {
+                    Some((first_missing, state)) => self.rebuild_file(first_missing, state),
+                    None => (self.move_scan_to_first_missing(genesis, period)).map(|()| false),
+                };
             } else if period.last < durable_slot {
                 self.state.lock().scan_slot = period.last.next();
                 continue;
@@ -95,20 +99,44 @@ impl StatementIndex {
                 );
             }
             let previous = self.get_period(slot);
-            let unwritten = self.state.lock().unwritten_periods.get(&previous).cloned();
-            let state = match unwritten {
-                Some(state) => Some((*state).clone()),
-                None => allow_missing(
-                    self.open_file(previous)
-                        .and_then(|file| file.read_state(genesis)),
-                )?,
-            };
+            let state = self.find_state_after(genesis, previous)?;
             if state.is_some() {
                 return Ok(Some(period).zip(state));
             }
             period = previous;
         }
         Ok(None)
+    }
+
+    fn find_state_after(&self, genesis: &Genesis, period: Period) -> Result<Option<ChainState>> {
+        let unwritten = self.state.lock().unwritten_periods.get(&period).cloned();
+        match unwritten {
+            Some(state) => Ok(Some((*state).clone())),
+            None => allow_missing(
+                self.open_file(period)
+                    .and_then(|file| file.read_state(genesis)),
+            ),
+        }
+    }
+
+    /// Moves the scan to the start of the missing periods that end with `missing`, with a number of
+    /// reads that is logarithmic in their count.
+    fn move_scan_to_first_missing(&self, genesis: &Genesis, mut missing: Period) -> Result<()> {
+        let last_version_1_slot = get_last_version_1_slot(self.state.lock().get_last_state());
+        let mut lowest = self.get_period(last_version_1_slot.next());
+        // The distance doubles until a file is found, and is then bisected.
+        let mut distance = self.slots_per_period;
+        while lowest < missing {
+            let middle_slot = Slot(lowest.first.0.midpoint(missing.first.0 - 1));
+            let period = self.get_period(missing.first.saturating_sub(distance).max(middle_slot));
+            match self.find_state_after(genesis, period)? {
+                Some(_) => lowest = self.get_period(period.last.next()),
+                None => missing = period,
+            }
+            distance = distance.saturating_mul(2);
+        }
+        self.state.lock().scan_slot = missing.first;
+        Ok(())
     }
 
     /// Returns the state after `slot`, which is 0 or ran protocol version 1.

@@ -23,6 +23,16 @@ const MAX_FREE_FILE_COUNT: usize = 8;
 /// Capacity of the append buffer that is kept after a burst.
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
 
+/// Returns whether `directory` has WAL files, and the name of each states `owner_id`.
+pub(crate) fn has_owner(directory: &Directory, owner_id: u64) -> bool {
+    let mut names = directory.list_files().unwrap_or_default();
+    names.retain(|name| name.ends_with(".wal"));
+    let states_owner = |name: &String| {
+        SegmentFile::parse_name(name, owner_id).is_ok_and(|file| file.name == *name)
+    };
+    !names.is_empty() && names.iter().all(states_owner)
+}
+
 /// Settings of a [`Wal`].
 #[derive(Clone, Copy, Debug)]
 pub struct WalOptions {
@@ -216,10 +226,7 @@ impl Wal {
             self.grow_pool()?;
         }
         let file_number = free_number.unwrap_or(last_number);
-        self.open_file = Some(
-            self.directory
-                .open_file(&self.files[file_number].name, OpenMode::Write)?,
-        );
+        self.open_file = Some(self.files[file_number].open_file(&self.directory)?);
         self.segments.push_back(Segment {
             file_number,
             end_index: self.record_count,

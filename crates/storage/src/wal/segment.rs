@@ -1,7 +1,7 @@
 //! Names and in-memory descriptions of WAL segment files.
 
 use super::WalError;
-use crate::{Directory, OpenMode, Result};
+use crate::{Directory, File, OpenMode, Result};
 
 /// One file of the pool. Files are numbered consecutively from 0 and the last one is always empty,
 /// so recovery notices any missing file.
@@ -29,14 +29,27 @@ impl SegmentFile {
 
     /// Creates the file durably. Idempotent.
     pub fn create_file(&self, directory: &Directory) -> Result<()> {
-        directory.create_file(&self.name)?;
+        directory.create_file_with_directory(&self.name)?;
         directory.sync_entries()
+    }
+
+    /// Opens the file for writing, and creates it again if it was removed. The next recovery reports
+    /// damage if it had retained records.
+    pub fn open_file(&self, directory: &Directory) -> Result<File> {
+        if directory.find_file(&self.name, OpenMode::Read)?.is_none() {
+            tracing::warn!(name = self.name, "a WAL file is missing; creating it again");
+            self.create_file(directory).inspect_err(|_| {
+                // The retry must not take an entry that is not durable for an existing file.
+                let _ = directory.remove_file(&self.name);
+            })?;
+        }
+        directory.open_file(&self.name, OpenMode::Write)
     }
 
     /// Shortens the file durably.
     pub fn truncate_file(&mut self, directory: &Directory, length: u64) -> Result<()> {
         if self.length > length {
-            let file = directory.open_file(&self.name, OpenMode::Write)?;
+            let file = self.open_file(directory)?;
             file.set_length(length)?;
             file.sync_data()?;
             self.length = length;

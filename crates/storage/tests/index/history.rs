@@ -183,3 +183,25 @@ fn queries_of_one_call_read_each_page_once() {
     let read_count = count_absence_reads(&index, 0..20_000, &[deadline_ms]);
     assert!(read_count < 2 * page_count, "{read_count} of {page_count}");
 }
+
+#[test]
+fn query_that_needs_only_live_tables_is_recognized_and_reads_no_cold_store() {
+    let disks = Disks::new(1, true);
+    let (mut chain, index) = disks.build_index(100);
+    (0..200).for_each(|_| chain.push_slot([]));
+    chain.catch_up(&index).unwrap();
+    disks.cold.as_ref().unwrap().fail_after_operations(Some(0));
+    for (slot, is_live) in [(60, false), (299, true)] {
+        let queries = [HistoryQuery {
+            key: build_key(9, 0, None),
+            deadline_ms: Some(get_time_ms(slot)),
+        }];
+        assert_eq!(index.can_answer_from_live_tables(&queries), is_live);
+        assert_eq!(
+            index
+                .look_up_history(&queries, index.get_tip().link.slot)
+                .is_ok(),
+            is_live
+        );
+    }
+}

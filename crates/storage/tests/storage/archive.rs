@@ -198,6 +198,31 @@ fn installed_state_survives_a_restart_and_its_gap_is_filled_later() {
     assert_eq!(ledger.get_reader().get_status().damaged_slot_count, 0);
 }
 
+/// The core requires that no later slot is reported as archived before the state is installed.
+#[test]
+fn installation_that_fails_at_any_operation_is_invisible_and_can_be_repeated() {
+    for operation_count in 0.. {
+        let (machine, mut ledger) = prepare_ledger(3);
+        machine.disk.fail_after_operations(Some(operation_count));
+        if CHAIN.install_state(&mut ledger, 100).is_ok() {
+            assert!(operation_count > 5);
+            break;
+        }
+        machine.disk.fail_after_operations(None);
+        run_tasks(&ledger, 1);
+        let reader = ledger.get_reader();
+        assert_eq!(
+            (reader.get_last_slot(), reader.get_durable_slot()),
+            (Slot(3), Slot(3))
+        );
+        CHAIN.install_state(&mut ledger, 100).unwrap();
+        machine.disk.lose_power();
+        let ledger = machine.open_ledger().unwrap();
+        assert_eq!(list_block_gaps(&ledger.get_reader()), [4..=99]);
+        machine.repair_ledger(&ledger);
+    }
+}
+
 #[test]
 fn summary_is_read_without_the_batches() {
     let (machine, ledger) = prepare_ledger(30);

@@ -345,11 +345,13 @@ fn interrupted_upload_is_repeated_although_its_object_is_readable() {
 fn bad_sector_in_an_object_is_repaired_and_an_unreadable_object_stops_no_scrub() {
     let (machine, cold_disk, ledger) = prepare_ledger(48);
     let reader = ledger.get_reader();
-    cold_disk.mark_bad_sector(&get_object_name(1), 2 * TABLE_BYTES + 100);
+    let run_scrub =
+        |step_count| (0..step_count).for_each(|_| _ = ledger.run_step(BackgroundTask::ColdScrub));
     cold_disk.set_read_outage(Some(&get_object_name(17)));
-    for _ in 0..400 {
-        let _ = ledger.run_step(BackgroundTask::ColdScrub);
-    }
+    // The next pass reaches that object.
+    run_scrub(100);
+    cold_disk.mark_bad_sector(&get_object_name(1), 2 * TABLE_BYTES + 100);
+    run_scrub(400);
     // During an outage the simulated disk confirms no bad sector, so the readable ends of the object do.
     assert_eq!(list_block_gaps(&reader), [1..=1]);
     cold_disk.set_read_outage(None);

@@ -4,6 +4,9 @@ use std::fs;
 
 use delmora_storage::{IndexOptions, Ledger, MemoryFileSystem, StorageError};
 use delmora_types::{AbsenceClaim, Assertion, Outcome};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
 use crate::fixture::{Fixture, flip_byte, wait_until};
 use crate::full_disk::{limit_file_size, run_in_child_process};
@@ -156,5 +159,45 @@ fn damaged_index_of_version_1_is_restored_from_the_blocks() {
         let ledger = fixture.open_ledger(Some(config));
         wait_until(|| ledger.get_reader().list_missing_ranges().is_empty());
         fixture.check_reader(&ledger.get_reader());
+    }
+}
+
+/// A copy of a running validator has each file from another moment.
+#[test]
+fn any_mix_of_stale_index_files_yields_the_right_outcomes() {
+    let chain = Box::leak(Box::new(ModelChain::generate(1, 260, 20_000)));
+    let source = Machine {
+        chain,
+        ..Machine::new(MemoryFileSystem::new(1), false)
+    };
+    let snapshots = [60, 90, 100, 104, 130, 180].map(|slot| {
+        source.fill_ledger(slot);
+        source.disk.create_snapshot()
+    });
+    for seed in 0..40 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let target = Machine {
+            disk: snapshots.choose(random).unwrap().create_snapshot(),
+            cold_disk: None,
+            chain,
+        };
+        for snapshot in snapshots.choose_multiple(random, 2) {
+            let directory = snapshot.get_root().get_subdirectory("index");
+            for name in directory.list_files().unwrap() {
+                let path = format!("index/{name}");
+                match random.random_range(0..8) {
+                    0 => target.disk.get_root().remove_file(&path).unwrap(),
+                    1..6 => write_file(&target.disk, &path, &read_file(snapshot, &path)),
+                    _ => {}
+                }
+            }
+        }
+        // Each append compares its outcomes with the model's.
+        let mut ledger = target.open_ledger().unwrap();
+        let has_finished = (0..100).any(|_| {
+            run_tasks(&ledger, 1);
+            chain.append_through(&mut ledger, 260).is_ok()
+        });
+        assert!(has_finished, "seed {seed}");
     }
 }

@@ -301,3 +301,27 @@ fn files_that_a_power_loss_drops_or_tears_are_rebuilt() {
         check_statements(&ledger);
     }
 }
+
+#[test]
+fn read_far_into_missing_files_starts_their_rebuild_without_a_scan_of_the_chain() {
+    let machine = Machine::new(MemoryFileSystem::new(1), false);
+    let ledger = machine.fill_ledger(1_000);
+    let run_step = || ledger.run_step(BackgroundTask::StatementRepair).unwrap();
+    (0..400).for_each(|_| _ = run_step());
+    drop(ledger);
+    for first_slot in (721..960).step_by(8) {
+        assert!(
+            machine
+                .disk
+                .inject_fault(DiskFault::DeletedFile, &get_file_path(first_slot))
+        );
+    }
+    let ledger = machine.open_ledger().unwrap();
+    let read_page = || (ledger.get_reader()).read_statement_page(MemberId(0), Slot(945), Slot(952));
+    // Each round ends with a pause. A scan from slot 1 would need 23 rounds.
+    for _ in 0..3 {
+        let _ = read_page();
+        while ledger.run_step(BackgroundTask::StatementRepair).unwrap() {}
+    }
+    read_page().unwrap();
+}

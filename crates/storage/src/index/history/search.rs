@@ -5,11 +5,11 @@ use delmora_types::{HistoryAnswer, HistoryQuery, IndexEntry, Slot};
 use super::filter_pages::SearchedHash;
 use super::{HistoryItem, read_catalogs};
 use crate::Result;
-use crate::index::DiskIndex;
 use crate::index::entry::{Entry, HashKey, KeyHash};
 use crate::index::interval::Interval;
 use crate::index::manifest::Manifest;
 use crate::index::table::run_probes;
+use crate::index::{DiskIndex, IndexTip};
 
 /// The tables or catalogs whose pages are read together. Each can take a file descriptor.
 const MAX_OPEN_ITEM_COUNT: usize = 64;
@@ -162,7 +162,27 @@ impl SearchBatch<'_> {
     }
 }
 
+/// Returns the `retain_until_ms` of the history entries that can answer `query`.
+fn get_searched_retention(query: &HistoryQuery, tip: &IndexTip) -> Interval {
+    Interval {
+        first: (query.deadline_ms.unwrap_or(tip.next_start_ms)).saturating_sub(tip.window_ms),
+        last: (query.deadline_ms).map_or(u64::MAX, |deadline_ms| {
+            deadline_ms.saturating_add(2 * tip.window_ms)
+        }),
+    }
+}
+
 impl DiskIndex {
+    /// Returns whether [`Self::look_up_history`] would now read only live tables. It does no I/O.
+    pub fn can_answer_from_live_tables(&self, queries: &[HistoryQuery]) -> bool {
+        let (manifest, tip) = (self.get_manifest(), self.get_tip());
+        (queries
+            .iter()
+            .map(|query| get_searched_retention(query, &tip)))
+        .reduce(Interval::get_hull)
+        .is_none_or(|retention| !manifest.history.overlaps(retention))
+    }
+
     /// Answers each query from the live entries and from history, as of `last_slot`, which is at
     /// most the tip. It can wait for the cold store.
     pub fn look_up_history(
@@ -200,10 +220,6 @@ impl DiskIndex {
         for search in &mut searches {
             search.entries.retain(|entry| entry.slot <= last_slot);
             search.retention = match search.query.deadline_ms {
-                Some(deadline_ms) => Interval::new(
-                    deadline_ms.saturating_sub(window_ms),
-                    deadline_ms.saturating_add(2 * window_ms),
-                ),
                 None if search
                     .entries
                     .iter()
@@ -211,9 +227,7 @@ impl DiskIndex {
                 {
                     None
                 }
-                None => Some(Interval::starting_at(
-                    tip.next_start_ms.saturating_sub(window_ms),
-                )),
+                _ => Some(get_searched_retention(&search.query, &tip)),
             };
         }
         let mut batch = SearchBatch {

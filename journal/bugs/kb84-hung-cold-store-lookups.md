@@ -1,0 +1,22 @@
+# KB84: a hung cold store blocked `expired` answers that need no cold data
+
+Found by a model tester on release 0.3.1. Two lookups of old transfers in a hung store made a transfer that had just expired `indeterminate`.
+
+## Cause
+
+All searches of the history shared two permits, and a search kept its permit until the store's timeout of 30 s.
+
+## Fix
+
+A search whose time overlaps no history table runs under the permits of the live index.
+
+What remains: a search reads history from one window before its deadline, so on a chain with steady traffic it needs tables that are in the cold store, and is `indeterminate` while that hangs.
+The attester checks one assertion at a time, so a peer's assertion about cold history delays its other attestations for up to 30 s.
+
+## Tests
+
+`a_hung_history_is_indeterminate_and_delays_no_recent_answer` in the API's tests, and `query_that_needs_only_live_tables_is_recognized_and_reads_no_cold_store` in the index's.
+
+## Cost
+
+None.
