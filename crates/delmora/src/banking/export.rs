@@ -1,6 +1,5 @@
 //! What `delmora blocks` and `delmora statement` share.
 
-use std::fs::File;
 use std::io::{self, ErrorKind, Write, stdout};
 use std::path::PathBuf;
 
@@ -10,6 +9,7 @@ use delmora_banking::export::{Coverage, ExportFormat};
 use delmora_banking::output::{OutputFile, OutputKind};
 use delmora_banking::range::Range;
 use delmora_types::print_diagnostic;
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::{RangeArguments, run_until_interrupt};
 
@@ -36,28 +36,30 @@ enum Format {
     Csv,
 }
 
-/// Completes on the signal that ends a followed `range`.
-pub async fn wait_for_stop(range: Range) -> io::Result<()> {
-    match range.follow {
-        true => tokio::signal::ctrl_c().await,
-        false => std::future::pending().await,
+/// Completes on the signal that ends a followed `range`, also if that arrives before the first poll.
+pub fn wait_for_stop(range: Range) -> impl Future<Output = io::Result<()>> {
+    let listener = range.follow.then(|| signal(SignalKind::interrupt()));
+    async {
+        match listener {
+            Some(listener) => listener?.recv().await,
+            None => std::future::pending().await,
+        };
+        Ok(())
     }
 }
 
 impl ExportArguments {
-    /// Runs `export` on the chosen output. A JSON Lines file has `json_kind`.
+    /// Runs `export` on the chosen output. A file has `json_kind` or `csv_kind`.
     pub fn run_export(
         self,
-        json_kind: OutputKind,
+        [json_kind, csv_kind]: [OutputKind; 2],
         export: impl AsyncFnOnce(Range, ExportFormat, &mut dyn Write) -> Result<Coverage>,
     ) -> Result<()> {
         let range = self.range.into_range(self.follow);
         let has_csv_extension = (self.output.as_ref().and_then(|path| path.extension()))
             .is_some_and(|extension| extension.eq_ignore_ascii_case("csv"));
         let (format, kind) = match (self.format, has_csv_extension) {
-            (Some(Format::Csv), _) | (None, true) => {
-                (ExportFormat::Csv, ExportFormat::Csv.get_output_kind())
-            }
+            (Some(Format::Csv), _) | (None, true) => (ExportFormat::Csv, csv_kind),
             _ => (ExportFormat::JsonLines, json_kind),
         };
         let write_output =
@@ -68,7 +70,7 @@ impl ExportArguments {
         let result = match self.output {
             Some(path) if range.follow => {
                 // The earlier file is kept, because the new one replaces it before it has content.
-                OutputFile::create(
+                let mut file = OutputFile::create(
                     &path,
                     OutputKind {
                         is_evidence: true,
@@ -76,7 +78,6 @@ impl ExportArguments {
                     },
                 )?
                 .commit()?;
-                let mut file = File::options().append(true).open(path)?;
                 let coverage = write_output(&mut file, "interrupted")?;
                 file.sync_all()?;
                 Ok(coverage)
@@ -84,7 +85,7 @@ impl ExportArguments {
             Some(path) => {
                 let mut file = OutputFile::create(&path, kind)?;
                 let coverage = write_output(&mut file, "interrupted; no file was written")?;
-                file.commit().map(|()| coverage)
+                file.commit().map(|_| coverage)
             }
             None => write_output(&mut stdout(), "interrupted"),
         };
