@@ -21,6 +21,14 @@ pub fn rebuild_proofs(
     ensure!(data_directory.is_dir(), "it is not a data directory");
     let cold_store = cold_store_url.as_ref().map(build_cold_store_config);
     let mut source = Source::open(data_directory, genesis, cold_store.as_ref())?;
+    // Another network's genesis would accept no change in these blocks, and so miss no proof.
+    if let Source::Archive { reader, .. } = &source {
+        let (stored, expected) = (reader.get_network_id(), genesis.get_network_id());
+        ensure!(
+            stored == expected,
+            "it belongs to network_id {stored}, but the genesis has network_id {expected}"
+        );
+    }
     let store = ProofStore::open(data_directory)?;
     let verifier = ProofVerifier::new(genesis.clone());
     let progress_bar = create_progress_bar(source.estimate_slot_count(), "slots");

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::path::Path;
 
-use delmora_types::{Batch, FinalizedBlock, Slot};
+use delmora_types::{Batch, FinalizedBlock, Hash, Slot};
 use parking_lot::Mutex;
 
 use super::catalog::{Catalog, CatalogFiles};
@@ -93,11 +93,27 @@ impl ArchiveReader {
         Ok(read_catalog(&self.root, &self.layout)?.last_slot)
     }
 
-    /// Returns the slot after the last one that was moved to a cold store.
+    /// Returns the network to which the data directory belongs.
+    pub fn get_network_id(&self) -> Hash {
+        self.layout.network_id
+    }
+
+    /// Returns the slot after the last one that was moved to a cold store and has not been copied back.
     pub fn read_first_local_slot(&self) -> Result<Slot> {
-        Ok(read_catalog(&self.root, &self.layout)?
-            .last_cold_slot
-            .next())
+        let mut slot = read_catalog(&self.root, &self.layout)?.last_cold_slot;
+        while slot > Slot(0) {
+            let number = self.layout.get_segment_number(slot);
+            if self
+                .iter_copies(number, Tier::Local)
+                .next()
+                .transpose()?
+                .is_none()
+            {
+                break;
+            }
+            slot = self.layout.get_first_slot(number).saturating_sub(1);
+        }
+        Ok(slot.next())
     }
 
     /// Returns the block of `slot`, which must be between 1 and [`Self::read_last_slot`].

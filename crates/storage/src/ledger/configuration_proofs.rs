@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
+use delmora_types::Configuration;
 use delmora_types::governance::ConfigurationProof;
 use parking_lot::RwLock;
 
@@ -57,10 +58,29 @@ impl ProofStore {
         }
     }
 
-    /// Durably stores the verified proof of configuration `number`, unless one is stored. Returns
-    /// whether it was missing or damaged.
+    /// Forgets the first proof that does not follow from `genesis`, as in a directory of another
+    /// network, and all later ones. Peers supply them again.
+    pub(super) fn discard_foreign_proofs(mut self, genesis: &Configuration) -> Self {
+        let (proofs, mut configuration) = (self.proofs.get_mut(), genesis.clone());
+        while let number = configuration.get_number() + 1
+            && let Some(proof) = proofs.get(&number)
+        {
+            match proof.build_configuration(&configuration) {
+                Ok(next) => configuration = next,
+                Err(error) => {
+                    tracing::warn!(number, %error, "a configuration proof is not of this chain");
+                    proofs.split_off(&number);
+                }
+            }
+        }
+        self
+    }
+
+    /// Durably stores the verified proof of configuration `number`, unless one of the same
+    /// configuration is stored. Returns whether it was missing, damaged or of another chain.
     pub fn store_proof(&self, number: u64, proof: &ConfigurationProof) -> Result<bool> {
-        if self.proofs.read().contains_key(&number) {
+        let get_hash = |proof: &ConfigurationProof| proof.commitment.summary.configuration_hash;
+        if self.proofs.read().get(&number).map(get_hash) == Some(get_hash(proof)) {
             return Ok(false);
         }
         self.directory.create_durably()?;

@@ -82,7 +82,7 @@ impl Ledger {
                 unsynced_blocks: VecDeque::new(),
             }),
             sync_error: Mutex::default(),
-            proofs: ProofStore::load(root),
+            proofs: ProofStore::load(root).discard_foreign_proofs(genesis),
             archive,
             options,
             genesis: genesis.clone(),

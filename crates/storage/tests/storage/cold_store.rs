@@ -79,6 +79,19 @@ fn evicted_segments_serve_reads_and_an_index_rebuild() {
 }
 
 #[test]
+fn segment_that_is_copied_back_counts_as_local() {
+    let mut fixture = Fixture::new();
+    let config = build_directory_config(&fixture, 0);
+    drop(open_evicted_ledger(&mut fixture, &config, 1));
+    let archive = ArchiveReader::open(&fixture.get_data_path(), None).unwrap();
+    assert_eq!(archive.read_first_local_slot().unwrap(), Slot(257));
+    let object_path = get_object_path(&fixture, "v2-000000000001.segment");
+    fs::copy(object_path, fixture.get_segment_path(1)).unwrap();
+    assert_eq!(archive.read_first_local_slot().unwrap(), Slot(1));
+    assert!(archive.read_block(Slot(1)).unwrap() == fixture.blocks[0]);
+}
+
+#[test]
 fn segments_within_the_budget_stay_local() {
     let mut fixture = Fixture::new();
     fixture.extend_ledger(&mut fixture.open_manual_ledger(), 4 * 256, 0);

@@ -325,3 +325,34 @@ fn read_far_into_missing_files_starts_their_rebuild_without_a_scan_of_the_chain(
     }
     read_page().unwrap();
 }
+
+#[test]
+fn configuration_proof_of_another_network_is_not_served_and_is_replaced() {
+    let path = "configurations/v1-0000000001.proof";
+    let [source, mut target] = [1, 2].map(|seed| build_machine(seed, false));
+    let proofs = source
+        .fill_ledger(LAST_SLOT)
+        .get_reader()
+        .list_configuration_proofs(0, 9);
+    let restarted = source.open_ledger().unwrap().get_reader();
+    assert!(proofs.len() > 1 && restarted.list_configuration_proofs(0, 9) == proofs);
+
+    target.chain = &crate::simulated::OTHER_CHAIN;
+    target
+        .disk
+        .get_root()
+        .create_subdirectory("configurations")
+        .unwrap();
+    write_file(&target.disk, path, &read_file(&source.disk, path));
+    let mut ledger = target.open_ledger().unwrap();
+    assert!(
+        ledger
+            .get_reader()
+            .list_configuration_proofs(0, 9)
+            .is_empty()
+    );
+    for proof in &proofs[..2] {
+        ledger.store_proof(1, proof).unwrap();
+        assert!(ledger.get_reader().list_configuration_proofs(0, 9) == [proof.clone()]);
+    }
+}

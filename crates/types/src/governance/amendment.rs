@@ -177,6 +177,12 @@ impl ConfigurationProof {
             "commitment",
             "it does not yield the anchor {chain_hash}"
         );
+        self.build_configuration(previous)
+    }
+
+    /// Returns the configuration after `previous` if the commitment has its hash, which fails in
+    /// another network. It checks neither the certificate nor the anchor.
+    pub fn build_configuration(&self, previous: &Configuration) -> Result<Configuration> {
         let configuration = self.amendment.amend_configuration(previous)?;
         let (expected, found) = (
             self.commitment.summary.configuration_hash,
