@@ -28,6 +28,10 @@ Rejected: a read that blocks for 60 s. It would hold the threads of lookups, and
 `crates/storage/tests/storage/read_errors.rs` has an outage and a bad sector for the sites, and the simulator has `read_outages_on_all_validators_lose_nothing`. Random fault plans include such outages.
 The migration has no test of an outage, because SQLite bypasses the simulated disk.
 
+## Case
+
+Both scripts pass: no slot is missing after the outage, and the chain resumes after the restart with every confirmed transfer.
+
 ## Cost
 
 A bad sector that no second copy covers is repaired 60 s later: twice that for both catalogs or manifests, and 60 s for each such WAL file. An outage of more than 60 s on all validators, which spares `identity.json` or begins after the start, can need an operator to rename the originals back.

@@ -26,6 +26,10 @@ Rejected: not copying the ids. A damaged file that is still partly readable woul
 because a gap of other slots hides a hole until it closes. Its three tests (the reported sequence, one lost object, and random losses, backups and adoptions) fail without the fix.
 The sample `index-hole-v3` was written by the unfixed code.
 
+## Case
+
+The tester's script passes: all 20 transfers stay `finalized`, and the second submission is `already_finalized`.
+
 ## Cost
 
 An index that lost a history table under 0.3.0 or 0.3.1 reads the blocks of that time again, or of all its catalogs' time. If that reaches into the last three windows, the validator is not ready meanwhile.

@@ -21,6 +21,10 @@ Two rules against joining chains came with it. Eviction never replaces an object
 
 In `crates/storage/tests/storage/eviction.rs`: `bad_sector_in_an_object_is_repaired_and_an_unreadable_object_stops_no_scrub`, and the two tests with another chain. Only the case covers the real directory's `EIO`.
 
+## Case
+
+The tester's script passes: the object with the bad sector and an older one with a flipped bit are both rewritten.
+
 ## Cost
 
 During an outage of reads that lasts for minutes while the directory stays visible, about one segment a minute counts as damaged, and is adopted again afterwards. Replacing an object first reads its 256 summaries.

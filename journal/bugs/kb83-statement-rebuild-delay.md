@@ -14,6 +14,11 @@ A read or a scan that finds no start searches backwards in doubling steps, bisec
 
 `read_far_into_missing_files_starts_their_rebuild_without_a_scan_of_the_chain` in `crates/storage/tests/storage/statements.rs`.
 
+## Case
+
+The script allows 30 s. It took 10 s in one run and 31 s in another, at load averages of 66 to 120 on 32 cores. In the slower one the rebuild began after 3 s, and the rest was the replay of 68 periods.
+A third run did not get past its set-up, because the validator was not ready within 120 s at a load average of 120; the cause was not established.
+
 ## Cost
 
 Up to two reads of a file for each doubling of the missing range, at most once a second.

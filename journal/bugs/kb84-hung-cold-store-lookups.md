@@ -17,6 +17,10 @@ The attester checks one assertion at a time, so a peer's assertion about cold hi
 
 `a_hung_history_is_indeterminate_and_delays_no_recent_answer` in the API's tests, and `query_that_needs_only_live_tables_is_recognized_and_reads_no_cold_store` in the index's.
 
+## Case
+
+The tester's script passes: three of three such transfers are `expired` while the old lookups hang.
+
 ## Cost
 
 None.

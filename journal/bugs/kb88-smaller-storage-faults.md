@@ -10,6 +10,10 @@ Found by model testers on release 0.3.1. The tests are in `crates/storage/tests/
 | Each failed fsync in a directory store left a copy of the segment | `object_store` gives up the staging path before it syncs | An upload first removes the staging files of its name | `upload_removes_the_staging_files_of_failed_uploads` |
 | A configuration proof of another network was served for ever | Its checksum covers only its number, and a stored proof was never replaced | A start forgets proofs that do not follow from the genesis, and a verified proof replaces one of another configuration | `configuration_proof_of_another_network_is_not_served_and_is_replaced` |
 
+## Case
+
+The testers' six cases for these faults pass.
+
 ## Cost
 
 An S3 server that reports a missing object without `NoSuchKey` is treated as failing, so nothing is uploaded to it. SeaweedFS sends the code.
