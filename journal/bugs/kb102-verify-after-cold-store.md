@@ -14,6 +14,8 @@ They now ask only if the local file of an evicted segment is missing. `rebuild-p
 
 `segment_that_is_copied_back_counts_as_local` in `crates/storage/tests/storage/cold_store.rs`.
 
+The tester's script passes. The refusal of another genesis was run once on the binary, and has no test.
+
 ## Cost
 
 One more read of the slot table of each segment that was copied back.
