@@ -301,3 +301,58 @@ fn files_that_a_power_loss_drops_or_tears_are_rebuilt() {
         check_statements(&ledger);
     }
 }
+
+#[test]
+fn read_far_into_missing_files_starts_their_rebuild_without_a_scan_of_the_chain() {
+    let machine = Machine::new(MemoryFileSystem::new(1), false);
+    let ledger = machine.fill_ledger(1_000);
+    let run_step = || ledger.run_step(BackgroundTask::StatementRepair).unwrap();
+    (0..400).for_each(|_| _ = run_step());
+    drop(ledger);
+    for first_slot in (721..960).step_by(8) {
+        assert!(
+            machine
+                .disk
+                .inject_fault(DiskFault::DeletedFile, &get_file_path(first_slot))
+        );
+    }
+    let ledger = machine.open_ledger().unwrap();
+    let read_page = || (ledger.get_reader()).read_statement_page(MemberId(0), Slot(945), Slot(952));
+    // Each round ends with a pause. A scan from slot 1 would need 23 rounds.
+    for _ in 0..3 {
+        let _ = read_page();
+        while ledger.run_step(BackgroundTask::StatementRepair).unwrap() {}
+    }
+    read_page().unwrap();
+}
+
+#[test]
+fn configuration_proof_of_another_network_is_not_served_and_is_replaced() {
+    let path = "configurations/v1-0000000001.proof";
+    let [source, mut target] = [1, 2].map(|seed| build_machine(seed, false));
+    let proofs = source
+        .fill_ledger(LAST_SLOT)
+        .get_reader()
+        .list_configuration_proofs(0, 9);
+    let restarted = source.open_ledger().unwrap().get_reader();
+    assert!(proofs.len() > 1 && restarted.list_configuration_proofs(0, 9) == proofs);
+
+    target.chain = &crate::simulated::OTHER_CHAIN;
+    target
+        .disk
+        .get_root()
+        .create_subdirectory("configurations")
+        .unwrap();
+    write_file(&target.disk, path, &read_file(&source.disk, path));
+    let mut ledger = target.open_ledger().unwrap();
+    assert!(
+        ledger
+            .get_reader()
+            .list_configuration_proofs(0, 9)
+            .is_empty()
+    );
+    for proof in &proofs[..2] {
+        ledger.store_proof(1, proof).unwrap();
+        assert!(ledger.get_reader().list_configuration_proofs(0, 9) == [proof.clone()]);
+    }
+}
