@@ -1,0 +1,16 @@
+# KB43: three lagging validators hid the healthy one
+
+A model tester listed four of ten validators and cut three of them off. An edited batch was paid twice, and `reconcile --compare` reported a paid row as `missing`.
+
+**Cause.** The tip was the highest of the first three answers, and the batch search and the comparison took it for the present.
+
+**Fix.** Both clients ask every listed validator, until one proves a block that is stamped after the call or all have answered or failed. Those that answered are asked again, so a hung one costs about a slot.
+The batch search and a comparison without an end use `wait_for_current_slot`, which accepts only such a block and otherwise fails. Other reads still work in a halt.
+In the first 64 slots, Rust takes the header from the slot's proof. Python has no read that needs a current slot, and there waits for every answer.
+
+A tip that is merely recent does not suffice: one that is 3 s old lacks the row that was just paid.
+
+**Tests.** `a_batch_is_not_sent_while_every_listed_validator_lags`, and Python's `test_three_lagging_validators_do_not_hide_the_tip`. Both of the tester's scripts pass.
+
+**Cost.** One or two requests to every listed validator instead of five at most. A new batch and an open comparison wait for the next block, and fail in a halt, or if the bank's clock is ahead by more than `--timeout`.
+A clock that is behind accepts a tip that is older by as much.

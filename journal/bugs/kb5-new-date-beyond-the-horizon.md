@@ -1,0 +1,13 @@
+# KB5: a paid id was paid again under a new date beyond the horizon
+
+A model tester paid a file, and submitted it six windows later with a new date, and with a `--previous-date` that was too late. Each was paid again. **This is partly fixed.**
+
+A proof of absence covers one window, so a search of all time costs 122 claims for each row and year. No bounded search exists without state.
+
+`DateRecord` now stores one deadline for each submission, under the digest of the file's sorted ids. A later run with the same ids also probes those deadlines, at any age, and a use stops the file.
+The record only adds probes, so a failure to write it is a warning. It also tells `status` that a body with an open deadline was sent, and may be pending at an unlisted validator.
+
+**What remains.** Beyond the horizon, an id is still paid again from another `state_directory`, or in a file with another set of ids. Where a file's rows have several deadlines, only the earliest one that was sent is recorded.
+
+Tests: `a_file_that_this_machine_paid_is_refused_under_a_new_date_beyond_the_horizon`; `an_id_that_another_machine_paid_is_refused_beyond_the_horizon` is expected to fail. The tester's script passes.
+Cost: 24 bytes and an fsync for each file and date. A recurring file with exactly the same ids now needs `--reuse-ids` at any interval.
