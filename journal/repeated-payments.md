@@ -1,5 +1,7 @@
 # Repeating a payment safely
 
+The files of KB3, KB10 and KB40 in `bugs/` replace two of the choices below: which statuses clear an id, and how a use under another date is recognized.
+
 ## Problem
 
 With a deduplication window, the ledger forgets an id after three days. Release 0.2.0 hid that, and paid twice with exit status 0 in four ways, each reproduced on processes with a window of 20 s:
