@@ -18,12 +18,14 @@ use crate::input::{Row, compute_expiry_ms};
 use crate::network::Network;
 use crate::state_file::{ID_BYTES, append_entries, decode_entries, describe_failure, encode_entry};
 
+type ExpiriesById = HashMap<[u8; ID_BYTES], Vec<u64>>;
+
 /// The renewals that this machine has sent.
 pub struct RenewalRecord {
     parameters: Parameters,
     directory: PathBuf,
     /// The entries of each file. They are `None` until it is read.
-    files: HashMap<String, Option<HashMap<[u8; ID_BYTES], Vec<u64>>>>,
+    files: HashMap<String, Option<ExpiriesById>>,
 }
 
 impl RenewalRecord {
@@ -142,7 +144,7 @@ impl RenewalRecord {
     }
 }
 
-fn read_entries(path: &Path) -> Result<HashMap<[u8; ID_BYTES], Vec<u64>>> {
+fn read_entries(path: &Path) -> Result<ExpiriesById> {
     let bytes = fs::read(path).with_context(|| describe_failure("read", path))?;
     let mut expiries_ms = HashMap::<_, Vec<_>>::new();
     for (id, expiry_ms) in decode_entries(&bytes) {
