@@ -112,22 +112,32 @@ async fn visit_probes<E: From<Error>>(
     }
 }
 
-/// Withdraws the statuses that say nothing about the body with `key` before its deadline.
+/// Withdraws the statuses that say nothing about the body with `key`, which was looked up after `start_ms`.
 fn discount_open_state(
     payment: &Payment,
     key: LookupKey,
     merged: &mut MergedLookup,
+    start_ms: u64,
     parameters: &Parameters,
 ) {
     let deadline_ms =
         (key.expires_at_ms).and_then(|_| AbsenceClaim::from(key).get_deadline_ms(parameters));
-    let Some(deadline_ms) = deadline_ms.filter(|deadline_ms| *deadline_ms >= get_unix_time_ms())
-    else {
+    let Some(deadline_ms) = deadline_ms else {
         return;
     };
-    let is_sent = payment.searched_expiries_ms.contains(&deadline_ms);
-    // No history is read yet, and a body that was sent can be pending at any other validator.
-    if merged.state == BodyState::Indeterminate || is_sent && merged.state == BodyState::Unknown {
+    let is_open = deadline_ms >= start_ms;
+    let is_void = match merged.state {
+        // Before the deadline no history is read.
+        BodyState::Indeterminate => is_open,
+        // A body that was sent can be pending at any other validator. One whose chain has passed the
+        // deadline answers with an absence or a use.
+        BodyState::Unknown => {
+            payment.searched_expiries_ms.contains(&deadline_ms)
+                && (is_open || merged.uses.is_empty())
+        }
+        _ => false,
+    };
+    if is_void {
         merged.state = BodyState::Unconfirmed;
     }
 }
@@ -218,7 +228,7 @@ impl Client {
         has_same_content: impl Fn(usize, TransferRef<'_>) -> bool,
         mut visit: impl FnMut(usize, PaymentResult) -> Result<(), E>,
     ) -> Result<(), E> {
-        let pool = &self.pool;
+        let (pool, start_ms) = (&self.pool, get_unix_time_ms());
         let mut open_findings = Vec::from_iter(payments.iter().map(|_| None::<Box<Findings>>));
         let mut indices = Vec::from_iter(0..payments.len());
         for body_index in 0.. {
@@ -232,7 +242,13 @@ impl Client {
                 let (index, parameters) = (indices[position], pool.verifier.get_parameters());
                 let mut findings = (open_findings[index].take())
                     .unwrap_or_else(|| Findings::new(&payments[index], &parameters).into());
-                discount_open_state(&payments[index], keys[position], &mut merged, &parameters);
+                discount_open_state(
+                    &payments[index],
+                    keys[position],
+                    &mut merged,
+                    start_ms,
+                    &parameters,
+                );
                 let compare = |applied: TransferRef<'_>| has_same_content(index, applied);
                 findings.add_body_lookup(body_index, merged, &parameters, compare);
                 let decision = decide_status(&findings.evidence);

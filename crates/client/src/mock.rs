@@ -162,6 +162,11 @@ impl MockNetwork {
         *self.validators[index].submission_counts.lock()
     }
 
+    /// Returns the transfers that validator `index` has received.
+    pub fn list_submitted_transfers(&self, index: usize) -> Vec<Transfer> {
+        self.validators[index].submitted_transfers.lock().clone()
+    }
+
     /// Returns how many keys validator `index` has been asked to look up.
     pub fn count_looked_up_keys(&self, index: usize) -> usize {
         *self.validators[index].looked_up_key_count.lock()

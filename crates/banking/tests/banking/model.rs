@@ -48,7 +48,7 @@ struct Model {
     random: StdRng,
     payments: Vec<Payment>,
     answers: Vec<Answer>,
-    /// The first step that sent each expiry and amount.
+    /// The first step after which a validator had received each expiry and amount.
     sending_steps: HashMap<(u64, u64), usize>,
     _state_directory: tempfile::TempDir,
 }
@@ -87,10 +87,14 @@ impl Model {
         ResultWriter::create(&self.network, &ResultPaths::default(), 0).unwrap()
     }
 
-    fn count_sent_transfers(&self) -> usize {
-        (0..LISTED_COUNT)
-            .map(|index| self.mock.count_submissions(index).1)
-            .sum()
+    fn record_sent_transfers(&mut self, step: usize) {
+        for transfer in
+            (0..LISTED_COUNT).flat_map(|index| self.mock.list_submitted_transfers(index))
+        {
+            let transfer = transfer.as_ref();
+            let content = (transfer.get_expires_at_ms(), transfer.get_amount_minor());
+            self.sending_steps.entry(content).or_insert(step);
+        }
     }
 
     fn change_behaviors(&mut self) {
@@ -163,16 +167,7 @@ impl Model {
             reuses_ids: *reuses_ids,
             batch_id: None,
         };
-        let sent_count = self.count_sent_transfers();
         let result = submit_rows(&self.network, &rows, &options, self.create_writer()).await;
-        let is_open = result.as_ref().is_ok_and(Summary::has_open_rows);
-        // A request of a command that timed out can arrive after its end.
-        if self.count_sent_transfers() > sent_count || is_open {
-            let expiry_ms = rows[0].unsigned.as_ref().get_expires_at_ms();
-            self.sending_steps
-                .entry((expiry_ms, amount_minor))
-                .or_insert(step);
-        }
         match result {
             Ok(summary) => self.record_answer(step, index, Some(amount_minor), summary),
             Err(error) => assert!(error.is::<OutcomeOpen>(), "{error:#}"),
@@ -263,8 +258,10 @@ async fn check_seed(seed: u64) -> (usize, usize) {
     let mut model = Model::start(seed).await;
     for step in 0..STEP_COUNT {
         model.run_step(step).await;
+        model.record_sent_transfers(step);
     }
     let applied = model.list_final_transfers().await;
+    model.record_sent_transfers(STEP_COUNT);
     (0..LISTED_COUNT).for_each(|index| model.mock.set_behavior(index, Behavior::Honest));
     model.network.set_timeout(Duration::from_secs(60));
     for index in 0..model.payments.len() {

@@ -404,7 +404,7 @@ async fn a_recorded_renewal_is_pending_and_then_finalized_under_the_first_date()
         false,
     );
     fixture.options.previous_date_ms = Some(fixture.get_date_ms(60));
-    fixture.network.set_timeout(Duration::from_millis(300));
+    fixture.network.client_config.submit_timeout = Duration::from_millis(300);
     fixture.mock.set_halted(true);
     assert_counts(
         &fixture.submit_text(&text, 1).await.unwrap(),
@@ -412,7 +412,6 @@ async fn a_recorded_renewal_is_pending_and_then_finalized_under_the_first_date()
         true,
     );
     fixture.options.previous_date_ms = None;
-    fixture.network.set_timeout(Duration::from_secs(60));
     assert_counts(
         &fixture.look_up_text(&text, 60).await,
         &[(Pending, 1)],
@@ -495,6 +494,30 @@ async fn one_payment_confirms_only_one_of_two_dates_that_are_pending_together() 
     let (first, second, ()) = tokio::join!(submit_after(4, 0), submit_after(1, 1), resume_chain);
     assert_counts(&first, &[(Finalized, 1)], false);
     assert_counts(&second, &[(PaidBeforeDate, 1)], false);
+}
+
+#[tokio::test]
+async fn a_sent_row_with_a_reused_id_is_open_although_no_listed_validator_holds_it() {
+    let text = format!("{HEADER}A,1,5,EUR");
+    let mut fixture = Fixture::start(&text, 25).await;
+    assert_counts(
+        &fixture.look_up_text(&text, 0).await,
+        &[(PaidBeforeDate, 1)],
+        false,
+    );
+    fixture.options.reuses_ids = true;
+    fixture.network.client_config.submit_timeout = Duration::from_millis(300);
+    fixture.mock.set_halted(true);
+    assert_counts(
+        &fixture.submit_text(&text, 0).await.unwrap(),
+        &[(Pending, 1)],
+        true,
+    );
+    assert_counts(
+        &fixture.look_up_text(&text, 0).await,
+        &[(Indeterminate, 1)],
+        true,
+    );
 }
 
 #[tokio::test]

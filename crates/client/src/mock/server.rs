@@ -79,6 +79,7 @@ pub(super) struct Validator {
     pub chain: Arc<Chain>,
     pub behavior: Mutex<Behavior>,
     pub submission_counts: Mutex<(usize, usize)>,
+    pub submitted_transfers: Mutex<Vec<Transfer>>,
     pub looked_up_key_count: Mutex<usize>,
 }
 
@@ -89,6 +90,7 @@ impl Validator {
             chain,
             behavior: Mutex::new(Behavior::Honest),
             submission_counts: Mutex::default(),
+            submitted_transfers: Mutex::default(),
             looked_up_key_count: Mutex::default(),
         }
     }
@@ -252,6 +254,9 @@ impl Validator {
         behavior: Behavior,
     ) -> Vec<TransferResult> {
         let transfers: Vec<_> = Transfer::decode_all(body).unwrap_or_default();
+        self.submitted_transfers
+            .lock()
+            .extend_from_slice(&transfers);
         {
             let (request_count, transfer_count) = &mut *self.submission_counts.lock();
             (*request_count, *transfer_count) =
