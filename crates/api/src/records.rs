@@ -75,7 +75,7 @@ pub(crate) fn check_change(
     tip.check_change(&change).map_err(convert_error)
 }
 
-/// G8: requires that a quorum of the validators that will run `version` implements it.
+/// G8: requires that the validators which lack `version`, and so will stop, leave a fault margin.
 fn check_version_support(
     backend: &dyn Backend,
     governance: &Governance,
@@ -120,13 +120,43 @@ fn check_version_support(
             .filter(|index| !is_supporting(*index))
             .map(|index| index.0),
     );
-    if missing.len() > latest.get_max_faults() {
+    let max_missing_count = latest.get_max_faults().saturating_sub(1);
+    if missing.len() > max_missing_count {
         return Err(format!(
             "{} validators must report that they implement version {version}, but {missing:?} do not; upgrade them first",
-            latest.get_quorum()
+            latest.get_validator_count() - max_missing_count
         ));
     }
     Ok(())
+}
+
+/// What a thief signed with a suspended member's key would be valid again without a new key.
+fn check_key_replacement(
+    latest: &Configuration,
+    change: &Change,
+    id: MemberId,
+) -> Result<(), ApiError> {
+    let Some(member) = latest.find_member(id) else {
+        return Ok(());
+    };
+    let new_key = change
+        .operations
+        .iter()
+        .rev()
+        .find_map(|operation| match operation {
+            Operation::SetMemberKey {
+                id: owner,
+                public_key,
+            } if *owner == id => Some(public_key),
+            _ => None,
+        });
+    if new_key.is_some_and(|key| *key != member.public_key) {
+        return Ok(());
+    }
+    let reason = format!(
+        "member {id} can be resumed only with a new key; add --set-member-key to this change"
+    );
+    Err(convert_error(Error::reject_field("operations", reason)))
 }
 
 /// Checks what execution does not, because it depends on the release.
@@ -137,6 +167,9 @@ fn check_limits(
 ) -> Result<(), ApiError> {
     if let GovernanceRecord::Change { change, .. } = record {
         for operation in &change.operations {
+            if let Operation::ResumeMember { id } = *operation {
+                check_key_replacement(tip.get_governance().get_latest(), change, id)?;
+            }
             if let Operation::SetProtocolVersion {
                 protocol_version, ..
             } = *operation

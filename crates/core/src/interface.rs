@@ -38,6 +38,8 @@ pub enum Input {
     LinkReset(ValidatorIndex),
     /// The consensus link to this peer closed.
     LinkClosed(ValidatorIndex),
+    /// Whether more than `f` peers see two processes with this validator's key. It may be repeated.
+    DuplicateKeyReported(bool),
     /// Transfers whose signatures the driver verified. The driver charges each its
     /// [`Transfer::get_pending_size`], until [`Action::ReleaseQuota`], and bounds the total.
     Submit {

@@ -100,6 +100,10 @@ impl RepeatChain {
 }
 
 impl History for RepeatChain {
+    fn read_saved_state(&self, _: Slot) -> Option<std::sync::Arc<ChainState>> {
+        None
+    }
+
     fn read_block(&self, _: Slot) -> Option<FinalizedBlock> {
         Some(self.tip.clone())
     }

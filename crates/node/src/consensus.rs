@@ -14,7 +14,7 @@ use delmora_types::{Assertion, Hash, SignatureSet, ValidatorIndex};
 use tokio::sync::oneshot;
 
 use crate::clock::Clock;
-use crate::health::describe_retirement;
+use crate::health::{describe_retirement, has_duplicate_key};
 use crate::history::HistoryServer;
 use crate::inbox::Command;
 use crate::jobs::JobPool;
@@ -254,6 +254,8 @@ impl ConsensusLoop {
             return;
         }
         self.next_snapshot_ms = now.monotonic_ms + SNAPSHOT_INTERVAL_MS;
+        let report = Input::DuplicateKeyReported(has_duplicate_key(&self.state));
+        self.replica.handle_input(now, report);
         let snapshot = CoreSnapshot::new(&self.replica);
         if has_become_ready {
             self.is_ready = true;

@@ -235,9 +235,9 @@ fn load_setup(config: &Config) -> Result<(Setup, Arc<ValidatorKeys>), Error> {
             genesis_file: config.genesis_file.clone(),
             cause,
         })?;
-    if config.consensus.override_signing_floor {
+    if let Some(slot) = config.consensus.override_signing_floor {
         tracing::warn!(
-            "the signing floor is overridden: this validator may contradict its lost votes"
+            "the signing floor is overridden if the chain is halted after slot {slot}: this validator may contradict its lost votes"
         );
     }
     let setup = Setup {

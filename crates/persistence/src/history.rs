@@ -44,6 +44,10 @@ impl History for LedgerHistory<'_> {
     fn get_state(&self) -> Arc<ChainState> {
         self.reader.get_state()
     }
+
+    fn read_saved_state(&self, slot: Slot) -> Option<Arc<ChainState>> {
+        self.get_reader(slot)?.read_period_state(slot).ok()
+    }
 }
 
 /// Returns what the ledger lacks, without I/O.

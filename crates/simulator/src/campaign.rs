@@ -46,12 +46,20 @@ fn run_phases(simulation: &mut Simulation, random: &mut SmallRng) -> Verdict {
         // A change of the validators takes about ten slots and a window.
         simulation.plan_random_changes(3 * duration_ms);
         simulation.run_random_faults(3 * duration_ms)?;
-        return simulation.require_reconfiguration();
+        simulation.create_missing_backups();
+        simulation.require_reconfiguration()?;
+    } else {
+        simulation.run_random_faults(duration_ms)?;
+        simulation.create_missing_backups();
+        let quorum = simulation.heal_one_quorum()?;
+        simulation.require_progress(quorum)?;
+        simulation.require_full_recovery()?;
     }
-    simulation.run_random_faults(duration_ms)?;
-    let quorum = simulation.heal_one_quorum()?;
-    simulation.require_progress(quorum)?;
-    simulation.require_full_recovery()
+    // A marked backup needs the WAL's files.
+    if simulation.get_scenario().uses_real_storage && random.random_ratio(1, 4) {
+        simulation.run_state_loss_phase()?;
+    }
+    Ok(())
 }
 
 /// Runs one seed. A violation or a panic becomes the summary's only failure.

@@ -41,6 +41,7 @@ mod selector;
 mod signing_history;
 mod simulation;
 mod soak;
+mod state_loss;
 mod storage_driver;
 mod submissions;
 mod summary;

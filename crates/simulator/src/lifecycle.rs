@@ -126,7 +126,8 @@ impl Simulation {
     pub(crate) fn start_process(&mut self, node: NodeIndex) -> Verdict {
         let (validator, is_honest) = (self.nodes[node].validator, self.nodes[node].is_honest);
         let mut config = self.scenario.configs[validator.to_usize()].clone();
-        config.override_signing_floor |= !is_honest;
+        config.ignores_lost_state = !is_honest;
+        config.override_signing_floor = self.nodes[node].overridden_slot;
         let joining = self.scenario.get_joining_validators();
         let setup = Setup {
             verifier: self.keyring.verifier.clone(),

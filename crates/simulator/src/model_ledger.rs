@@ -113,6 +113,11 @@ impl ModelHistory<'_> {
 }
 
 impl History for ModelHistory<'_> {
+    fn read_saved_state(&self, slot: Slot) -> Option<Arc<ChainState>> {
+        self.get_block(slot)?;
+        Some(self.chain.get_state(slot).clone().into())
+    }
+
     fn read_block(&self, slot: Slot) -> Option<FinalizedBlock> {
         self.get_block(slot).cloned()
     }

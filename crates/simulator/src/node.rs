@@ -34,6 +34,8 @@ pub(crate) struct Node {
     pub has_skipped_blocks: bool,
     /// The last slot before a state sync through which the archive had no gap.
     pub complete_through: Slot,
+    /// The value of `--override-signing-floor` at the next start.
+    pub overridden_slot: Option<Slot>,
     /// Counts crashes.
     pub incarnation: u32,
     pub process: Option<Process>,

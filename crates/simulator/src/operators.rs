@@ -8,7 +8,7 @@ use delmora_types::governance::{
     Change, Governance, GovernanceRecord, Operation, Participant, TrustedConfiguration,
     ValidatorAction,
 };
-use delmora_types::{MemberId, SecretKey, ValidatorIndex};
+use delmora_types::{MemberId, SecretKey, Slot, ValidatorIndex};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -99,6 +99,27 @@ impl Simulation {
     /// Lists the joining validators in `bootstrap_peers` of the validators that start from now on.
     pub fn set_bootstrap_peers(&mut self) {
         self.operators.has_bootstrap_peers = true;
+    }
+
+    /// Restarts `validators` with `--override-signing-floor SLOT`, which stays on their command lines.
+    pub fn override_signing_floor(&mut self, validators: ValidatorSet, slot: Slot) -> Verdict {
+        self.history.overridden_slot = Some(slot);
+        for validator in validators.iter() {
+            self.nodes[validator.to_usize()].overridden_slot = Some(slot);
+            // The override permits it to contradict what it forgot.
+            if self.history.has_lost_disk(validator) {
+                self.history.record_disk_loss(validator, slot);
+            }
+        }
+        self.run_with_fault(Fault::Crash(validators, Crash::Kill), 100)
+    }
+
+    /// Tells `validator` whether its peers see a second process with its key.
+    pub fn report_duplicate_key(&mut self, validator: ValidatorIndex, is_duplicated: bool) {
+        self.push_input(
+            validator.to_usize(),
+            Input::DuplicateKeyReported(is_duplicated),
+        );
     }
 
     /// Plans changes within `duration_ms` that add every joining validator. Every set tolerates the faults of the first.

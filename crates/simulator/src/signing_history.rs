@@ -52,6 +52,8 @@ struct SignerHistory {
 
 pub(crate) struct SigningHistory {
     pub byzantine: ValidatorSet,
+    /// R6.4: the slot of the latest override, after which a window of coin shares may leave early.
+    pub overridden_slot: Option<Slot>,
     backup_views: u32,
     signers: Vec<SignerHistory>,
     slots: BTreeMap<Slot, SlotHistory>,
@@ -83,6 +85,7 @@ impl SigningHistory {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
             byzantine: scenario.get_byzantine_validators(),
+            overridden_slot: None,
             backup_views: scenario.parameters.backup_views,
             signers: vec![SignerHistory::default(); scenario.validator_count],
             slots: BTreeMap::new(),
@@ -404,7 +407,9 @@ impl SigningHistory {
     ) -> Verdict {
         let history = self.slots.entry(slot).or_default();
         let is_full_view = chain.get_committee(slot).is_full_view(view);
-        if is_full_view && history.revealed_views.insert(view) {
+        let window = chain.get_committee(slot).get_parameters().window;
+        let is_overridden = (self.overridden_slot).is_some_and(|halted| slot <= halted + window);
+        if is_full_view && !is_overridden && history.revealed_views.insert(view) {
             let finished_count = (history.voters.iter())
                 .filter(|((vote_view, kind, _), _)| {
                     *vote_view == view && matches!(kind, VoteKind::Lock(_))

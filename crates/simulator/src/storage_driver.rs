@@ -70,6 +70,7 @@ impl Simulation {
         self.record_durable_entries(node, &group.records)?;
         if (group.records.iter())
             .any(|entry| matches!(entry.record, Record::Rejoin(state) if state.is_state_lost))
+            && self.nodes[node].overridden_slot != Some(self.chain.get_tip())
         {
             self.history
                 .record_loss_detection(self.nodes[node].validator);

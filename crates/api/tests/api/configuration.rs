@@ -1,9 +1,9 @@
 //! The admission of records, and the proofs and state of changes.
 
 use delmora_api::Limits;
-use delmora_types::api::{ChangeStatus, ConfigurationProofPage, RecordRequest};
+use delmora_types::api::{ChangeStatus, ConfigurationProofPage, PeerStatus, RecordRequest};
 use delmora_types::governance::{Change, ConfigurationHistory, GovernanceRecord, Operation};
-use delmora_types::{MemberId, Slot, View};
+use delmora_types::{MemberId, Slot, ValidatorIndex, View};
 
 use crate::authority::Authority;
 use crate::fixture::*;
@@ -87,6 +87,34 @@ async fn a_record_that_a_block_would_skip_is_refused_with_its_cause() {
             .json(&approve_change(&fixture, build_change(1), 2));
     expect_problem(request.send().await.unwrap(), 422, Some("record")).await;
     assert_eq!(fixture.backend.ledger.lock().records, []);
+}
+
+#[tokio::test]
+async fn a_version_switch_must_leave_a_fault_margin() {
+    let fixture = Fixture::start().await;
+    let change = Change {
+        operations: vec![Operation::SetProtocolVersion {
+            protocol_version: 3,
+            deduplication_window_ms: None,
+        }],
+        ..build_change(1)
+    };
+    // The second refusal is that of execution, since version 3 is already in force.
+    for (last_upgraded, is_margin_missing) in [(2, true), (3, false)] {
+        let build_peer = |index| PeerStatus {
+            validator: ValidatorIndex(index),
+            finalized_slot: None,
+            connected: true,
+            supported_protocol_version: Some(3),
+        };
+        fixture.backend.ledger.lock().peers = (1..=last_upgraded).map(build_peer).collect();
+        let request = fixture
+            .build_post("/v1/configuration/dry-run")
+            .json(&change);
+        let problem = expect_problem(request.send().await.unwrap(), 422, Some("record")).await;
+        let has_reason = problem.detail.contains("4 validators must report");
+        assert_eq!(has_reason, is_margin_missing, "{problem:?}");
+    }
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-//! Rules of a full coin view (C1-C6), which has no timer. A sampled view shares its coin and timeout.
+//! Rules of a full coin view (C1-C6), which has no timer except after an override. A sampled view shares its coin and timeout.
 
 use delmora_types::{Coin, ValidatorIndex, View};
 
@@ -9,9 +9,11 @@ use crate::data::DataStore;
 use crate::job::Task;
 use crate::message::{Certificate, Decision, Lock, VoteKind, build_coin_message};
 use crate::outbox::Outbox;
+use crate::timers::{SlotTimer, Timer};
 use crate::{Committee, Event, Message, Mutation, Record};
 
 const LAST_VALIDATOR: ValidatorIndex = ValidatorIndex(u16::MAX);
+const OVERRIDDEN_VIEW_TIMEOUT_MS: u64 = 10_000;
 
 impl Instance {
     pub(super) fn apply_full_view_rules(
@@ -27,6 +29,9 @@ impl Instance {
         // C1.
         self.propose_block(context, store, outbox, schedule);
         self.prepare_candidates(context, store, outbox);
+        if self.poll_override_deadline(context, outbox) {
+            self.release_coin_share(context, outbox);
+        }
         if self.current.handled_certificate_count == self.certificates.len() {
             return;
         }
@@ -36,6 +41,19 @@ impl Instance {
         if self.iter_certificates(VoteKind::Lock).count() >= context.get_quorum(self.slot) {
             self.release_coin_share(context, outbox);
         }
+    }
+
+    /// R6.4: returns whether to release the coin share without `q` lock certificates. A proposer
+    /// that forgot its block gets no votes for another, so those may never form.
+    fn poll_override_deadline(&self, context: &Context, outbox: &mut Outbox) -> bool {
+        let is_overridden = (context.config.override_signing_floor)
+            .is_some_and(|slot| self.slot.saturating_sub(context.get_parameters().window) <= slot);
+        let Some(begin_ms) = self.get_view_begin_ms().filter(|_| is_overridden) else {
+            return false;
+        };
+        let timer = Timer::Slot(self.slot, SlotTimer::Deadline);
+        let deadline_ms = begin_ms + OVERRIDDEN_VIEW_TIMEOUT_MS;
+        (outbox.timers.poll_deadline(timer, deadline_ms, context.now)).is_ready()
     }
 
     pub(super) fn get_coin(&self, committee: &Committee, view: View) -> Option<Coin> {

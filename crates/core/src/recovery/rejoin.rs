@@ -31,6 +31,10 @@ pub(crate) struct Rejoin {
     pub restored_through: Slot,
     /// R6.1 is done.
     pub is_ready: bool,
+    /// This process has applied an override, so the watermarks of earlier ones prove nothing new.
+    has_overridden: bool,
+    /// Another process signs with the same key, so no floor would cover its messages.
+    pub is_key_duplicated: bool,
     /// The highest watermark of each peer, and the peers whose one is not logged yet.
     watermarks: BTreeMap<ValidatorIndex, Watermark>,
     unlogged: BTreeSet<ValidatorIndex>,
@@ -54,6 +58,8 @@ impl Rejoin {
             start_position: Position::default(),
             restored_through: Slot(0),
             is_ready: false,
+            has_overridden: false,
+            is_key_duplicated: false,
             watermarks: BTreeMap::new(),
             unlogged: BTreeSet::new(),
             highest_certificate: None,
@@ -89,6 +95,10 @@ impl Rejoin {
             self.watermarks.insert(peer, watermark);
             self.unlogged.insert(peer);
         }
+    }
+
+    pub fn has_unlogged_watermarks(&self) -> bool {
+        !self.unlogged.is_empty()
     }
 
     pub fn log_peer_watermarks(&mut self, context: &Context, outbox: &mut Outbox) {
@@ -210,7 +220,7 @@ impl Rejoin {
             .map_or(previous, |watermark| watermark.position.max(previous));
         let is_state_lost = match context.signs_above {
             None => position > self.state.position,
-            Some(_) => self.is_rollback_proof(position) && !context.config.override_signing_floor,
+            Some(_) => self.is_rollback_proof(position) && !self.has_overridden,
         };
         if is_state_lost {
             self.mark_state_lost(context, outbox);
@@ -249,7 +259,7 @@ impl Rejoin {
             return None;
         }
         self.is_ready = self.is_ready || (!is_catching_up && self.has_caught_up(context));
-        if !self.is_ready {
+        if !self.is_ready || self.is_key_duplicated {
             return None;
         }
         let answers = self.answers.values();
@@ -257,7 +267,11 @@ impl Rejoin {
             .clone()
             .map(|answer| answer.position)
             .fold(self.state.position, Position::max);
-        if context.config.override_signing_floor {
+        let is_blocked =
+            self.state.is_state_lost || self.get_signing_floor() > context.chain.get_finalized();
+        self.has_overridden =
+            context.config.ignores_lost_state || (is_blocked && self.is_override_due(context));
+        if self.has_overridden {
             (self.state.position, self.state.is_floor_overridden) = (returned, true);
         } else if self.state.is_state_lost {
             // R6.3: this validator signed only within WINDOW of its finalized slot, and one of any q
@@ -294,6 +308,15 @@ impl Rejoin {
         Some(self.get_signing_floor().max(self.state.pruned_through))
     }
 
+    /// R6.4: returns whether the chain is still at the slot that the operator named. An override
+    /// that remains on a command line is void once the chain has moved on.
+    fn is_override_due(&self, context: &Context) -> bool {
+        let chain = &context.chain;
+        context.config.override_signing_floor == Some(chain.get_finalized())
+            && (self.answers.values())
+                .all(|answer| answer.highest_certified <= chain.get_window_end())
+    }
+
     /// R6.1.
     fn has_caught_up(&self, context: &Context) -> bool {
         if context.chain.get_finalized() < self.restored_through {
@@ -306,7 +329,8 @@ impl Rejoin {
             (active_answers.filter(|answer| answer.is_active && !is_ahead(answer))).count();
         if self.state.is_state_lost
             && active_count <= context.committee.get_max_faults()
-            && !context.config.override_signing_floor
+            && !self.is_override_due(context)
+            && !context.config.ignores_lost_state
         {
             return false;
         }

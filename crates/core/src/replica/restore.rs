@@ -64,6 +64,7 @@ impl Restorer {
             attestations: Default::default(),
             unconfirmed_submissions: Vec::new(),
             confirmation_deadline_ms: 0,
+            last_sync_ms: now.monotonic_ms,
             context,
             store,
             outbox,

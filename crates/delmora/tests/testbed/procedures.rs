@@ -174,10 +174,12 @@ fn a_damaged_proof_is_repaired_and_a_lost_one_is_rebuilt() {
     let (path, hosts) = (directory.path(), &network.hosts);
     for (name, operations) in [
         ("first", "--suspend-member 1"),
-        ("second", "--resume-member 1"),
+        ("second", "--max-block-bytes 3000000"),
     ] {
         run_successfully(path, &approve_change(path, name, operations, 0..3));
     }
+    let resume = "configuration propose --resume-member 1 --config member.toml";
+    assert_fails_with(path, resume, "member 1 can be resumed only with a new key");
     let [first, second] = [1, 2].map(|number| {
         wait_until("the proof is stored", || {
             fs::read(get_proof_path(&hosts[3], number)).ok()

@@ -33,8 +33,11 @@ fn list_peers(state: &SharedState, is_listed: fn(&PeerCounters) -> bool) -> Vec<
 
 /// Returns whether an honest peer sees two processes with this validator's key.
 pub(crate) fn has_duplicate_key(state: &SharedState) -> bool {
-    list_peers(state, |peer| peer.reports_own_duplicate_key).len()
-        > state.get_committee().get_max_faults()
+    let mut reporters = list_peers(state, |peer| peer.reports_own_duplicate_key);
+    // Any number of retired validators may lie, and the report suspends signing.
+    let committee = state.get_committee();
+    reporters.retain(|peer| committee.has_validator(*peer));
+    reporters.len() > committee.get_max_faults()
 }
 
 pub(crate) fn describe_cold_store_failure(status: &ColdStoreStatus) -> Option<String> {

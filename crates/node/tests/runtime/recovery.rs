@@ -178,7 +178,7 @@ async fn more_than_f_lost_disks_halt_until_floor_is_overridden() {
     let halted_slot = cluster.fetch_status(0).await.finalized_slot;
 
     cluster.stop_validators([2]);
-    cluster.configs[2].consensus.override_signing_floor = true;
+    cluster.configs[2].consensus.override_signing_floor = Some(halted_slot);
     cluster.start_validators([2]).await;
     assert!(cluster.finalize_transfer(0, &cluster.sign_transfer()).await > halted_slot);
     cluster

@@ -41,8 +41,18 @@ pub fn replace_all_validators(mut scenario: Scenario) -> Verdict {
 }
 
 /// Validator 7 first starts when the new set needs its votes in coin views. Its peers' proposals
-/// arrive before the proof that lists those peers, and no link resets afterwards.
+/// arrive before the proof that lists those peers, and no link resets afterwards. About four seeds
+/// in five produce that order, so the schedule runs on three.
 pub fn drop_messages_of_a_bootstrap_peer(scenario: Scenario) -> Verdict {
+    (scenario.seed..scenario.seed + 3).try_for_each(|seed| {
+        start_late_among_bootstrap_peers(Scenario {
+            seed,
+            ..scenario.clone()
+        })
+    })
+}
+
+fn start_late_among_bootstrap_peers(scenario: Scenario) -> Verdict {
     let mut scenario = configure_validators(scenario, |config| config.max_leader_timeout_ms = 0);
     (scenario.retired_behavior, scenario.parameters.backup_views) = (RetiredBehavior::Stop, 0);
     let mut simulation = start_with_changes(scenario, 4, &[REPLACE_ALL])?;
@@ -401,4 +411,15 @@ fn a_cancelled_set_never_takes_over_and_the_old_one_shrinks() -> Verdict {
     simulation.require_reconfiguration()?;
     assert_eq!(simulation.get_latest_validators().len(), 4);
     Ok(())
+}
+
+/// An open bug: `journal/bugs/kb24-no-fault-margin.md`.
+#[test]
+#[should_panic(expected = "the new set has no fault margin")]
+fn a_set_with_a_fault_margin_waits_until_its_successor_has_one() {
+    let mut simulation = start_with_changes(Scenario::new(1, 4), 4, &[REPLACE_ALL]).unwrap();
+    let absence = Fault::Crash(ValidatorIndex(7).into(), Crash::Kill);
+    simulation.run_with_fault(absence, 15_000).unwrap();
+    let latest = simulation.get_latest_validators();
+    assert_eq!(latest, (0..4).into(), "the new set has no fault margin");
 }

@@ -18,6 +18,11 @@ impl LedgerReader {
         self.0.statements.get_recent_state(slot)
     }
 
+    /// Returns the state at the end of the statement period of `slot`, which must be complete.
+    pub fn read_period_state(&self, slot: Slot) -> Result<Arc<ChainState>> {
+        self.0.statements.read_period_state(slot, &self.0.genesis)
+    }
+
     /// Returns the head of `member` and its path, or `None` if it joined later. `slot` ran protocol
     /// version 2 and is a multiple of [`Self::get_statement_period`].
     pub fn read_statement_head(

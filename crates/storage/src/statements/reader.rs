@@ -1,7 +1,11 @@
 //! Reads one member's heads and transfers.
 
+use std::sync::Arc;
+
 use delmora_types::api::{StatementPage, StatementSlot};
-use delmora_types::{BodyLocation, EncodedBody, MemberId, Sibling, Slot, StatementHead};
+use delmora_types::{
+    BodyLocation, ChainState, EncodedBody, Genesis, MemberId, Sibling, Slot, StatementHead,
+};
 
 use super::file::PeriodFile;
 use super::locations::{Run, compute_checksum};
@@ -24,6 +28,16 @@ impl StatementIndex {
             Some(state) => Ok(state.get_statements().build_proof(member)),
             None => self.read_file(period, |file| file.read_head(member)),
         }
+    }
+
+    /// Returns the state after the period of `slot`.
+    pub fn read_period_state(&self, slot: Slot, genesis: &Genesis) -> Result<Arc<ChainState>> {
+        let period = self.get_period(slot);
+        let unwritten = self.state.lock().unwritten_periods.get(&period).cloned();
+        unwritten.map_or_else(
+            || (self.open_file(period)?.read_state(genesis)).map(Arc::new),
+            Ok,
+        )
     }
 
     /// Reads a prefix of the archived slots `first..=last`. Its transfers are within one period.

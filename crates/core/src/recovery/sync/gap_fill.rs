@@ -88,6 +88,16 @@ impl GapFill {
         })
     }
 
+    /// Takes a chain hash that storage found after the fill began, since `f + 1` peers may not know it.
+    pub fn adopt_chain_hash(&mut self, gap: &Gap) {
+        let is_waiting =
+            (self.remainder.as_ref()).is_some_and(|(_, query)| query.chain_hash.is_none());
+        if is_waiting && gap.last_chain_hash.is_some() {
+            self.stop_filling();
+            self.start_filling(*gap);
+        }
+    }
+
     pub fn stop_filling(&mut self) {
         self.remainder = None;
         self.download.retain_pieces(|_| false);

@@ -144,9 +144,9 @@ fn assign_gaps(fills: &mut [GapFill], gaps: &[Gap]) {
         fill.stop_filling();
     }
     for gap in gaps {
-        if !fills.iter().any(|fill| fill.is_filling(gap))
-            && let Some(fill) = fills.iter_mut().find(|fill| fill.remainder.is_none())
-        {
+        if let Some(fill) = fills.iter_mut().find(|fill| fill.is_filling(gap)) {
+            fill.adopt_chain_hash(gap);
+        } else if let Some(fill) = fills.iter_mut().find(|fill| fill.remainder.is_none()) {
             fill.start_filling(*gap);
         }
     }

@@ -13,6 +13,9 @@ use crate::message::{KeyList, SyncContent, SyncPayload, SyncReply, SyncRequest};
 /// The message's tag and the reply's id.
 const REPLY_PREFIX_BYTES: usize = 1 + size_of::<u64>();
 
+/// A validator can read the state after at least one of this many consecutive slots.
+pub(super) const MAX_SAVED_STATE_INTERVAL: u64 = 64;
+
 /// A validator's finalized history. A method returns `None` for what it cannot read.
 pub trait History {
     fn read_block(&self, slot: Slot) -> Option<FinalizedBlock>;
@@ -24,6 +27,9 @@ pub trait History {
 
     /// Returns the state after the last executed slot.
     fn get_state(&self) -> Arc<ChainState>;
+
+    /// Returns the state after `slot` or a later one, below `slot + MAX_SAVED_STATE_INTERVAL`.
+    fn read_saved_state(&self, slot: Slot) -> Option<Arc<ChainState>>;
 }
 
 /// Answers `request` from `history`.
@@ -64,7 +70,7 @@ pub fn build_sync_reply(
             };
             read_items(request, parameters, read_list).map(SyncPayload::KeyLists)
         }
-        SyncContent::State => read_state(history),
+        SyncContent::State => read_state(request, history, parameters),
         SyncContent::ChainHash => history
             .read_chain_hash(request.last)
             .map(SyncPayload::ChainHash),
@@ -77,8 +83,17 @@ pub fn build_sync_reply(
 
 /// Returns `None` while many scheduled amendments or a much larger next set make the state exceed
 /// the limit of the configuration in force. The requester may know no later one.
-fn read_state(history: &impl History) -> Option<SyncPayload> {
-    let state = history.get_state();
+fn read_state(
+    request: &SyncRequest,
+    history: &impl History,
+    parameters: &Parameters,
+) -> Option<SyncPayload> {
+    let latest = history.get_state();
+    // A request this far back is for a state that a certified header already anchors.
+    let last_anchored =
+        (latest.get_link().slot).saturating_sub(parameters.window + MAX_SAVED_STATE_INTERVAL);
+    let saved = (request.last <= last_anchored).then(|| history.read_saved_state(request.last));
+    let state = saved.flatten().unwrap_or(latest);
     let tip = history.read_block(state.get_link().slot)?;
     let payload = SyncPayload::State(state.to_snapshot(), tip.into());
     let byte_count = borsh::object_length(&payload).expect("counting bytes cannot fail");

@@ -11,6 +11,8 @@ use crate::{Message, Mutation};
 
 /// A state whose slot `f + 1` peers have not finalized after this many queries is replaced.
 const MAX_QUERY_ATTEMPTS: u32 = 10;
+/// After this many queries without a quorum, an older state is better than waiting for a header.
+const MAX_QUORUM_ATTEMPTS: u32 = 5;
 
 /// A quorum of equal replies takes one round trip. If faulty peers withhold theirs, the certified
 /// header one window later confirms the chain hash.
@@ -58,6 +60,15 @@ impl StateConfirmation {
             self.request_header(context, outbox);
         }
         None
+    }
+
+    /// Returns whether too few peers reply and the header is not finalized, as in a halt that needs
+    /// this validator for its quorum.
+    pub fn is_stalled(&self, context: &Context) -> bool {
+        self.query.attempt > MAX_QUORUM_ATTEMPTS
+            && self.query.chain_hash == Some(self.link.chain_hash)
+            && !self.has_quorum(context)
+            && context.peers.get_honest_finalized() < self.header_request.last
     }
 
     fn has_quorum(&self, context: &Context) -> bool {

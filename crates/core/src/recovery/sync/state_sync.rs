@@ -5,6 +5,7 @@ use std::sync::Arc;
 use delmora_types::{ChainSnapshot, ChainState, FinalizedBlock};
 
 use super::download::Download;
+use super::reply::MAX_SAVED_STATE_INTERVAL;
 use super::state_confirmation::StateConfirmation;
 use crate::context::Context;
 use crate::message::{SyncContent, SyncPayload};
@@ -65,13 +66,18 @@ impl StateSync {
             && is_far_behind(context);
         self.download
             .retain_pieces(|slot| is_needed && slot > context.chain.delivered);
+        let mut slot =
+            (context.peers.get_honest_finalized()).saturating_sub(context.get_parameters().window);
+        let anchored_slot = slot.saturating_sub(MAX_SAVED_STATE_INTERVAL);
+        if anchored_slot > context.chain.delivered
+            && (self.confirmation.as_ref()).is_some_and(|state| state.is_stalled(context))
+        {
+            self.download.retain_pieces(|_| false);
+            slot = anchored_slot;
+        }
         if self.download.get_piece_count() == 0 {
             self.confirmation = None;
             if is_needed {
-                let slot = context
-                    .peers
-                    .get_honest_finalized()
-                    .saturating_sub(context.get_parameters().window);
                 self.download.add_range(slot, slot);
             }
         }

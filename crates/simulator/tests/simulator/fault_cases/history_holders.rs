@@ -4,7 +4,7 @@ use delmora_simulator::{
     Crash, DiskLoss, Fault, PlannedChange, RetiredBehavior, Scenario, Simulation, ValidatorSet,
     Verdict,
 };
-use delmora_types::ValidatorIndex;
+use delmora_types::{Slot, ValidatorIndex};
 
 use crate::support::{Steps, configure_validators, start_network};
 
@@ -72,5 +72,25 @@ fn a_second_disk_replacement_is_urgent_until_a_quorum_holds_the_chain() -> Verdi
         (report.count_holders(), report.is_restoration_urgent(3)),
         (0, false)
     );
+    Ok(())
+}
+
+/// Only the local archive, and not `f + 1` peers, can supply the chain hash of such a gap.
+#[test]
+fn a_block_that_one_reachable_peer_holds_is_restored() -> Verdict {
+    let mut scenario = Scenario::new(1, 4);
+    scenario.local_budget_bytes = None;
+    let (mut simulation, damaged) = (start_network(scenario, 40_000)?, ValidatorSet::from(0..2));
+    simulation.start_fault(Fault::Crash(ValidatorIndex(2).into(), Crash::Kill))?;
+    for repaired_count in 1..=5 {
+        let slot = Slot(10 * repaired_count);
+        (damaged.iter()).for_each(|validator| simulation.damage_archive(validator, slot));
+        simulation.run_until("both restore the block", 20_000, |simulation| {
+            (damaged
+                .iter()
+                .filter_map(|validator| simulation.get_storage_status(validator)))
+            .all(|status| status.restored_slot_count == repaired_count)
+        })?;
+    }
     Ok(())
 }

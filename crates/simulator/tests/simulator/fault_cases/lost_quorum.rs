@@ -1,12 +1,13 @@
 //! A quorum of the current or of an ended validator set loses its state.
 
 use delmora_simulator::{
-    Crash, DiskLoss, Fault, LinkEffect, PlannedChange, Scenario, Simulation, ValidatorSet, Verdict,
+    Crash, DiskLoss, Fault, LinkEffect, MessageClass, PlannedChange, Scenario, Selector,
+    Simulation, ValidatorSet, Verdict,
 };
 use delmora_types::governance::TrustedConfiguration;
-use delmora_types::{Hash, ValidatorIndex};
+use delmora_types::{Hash, Slot, ValidatorIndex};
 
-use crate::support::{Steps, start_network};
+use crate::support::{Steps, configure_validators, drop_selected, start_network};
 
 /// All of `validators` stop before the first one starts again.
 fn lose_disks(simulation: &mut Simulation, validators: ValidatorSet, loss: DiskLoss) -> Verdict {
@@ -98,4 +99,57 @@ fn a_single_validator_awaits_its_trusted_configuration() -> Verdict {
     assert_eq!(simulation.count_slots(5_000)?, 0);
     assert!(!simulation.get_report(ValidatorIndex(0)).unwrap().is_ready);
     Ok(())
+}
+
+/// Wipes validators 2 and 3 of four, and returns the slot at which all then stand.
+fn halt_by_two_lost_disks(simulation: &mut Simulation) -> Verdict<Slot> {
+    lose_disks(simulation, (2..4).into(), DiskLoss::Wipe)?;
+    simulation.run_for(5_000)?;
+    let slot = simulation.get_lowest_finalized(simulation.get_all());
+    assert_eq!(slot, simulation.get_tip());
+    Ok(slot)
+}
+
+#[test]
+fn an_override_applies_only_at_the_slot_that_it_names() -> Verdict {
+    let mut scenario = Scenario::new(1, 4);
+    scenario.parameters.window = 8;
+    let (mut simulation, overriding) = (start_network(scenario, 3_000)?, ValidatorIndex(2));
+    let slot = halt_by_two_lost_disks(&mut simulation)?;
+    for wrong_slot in [slot.saturating_sub(1), slot.next()] {
+        simulation.override_signing_floor(overriding.into(), wrong_slot)?;
+        assert_eq!(simulation.count_slots(5_000)?, 0);
+    }
+    simulation.override_signing_floor(overriding.into(), slot)?;
+    simulation.wait_for_signing(simulation.get_all(), 60_000)?;
+
+    // The flag is still set, and the sync passes through its slot.
+    simulation.lose_disk(overriding, DiskLoss::Wipe)?;
+    let signed = simulation.get_highest_signed(overriding);
+    simulation.wait_for_signing(overriding.into(), 60_000)?;
+    assert!(simulation.get_report(overriding).unwrap().signing_floor > signed);
+    simulation.require_full_recovery()
+}
+
+/// Validators 2 and 3 forget proposals that the others have voted for, and no lock certificate exists.
+#[test]
+fn an_override_on_f_plus_1_validators_ends_a_full_coin_view() -> Verdict {
+    let mut scenario = configure_validators(Scenario::new(1, 4), |config| {
+        config.max_leader_timeout_ms = 0
+    });
+    (scenario.parameters.window, scenario.parameters.backup_views) = (2, 0);
+    let mut simulation = start_network(scenario, 3_000)?;
+    let (all, votes) = (
+        simulation.get_all(),
+        Selector::new(&[MessageClass::PrepareVote]),
+    );
+    let drop = simulation.start_fault(drop_selected(all, all, votes))?;
+    simulation.run_for(3_000)?;
+    let slot = halt_by_two_lost_disks(&mut simulation)?;
+    simulation.end_fault(drop)?;
+    simulation.override_signing_floor((2..3).into(), slot)?;
+    assert_eq!(simulation.count_slots(30_000)?, 0);
+    simulation.override_signing_floor((0..1).into(), slot)?;
+    simulation.wait_for_signing(all, 60_000)?;
+    simulation.require_full_recovery()
 }

@@ -2,11 +2,13 @@
 
 use delmora_core::Event;
 use delmora_simulator::{
-    Crash, DiskLoss, Fault, LinkEffect, Scenario, Simulation, ValidatorSet, Verdict,
+    Crash, DiskLoss, Fault, LinkEffect, MessageClass, Scenario, Selector, Simulation, ValidatorSet,
+    Verdict,
 };
 use delmora_types::ValidatorIndex;
+use strum::VariantArray;
 
-use crate::support::{Steps, start_default_network, start_network};
+use crate::support::{Steps, drop_selected, start_default_network, start_network};
 
 const RESTARTED: ValidatorIndex = ValidatorIndex(0);
 const LATE_PEER: ValidatorIndex = ValidatorIndex(1);
@@ -92,4 +94,50 @@ pub fn restart_all_on_slow_disks(scenario: Scenario) -> Verdict {
 #[test]
 fn no_validator_is_ready_below_a_slot_that_it_published() -> Verdict {
     (1..=5).try_for_each(|seed| restart_all_on_slow_disks(Scenario::new(seed, 4)))
+}
+
+#[test]
+fn a_duplicate_key_suspends_signing_until_a_later_floor() -> Verdict {
+    let mut simulation = start_default_network()?;
+    simulation.report_duplicate_key(RESTARTED, true);
+    simulation.run_for(1_000)?;
+    let signed = simulation.get_highest_signed(RESTARTED);
+    simulation.run_for(40_000)?;
+    assert_eq!(simulation.get_highest_signed(RESTARTED), signed);
+
+    let last_signable = simulation.get_tip() + simulation.get_scenario().parameters.window;
+    simulation.report_duplicate_key(RESTARTED, false);
+    simulation.wait_for_signing(RESTARTED.into(), 60_000)?;
+    assert!(simulation.get_report(RESTARTED).unwrap().signing_floor > last_signable);
+    Ok(())
+}
+
+/// `LATE_PEER` gets the watermark when it has nothing left to sign, and then loses power.
+#[test]
+fn a_watermark_that_arrives_in_a_halt_survives_a_restart() -> Verdict {
+    let mut simulation = start_network(Scenario::new(1, 4), 3_000)?;
+    simulation.start_fault(Fault::Crash((2..4).into(), Crash::Kill))?;
+    let hold = simulation.start_fault(Fault::Link {
+        from: RESTARTED.into(),
+        to: LATE_PEER.into(),
+        effect: LinkEffect::Hold,
+    })?;
+    let all_classes = Selector::new(MessageClass::VARIANTS);
+    simulation.start_fault(drop_selected(
+        RESTARTED.into(),
+        LATE_PEER.into(),
+        all_classes,
+    ))?;
+    simulation.create_backup(RESTARTED);
+    simulation.set_load_running(false);
+    simulation.run_for(60_000)?;
+    simulation.end_fault(hold)?;
+    simulation.run_for(5_000)?;
+
+    simulation.replace_faults(Fault::Crash(simulation.get_all(), Crash::PowerLoss))?;
+    simulation.lose_disk(RESTARTED, DiskLoss::Rollback)?;
+    simulation.end_all_faults()?;
+    simulation.run_for(5_000)?;
+    assert_eq!(simulation.get_event_count(Event::StateLost), 1);
+    Ok(())
 }

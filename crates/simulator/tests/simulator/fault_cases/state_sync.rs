@@ -265,3 +265,23 @@ fn without_a_quorum_of_replies_a_state_waits_for_its_certified_header() -> Verdi
     assert!(simulation.get_tip() >= restart_slot + 7);
     simulation.require_full_recovery()
 }
+
+/// Two peers are no quorum of replies, and the halt yields no header that anchors their latest state.
+#[test]
+fn a_laggard_that_the_quorum_needs_skips_to_an_anchored_state() -> Verdict {
+    let mut simulation = start_network(shorten_windows(Scenario::new(1, 4)), 1_000)?;
+    let absence = simulation.start_fault(Fault::Crash(LAGGARD.into(), Crash::Kill))?;
+    simulation.run_for(6 * WINDOW_MS)?;
+    simulation.start_fault(Fault::Crash(ValidatorIndex(3).into(), Crash::Kill))?;
+    // A replay of all blocks takes longer than the state sync.
+    let slow_disk = simulation.start_fault(Fault::SlowDisk {
+        validators: LAGGARD.into(),
+        delay_ms: 200,
+    })?;
+    simulation.end_fault(absence)?;
+    simulation.run_until("the laggard skips", 20_000, |simulation| {
+        simulation.get_event_count(Event::StateInstalled) == 1
+    })?;
+    simulation.end_fault(slow_disk)?;
+    simulation.require_progress((0..3).into())
+}

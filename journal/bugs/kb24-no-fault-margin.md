@@ -1,0 +1,16 @@
+# KB24: a change takes effect with no fault margin
+
+Known from the documents' caveats. A model tester showed both forms on release 0.3.1.
+
+**Protocol version: fixed.** Validators admitted a switch once a quorum implemented the version. The others then stopped, `submit` exited with 0, and one more failure halted the chain.
+They now admit it only if more than a quorum, or all, report the version. `a_version_switch_must_leave_a_fault_margin` shows it. The cost is that four to six validators must all be running for a switch.
+
+**Validator set: open.** A new set takes over once a quorum of it has reviewed the key generation, also if its other `f` validators were never started. `submit` then exits with 3 and names them.
+`a_set_with_a_fault_margin_waits_until_its_successor_has_one` is expected to fail.
+
+Options that were not taken:
+
+- More reviews before the key counts: that changes execution, and so needs a new protocol version.
+- Withholding reviews until more than a quorum runs: `f` faulty validators of the new set could then block every change, including the removal of a stolen key. The simulator requires changes to complete under `f` faults.
+- Withholding them for a limited time: the same takeover happens later.
+- A check before `submit`: a joining validator cannot connect until the change lists its key.
