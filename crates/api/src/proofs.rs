@@ -108,9 +108,16 @@ impl StreamProver {
             self.next_checkpoint = find_checkpoint(state, self.proved_slot.next());
         }
         let is_due = |checkpoint: &mut Checkpoint| checkpoint.slot <= sent_slot;
-        Ok(self.next_checkpoint.take_if(is_due).map(|checkpoint| {
+        if let Some(checkpoint) = self.next_checkpoint.take_if(is_due) {
             self.proved_slot = checkpoint.slot;
-            ChainProof::Checkpoint(checkpoint)
-        }))
+            return Ok(Some(ChainProof::Checkpoint(checkpoint)));
+        }
+        // A validator that catches up has no checkpoint near its tip, but each block anchors an earlier one.
+        let anchored_slot = sent_slot.saturating_sub(state.genesis.get_parameters().window);
+        if anchored_slot < self.proved_slot + ANCHOR_INTERVAL {
+            return Ok(None);
+        }
+        self.proved_slot = anchored_slot;
+        load_anchor_proof(state, caller, anchored_slot).await
     }
 }

@@ -16,10 +16,14 @@ pub(crate) struct Checkpoints {
 }
 
 impl Checkpoints {
-    fn is_new(&self, slot: Slot) -> bool {
-        self.highest
-            .as_ref()
-            .is_none_or(|highest| highest.slot < slot)
+    /// Returns whether a checkpoint of `slot` can replace the highest one. That of a set's last slot
+    /// gains signers until it has `f + 1` of the next set, without which clients refuse it (G7).
+    fn is_new(&self, context: &Context, slot: Slot) -> bool {
+        self.highest.as_ref().is_none_or(|highest| {
+            highest.slot < slot
+                || (highest.slot == slot
+                    && !context.committee.has_honest_signer(&highest.signatures))
+        })
     }
 
     /// Returns the own vote for the finalized slot, signing it on first use, if it is a validator of that slot.
@@ -59,7 +63,7 @@ impl Checkpoints {
         let CheckpointVote {
             slot, chain_hash, ..
         } = vote;
-        if !self.is_new(slot) {
+        if !self.is_new(context, slot) {
             return;
         }
         let committee = context.get_committee(slot);
@@ -98,7 +102,11 @@ impl Checkpoints {
         let is_trusted = is_from_current_set
             || is_own_tip
             || context.config.is_mutated(Mutation::AcceptRetiredCheckpoint);
-        if self.is_new(checkpoint.slot) && is_trusted {
+        let is_better = self.highest.as_ref().is_none_or(|highest| {
+            highest.slot < checkpoint.slot
+                || context.committee.has_honest_signer(&checkpoint.signatures)
+        });
+        if self.is_new(context, checkpoint.slot) && is_better && is_trusted {
             outbox.emit_action(Action::PublishCheckpoint(checkpoint.clone()));
             self.highest = Some(checkpoint);
         }

@@ -104,6 +104,20 @@ impl Peers {
         )
     }
 
+    /// Returns the lowest slot that a quorum reports not to have passed. If `f + 1` reported more
+    /// before, they may have lost those slots, and waiting for them would halt the chain (R6.4).
+    fn select_finalized_bound(&self, own_finalized: Slot) -> Option<Slot> {
+        let get_finalized = |peer| match peer == self.own_index {
+            true => Some(own_finalized),
+            false => Some(self.get_status(peer)?.finalized),
+        };
+        let mut slots: Vec<_> = (self.committee.iter_validators())
+            .filter_map(get_finalized)
+            .collect();
+        let index = self.committee.get_quorum() - 1;
+        (index < slots.len()).then(|| *slots.select_nth_unstable(index).1)
+    }
+
     pub fn set_time(&mut self, now_ms: u64) {
         self.now_ms = now_ms;
     }
@@ -158,8 +172,8 @@ impl Peers {
         is_outlier || peer.samples_ms[2].is_none()
     }
 
-    /// Recomputes the aggregates, and returns whether the calibrated clock was corrected.
-    pub fn refresh_aggregates(&mut self, now: Now) -> bool {
+    /// Recomputes the aggregates, and returns whether open slots must check their rules again.
+    pub fn refresh_aggregates(&mut self, now: Now, own_finalized: Slot) -> bool {
         let idle_ms = self.now_ms - self.refreshed_ms;
         if !self.is_stale && idle_ms < timing::SILENCE_SLACK_MS {
             return false;
@@ -189,7 +203,10 @@ impl Peers {
         }
 
         let finalized = self.select_finalized(&self.committee);
-        self.honest_finalized = self.honest_finalized.max(finalized);
+        let previous_finalized = self.honest_finalized;
+        self.honest_finalized = (self.select_finalized_bound(own_finalized))
+            .map_or(previous_finalized, |bound| bound.min(previous_finalized))
+            .max(finalized);
         let delays_ms = self
             .committee
             .iter_validators()
@@ -197,8 +214,8 @@ impl Peers {
         let median_ms = select_nth_highest(delays_ms, self.committee.get_validator_count() / 2);
         self.timing.allowance_ms = median_ms.saturating_mul(4).min(timing::MAX_ALLOWANCE_MS);
 
-        self.clock
-            .calibrate_offset(now, &self.committee, self.own_index)
+        let is_corrected = (self.clock).calibrate_offset(now, &self.committee, self.own_index);
+        is_corrected || self.honest_finalized < previous_finalized
     }
 
     /// S3: returns the latest time that `2f` peers have reported, until the clock is calibrated.
@@ -229,7 +246,7 @@ impl Peers {
         self.peers[peer].status.as_ref().map(|(status, _)| status)
     }
 
-    /// Returns the highest slot that `f + 1` peers, and so an honest one, reported as finalized.
+    /// Returns the highest slot that `f + 1` peers, and so an honest one, reported as finalized, unless a quorum has since reported less.
     pub fn get_honest_finalized(&self) -> Slot {
         self.honest_finalized
     }

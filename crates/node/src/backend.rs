@@ -182,6 +182,7 @@ impl Backend for RuntimeBackend {
     }
 
     fn get_latest_checkpoint(&self) -> Option<Checkpoint> {
-        self.state.checkpoint.lock().clone()
+        let finalized = self.state.get_finalized_slot();
+        self.state.checkpoint.lock().find_latest(finalized).cloned()
     }
 }

@@ -231,7 +231,8 @@ impl ConsensusLoop {
                 }
             }
             Action::PublishCheckpoint(checkpoint) => {
-                *self.state.checkpoint.lock() = Some(checkpoint)
+                let finalized = self.state.get_finalized_slot();
+                (self.state.checkpoint.lock()).insert_checkpoint(checkpoint, finalized)
             }
             Action::ObserveStage { stage, duration_ms } => {
                 self.state

@@ -31,6 +31,7 @@ mod metrics;
 mod outgoing;
 mod prefetcher;
 mod process;
+mod recent_checkpoints;
 mod recorded_metrics;
 mod repair;
 mod state;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use delmora_core::{Input, Restoration, StopReason};
 use delmora_persistence::{build_gap_report, store_restoration};
-use delmora_storage::{IoPriority, StorageError};
+use delmora_storage::IoPriority;
 
 use crate::Error;
 use crate::inbox::Inbox;
@@ -32,6 +32,11 @@ pub(crate) fn start_repair(
     threads.spawn_thread("repair", move || {
         let mut throttle = LogThrottle::default();
         loop {
+            // A restoration or the archive's own adoption has met another chain.
+            if let Some(slot) = reader.get_status().conflicting_slot {
+                _ = state.stop_reason.set(StopReason::ConflictingChain(slot));
+                return;
+            }
             match receiver.recv_timeout(REPORT_INTERVAL) {
                 Ok(restoration) => {
                     // Execution waits for key lists, and for no old block.
@@ -40,10 +45,6 @@ pub(crate) fn start_repair(
                         Restoration::Blocks(_) => IoPriority::Background,
                     };
                     if let Err(error) = priority.run_task(|| store_restoration(&reader, &restoration)) {
-                        if let StorageError::Diverged { slot } = error {
-                            _ = state.stop_reason.set(StopReason::ConflictingChain(slot));
-                            return;
-                        }
                         if let Some(suppressed_count) = throttle.admit_message(Instant::now()) {
                             tracing::error!(%error, suppressed_count, "cannot store restored history");
                         }

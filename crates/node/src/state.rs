@@ -9,12 +9,13 @@ use delmora_core::{
     Committee, Event, Footprint, Membership, Replica, ReplyCredits, Report, StopReason,
 };
 use delmora_storage::LedgerReader;
-use delmora_types::{ChainLink, Checkpoint, Genesis, Slot, ValidatorIndex};
+use delmora_types::{ChainLink, Genesis, Slot, ValidatorIndex};
 use parking_lot::Mutex;
 use strum::IntoEnumIterator;
 use tokio::sync::SetOnce;
 
 use crate::disk_health::DiskHealth;
+use crate::recent_checkpoints::RecentCheckpoints;
 use crate::recorded_metrics::Metrics;
 use crate::watchdog::Watchdog;
 
@@ -61,7 +62,7 @@ pub(crate) struct SharedState {
     /// Held from a block's publication until the core's inbox has it, and for each submission. The core
     /// would otherwise take a block that preceded a submission for its decision.
     pub submission_order: Mutex<()>,
-    pub checkpoint: Mutex<Option<Checkpoint>>,
+    pub checkpoint: Mutex<RecentCheckpoints>,
     /// The peers whose consensus lane is up.
     pub connections: Mutex<BTreeSet<ValidatorIndex>>,
     pub membership: Mutex<Membership>,

@@ -356,7 +356,8 @@ impl Simulation {
             Action::ReleaseQuota(byte_counts) => self.release_quota(node, byte_counts),
             Action::PublishCheckpoint(checkpoint) => {
                 self.record_chain_proof(node, checkpoint.slot);
-                self.chain.check_checkpoint(&checkpoint)?
+                self.chain.check_checkpoint(&checkpoint)?;
+                self.get_running_process(node).checkpoint = Some(checkpoint);
             }
             Action::Speculate(block) => {
                 // The CPU time is charged once, when the block is finalized.

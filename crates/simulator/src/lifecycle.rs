@@ -200,6 +200,7 @@ impl Simulation {
             published_before_start: self.nodes[node].published,
             trusted_configuration: self.operators.trusted_configuration,
             is_ledger_retry_scheduled: false,
+            checkpoint: None,
             charged_bytes: pending_transfers
                 .iter()
                 .map(Transfer::get_pending_size)

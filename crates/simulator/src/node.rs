@@ -7,7 +7,7 @@ use delmora_core::{FairQueue, Ingress, Input, Lane, Membership, Replica, ReplyCr
 use delmora_persistence::{Finalizer, GroupWriter, WalGroup};
 use delmora_storage::{Ledger, MemoryFileSystem};
 use delmora_types::governance::TrustedConfiguration;
-use delmora_types::{Slot, ValidatorIndex};
+use delmora_types::{Checkpoint, Slot, ValidatorIndex};
 
 use crate::ValidatorSet;
 use crate::absence_audit::AbsenceAudit;
@@ -89,6 +89,8 @@ pub(crate) struct Process {
     pub published_before_start: Slot,
     pub trusted_configuration: Option<TrustedConfiguration>,
     pub is_ledger_retry_scheduled: bool,
+    /// The last one that the replica published.
+    pub checkpoint: Option<Checkpoint>,
     /// The pending size of the submitted and restored transfers that the core has not released.
     pub charged_bytes: usize,
 }

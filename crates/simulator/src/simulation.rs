@@ -4,7 +4,7 @@ use std::fmt;
 
 use delmora_core::{Event, Footprint, Report};
 use delmora_storage::{MemoryFileSystem, StorageStatus};
-use delmora_types::{FinalizedBlock, Slot, ValidatorIndex};
+use delmora_types::{Checkpoint, FinalizedBlock, Slot, ValidatorIndex};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use strum::EnumCount;
@@ -283,6 +283,11 @@ impl Simulation {
     /// Returns `None` while `validator` is down.
     pub fn get_footprint(&self, validator: ValidatorIndex) -> Option<Footprint> {
         Some(self.get_process(validator)?.replica.get_footprint())
+    }
+
+    /// Returns the last checkpoint that the running process of `validator` published.
+    pub fn get_checkpoint(&self, validator: ValidatorIndex) -> Option<&Checkpoint> {
+        self.get_process(validator)?.checkpoint.as_ref()
     }
 
     /// Returns the size of the WAL's files, or `None` while `validator` is down.

@@ -117,6 +117,22 @@ async fn a_stream_follows_the_chain_from_the_archive_to_the_tip() {
 }
 
 #[tokio::test]
+async fn a_stream_at_a_tip_without_checkpoints_gets_anchors_of_earlier_blocks() {
+    let fixture = Fixture::start().await;
+    let mut reader = FrameReader::open(&fixture, "from=1&proofs=true").await;
+    let window = fixture.network.genesis.get_parameters().window;
+    for slot in 1..=window + 8 {
+        finalize_blocks(&fixture, 1);
+        assert_eq!(reader.describe_items(&fixture, 1).await, format!("B{slot}"));
+    }
+    finalize_blocks(&fixture, 1);
+    let Some(BlockStreamItem::Proof(proof)) = reader.read_item().await else {
+        panic!("expected a proof after window + 8 blocks");
+    };
+    assert_eq!(verify_proof(&fixture, &proof), 8);
+}
+
+#[tokio::test]
 async fn a_corrupt_block_aborts_the_stream() {
     let fixture = Fixture::start().await;
     finalize_blocks(&fixture, 3);

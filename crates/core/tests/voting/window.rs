@@ -51,3 +51,16 @@ fn s4_a_slot_that_more_than_f_peers_finalized_is_skipped() {
         assert_eq!(voter.take_votes().len(), vote_count);
     }
 }
+
+#[test]
+fn s4_a_skipped_slot_is_signed_once_a_quorum_reports_it_as_open() {
+    let mut voter = Harness::start_voter();
+    let [first, second, _] = voter.quorum.0;
+    voter.deliver_status(first, SLOT);
+    voter.deliver_status(second, SLOT);
+    voter.deliver_proposal(0, &build_empty_block(get_leader(0)));
+    for (peer, vote_count) in [(first, 0), (second, 1)] {
+        voter.deliver_status(peer, Slot(0));
+        assert_eq!(voter.take_votes().len(), vote_count);
+    }
+}

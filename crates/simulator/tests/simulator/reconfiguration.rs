@@ -172,6 +172,42 @@ pub fn forge_a_checkpoint_with_the_retired_set(mut scenario: Scenario) -> Verdic
 }
 
 #[test]
+fn the_last_old_slot_gets_a_checkpoint_for_the_new_set_in_a_halt() -> Verdict {
+    require_checkpoint_in_a_halt(0)
+}
+
+/// An open bug: `journal/bugs/kb100-no-receipts-in-a-halt-at-a-handover.md`.
+#[test]
+#[should_panic(expected = "clients refuse the checkpoint")]
+fn the_last_old_slot_gets_a_checkpoint_for_a_disjoint_set_in_a_halt() {
+    require_checkpoint_in_a_halt(4).unwrap();
+}
+
+/// Three validators join, and stop before the first slot of their set.
+fn require_checkpoint_in_a_halt(removed_count: usize) -> Verdict {
+    let change = PlannedChange::ReplaceValidators {
+        added_count: 3,
+        removed_count,
+    };
+    let mut simulation = start_with_changes(Scenario::new(1, 4), 3, &[change])?;
+    simulation.run_until("the key is generated", 60_000, |simulation| {
+        simulation.get_governance().get_latest().get_number() == 1
+    })?;
+    simulation.start_fault(Fault::Crash((4..7).into(), Crash::Kill))?;
+    simulation.run_for(10_000)?;
+    let latest = simulation.get_governance().get_latest();
+    for index in 0..4 {
+        let checkpoint = simulation.get_checkpoint(ValidatorIndex(index)).unwrap();
+        assert_eq!(checkpoint.slot.next(), latest.get_first_slot());
+        assert!(
+            latest.has_honest_signer(&checkpoint.signatures),
+            "clients refuse the checkpoint"
+        );
+    }
+    Ok(())
+}
+
+#[test]
 fn a_disjoint_set_takes_over_without_a_pause() -> Verdict {
     let scenario = Scenario {
         retired_behavior: RetiredBehavior::Stop,
