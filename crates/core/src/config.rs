@@ -91,7 +91,7 @@ pub enum Mutation {
     RetireAtOnce,
     /// G5: a validator claims the whole chain while the restoration of a gap is paused.
     IgnorePausedGaps,
-    /// G5: retired validators count towards the finalized slot that `f + 1` report.
+    /// G5: retired validators count towards the finalized slot that `f + 1` report, and no quorum lowers it.
     CountRetiredStatuses,
     /// G3: a validator signs for slots of a protocol version that it does not implement.
     SignUnsupportedVersion,

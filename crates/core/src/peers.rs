@@ -205,6 +205,7 @@ impl Peers {
         let finalized = self.select_finalized(&self.committee);
         let previous_finalized = self.honest_finalized;
         self.honest_finalized = (self.select_finalized_bound(own_finalized))
+            .filter(|_| !self.counts_retired)
             .map_or(previous_finalized, |bound| bound.min(previous_finalized))
             .max(finalized);
         let delays_ms = self
