@@ -29,5 +29,6 @@ while their peers' messages are delayed have the same disks and inputs as `q` th
 
 **Tests.** `fault_cases::lost_quorum` in the simulator, `copy_detection::tests` and `startup::a_copied_directory_is_lost_state_without_any_peer` in the node.
 The tester's five variants show no fork. That includes the restored backups, with the script unchanged and so without the marker.
+With one `bootstrap_peers` entry, the lost validators of three variants then signed on the real chain within 50 s.
 
 **Cost.** One command before a first start. A moved directory costs a signing floor, 32 s by default, and more than `f` copies at once halt the chain unless `wal/origin` is deleted in them.

@@ -13,3 +13,5 @@ Found by three model testers independently, on release 0.3.1.
 **Tests.** `a_quorum_of_lost_disks_halts`. The mutation `trust-empty-directory` restores the old rule, and the same schedule then violates an invariant. Both testers' scripts end in a halt with one chain.
 
 **Cost.** With more than `2f` lost disks, those validators answer no client until an override.
+
+**Campaign.** One seed in four now ends with successive replacements or with the loss of any number of disks. 5,900 new seeds passed, 1,600 of them with changes of the configuration; 1,400 ran on the final rules.
