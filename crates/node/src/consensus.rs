@@ -14,7 +14,7 @@ use delmora_types::{Assertion, Hash, SignatureSet, ValidatorIndex};
 use tokio::sync::oneshot;
 
 use crate::clock::Clock;
-use crate::health::describe_retirement;
+use crate::health::{describe_retirement, has_duplicate_key};
 use crate::history::HistoryServer;
 use crate::inbox::Command;
 use crate::jobs::JobPool;
@@ -231,7 +231,8 @@ impl ConsensusLoop {
                 }
             }
             Action::PublishCheckpoint(checkpoint) => {
-                *self.state.checkpoint.lock() = Some(checkpoint)
+                let finalized = self.state.get_finalized_slot();
+                (self.state.checkpoint.lock()).insert_checkpoint(checkpoint, finalized)
             }
             Action::ObserveStage { stage, duration_ms } => {
                 self.state
@@ -254,6 +255,8 @@ impl ConsensusLoop {
             return;
         }
         self.next_snapshot_ms = now.monotonic_ms + SNAPSHOT_INTERVAL_MS;
+        let report = Input::DuplicateKeyReported(has_duplicate_key(&self.state));
+        self.replica.handle_input(now, report);
         let snapshot = CoreSnapshot::new(&self.replica);
         if has_become_ready {
             self.is_ready = true;

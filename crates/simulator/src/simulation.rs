@@ -4,7 +4,7 @@ use std::fmt;
 
 use delmora_core::{Event, Footprint, Report};
 use delmora_storage::{MemoryFileSystem, StorageStatus};
-use delmora_types::{FinalizedBlock, Slot, ValidatorIndex};
+use delmora_types::{Checkpoint, FinalizedBlock, Slot, ValidatorIndex};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use strum::EnumCount;
@@ -94,6 +94,7 @@ fn create_nodes(scenario: &Scenario, random: &mut SmallRng) -> Vec<Node> {
             may_lack_blocks: false,
             has_skipped_blocks: false,
             complete_through: Slot(0),
+            overridden_slot: None,
             incarnation: 0,
             process: None,
             published: Slot(0),
@@ -282,6 +283,11 @@ impl Simulation {
     /// Returns `None` while `validator` is down.
     pub fn get_footprint(&self, validator: ValidatorIndex) -> Option<Footprint> {
         Some(self.get_process(validator)?.replica.get_footprint())
+    }
+
+    /// Returns the last checkpoint that the running process of `validator` published.
+    pub fn get_checkpoint(&self, validator: ValidatorIndex) -> Option<&Checkpoint> {
+        self.get_process(validator)?.checkpoint.as_ref()
     }
 
     /// Returns the size of the WAL's files, or `None` while `validator` is down.
