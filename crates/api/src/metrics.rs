@@ -94,7 +94,7 @@ impl Metrics {
         );
         registry.register(
             "pending_bytes",
-            "Wire bytes of admitted transfers that are not final yet",
+            "The memory of pending transfers, as their quota charges it",
             self.pending_bytes.clone(),
         );
         registry.register("connections", "Open connections", self.connections.clone());

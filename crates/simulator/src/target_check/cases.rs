@@ -123,6 +123,16 @@ pub(super) const CASES: &[Case] = &[
     use_targets(
         "bench healthy --duration-s 14 --misbehaviors transfer-flooder,false-demand,silent-relay,abstainer,premature-timeouts --placement paired --validators 16 --machine-costs",
     ),
+    // Only the leader holds each batch of this flood, so voters fetch most of every block.
+    use_limits(
+        "bench healthy --duration-s 14 --misbehaviors transfer-flooder,false-demand,silent-relay,abstainer,premature-timeouts,leader-only-origin --placement paired --validators 16 --machine-costs",
+        &[Limit(MaxLatencyMs, 10_000.0)],
+    ),
+    // This flood exceeds what the validators can verify.
+    use_limits(
+        "bench healthy --duration-s 14 --misbehaviors transfer-flooder,false-demand --validators 16 --cpu-cost-factor 8",
+        &[COMPLETION],
+    ),
     // Smaller networks, with limits that the quick tests cannot require yet.
     use_targets("bench overload --duration-s 10 --validators 13"),
     use_targets(

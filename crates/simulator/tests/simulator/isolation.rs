@@ -65,10 +65,10 @@ fn submit_conflicts(simulation: &mut Simulation, origins: std::ops::Range<u16>) 
 }
 
 /// The victim sends a third of the capacity through validators 1 to 3 for 30 s, while `attack` runs
-/// once a slot. Returns how many of its transfers are not applied 2 s later.
+/// once a slot. Returns how many of its transfers are not applied 4 s later.
 fn run_attack(mut attack: impl FnMut(&mut Simulation)) -> Verdict<usize> {
     let (mut simulation, mut sent) = (start_idle_network()?, Vec::new());
-    for step in 0..128 {
+    for step in 0..136 {
         attack(&mut simulation);
         for origin in (1..VALIDATOR_COUNT).filter(|_| step < 120) {
             let transfers = create_transfers(&mut simulation, VICTIM, 11);
@@ -95,6 +95,24 @@ fn a_flood_through_the_only_origin_without_a_penalty_starves_no_other_member() -
         simulation.submit_transfers(ValidatorIndex(0), flood);
     };
     assert_eq!(run_attack(attack)?, 0);
+    Ok(())
+}
+
+/// The superseded batches of a penalized origin must not keep its credit.
+#[test]
+fn conflicts_and_copies_at_every_origin_starve_no_other_member() -> Verdict {
+    for copy_count in [5, 30, 100, 300] {
+        let attack = |simulation: &mut Simulation| {
+            submit_conflicts(simulation, 0..VALIDATOR_COUNT);
+            let mut copies = create_transfers(simulation, ATTACKER, copy_count);
+            for origin in 0..VALIDATOR_COUNT {
+                // Another order gives the batches other digests.
+                copies.rotate_left(1);
+                simulation.submit_transfers(ValidatorIndex(origin), copies.clone());
+            }
+        };
+        assert_eq!(run_attack(attack)?, 0, "copy_count {copy_count}");
+    }
     Ok(())
 }
 

@@ -122,7 +122,7 @@ impl Pool {
                 superseded.push(entry);
             }
         }
-        for entry in superseded {
+        for entry in &mut superseded {
             entry.retire_batch(slot);
             entry.remove_from_index(&mut self.copies);
             for offer in &mut entry.offers {
@@ -134,11 +134,16 @@ impl Pool {
                     self.accounts
                         .record_bytes(origin, 0, offer.charge_bytes / 8);
                 }
-                // A charge that stays limits the rate at which an origin can have copies verified.
-                if !self.accounts.is_penalized(origin) {
-                    offer.expires = slot + SUPERSEDED_LIFETIME_SLOTS;
-                    self.accounts[origin].pooled_bytes -= mem::take(&mut offer.charge_bytes);
-                }
+                offer.expires = slot + SUPERSEDED_LIFETIME_SLOTS;
+            }
+        }
+        // A charge that stays limits the rate at which an origin can have copies verified. It ends
+        // with the offer, or a member's copies would use up an honest origin's credit. All penalties
+        // are recorded first, because the order of `superseded` is arbitrary.
+        for offer in superseded.into_iter().flat_map(|entry| &mut entry.offers) {
+            let origin = offer.envelope.origin;
+            if !self.accounts.is_penalized(origin) {
+                self.accounts[origin].pooled_bytes -= mem::take(&mut offer.charge_bytes);
             }
         }
     }

@@ -1,0 +1,9 @@
+# KB25: held transfers were `unknown` and counted against no quota
+
+Reading the code showed it for a start without an index, and a model tester then found it after a state sync too. Lookups gave `unknown` for 1,000 transfers that the validator later sealed.
+
+The API dropped its entries in both cases, because it could not tell which of them the missing slots had decided. The core kept the transfers.
+The API keeps them now. One that a skipped slot has applied is sealed once more, and the block that skips it resolves the entry. A change of the protocol version had the same mistake; it now drops only entries without a deadline, at the change to version 2.
+
+Tests: `restored_transfers_are_pending_and_charged_even_without_an_index` and `a_pending_transfer_that_a_skipped_slot_applied_is_not_expired`, which used to expect the loss. Both scripts pass.
+Cost: a request that waits during a state sync is answered by a later block, and no longer with `overloaded` at once.
