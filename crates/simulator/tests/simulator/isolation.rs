@@ -64,13 +64,13 @@ fn submit_conflicts(simulation: &mut Simulation, origins: std::ops::Range<u16>) 
     }
 }
 
-/// The victim sends a third of the capacity through validators 1 to 3 for 30 s, while `attack` runs
+/// The victim sends a third of the capacity through `origins` for 30 s, while `attack` runs
 /// once a slot. Returns how many of its transfers are not applied 4 s later.
-fn run_attack(mut attack: impl FnMut(&mut Simulation)) -> Verdict<usize> {
+fn run_attack(origins: [u16; 3], mut attack: impl FnMut(&mut Simulation)) -> Verdict<usize> {
     let (mut simulation, mut sent) = (start_idle_network()?, Vec::new());
     for step in 0..136 {
         attack(&mut simulation);
-        for origin in (1..VALIDATOR_COUNT).filter(|_| step < 120) {
+        for origin in origins.into_iter().filter(|_| step < 120) {
             let transfers = create_transfers(&mut simulation, VICTIM, 11);
             sent.extend(transfers.iter().cloned());
             simulation.submit_transfers(ValidatorIndex(origin), transfers);
@@ -83,7 +83,7 @@ fn run_attack(mut attack: impl FnMut(&mut Simulation)) -> Verdict<usize> {
 #[test]
 fn conflicts_at_every_origin_leave_the_capacity_to_other_members() -> Verdict {
     let attack = |simulation: &mut Simulation| submit_conflicts(simulation, 0..VALIDATOR_COUNT);
-    assert_eq!(run_attack(attack)?, 0);
+    assert_eq!(run_attack([1, 2, 3], attack)?, 0);
     Ok(())
 }
 
@@ -94,7 +94,41 @@ fn a_flood_through_the_only_origin_without_a_penalty_starves_no_other_member() -
         let flood = create_transfers(simulation, ATTACKER, 120);
         simulation.submit_transfers(ValidatorIndex(0), flood);
     };
-    assert_eq!(run_attack(attack)?, 0);
+    assert_eq!(run_attack([1, 2, 3], attack)?, 0);
+    Ok(())
+}
+
+/// Without the penalty, each debtor of the repeats would get one member's share.
+#[test]
+fn origins_that_seal_repeats_of_several_members_get_the_share_of_one() -> Verdict {
+    let mut amount_minor = 0;
+    let attack = |simulation: &mut Simulation| {
+        for member in (0..u32::from(VALIDATOR_COUNT))
+            .map(MemberId)
+            .filter(|member| *member != VICTIM)
+        {
+            let reuse_id = |transfer: &Transfer| {
+                amount_minor += 1;
+                let body = transfer.as_ref().to_body();
+                TransferBody {
+                    id: [0; 16],
+                    amount_minor,
+                    ..body
+                }
+            };
+            let bodies = Vec::from_iter(
+                create_transfers(simulation, member, 60)
+                    .iter()
+                    .map(reuse_id),
+            );
+            let repeats = bodies
+                .iter()
+                .map(|body| simulation.sign_transfer(body))
+                .collect();
+            simulation.submit_transfers(ValidatorIndex(member.0 as u16), repeats);
+        }
+    };
+    assert_eq!(run_attack([1; 3], attack)?, 0);
     Ok(())
 }
 
@@ -111,7 +145,7 @@ fn conflicts_and_copies_at_every_origin_starve_no_other_member() -> Verdict {
                 simulation.submit_transfers(ValidatorIndex(origin), copies.clone());
             }
         };
-        assert_eq!(run_attack(attack)?, 0, "copy_count {copy_count}");
+        assert_eq!(run_attack([1, 2, 3], attack)?, 0, "copy_count {copy_count}");
     }
     Ok(())
 }
@@ -141,13 +175,14 @@ fn a_deferral_for_a_co_holder_ends_well_before_the_deadline() -> Verdict {
             },
         ));
         let mut shared =
-            create_transfers(&mut simulation, VICTIM, 1 + 100 * usize::from(is_renewed));
+            create_transfers(&mut simulation, VICTIM, if is_renewed { 480 } else { 1 });
         let backlog = create_transfers(&mut simulation, ATTACKER, 8_000);
         simulation.submit_transfers(origin, [&urgent[..], &shared, &backlog].concat());
         simulation.run_for(1_600)?;
         let mut halt = Some(halt);
         for _ in 0..60 {
-            simulation.submit_transfers(co_holder, Vec::from_iter(shared.pop()));
+            let copies = shared.split_off(shared.len().saturating_sub(8));
+            simulation.submit_transfers(co_holder, copies);
             simulation.run_for(SLOT_MS)?;
             halt.take()
                 .map(|halt| simulation.end_fault(halt))

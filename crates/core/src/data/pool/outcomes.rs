@@ -13,6 +13,9 @@ use crate::message::Envelope;
 
 /// A superseded batch stays for this many slots, while a proposal that is on its way may still need it.
 const SUPERSEDED_LIFETIME_SLOTS: u64 = 2;
+/// That of a penalized origin stays charged for this many, which limits the rate at which the origin can
+/// have copies verified. With many more, a member's copies would use up an honest origin's credit.
+const PENALIZED_LIFETIME_SLOTS: u64 = 16;
 
 /// Iterates over the batches of a block with their outcomes.
 pub(in crate::data) fn iter_batch_outcomes(
@@ -134,15 +137,15 @@ impl Pool {
                     self.accounts
                         .record_bytes(origin, 0, offer.charge_bytes / 8);
                 }
-                offer.expires = slot + SUPERSEDED_LIFETIME_SLOTS;
             }
         }
-        // A charge that stays limits the rate at which an origin can have copies verified. It ends
-        // with the offer, or a member's copies would use up an honest origin's credit. All penalties
-        // are recorded first, because the order of `superseded` is arbitrary.
+        // All penalties are recorded first, because the order of `superseded` is arbitrary.
         for offer in superseded.into_iter().flat_map(|entry| &mut entry.offers) {
             let origin = offer.envelope.origin;
-            if !self.accounts.is_penalized(origin) {
+            if self.accounts.is_penalized(origin) {
+                offer.expires = offer.expires.min(slot + PENALIZED_LIFETIME_SLOTS);
+            } else {
+                offer.expires = slot + SUPERSEDED_LIFETIME_SLOTS;
                 self.accounts[origin].pooled_bytes -= mem::take(&mut offer.charge_bytes);
             }
         }
