@@ -13,6 +13,9 @@ use crate::message::Envelope;
 
 /// A superseded batch stays for this many slots, while a proposal that is on its way may still need it.
 const SUPERSEDED_LIFETIME_SLOTS: u64 = 2;
+/// That of a penalized origin stays charged for this many, which limits the rate at which the origin can
+/// have copies verified. With many more, a member's copies would use up an honest origin's credit.
+const PENALIZED_LIFETIME_SLOTS: u64 = 16;
 
 /// Iterates over the batches of a block with their outcomes.
 pub(in crate::data) fn iter_batch_outcomes(
@@ -122,7 +125,7 @@ impl Pool {
                 superseded.push(entry);
             }
         }
-        for entry in superseded {
+        for entry in &mut superseded {
             entry.retire_batch(slot);
             entry.remove_from_index(&mut self.copies);
             for offer in &mut entry.offers {
@@ -134,11 +137,16 @@ impl Pool {
                     self.accounts
                         .record_bytes(origin, 0, offer.charge_bytes / 8);
                 }
-                // A charge that stays limits the rate at which an origin can have copies verified.
-                if !self.accounts.is_penalized(origin) {
-                    offer.expires = slot + SUPERSEDED_LIFETIME_SLOTS;
-                    self.accounts[origin].pooled_bytes -= mem::take(&mut offer.charge_bytes);
-                }
+            }
+        }
+        // All penalties are recorded first, because the order of `superseded` is arbitrary.
+        for offer in superseded.into_iter().flat_map(|entry| &mut entry.offers) {
+            let origin = offer.envelope.origin;
+            if self.accounts.is_penalized(origin) {
+                offer.expires = offer.expires.min(slot + PENALIZED_LIFETIME_SLOTS);
+            } else {
+                offer.expires = slot + SUPERSEDED_LIFETIME_SLOTS;
+                self.accounts[origin].pooled_bytes -= mem::take(&mut offer.charge_bytes);
             }
         }
     }
