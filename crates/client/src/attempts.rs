@@ -6,13 +6,24 @@ use tokio::time::{Instant, sleep};
 
 use crate::Error;
 use crate::error::RequestError;
-use crate::failover::timing::{MAX_RETRY_AFTER, RETRY_BACKOFF};
+use crate::failover::timing::{MAX_RETRY_AFTER, RETRY_BACKOFF, get_read_timeout};
 use crate::failover::{EndpointIndex, Failure};
 use crate::pool::Pool;
 
+/// The timeout grows after a round, so that hung validators leave time for the others. In a long
+/// list it also grows after this many timeouts.
+const MAX_TIMEOUTS_PER_STEP: u32 = 6;
+const MAX_DOUBLINGS_PER_STEP: u32 = 2;
+
+/// A round tries every endpoint once.
 pub(crate) struct Attempts {
     started_at: Instant,
-    failure_count: u32,
+    round_count: u32,
+    /// The endpoints that have failed in this round.
+    failed_endpoints: Vec<EndpointIndex>,
+    /// The timeouts since `doubling_count` last grew.
+    timeout_count: u32,
+    doubling_count: u32,
     /// The endpoints that sent `Retry-After`, and the end of that delay.
     retry_times: Vec<(EndpointIndex, Instant)>,
 }
@@ -21,42 +32,79 @@ impl Attempts {
     pub fn start() -> Self {
         Self {
             started_at: Instant::now(),
-            failure_count: 0,
+            round_count: 0,
+            failed_endpoints: Vec::new(),
+            timeout_count: 0,
+            doubling_count: 0,
             retry_times: Vec::new(),
         }
     }
 
     /// Returns the time until `read_timeout` has passed.
-    pub fn get_remaining_time(&self, pool: &Pool) -> Duration {
+    fn get_remaining_time(&self, pool: &Pool) -> Duration {
         pool.read_timeout.saturating_sub(self.started_at.elapsed())
     }
 
-    /// Moves reads away from `endpoint`, and waits until the next attempt is due. Fails if there
-    /// must be none.
-    pub async fn handle_failure(
+    /// Returns the endpoint of the next attempt.
+    pub fn select_endpoint(&self, pool: &Pool) -> EndpointIndex {
+        let preferred = pool.get_read_endpoint();
+        let is_untried = |endpoint: &EndpointIndex| !self.failed_endpoints.contains(endpoint);
+        (Some(preferred).filter(is_untried))
+            .or_else(|| (pool.list_alternatives(preferred).into_iter()).find(is_untried))
+            .unwrap_or(preferred)
+    }
+
+    /// Returns the timeout of the next attempt, which is at least `first_timeout`.
+    pub fn get_timeout(&self, pool: &Pool, first_timeout: Duration) -> Duration {
+        get_read_timeout(first_timeout, self.doubling_count)
+            .max(pool.scale_timeout(first_timeout))
+            .min(self.get_remaining_time(pool).max(first_timeout))
+    }
+
+    /// Moves reads away from the endpoint of each failure, and waits until the next attempt is due.
+    /// Fails if there must be none.
+    pub async fn handle_failures(
         &mut self,
         pool: &Pool,
-        endpoint: EndpointIndex,
-        error: &RequestError,
+        failures: &[(EndpointIndex, RequestError)],
     ) -> Result<(), Error> {
-        pool.avoid_endpoint(endpoint, error);
-        let now = Instant::now();
-        if let RequestError::Overloaded(Some(delay)) = error {
-            let retry_at = now + MAX_RETRY_AFTER.min(*delay);
-            self.retry_times.push((endpoint, retry_at));
+        let (now, round_count) = (Instant::now(), self.round_count);
+        for (endpoint, error) in failures {
+            self.record_failure(pool, *endpoint, error);
         }
-        // The backoff advances once every endpoint has been tried.
-        let round_count = self.failure_count / pool.connections.len() as u32;
-        let next_endpoint = pool.get_read_endpoint();
+        let next_endpoint = self.select_endpoint(pool);
         let delay = (self.retry_times.iter())
             .filter(|(endpoint, _)| *endpoint == next_endpoint)
             .map(|(_, retry_at)| *retry_at - now)
             .fold(RETRY_BACKOFF.get_delay(round_count), Duration::max);
-        self.failure_count += 1;
         // Refusals end the read once every endpoint has given one, so the first ones need no delay.
-        if error.classify_failure() != Failure::Unauthorized || round_count > 0 {
+        let is_refusal =
+            |(_, error): &(_, RequestError)| error.classify_failure() == Failure::Unauthorized;
+        if !failures.iter().all(is_refusal) || round_count > 0 {
             sleep(delay.min(self.get_remaining_time(pool))).await;
         }
         pool.check_retry(self.started_at)
+    }
+
+    fn record_failure(&mut self, pool: &Pool, endpoint: EndpointIndex, error: &RequestError) {
+        pool.avoid_endpoint(endpoint, error);
+        if let RequestError::Overloaded(Some(delay)) = error {
+            let retry_at = Instant::now() + MAX_RETRY_AFTER.min(*delay);
+            self.retry_times.push((endpoint, retry_at));
+        }
+        self.timeout_count += u32::from(matches!(error, RequestError::Timeout(_)));
+        if !self.failed_endpoints.contains(&endpoint) {
+            self.failed_endpoints.push(endpoint);
+        }
+        let is_round_complete = self.failed_endpoints.len() == pool.connections.len();
+        if is_round_complete {
+            self.failed_endpoints.clear();
+            self.round_count += 1;
+        }
+        if is_round_complete || self.timeout_count == MAX_TIMEOUTS_PER_STEP {
+            let timeout_count = std::mem::take(&mut self.timeout_count);
+            self.doubling_count += timeout_count.min(MAX_DOUBLINGS_PER_STEP);
+            pool.raise_timeouts(self.doubling_count);
+        }
     }
 }

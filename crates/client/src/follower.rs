@@ -76,7 +76,7 @@ impl BlockFollower {
                 continue;
             }
             attempts
-                .handle_failure(&self.pool, endpoint, &error)
+                .handle_failures(&self.pool, &[(endpoint, error)])
                 .await?;
         }
         self.next_slot = self.next_slot.next();

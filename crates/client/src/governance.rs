@@ -1,41 +1,50 @@
 //! Submits governance records and waits until proofs show their effect.
+//!
+//! Statuses only select what is sent. Success needs a proved configuration with the effect, and a
+//! proof that nothing which was executed before the call replaces that configuration.
 
 mod effect;
+mod statuses;
 
 use std::time::Duration;
 
 use delmora_types::api::{ChangeStatus, RecordRequest, Status};
 use delmora_types::governance::{Change, GovernanceRecord, Operation, ValidatorAction};
-use delmora_types::{MemberKey, SecretKey, SignatureSet, Slot, ValidatorIndex};
+use delmora_types::{Hash, MemberKey, SecretKey, SignatureSet, Slot, ValidatorIndex};
+use futures_util::future::join_all;
 use http::StatusCode;
 use serde::Serialize;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 pub use self::effect::Activation;
-use self::effect::{find_activations, is_reflected};
+use self::effect::{find_activations, is_reflected, list_configurations};
+use self::statuses::{fetch_current_statuses, fetch_statuses, find_median};
+use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::timing::REQUEST_TIMEOUT;
+use crate::failover::{EndpointIndex, Failure};
+use crate::slots::request_slot_proof;
 use crate::{Client, Error};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The consecutive polls in which a record must be refused. The first refusal may be due to a
+/// record that was executed after the status.
+const REFUSED_POLL_COUNT: u32 = 2;
+/// The same if all validators that answer may be faulty.
+const UNCONFIRMED_REFUSED_POLL_COUNT: u32 = 10;
+/// The time beyond `window` slots in which an accepted record gets its proof.
+const PROOF_MARGIN: Duration = Duration::from_secs(3);
 
-/// The methods that wait for a slot have no timeout of their own, and are cancel safe.
+/// A validator's answer to a record: `Err` has the description of its refusal.
+type Admission = Result<(), String>;
+
+/// The methods that wait for a slot have no timeout of their own, and are cancel safe. They need a
+/// block that is stamped after the call, as [`Client::wait_for_current_slot`] does.
 impl Client {
-    /// Returns the unverified state of changes, which several validators are asked for.
+    /// Returns the unverified state of changes: the median among the listed validators that state
+    /// to have the highest proved slot. It also adds the configurations that any of them proves.
     pub async fn fetch_change_status(&self) -> Result<ChangeStatus, Error> {
-        let read = |endpoint: usize| {
-            self.pool.connections[endpoint].get_json::<ChangeStatus>("/v1/configuration/changes")
-        };
-        let mut statuses = self.pool.read_from_several(read).await?;
-        // The median, which one faulty validator among three cannot choose.
-        statuses.sort_by_key(|status| {
-            (
-                status.next_change_number,
-                status.latest_configuration_number,
-                status.finalized_slot,
-            )
-        });
-        Ok(statuses.swap_remove(statuses.len() / 2))
+        Ok(find_median(&fetch_current_statuses(&self.pool).await?).clone())
     }
 
     /// Returns the validators that one which has finalized `slot` states to be unresponsive.
@@ -54,57 +63,112 @@ impl Client {
         Ok(health.unresponsive)
     }
 
-    /// Fails with [`Error::RecordRefused`] if a validator finds `change` invalid apart from its approvals.
+    /// Fails with [`Error::RecordRefused`] if the validators that do not lag find `change` invalid
+    /// apart from its approvals.
     pub async fn check_change(&self, change: &Change) -> Result<(), Error> {
-        self.post_to_several("/v1/configuration/dry-run", change)
-            .await
+        let statuses = fetch_current_statuses(&self.pool).await?;
+        let post = async |endpoint: EndpointIndex| {
+            if statuses.iter().all(|(current, _)| *current != endpoint) {
+                return Err(RequestError::from_transport("it lags behind another"));
+            }
+            (self.post_value(endpoint, "/v1/configuration/dry-run", change)).await
+        };
+        let admissions = self.pool.read_from_all(post).await?;
+        (admissions.into_iter().reduce(Result::or))
+            .unwrap_or(Ok(()))
+            .map_err(Error::RecordRefused)
     }
 
-    /// Submits `change` until validators state that its number is used. See [`Self::wait_for_change`].
+    /// Submits `change` to each validator that lacks it, until one states that its number is used.
+    /// See [`Self::wait_for_change`].
     pub async fn submit_change(
         &self,
         change: &Change,
         approvals: &SignatureSet,
     ) -> Result<(), Error> {
-        self.submit_record(|status| {
-            (status.next_change_number <= change.number).then(|| GovernanceRecord::Change {
+        let is_unused = |status: &ChangeStatus| status.next_change_number <= change.number;
+        let build_record = |status: &ChangeStatus| {
+            is_unused(status).then(|| GovernanceRecord::Change {
                 change: change.clone(),
                 approvals: approvals.clone(),
             })
-        })
-        .await
+        };
+        let mut refused_count = 0;
+        loop {
+            let statuses = fetch_current_statuses(&self.pool).await?;
+            (self.post_records(&statuses, build_record, &mut refused_count)).await?;
+            if !statuses.iter().all(|(_, status)| is_unused(status)) {
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Waits until the proved configuration has the effect of a submitted `change`, and returns the
-    /// configurations that brought it. `report_progress` receives each unverified status.
+    /// configurations that brought it. `report_progress` receives an unverified status of each poll.
     pub async fn wait_for_change(
         &self,
         change: &Change,
         mut report_progress: impl FnMut(&ChangeStatus),
     ) -> Result<Vec<Activation>, Error> {
         let is_scheduled = |status: &ChangeStatus| {
-            report_progress(status);
             status.next_change_number > change.number
                 && (status.key_generation.as_ref())
                     .is_none_or(|generation| generation.change_number != change.number)
         };
-        self.wait_for_effect(&change.operations, is_scheduled).await
+        let (current_slot, current_hash) = self.fetch_current_hash().await?;
+        // A validator that the change has retired serves only proofs, so the last statuses are kept.
+        let mut statuses = Vec::new();
+        loop {
+            let answers = fetch_statuses(&self.pool, current_slot).await?;
+            if !answers.is_empty() {
+                report_progress(find_median(&answers));
+                statuses = answers;
+            }
+            let configurations = list_configurations(&self.pool.verifier);
+            let latest_number = configurations.len() as u64 - 1;
+            let is_settled = |status: &ChangeStatus| {
+                is_scheduled(status) && status.latest_configuration_number <= latest_number
+            };
+            let is_stated = !statuses.is_empty();
+            if (configurations.iter()).any(|known| known.get_hash() == current_hash) {
+                match find_activations(&configurations, &change.operations) {
+                    Some(activations) if !activations.is_empty() => return Ok(activations),
+                    // Without a configuration, no proof confirms the status.
+                    Some(none) if is_stated && is_settled(find_median(&statuses)) => {
+                        return Ok(none);
+                    }
+                    None if is_stated && statuses.iter().all(|(_, status)| is_settled(status)) => {
+                        return Err(Error::RecordRefused(format!(
+                            "configuration {latest_number} does not have its effect: another change took its number, or a later one replaced it"
+                        )));
+                    }
+                    _ => {}
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Suspends the member that owns `key`, and returns the proved configuration that did so.
     pub async fn suspend_member(&self, key: &MemberKey) -> Result<Vec<Activation>, Error> {
-        let (network_id, operations) = (
+        let (network_id, parameters) = (
             self.get_genesis().get_network_id(),
-            [Operation::SuspendMember { id: key.id }],
+            self.get_genesis().get_parameters(),
         );
-        let is_scheduled = |status: &ChangeStatus| self.is_scheduled(&operations[0], status);
-        self.submit_record(|status| {
+        let proof_due_at = Instant::now()
+            + Duration::from_millis(parameters.window * parameters.slot_interval_ms)
+            + PROOF_MARGIN;
+        // A record with too high a count becomes valid after a later change. So a count above the
+        // median is signed only once the median has brought no proof.
+        let build_record = |status: &ChangeStatus, median: &ChangeStatus| {
             let change_count = status.next_change_number.saturating_sub(1);
-            (!is_scheduled(status))
+            (status.next_change_number <= median.next_change_number
+                || Instant::now() >= proof_due_at)
                 .then(|| GovernanceRecord::sign_suspension(&network_id, key, change_count))
-        })
-        .await?;
-        self.wait_for_effect(&operations, is_scheduled).await
+        };
+        self.apply_operation(Operation::SuspendMember { id: key.id }, build_record)
+            .await
     }
 
     /// Changes the peer address of the validator that owns `secret_key`, and returns the proved
@@ -114,14 +178,17 @@ impl Client {
         secret_key: &SecretKey,
         address: &str,
     ) -> Result<Vec<Activation>, Error> {
-        let configuration = self.fetch_configuration().await?;
+        (self.pool)
+            .read_from_all(|endpoint| self.pool.update_configuration(endpoint))
+            .await?;
+        let configuration = self.get_configuration();
         let validator = (configuration.get_validator_by_key(secret_key.get_public_key()))
             .map_err(|error| Error::Config(error.to_string()))?;
-        let operations = [Operation::MoveValidator {
+        let operation = Operation::MoveValidator {
             index: validator.index,
             region: validator.region.clone(),
             address: address.to_owned(),
-        }];
+        };
         // From a proved slot, so that no validator can obtain a record that becomes valid later.
         let last_slot: Slot =
             self.get_finalized_slot().await? + ValidatorAction::MOVE_VALIDITY_SLOTS / 2;
@@ -130,85 +197,124 @@ impl Client {
             last_slot,
         };
         let record = action.sign(&configuration.get_network_id(), validator.index, secret_key);
-        let is_scheduled = |status: &ChangeStatus| self.is_scheduled(&operations[0], status);
-        self.submit_record(|status| (!is_scheduled(status)).then(|| record.clone()))
-            .await?;
-        self.wait_for_effect(&operations, is_scheduled).await
+        self.apply_operation(operation, |_, _| Some(record.clone()))
+            .await
     }
 
-    /// Returns whether the last configuration of `status` has the effect of `operation`.
-    fn is_scheduled(&self, operation: &Operation, status: &ChangeStatus) -> bool {
-        is_reflected(
-            operation,
-            &status.apply_amendments(self.get_configuration()),
-        )
-    }
-
-    /// Sends the record that `build_record` returns for each status, until it returns none.
-    async fn submit_record(
+    /// Sends a record to each validator whose status lacks the effect of `operation`, until a proof
+    /// shows that effect. `build_record` receives that status and the median one.
+    async fn apply_operation(
         &self,
-        build_record: impl Fn(&ChangeStatus) -> Option<GovernanceRecord>,
-    ) -> Result<(), Error> {
-        let mut was_refused = false;
-        loop {
-            let status = self.fetch_change_status().await?;
-            self.fetch_configuration().await?;
-            let Some(request) = build_record(&status).and_then(RecordRequest::from_record) else {
-                return Ok(());
-            };
-            // The first refusal may be due to a record that was executed after `status`.
-            match self
-                .post_to_several("/v1/configuration/records", &request)
-                .await
-            {
-                Ok(()) => was_refused = false,
-                Err(Error::RecordRefused(_)) if !was_refused => was_refused = true,
-                Err(error) => return Err(error),
-            }
-            sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    async fn wait_for_effect(
-        &self,
-        operations: &[Operation],
-        mut is_scheduled: impl FnMut(&ChangeStatus) -> bool,
+        operation: Operation,
+        build_record: impl Fn(&ChangeStatus, &ChangeStatus) -> Option<GovernanceRecord>,
     ) -> Result<Vec<Activation>, Error> {
-        let mut status = self.fetch_change_status().await?;
-        while !is_scheduled(&status) {
-            sleep(POLL_INTERVAL).await;
-            status = self.fetch_change_status().await?;
-        }
-        // Only proofs are read from here on, which a validator also serves once the change has retired it.
-        while self.fetch_configuration().await?.get_number() < status.latest_configuration_number {
-            sleep(POLL_INTERVAL).await;
-        }
-        find_activations(&self.pool.verifier, operations).ok_or_else(|| {
-    let number = self.get_configuration().get_number();
-    Error::RecordRefused(format!("configuration {number} does not have its effect: another change took its number, or a later one replaced it"))
-})
-    }
-
-    /// Succeeds if any of several validators accepts `value`, so that no single one can withhold it.
-    async fn post_to_several(
-        &self,
-        path: &str,
-        value: &(impl Serialize + Sync),
-    ) -> Result<(), Error> {
-        let post = |endpoint: usize| async move {
-            match self.pool.connections[endpoint].post_json(path, value).await {
-                Err(RequestError::Http {
-                    status: StatusCode::UNPROCESSABLE_ENTITY | StatusCode::PAYLOAD_TOO_LARGE,
-                    detail,
-                }) => Ok(Err(self
-                    .pool
-                    .describe_failure(endpoint, detail.escape_debug()))),
-                result => result.map(Ok),
+        let submit_records = async {
+            let mut refused_count = 0;
+            loop {
+                let statuses = fetch_current_statuses(&self.pool).await?;
+                let build_missing_record = |status: &ChangeStatus| {
+                    let scheduled = status.apply_amendments(self.get_configuration());
+                    (!is_reflected(&operation, &scheduled))
+                        .then(|| build_record(status, find_median(&statuses)))?
+                };
+                (self.post_records(&statuses, build_missing_record, &mut refused_count)).await?;
+                sleep(POLL_INTERVAL).await;
             }
         };
-        let answers = self.pool.read_from_several(post).await?;
-        (answers.into_iter().reduce(Result::or))
-            .unwrap_or(Ok(()))
-            .map_err(Error::RecordRefused)
+        // Each poll of `submit_records` adds the configurations that any validator proves.
+        let wait_for_effect = async {
+            let (_, current_hash) = self.fetch_current_hash().await?;
+            let mut checked_number = None;
+            loop {
+                let number = Some(self.get_configuration().get_number());
+                if std::mem::replace(&mut checked_number, number) != number
+                    && let configurations = list_configurations(&self.pool.verifier)
+                    && (configurations.iter()).any(|known| known.get_hash() == current_hash)
+                    && let Some(activations) =
+                        find_activations(&configurations, std::slice::from_ref(&operation))
+                {
+                    return Ok(activations);
+                }
+                sleep(POLL_INTERVAL / 5).await;
+            }
+        };
+        tokio::select! {
+            result = submit_records => result,
+            result = wait_for_effect => result,
+        }
+    }
+
+    /// Returns a slot that is stamped after the call, and the proved hash of the last configuration
+    /// that was scheduled through it.
+    async fn fetch_current_hash(&self) -> Result<(Slot, Hash), Error> {
+        let slot = self.wait_for_current_slot().await?;
+        let request_proof = |endpoint| request_slot_proof(&self.pool, endpoint, slot);
+        let proofs = (self.pool.read_concurrently(usize::MAX, 1, request_proof)).await?;
+        // A slot of protocol version 1 commits to no configuration.
+        let hash = proofs[0].get_commitment().map_or_else(
+            || list_configurations(&self.pool.verifier)[0].get_hash(),
+            |commitment| commitment.summary.configuration_hash,
+        );
+        Ok((slot, hash))
+    }
+
+    /// Sends each validator of `statuses` the record that `build_record` returns for its status.
+    /// Fails once all of them have refused one in consecutive calls, which `refused_count` counts.
+    async fn post_records(
+        &self,
+        statuses: &[(EndpointIndex, ChangeStatus)],
+        build_record: impl Fn(&ChangeStatus) -> Option<GovernanceRecord>,
+        refused_count: &mut u32,
+    ) -> Result<(), Error> {
+        let timeout = self.pool.scale_timeout(REQUEST_TIMEOUT);
+        let find_refusal = |(endpoint, status): &(EndpointIndex, ChangeStatus)| {
+            let (endpoint, request) = (
+                *endpoint,
+                build_record(status).and_then(RecordRequest::from_record),
+            );
+            async move {
+                let request = request?;
+                let post = self.post_value(endpoint, "/v1/configuration/records", &request);
+                match apply_timeout(timeout, post).await {
+                    Ok(admission) => admission.err().map(Error::RecordRefused),
+                    Err(error) if error.classify_failure() == Failure::Unauthorized => {
+                        let last_failure = self.pool.describe_failure(endpoint, error);
+                        Some(Error::Unauthorized { last_failure })
+                    }
+                    Err(_) => None,
+                }
+            }
+        };
+        let refusals = join_all(Vec::from_iter(statuses.iter().map(find_refusal))).await;
+        let Some(mut refusals) = refusals.into_iter().collect::<Option<Vec<_>>>() else {
+            *refused_count = 0;
+            return Ok(());
+        };
+        *refused_count += 1;
+        let required_count = match refusals.len() >= self.pool.count_required_refusals() {
+            true => REFUSED_POLL_COUNT,
+            false => UNCONFIRMED_REFUSED_POLL_COUNT,
+        };
+        match refusals.pop() {
+            Some(refusal) if *refused_count >= required_count => Err(refusal),
+            _ => Ok(()),
+        }
+    }
+
+    async fn post_value(
+        &self,
+        endpoint: EndpointIndex,
+        path: &str,
+        value: &(impl Serialize + Sync),
+    ) -> Result<Admission, RequestError> {
+        match self.pool.connections[endpoint].post_json(path, value).await {
+            Err(RequestError::Http {
+                status: StatusCode::UNPROCESSABLE_ENTITY | StatusCode::PAYLOAD_TOO_LARGE,
+                detail,
+            }) => Ok(Err(self
+                .pool
+                .describe_failure(endpoint, detail.escape_debug()))),
+            result => result.map(Ok),
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -31,6 +31,8 @@ pub(crate) struct Pool {
     pub active_endpoint: AtomicUsize,
     /// The failures of reads. They move no submission, since a validator may refuse only reads.
     ranking: Mutex<Ranking>,
+    /// How often the timeouts of reads are doubled, because the latest ones needed that.
+    doubling_count: AtomicU32,
     /// The origin of the times in `ranking`.
     created_at: Instant,
     /// The last failure of each endpoint, and its time.
@@ -69,6 +71,7 @@ impl Pool {
         let regions = (config.endpoints.iter()).map(|endpoint| find_region(endpoint.validator));
         Ok(Self {
             ranking: Mutex::new(Ranking::new(regions.collect())),
+            doubling_count: AtomicU32::new(0),
             created_at: Instant::now(),
             connections: connections.collect::<Result<_, _>>()?,
             verifier,
@@ -76,6 +79,11 @@ impl Pool {
             active_endpoint: AtomicUsize::new(HOME),
             failures: Mutex::new(vec![None; config.endpoints.len()]),
         })
+    }
+
+    /// Returns how many validators must refuse a request: f + 1, or all that are listed.
+    pub fn count_required_refusals(&self) -> usize {
+        (self.verifier.get_configuration().get_max_faults() + 1).min(self.connections.len())
     }
 
     pub fn list_regions(&self) -> Vec<String> {
@@ -173,6 +181,23 @@ impl Pool {
         (self.ranking.lock()).avoid_endpoint(self.created_at.elapsed(), endpoint);
     }
 
+    /// Returns the timeout of a request that takes at most `first_timeout` on a fast link. It leaves
+    /// most of `read_timeout` to other validators.
+    pub fn scale_timeout(&self, first_timeout: Duration) -> Duration {
+        get_read_timeout(first_timeout, self.doubling_count.load(Ordering::Relaxed))
+            .min(first_timeout.max(self.read_timeout / 3))
+    }
+
+    pub fn raise_timeouts(&self, doubling_count: u32) {
+        (self.doubling_count).fetch_max(doubling_count, Ordering::Relaxed);
+    }
+
+    /// Lowers the timeouts to at least twice the `duration` of a successful request.
+    pub fn lower_timeouts(&self, first_timeout: Duration, duration: Duration) {
+        let factor = (2.0 * duration.div_duration_f64(first_timeout)).ceil() as u64;
+        (self.doubling_count).fetch_min(factor.next_power_of_two().ilog2(), Ordering::Relaxed);
+    }
+
     /// Runs `read` on several validators at once, and returns the first answers: at least one.
     pub async fn read_from_several<T, F>(
         &self,
@@ -181,41 +206,57 @@ impl Pool {
     where
         F: Future<Output = Result<T, RequestError>>,
     {
-        let read = &read;
-        let read_round = |first: EndpointIndex| async move {
+        self.read_concurrently(ASKED_COUNT, ANSWER_COUNT, read)
+            .await
+    }
+
+    /// Runs `read` on every validator at once, and returns all answers that arrive in time: at least one.
+    pub async fn read_from_all<T, F>(
+        &self,
+        read: impl Fn(EndpointIndex) -> F,
+    ) -> Result<Vec<T>, Error>
+    where
+        F: Future<Output = Result<T, RequestError>>,
+    {
+        self.read_concurrently(usize::MAX, usize::MAX, read).await
+    }
+
+    /// Runs `read` on `asked_count` validators at once, and returns the first 1 to `answer_count` answers.
+    pub async fn read_concurrently<T, F>(
+        &self,
+        asked_count: usize,
+        answer_count: usize,
+        read: impl Fn(EndpointIndex) -> F,
+    ) -> Result<Vec<T>, Error>
+    where
+        F: Future<Output = Result<T, RequestError>>,
+    {
+        let (read, mut attempts) = (&read, Attempts::start());
+        loop {
+            let first = attempts.select_endpoint(self);
+            let timeout = attempts.get_timeout(self, REQUEST_TIMEOUT);
             let mut requests = FuturesUnordered::new();
             for endpoint in std::iter::once(first)
                 .chain(self.list_alternatives(first))
-                .take(ASKED_COUNT)
+                .take(asked_count)
             {
-                requests.push(async move {
-                    (
-                        endpoint,
-                        apply_timeout(REQUEST_TIMEOUT, read(endpoint)).await,
-                    )
-                });
+                requests
+                    .push(async move { (endpoint, apply_timeout(timeout, read(endpoint)).await) });
             }
-            let (mut answers, mut first_error) =
-                (Vec::new(), RequestError::Timeout(REQUEST_TIMEOUT));
-            while answers.len() < ANSWER_COUNT
+            let (mut answers, mut failures) = (Vec::new(), Vec::new());
+            while answers.len() < answer_count
                 && let Some((endpoint, result)) = requests.next().await
             {
                 match result {
                     Ok(answer) => answers.push(answer),
-                    Err(error) if endpoint == first => first_error = error,
-                    Err(_) => {}
+                    Err(error) => failures.push((endpoint, error)),
                 }
             }
-            if answers.is_empty() {
-                Err(first_error)
-            } else {
-                Ok(answers)
+            if !answers.is_empty() {
+                return Ok(answers);
             }
-        };
-        Ok(self
-            .read_with_failover(2 * REQUEST_TIMEOUT, read_round)
-            .await?
-            .1)
+            attempts.handle_failures(self, &failures).await?;
+        }
     }
 
     /// Runs `read` on one validator after another until it succeeds or `read_timeout` passes.
@@ -227,17 +268,15 @@ impl Pool {
     where
         F: Future<Output = Result<T, RequestError>>,
     {
-        let (mut attempts, mut timeout_count) = (Attempts::start(), 0);
+        let mut attempts = Attempts::start();
         loop {
-            let endpoint = self.get_read_endpoint();
-            let timeout = get_read_timeout(attempt_timeout, timeout_count)
-                .min(attempts.get_remaining_time(self).max(attempt_timeout));
-            match apply_timeout(timeout, read(endpoint)).await {
-                Ok(value) => return Ok((endpoint, value)),
-                Err(error) => {
-                    timeout_count += u32::from(matches!(error, RequestError::Timeout(_)));
-                    attempts.handle_failure(self, endpoint, &error).await?;
+            let (endpoint, sent_at) = (attempts.select_endpoint(self), Instant::now());
+            match apply_timeout(attempts.get_timeout(self, attempt_timeout), read(endpoint)).await {
+                Ok(value) => {
+                    self.lower_timeouts(attempt_timeout, sent_at.elapsed());
+                    return Ok((endpoint, value));
                 }
+                Err(error) => attempts.handle_failures(self, &[(endpoint, error)]).await?,
             }
         }
     }

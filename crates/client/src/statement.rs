@@ -83,7 +83,7 @@ impl StatementFollower {
                 }
             }
             attempts
-                .handle_failure(&self.pool, endpoint, &error)
+                .handle_failures(&self.pool, &[(endpoint, error)])
                 .await?;
         }
     }

@@ -11,6 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
+use crate::attempts::Attempts;
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
@@ -67,17 +68,19 @@ async fn request_tip(pool: &Pool, endpoint: EndpointIndex) -> Result<Tip, Reques
 /// Returns the highest tip once one is stamped after `start_ms`, or every endpoint has answered or failed.
 pub(crate) async fn find_tip(pool: &Pool, start_ms: u64) -> Result<Tip, Error> {
     let slot_interval = Duration::from_millis(pool.verifier.get_parameters().slot_interval_ms);
-    let ask_endpoint = async |endpoint: EndpointIndex, delay: Duration| {
+    let ask_endpoint = async |endpoint: EndpointIndex, delay: Duration, timeout: Duration| {
         sleep(delay).await;
-        let result = apply_timeout(REQUEST_TIMEOUT, request_tip(pool, endpoint)).await;
+        let result = apply_timeout(timeout, request_tip(pool, endpoint)).await;
         (endpoint, result)
     };
-    let read_round = |first: EndpointIndex| async move {
+    let mut attempts = Attempts::start();
+    loop {
+        let timeout = attempts.get_timeout(pool, REQUEST_TIMEOUT);
         let mut is_open = vec![true; pool.connections.len()];
         let mut requests: FuturesUnordered<_> = (0..is_open.len())
-            .map(|endpoint| ask_endpoint(endpoint, Duration::ZERO))
+            .map(|endpoint| ask_endpoint(endpoint, Duration::ZERO, timeout))
             .collect();
-        let (mut highest, mut first_error) = (None, RequestError::Timeout(REQUEST_TIMEOUT));
+        let (mut highest, mut failures) = (None, Vec::new());
         while is_open.contains(&true)
             && highest.is_none_or(|tip: Tip| tip.timestamp_ms <= start_ms)
             && let Some((endpoint, result)) = requests.next().await
@@ -87,18 +90,19 @@ pub(crate) async fn find_tip(pool: &Pool, start_ms: u64) -> Result<Tip, Error> {
                 Ok(tip) => {
                     highest = highest.max(Some(tip));
                     // Its next blocks can end the wait for an endpoint that hangs.
-                    requests.push(ask_endpoint(endpoint, slot_interval / 2));
+                    requests.push(ask_endpoint(endpoint, slot_interval / 2, timeout));
                 }
-                Err(error) if endpoint == first => first_error = error,
-                Err(error) => pool.record_failure(endpoint, &error),
+                Err(error) => {
+                    pool.record_failure(endpoint, &error);
+                    failures.push((endpoint, error));
+                }
             }
         }
-        highest.ok_or(first_error)
-    };
-    Ok((pool
-        .read_with_failover(2 * REQUEST_TIMEOUT, read_round)
-        .await?)
-        .1)
+        match highest {
+            Some(tip) => return Ok(tip),
+            None => attempts.handle_failures(pool, &failures).await?,
+        }
+    }
 }
 
 /// Implements [`crate::Client::wait_for_current_slot`].

@@ -75,17 +75,22 @@ fn is_overridden(operation: &Operation, later: &Operation) -> bool {
     }
 }
 
-/// Returns since when `operations` are in force without interruption, or `None` if they are not.
-pub(super) fn find_activations(
-    verifier: &ProofVerifier,
-    operations: &[Operation],
-) -> Option<Vec<Activation>> {
+/// Returns the proved configurations, from that of the genesis on.
+pub(super) fn list_configurations(verifier: &ProofVerifier) -> Vec<Configuration> {
     let mut history = ConfigurationHistory::new(verifier.get_genesis());
     let mut configurations = vec![history.get_latest().clone()];
     for proof in verifier.list_proofs(0) {
-        history.append_proof(&proof).ok()?;
+        (history.append_proof(&proof)).expect("the verifier has accepted these proofs");
         configurations.push(history.get_latest().clone());
     }
+    configurations
+}
+
+/// Returns since when `operations` are in force without interruption, or `None` if they are not.
+pub(super) fn find_activations(
+    configurations: &[Configuration],
+    operations: &[Operation],
+) -> Option<Vec<Activation>> {
     let lasting = operations
         .iter()
         .enumerate()

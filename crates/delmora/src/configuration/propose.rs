@@ -138,10 +138,10 @@ fn print_added_indexes(proposal: &Proposal, status: &ChangeStatus) {
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
     let network = arguments.network.load_current_network()?;
-    let configuration = network.get_configuration();
     let build_proposal = async {
         let client = network.start_client()?;
         let status = client.fetch_change_status().await?;
+        let configuration = client.get_configuration();
         let expires_at_ms = get_unix_time_ms() + arguments.valid_hours * HOUR_MS;
         let number = status.next_change_number;
         let mut proposal = Proposal::new(
@@ -151,9 +151,9 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         );
         arguments.operations.extend_proposal(&mut proposal)?;
         client.check_change(&proposal.change).await?;
-        Ok((proposal, status))
+        Ok((proposal, status, configuration))
     };
-    let (proposal, status) = run_until_interrupt(build_proposal, "interrupted")?;
+    let (proposal, status, configuration) = run_until_interrupt(build_proposal, "interrupted")?;
     let path = (arguments.output)
         .unwrap_or_else(|| format!("change-{}.json", proposal.change.number).into());
     proposal.save(&path)?;

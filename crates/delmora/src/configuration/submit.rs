@@ -71,13 +71,19 @@ pub fn run_submit(arguments: SubmitArguments) -> Result<()> {
             .map_or(client.get_genesis().get_coin_public_key(), |set| {
                 set.coin_public_key
             });
-        if status.next_change_number <= proposal.change.number {
-            let latest = status.apply_amendments(client.fetch_configuration().await?);
+        let latest = status.apply_amendments(client.get_configuration());
+        let is_unused = status.next_change_number <= proposal.change.number;
+        if is_unused {
             previous_key = latest.get_coin_public_key();
-            let approvals = proposal.collect_approvals(&latest, &arguments.approvals, |error| {
+        }
+        // The status may be false, so valid approvals are submitted to any validator that lacks them.
+        let approvals = proposal.collect_approvals(&latest, &arguments.approvals, |error| {
+            if is_unused {
                 print_diagnostic!("ignored {error}")
-            })?;
-            client.submit_change(&proposal.change, &approvals).await?;
+            }
+        });
+        if is_unused || approvals.is_ok() {
+            client.submit_change(&proposal.change, &approvals?).await?;
         }
         let mut printed_lines = HashSet::new();
         let print_progress = |status: &ChangeStatus| {
@@ -115,7 +121,7 @@ async fn check_cancellation(
         "nothing was cancelled: another change took the number {}; propose the cancellation again",
         change.number
     );
-    let latest = status.apply_amendments(client.fetch_configuration().await?);
+    let latest = status.apply_amendments(client.get_configuration());
     ensure!(
         latest.get_coin_public_key() == previous_key,
         "the validator set has changed since the cancellation was proposed; `show` prints it"
@@ -175,7 +181,7 @@ fn print_activations(
         let result = tokio::time::timeout(timeout, submit(network.start_client()?)).await;
         result.ok().with_context(|| {
             format!(
-                "no proof within --timeout {}: {RETRY_HINT}",
+                "no proof within --timeout {}, as in a halt or if all listed validators lag: {RETRY_HINT}",
                 timeout.as_secs()
             )
         })?

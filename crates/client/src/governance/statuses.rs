@@ -1,0 +1,62 @@
+//! The change statuses of all listed validators, apart from those that provably lag.
+
+use delmora_types::Slot;
+use delmora_types::api::ChangeStatus;
+use delmora_types::clock::get_unix_time_ms;
+use tokio::time::{Instant, sleep};
+
+use super::POLL_INTERVAL;
+use crate::Error;
+use crate::failover::EndpointIndex;
+use crate::pool::Pool;
+use crate::tip::find_tip;
+
+/// Returns the statuses that reflect `min_slot`, and adds the configurations that any validator proves.
+pub(super) async fn fetch_statuses(
+    pool: &Pool,
+    min_slot: Slot,
+) -> Result<Vec<(EndpointIndex, ChangeStatus)>, Error> {
+    let read = async |endpoint: EndpointIndex| {
+        let connection = &pool.connections[endpoint];
+        let status = (connection.get_json::<ChangeStatus>("/v1/configuration/changes")).await;
+        // After the status, so that no configuration is missing from both.
+        pool.update_configuration(endpoint).await?;
+        let status = status.inspect_err(|error| pool.record_failure(endpoint, error));
+        Ok((status.ok())
+            .filter(|status| status.finalized_slot >= min_slot)
+            .map(|status| (endpoint, status)))
+    };
+    Ok(Vec::from_iter(
+        pool.read_from_all(read).await?.into_iter().flatten(),
+    ))
+}
+
+/// Returns at least one status that reflects the highest slot that a listed validator proves.
+pub(super) async fn fetch_current_statuses(
+    pool: &Pool,
+) -> Result<Vec<(EndpointIndex, ChangeStatus)>, Error> {
+    let started_at = Instant::now();
+    loop {
+        let tip = find_tip(pool, get_unix_time_ms()).await?;
+        let statuses = fetch_statuses(pool, tip.slot).await?;
+        if !statuses.is_empty() {
+            return Ok(statuses);
+        }
+        pool.check_retry(started_at)?;
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns the lower median of `statuses`, which must not be empty. One faulty validator cannot
+/// choose it among three, or raise it among two.
+pub(super) fn find_median(statuses: &[(EndpointIndex, ChangeStatus)]) -> &ChangeStatus {
+    let mut sorted = Vec::from_iter(statuses.iter().map(|(_, status)| status));
+    sorted.sort_by_key(|status| {
+        (
+            status.next_change_number,
+            status.latest_configuration_number,
+            status.finalized_slot,
+        )
+    });
+    sorted[(sorted.len() - 1) / 2]
+}

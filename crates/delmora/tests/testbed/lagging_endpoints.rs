@@ -1,0 +1,112 @@
+//! `delmora configuration` with listed validators that lag, or state a false change number.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use serde_json::Value;
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+
+use crate::operators::*;
+use crate::support::*;
+
+const CHANGES_PATH: &str = "/v1/configuration/changes";
+const SUSPEND: &str = "configuration suspend --member 0 --config member.toml";
+
+fn fetch_json(address: &str, path: &str) -> Option<Value> {
+    let response = fetch_response(address, path)?;
+    let (head, body) = response.split_once("\r\n\r\n")?;
+    head.contains(" 200 ")
+        .then(|| serde_json::from_str(body).ok())?
+}
+
+/// Starts an endpoint that keeps stating the present state of `validator`, with the fields of
+/// `overrides` in its change status. It accepts every record and forwards none.
+fn start_stale_endpoint(runtime: &Runtime, validator: &str, overrides: &[(&str, u64)]) -> String {
+    let paths = ["/v1/status", CHANGES_PATH, "/v1/configuration/proofs"];
+    let mut bodies = HashMap::from(paths.map(|path| (path, fetch_json(validator, path).unwrap())));
+    for (field, value) in overrides {
+        bodies.get_mut(CHANGES_PATH).unwrap()[field] = (*value).into();
+    }
+    let validator = validator.to_owned();
+    let find_body = Arc::new(move |request: http::request::Parts| {
+        match request.uri.path() {
+            _ if request.method == http::Method::POST => Some(Value::Null),
+            path if path.starts_with("/v1/checkpoints/") => fetch_json(&validator, path),
+            path => bodies.get(path).cloned(),
+        }
+        .map(|body| bytes::Bytes::from(body.to_string()))
+    });
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    runtime.spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let find_body = find_body.clone();
+            tokio::spawn(async move {
+                let mut connection = h2::server::handshake(stream).await.ok()?;
+                while let Ok((request, mut responder)) = connection.accept().await? {
+                    let (parts, _request_body) = request.into_parts();
+                    let body = tokio::task::block_in_place(|| find_body(parts));
+                    let response = http::Response::builder()
+                        .status(if body.is_some() { 200 } else { 404 })
+                        .body(());
+                    if let Ok(mut sender) = responder.send_response(response.unwrap(), false) {
+                        let _ = sender.send_data(body.unwrap_or_default(), true);
+                    }
+                }
+                Some(())
+            });
+        }
+    });
+    address
+}
+
+#[test]
+fn one_current_validator_suffices_and_a_stale_suspension_is_no_success() {
+    let (network, _validators, directory) = start_network();
+    let (path, runtime) = (directory.path(), Runtime::new().unwrap());
+    let healthy = network.hosts[0].api_address.as_str();
+    write_client_config(path, "member", &[(0, healthy)]);
+    assert_prints(path, SUSPEND, "(configuration 1)");
+    network.hosts[0].wait_for_slot(10);
+    let stale = start_stale_endpoint(&runtime, healthy, &[]);
+    let submit = approve_change(path, "resume", "--resume-member 0", 0..3);
+    assert_prints(path, &submit, "(configuration 2)");
+
+    // This config has its own state directory, so it knows only what the stale validators prove.
+    std::fs::copy(path.join("member-key.json"), path.join("stale-key.json")).unwrap();
+    write_client_config(path, "stale", &[(2, &stale), (3, &stale)]);
+    let suspend = SUSPEND.replace("member.toml", "stale.toml --timeout 2");
+    assert_fails_with(path, &suspend, "validators lag");
+
+    write_client_config(path, "member", &[(2, &stale), (3, &stale), (0, healthy)]);
+    assert_prints(
+        path,
+        "configuration show --config member.toml",
+        "next change: 2",
+    );
+    assert_prints(path, SUSPEND, "(configuration 3)");
+    let submit = approve_change(path, "other", "--suspend-member 1", 0..3);
+    assert_prints(path, &submit, "(configuration 4)");
+}
+
+#[test]
+fn one_lying_validator_of_two_does_not_block_a_suspension() {
+    let (network, _validators, directory) = start_network();
+    let (path, runtime) = (directory.path(), Runtime::new().unwrap());
+    let healthy = network.hosts[0].api_address.as_str();
+    write_client_config(path, "member", &[(0, healthy)]);
+    for (round, false_number) in [(0, 9), (1, 0)] {
+        let overrides = [
+            ("next_change_number", false_number),
+            ("finalized_slot", u64::MAX),
+        ];
+        let liar = start_stale_endpoint(&runtime, healthy, &overrides);
+        write_client_config(path, "member", &[(3, &liar), (0, healthy)]);
+        assert_prints(path, SUSPEND, &format!("(configuration {})", 2 * round + 1));
+        write_client_config(path, "member", &[(0, healthy)]);
+        let submit = approve_change(path, &format!("resume-{round}"), "--resume-member 0", 0..3);
+        write_client_config(path, "member", &[(3, &liar), (0, healthy)]);
+        assert_prints(path, &submit, &format!("(configuration {})", 2 * round + 2));
+    }
+}
