@@ -2,9 +2,11 @@
 
 mod files;
 mod misreads;
+mod model;
 mod payments;
 mod repeats;
 mod samples;
+mod saved_files;
 mod settlement;
 mod statements;
 
