@@ -1,6 +1,8 @@
 //! One lazily established HTTP/2 connection to a validator.
 
-use std::net::{IpAddr, SocketAddr};
+mod dialer;
+
+use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -19,9 +21,11 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::Instant;
 
 use crate::error::RequestError;
+use crate::failover::timing::{MAX_REQUEST_TIMEOUT, REQUEST_TIMEOUT};
 use crate::tls::{DiagnosedStream, TlsClient};
 use crate::{Endpoint, Error};
 
@@ -37,6 +41,15 @@ struct Sender {
     requests: SendRequest<Full<Bytes>>,
     failure: Arc<OnceLock<RequestError>>,
     has_short_ack_delay: bool,
+}
+
+/// The attempts to connect, which outlast the timeout of the request that started them. The oldest
+/// continues for a slow link, while a later one is replaced often, in case packets were lost.
+#[derive(Default)]
+struct ConnectAttempts {
+    tasks: JoinSet<Result<Sender, RequestError>>,
+    /// At most two, with their start times.
+    handles: Vec<(Instant, AbortHandle)>,
 }
 
 /// Fails `request` with [`RequestError::Timeout`] after `timeout`.
@@ -63,7 +76,7 @@ pub(crate) struct Connection {
     tls: Option<TlsClient>,
     sender: parking_lot::Mutex<Option<Sender>>,
     /// Held while connecting, so that concurrent requests share one connection.
-    connect_lock: tokio::sync::Mutex<()>,
+    connect_attempts: tokio::sync::Mutex<ConnectAttempts>,
     /// By slot modulo the length.
     proof_request_locks: [tokio::sync::Mutex<()>; 8],
 }
@@ -104,7 +117,7 @@ impl Connection {
             source_ip,
             tls,
             sender: parking_lot::Mutex::default(),
-            connect_lock: tokio::sync::Mutex::default(),
+            connect_attempts: tokio::sync::Mutex::default(),
             proof_request_locks: Default::default(),
         })
     }
@@ -231,60 +244,63 @@ impl Connection {
     }
 
     async fn get_sender(&self) -> Result<Sender, RequestError> {
-        let _guard = self.connect_lock.lock().await;
-        if let Some(sender) = self
-            .sender
-            .lock()
-            .clone()
-            .filter(|sender| !sender.requests.is_closed())
-        {
+        let mut attempts = self.connect_attempts.lock().await;
+        let is_open = |sender: &Sender| !sender.requests.is_closed();
+        if let Some(sender) = self.sender.lock().clone().filter(is_open) {
             return Ok(sender);
         }
+        // An attempt may have ended long ago, so only its open connection counts.
+        let finished = std::iter::from_fn(|| attempts.tasks.try_join_next());
+        let sender = match finished.flatten().flatten().find(is_open) {
+            Some(sender) => Ok(sender),
+            None => self.join_attempts(&mut attempts).await,
+        };
+        *attempts = ConnectAttempts::default();
+        *self.sender.lock() = sender.as_ref().ok().cloned();
+        sender
+    }
+
+    async fn join_attempts(&self, attempts: &mut ConnectAttempts) -> Result<Sender, RequestError> {
+        let ConnectAttempts { tasks, handles } = attempts;
+        handles.retain(|(_, handle)| !handle.is_finished());
+        // Less than `REQUEST_TIMEOUT`, so that a request's retry finds that request's attempt old.
+        let is_old = |(started_at, _): &(Instant, _)| started_at.elapsed() >= REQUEST_TIMEOUT / 2;
+        if handles.last().is_none_or(is_old) {
+            if let Some((_, replaced)) = handles.get(1) {
+                replaced.abort();
+            }
+            handles.truncate(1);
+            let attempt = apply_timeout(MAX_REQUEST_TIMEOUT, self.start_connection()?);
+            handles.push((Instant::now(), tasks.spawn(attempt)));
+        }
+        loop {
+            match tasks.join_next().await {
+                Some(Ok(result)) => return result,
+                Some(Err(_)) => {}
+                None => return Err(RequestError::from_transport("the runtime shut down")),
+            }
+        }
+    }
+
+    fn start_connection(
+        &self,
+    ) -> Result<impl Future<Output = Result<Sender, RequestError>> + use<>, RequestError> {
         let credentials = (self.tls.as_ref().map(TlsClient::reload_credentials)).transpose()?;
-        let stream = self
-            .connect_tcp()
-            .await
-            .map_err(RequestError::from_transport)?;
-        let has_short_ack_delay = delmora_tcp::has_short_ack_delay(&stream);
-        let sender = match credentials {
-            None => start_http2(stream, has_short_ack_delay).await?,
-            Some(tls) => {
-                start_http2(
-                    tls.connect_stream(&self.host, stream).await?,
-                    has_short_ack_delay,
-                )
-                .await?
+        let (host, port, source_ip) = (self.host.clone(), self.port, self.source_ip);
+        Ok(async move {
+            let addresses = (tokio::net::lookup_host((host.as_str(), port)).await)
+                .map_err(RequestError::from_transport)?;
+            let stream = (dialer::connect_tcp(addresses, source_ip).await)
+                .map_err(RequestError::from_transport)?;
+            let has_short_ack_delay = delmora_tcp::has_short_ack_delay(&stream);
+            match credentials {
+                None => start_http2(stream, has_short_ack_delay).await,
+                Some(tls) => {
+                    let stream = tls.connect_stream(&host, stream).await?;
+                    start_http2(stream, has_short_ack_delay).await
+                }
             }
-        };
-        *self.sender.lock() = Some(sender.clone());
-        Ok(sender)
-    }
-
-    async fn connect_tcp(&self) -> std::io::Result<TcpStream> {
-        let mut last_error = std::io::Error::other(format!("host {:?} has no address", self.host));
-        for address in tokio::net::lookup_host((self.host.as_str(), self.port)).await? {
-            match self.connect_address(address).await {
-                Ok(stream) => return Ok(stream),
-                Err(error) => last_error = error,
-            }
-        }
-        Err(last_error)
-    }
-
-    async fn connect_address(&self, address: SocketAddr) -> std::io::Result<TcpStream> {
-        let socket = if address.is_ipv4() {
-            TcpSocket::new_v4()?
-        } else {
-            TcpSocket::new_v6()?
-        };
-        socket.set_nodelay(true)?;
-        if let Some(source_ip) = self.source_ip {
-            socket.bind(SocketAddr::new(source_ip, 0))?;
-        }
-        let stream = socket.connect(address).await?;
-        delmora_tcp::grow_receive_buffer(&stream)?;
-        delmora_tcp::tune_for_bursts(&stream);
-        Ok(stream)
+        })
     }
 }
 

@@ -24,6 +24,7 @@ pub(crate) async fn decode_results(
     response: &Bytes,
     expected_count: usize,
 ) -> Result<Vec<TransferResult>, RequestError> {
+    check_result_count(response, expected_count)?;
     let response = PartialResponse::decode(response).map_err(RequestError::from_invalid)?;
     let slots = response.list_missing_slots();
     if slots.len() > MAX_OMITTED_SLOT_PROOFS {
@@ -33,16 +34,18 @@ pub(crate) async fn decode_results(
         )));
     }
     let loading = (slots.into_iter()).map(|slot| load_omitted_proof(pool, endpoint, slot));
-    let results = (response.into_response(try_join_all(loading).await?))
-        .map_err(RequestError::from_invalid)?
-        .results;
-    if results.len() != expected_count {
-        return Err(RequestError::Invalid(format!(
-            "expected {expected_count} results, found {}",
-            results.len()
-        )));
+    let response = response.into_response(try_join_all(loading).await?);
+    Ok(response.map_err(RequestError::from_invalid)?.results)
+}
+
+/// Call it before decoding, since a result of 12 bytes takes hundreds in memory.
+fn check_result_count(response: &[u8], expected_count: usize) -> Result<(), RequestError> {
+    match (response.first_chunk()).map_or(0, |bytes| u32::from_be_bytes(*bytes) as usize) {
+        count if count == expected_count => Ok(()),
+        count => Err(RequestError::Invalid(format!(
+            "expected {expected_count} results, found {count}"
+        ))),
     }
-    Ok(results)
 }
 
 async fn load_omitted_proof(
@@ -59,5 +62,25 @@ async fn load_omitted_proof(
         biased;
         proof = pool.verifier.wait_for_slot_proof(slot) => Ok(proof),
         result = Box::pin(fetch_proof) => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mock::MockNetwork;
+    use crate::{ClientConfig, ProofVerifier};
+
+    #[tokio::test]
+    async fn a_false_result_count_is_refused_before_any_result_is_decoded() {
+        let network = MockNetwork::start(4).await;
+        let verifier = Arc::new(ProofVerifier::new(network.keys.genesis.clone()));
+        let pool = Pool::new(&ClientConfig::new(network.endpoints.clone()), verifier).unwrap();
+        let response = Bytes::copy_from_slice(&2_500_000_u32.to_be_bytes());
+        let error = decode_results(&pool, 0, &response, 3).await.unwrap_err();
+        assert_eq!(
+            error.to_string(),
+            "invalid response: expected 3 results, found 2500000"
+        );
     }
 }

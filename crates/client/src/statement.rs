@@ -13,77 +13,100 @@ use http::StatusCode;
 
 use crate::Error;
 use crate::attempts::Attempts;
-use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
-use crate::failover::timing::{STATEMENT_TIMEOUT, get_read_timeout};
-use crate::frame_stream::FrameStream;
+use crate::failover::timing::STATEMENT_TIMEOUT;
+use crate::frame_stream::{Resumable, StreamSource};
 use crate::pool::Pool;
 
 /// Yields the verified parts of a statement in order, with no gap or repeat.
 pub struct StatementFollower {
+    reader: Resumable<StatementReader, Option<StatementPart>>,
+}
+
+struct StatementReader {
     pool: Arc<Pool>,
     verifier: StatementVerifier,
-    stream: Option<(EndpointIndex, FrameStream)>,
-    /// Streams that timed out since the last part.
-    timeout_count: u32,
+    source: StreamSource,
+    /// Whether the stream has delivered transfers or steps since the last part.
+    has_unproved_frames: bool,
 }
 
 impl StatementFollower {
     pub(crate) fn new(pool: Arc<Pool>, range: StatementRange) -> Self {
         Self {
-            pool,
-            verifier: StatementVerifier::new(range),
-            stream: None,
-            timeout_count: 0,
+            reader: Resumable::new(StatementReader {
+                pool,
+                verifier: StatementVerifier::new(range),
+                source: StreamSource::default(),
+                has_unproved_frames: false,
+            }),
         }
     }
 
     /// Returns the next part, or `None` after the last slot of the range. While the member has no
-    /// transfers, an empty part arrives about every second. It is cancel safe.
+    /// transfers, an empty part arrives about every second. It is cancel safe: the next call
+    /// continues the same wait, with its timeouts.
     ///
     /// # Errors
     /// [`Error::Unavailable`] after `read_timeout` without a part, also in a halt. Calling again resumes.
     pub async fn next_part(&mut self) -> Result<Option<StatementPart>, Error> {
+        let start_call = async |mut reader: StatementReader| {
+            let result = reader.wait_for_part().await;
+            (reader, result)
+        };
+        self.reader.run_call(start_call).await
+    }
+}
+
+impl StatementReader {
+    async fn wait_for_part(&mut self) -> Result<Option<StatementPart>, Error> {
         let StatementRange { from, to, .. } = self.verifier.get_remaining_range();
         if to.is_some_and(|to| to < from) {
             return Ok(None);
         }
-        let mut attempts = Attempts::start();
+        let (pool, mut attempts) = (self.pool.clone(), Attempts::start());
         let mut refusing_endpoints = HashSet::new();
         loop {
-            let endpoint = (self.stream.as_ref())
-                .map_or_else(|| self.pool.get_read_endpoint(), |stream| stream.0);
-            let known_number = self.pool.verifier.get_configuration().get_number();
-            let error = match self.receive_part(endpoint).await {
-                Ok(part) => return Ok(Some(part)),
+            let endpoint = self.source.select_endpoint(&pool, &attempts);
+            let known_number = pool.verifier.get_configuration().get_number();
+            let timeout = attempts.get_timeout(&pool, STATEMENT_TIMEOUT);
+            self.has_unproved_frames = false;
+            let error = match self.receive_part(endpoint, timeout).await {
+                Ok(part) => {
+                    let timestamp_ms = part.last_slot_proof.header.timestamp_ms;
+                    if (self.source).record_proof(&pool, timestamp_ms, STATEMENT_TIMEOUT) {
+                        self.verifier.restart_stream();
+                    }
+                    return Ok(Some(part));
+                }
                 Err(error) => error,
             };
-            self.stream = None;
             self.verifier.restart_stream();
-            if self
-                .pool
-                .explain_failure(endpoint, &error, known_number)
-                .await
-            {
+            if pool.explain_failure(endpoint, &error, known_number).await {
+                self.source.close_stream();
                 continue;
             }
-            self.timeout_count += u32::from(matches!(error, RequestError::Timeout(_)));
             if let RequestError::Http {
                 status: StatusCode::NOT_FOUND,
                 detail,
             } = &error
             {
                 refusing_endpoints.insert(endpoint);
-                let max_faults = self.pool.verifier.get_configuration().get_max_faults();
-                if refusing_endpoints.len() == self.pool.connections.len().min(max_faults + 1) {
+                if refusing_endpoints.len() >= pool.count_required_refusals() {
+                    self.source.close_stream();
                     return Err(Error::NoStatement {
                         reason: detail.escape_debug().to_string(),
                     });
                 }
             }
-            attempts
-                .handle_failures(&self.pool, &[(endpoint, error)])
+            (self.source)
+                .handle_failure(
+                    &pool,
+                    &mut attempts,
+                    (endpoint, error),
+                    self.has_unproved_frames,
+                )
                 .await?;
         }
     }
@@ -91,22 +114,16 @@ impl StatementFollower {
     async fn receive_part(
         &mut self,
         endpoint: EndpointIndex,
+        timeout: Duration,
     ) -> Result<StatementPart, RequestError> {
         let StatementRange { member, from, to } = self.verifier.get_remaining_range();
         self.pool.update_if_outdated(endpoint).await?;
-        let timeout = get_read_timeout(STATEMENT_TIMEOUT, self.timeout_count);
-        let (_, stream) = match &mut self.stream {
-            Some(stream) => stream,
-            None => {
-                let to = to.map(|slot| format!("&to={slot}")).unwrap_or_default();
-                let path = format!("/v1/members/{member}/statement?from={from}{to}");
-                let body =
-                    apply_timeout(timeout, self.pool.connections[endpoint].open_stream(&path))
-                        .await?;
-                self.stream
-                    .insert((endpoint, FrameStream::new(body, timeout)))
-            }
-        };
+        let to = to.map(|slot| format!("&to={slot}")).unwrap_or_default();
+        let path = format!("/v1/members/{member}/statement?from={from}{to}");
+        let stream = (self
+            .source
+            .open_stream(&self.pool, endpoint, &path, timeout))
+        .await?;
         let proof_verifier = &*self.pool.verifier;
         loop {
             let parameters = proof_verifier.get_parameters();
@@ -118,6 +135,8 @@ impl StatementFollower {
                 proof_verifier
                     .accept_slot_proof(slot_proof)
                     .map_err(RequestError::from_invalid)?;
+            } else {
+                self.has_unproved_frames = true;
             }
             let part = self
                 .verifier
@@ -125,11 +144,10 @@ impl StatementFollower {
                 .map_err(RequestError::from_invalid)?;
             // Each proved slot earns its interval, so a validator cannot lag by more than the timeout.
             let slot_count = self.verifier.get_remaining_range().from.0 - from.0;
-            stream.credit = timeout.min(
+            stream.credit = stream.max_credit.min(
                 stream.credit + Duration::from_millis(slot_count * parameters.slot_interval_ms),
             );
             if let Some(part) = part {
-                self.timeout_count = 0;
                 return Ok(part);
             }
         }

@@ -16,7 +16,13 @@ use crate::{Finality, Resolution};
 #[derive(Clone)]
 pub(crate) enum VerifiedResult {
     Resolved(Resolution),
-    Declined { reason: String },
+    Declined {
+        reason: String,
+    },
+    /// Status 403: the client's certificate may not submit it.
+    Forbidden {
+        reason: String,
+    },
     Pending,
     Overloaded,
 }
@@ -28,7 +34,7 @@ impl From<&VerifiedResult> for Answer {
                 Self::Finalized(finality.slot)
             }
             VerifiedResult::Resolved(_) => Self::Refused,
-            VerifiedResult::Declined { .. } => Self::Declined,
+            VerifiedResult::Declined { .. } | VerifiedResult::Forbidden { .. } => Self::Declined,
             VerifiedResult::Pending => Self::Pending,
             VerifiedResult::Overloaded => Self::Overloaded,
         }
@@ -73,7 +79,7 @@ pub(crate) async fn send_transfers(
             },
         ) => {
             vec![
-                VerifiedResult::Declined {
+                VerifiedResult::Forbidden {
                     reason: error.to_string()
                 };
                 transfer_count

@@ -1,6 +1,6 @@
 //! The task that runs the [`Failover`] state machine over HTTP.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -62,6 +62,14 @@ impl SharedState {
 /// A response for the state machine, and for a submission the result of each transfer.
 type RequestResult = Result<(Response, Vec<VerifiedResult>), RequestError>;
 
+#[derive(Default)]
+struct Declines {
+    first_reason: String,
+    /// The endpoints that answered with status 403, and the reason of the last.
+    forbidding_endpoints: HashSet<EndpointIndex>,
+    forbidden_reason: String,
+}
+
 pub(crate) struct Submitter {
     pool: Arc<Pool>,
     shared: Arc<SharedState>,
@@ -69,8 +77,8 @@ pub(crate) struct Submitter {
     origin: Instant,
     submit_timeout: Duration,
     entries: HashMap<TransferId, Entry>,
-    /// Why a validator first declined each unresolved transfer, if one did.
-    decline_reasons: HashMap<TransferId, String>,
+    /// For each unresolved transfer that a validator has declined.
+    declines: HashMap<TransferId, Declines>,
     requests: HashMap<RequestId, (EndpointIndex, Request, AbortHandle)>,
     tasks: JoinSet<(RequestId, RequestResult)>,
 }
@@ -95,7 +103,7 @@ impl Submitter {
             origin: Instant::now(),
             submit_timeout: config.submit_timeout,
             entries: HashMap::new(),
-            decline_reasons: HashMap::new(),
+            declines: HashMap::new(),
             requests: HashMap::new(),
             tasks: JoinSet::new(),
         }
@@ -160,7 +168,7 @@ impl Submitter {
 
     fn finish_entry(&mut self, id: TransferId, result: Result<Resolution, Error>) {
         let entry = self.entries.remove(&id).expect("each transfer ends once");
-        self.decline_reasons.remove(&id);
+        self.declines.remove(&id);
         drop(entry.permit);
         (entry.callback)(entry.secret_key.is_none().then_some(entry.transfer), result);
     }
@@ -190,22 +198,28 @@ impl Submitter {
                             .pool
                             .describe_last_failure(self.entries[&id].submitted_at),
                     },
-                    AbandonReason::Declined => match self
-                        .pool
-                        .verifier
-                        .find_rejection_reason(&self.entries[&id].transfer)
-                    {
-                        Some(reason) => Error::Rejected { reason },
-                        None => Error::Indeterminate {
-                            reason: self.decline_reasons.remove(&id).unwrap_or_default(),
-                        },
-                    },
+                    AbandonReason::Declined => self.explain_declines(id),
                     AbandonReason::Unauthorized => Error::Unauthorized {
                         last_failure: self.pool.describe_last_failure(self.origin),
                     },
                 };
                 self.finish_entry(id, Err(error));
             }
+        }
+    }
+
+    fn explain_declines(&mut self, id: TransferId) -> Error {
+        let declines = self.declines.remove(&id).unwrap_or_default();
+        match (self.pool.verifier).find_rejection_reason(&self.entries[&id].transfer) {
+            Some(reason) => Error::Rejected { reason },
+            None if declines.forbidding_endpoints.len() >= self.pool.count_required_refusals() => {
+                Error::Unauthorized {
+                    last_failure: declines.forbidden_reason,
+                }
+            }
+            None => Error::Indeterminate {
+                reason: declines.first_reason,
+            },
         }
     }
 
@@ -263,12 +277,21 @@ impl Submitter {
         };
         if let Request::Submit(ids) = request {
             for (id, result) in ids.into_iter().zip(&results) {
-                if let VerifiedResult::Declined { reason } = result
+                if let VerifiedResult::Declined { reason } | VerifiedResult::Forbidden { reason } =
+                    result
                     && self.entries.contains_key(&id)
                 {
-                    self.decline_reasons
-                        .entry(id)
-                        .or_insert_with(|| self.pool.describe_failure(endpoint, reason));
+                    let reason = self.pool.describe_failure(endpoint, reason);
+                    let declines = self.declines.entry(id).or_insert_with(|| Declines {
+                        first_reason: reason.clone(),
+                        ..Declines::default()
+                    });
+                    if matches!(result, VerifiedResult::Forbidden { .. }) {
+                        declines.forbidding_endpoints.insert(endpoint);
+                        declines.forbidden_reason = reason;
+                    }
+                    (self.failover)
+                        .set_max_faults(self.pool.verifier.get_configuration().get_max_faults());
                 }
             }
         }

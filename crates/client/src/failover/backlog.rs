@@ -14,6 +14,7 @@ use super::send_queue::{Lane, QueuedTransfer, SendQueue};
 use super::timing::{
     MAX_STALL_TIMEOUT, POLL_TIMEOUT, RECOVERY_PERIOD, REPOLL_DELAY, REQUEST_TIMEOUT, Timing,
 };
+use super::uplink::Uplink;
 
 const MAX_OPEN_REQUEST_COUNT: usize = 960;
 pub(super) const MAX_REQUEST_TRANSFER_COUNT: usize = 1000;
@@ -51,13 +52,20 @@ pub(super) enum Role {
     Trial { resend_at: Time, queued_at: Time },
     /// Nothing: the active validator, which was the first to get them, still holds them.
     Copy,
-    /// They go to the first of `remaining`.
-    Referred {
-        declined_by: EndpointIndex,
-        remaining: Vec<EndpointIndex>,
-    },
+    /// They go to the next validator of the referral.
+    Referred(Referral),
     /// Nothing: another request, or the queue, holds them too.
     Redundant,
+}
+
+/// The search for a validator that accepts transfers which the active one declined.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct Referral {
+    pub declined_by: EndpointIndex,
+    pub remaining: VecDeque<EndpointIndex>,
+    /// It ends after this many further answers, or at `ends_at`.
+    pub missing_answer_count: usize,
+    pub ends_at: Time,
 }
 
 /// An open submit request.
@@ -98,6 +106,7 @@ pub(super) struct Backlog {
     pub open_bytes: usize,
     open_expired_bytes: usize,
     window_bytes: usize,
+    pub uplink: Uplink,
 }
 
 impl Backlog {
@@ -117,6 +126,7 @@ impl Backlog {
             open_bytes: 0,
             open_expired_bytes: 0,
             window_bytes: MAX_WINDOW_BYTES,
+            uplink: Uplink::default(),
         }
     }
 
@@ -154,8 +164,14 @@ impl Backlog {
         Some(entry.byte_size)
     }
 
-    /// `longest_wait` is that of the active validator's oldest transfer.
-    pub fn resolve_transfer(&mut self, now: Time, id: TransferId, longest_wait: Duration) {
+    /// `longest_wait` is that of the active validator's oldest transfer, and `sent_at` the time of the request.
+    pub fn resolve_transfer(
+        &mut self,
+        now: Time,
+        id: TransferId,
+        sent_at: Time,
+        longest_wait: Duration,
+    ) {
         let is_previous_working =
             (self.previous_worked_at).is_some_and(|time| now < time + RECOVERY_PERIOD);
         if let Some(entry) = self.entries.get(&id)
@@ -167,8 +183,12 @@ impl Backlog {
         {
             self.budget.refund_bytes(entry.byte_size);
         }
-        let increase = self.remove_transfer(id).unwrap_or(0) / 4;
-        self.window_bytes = MAX_WINDOW_BYTES.min(self.window_bytes + increase);
+        let byte_size = self.remove_transfer(id).unwrap_or(0);
+        self.window_bytes = MAX_WINDOW_BYTES.min(self.window_bytes + byte_size / 4);
+        (self.uplink).record_resolution(byte_size, now.saturating_sub(sent_at));
+        if self.entries.is_empty() {
+            self.uplink.remove_limit();
+        }
     }
 
     /// Restarts the wait of a transfer at its first `overloaded` answer, since newer ones may
@@ -233,6 +253,7 @@ impl Backlog {
             Lane::Late => (self.window_bytes / 2, self.open_bytes),
             Lane::Expired => (EXPIRED_WINDOW_BYTES, self.open_expired_bytes),
         };
+        let window_bytes = window_bytes.min(self.uplink.get_window_bytes());
         let min_bytes = MAX_REQUEST_BYTES.min(window_bytes / 8);
         let free_bytes = window_bytes.checked_sub(open_bytes);
         free_bytes
@@ -301,7 +322,9 @@ impl Backlog {
         let (lane, _) = self
             .find_sendable()
             .expect("flow control permits a request");
-        let max_bytes = MAX_REQUEST_BYTES.min(self.get_free_bytes(lane));
+        let max_bytes = MAX_REQUEST_BYTES
+            .min(self.get_free_bytes(lane))
+            .min(self.uplink.get_window_bytes() / 4);
         let (mut transfers, mut byte_count) = (Vec::new(), 0);
         while transfers.len() < max_count
             && byte_count < max_bytes
@@ -389,26 +412,24 @@ impl Backlog {
         transfers
     }
 
-    /// Sends withdrawn `transfers` to the first of `endpoints`, or abandons them if there is none.
+    /// Returns when the last of the unresolved `transfers` was submitted.
+    pub fn find_submission_time(&self, transfers: &[TransferId]) -> Option<Time> {
+        let entries = transfers.iter().filter_map(|id| self.entries.get(id));
+        entries.map(|entry| entry.submitted_at).max()
+    }
+
+    /// Sends withdrawn `transfers` to the next validator of `referral`, or abandons them if it has ended.
     pub fn refer_transfers(
         &mut self,
         transfers: Vec<TransferId>,
-        declined_by: EndpointIndex,
-        endpoints: &[EndpointIndex],
+        mut referral: Referral,
         outbox: &mut Outbox,
     ) {
-        match endpoints.split_first() {
-            Some((&endpoint, remaining)) if !transfers.is_empty() => {
-                self.send_submission(
-                    endpoint,
-                    transfers,
-                    Role::Referred {
-                        declined_by,
-                        remaining: remaining.to_vec(),
-                    },
-                    outbox.now,
-                    outbox,
-                );
+        let is_open = referral.missing_answer_count > 0 && outbox.now < referral.ends_at;
+        match referral.remaining.pop_front() {
+            Some(endpoint) if is_open && !transfers.is_empty() => {
+                let role = Role::Referred(referral);
+                self.send_submission(endpoint, transfers, role, outbox.now, outbox);
             }
             _ => outbox.actions.extend(
                 transfers
@@ -418,9 +439,13 @@ impl Backlog {
         }
     }
 
+    pub fn contains_transfer(&self, id: TransferId) -> bool {
+        self.entries.contains_key(&id)
+    }
+
     /// Returns whether the response to `submission` decides about transfer `id`.
     pub fn is_unresolved(&self, submission: &Submission, id: TransferId) -> bool {
-        matches!(submission.role, Role::Referred { .. }) || self.entries.contains_key(&id)
+        matches!(submission.role, Role::Referred(_)) || self.entries.contains_key(&id)
     }
 
     pub fn close_submission(&mut self, id: RequestId) -> Option<Submission> {
@@ -450,6 +475,19 @@ impl Backlog {
         // The window stays small, so that an overload does not move to the next validator.
         let min_window_bytes = MAX_WINDOW_BYTES.min(self.timing.max_block_bytes);
         self.window_bytes = self.window_bytes.max(min_window_bytes);
+    }
+
+    /// Cancels the requests of earlier routes, which frees the uplink, and queues their transfers.
+    pub fn cancel_previous_routes(&mut self, outbox: &mut Outbox) {
+        let is_previous = |_: &RequestId, submission: &mut Submission| {
+            matches!(submission.role, Role::Draining { .. } | Role::Redundant)
+        };
+        for (id, submission) in Vec::from_iter(self.submissions.extract_if(.., is_previous)) {
+            outbox.actions.push(Action::Cancel(id));
+            if submission.role != Role::Redundant {
+                self.resubmit_transfers(&submission.transfers, outbox);
+            }
+        }
     }
 
     /// Queues the transfers whose retry or resubmission is due. The budget delays a request only if its
@@ -488,14 +526,18 @@ impl Backlog {
         endpoints
     }
 
-    /// Returns the submissions that have timed out.
-    pub fn list_expired(&self, outbox: &mut Outbox) -> Vec<RequestId> {
+    /// Returns the submissions that have timed out. `get_delay` returns what an endpoint's link adds.
+    pub fn list_expired(
+        &self,
+        get_delay: impl Fn(EndpointIndex) -> Duration,
+        outbox: &mut Outbox,
+    ) -> Vec<RequestId> {
         let expired = self.submissions.iter().filter(|(_, submission)| {
             let timeout = match submission.role {
-                Role::Referred { .. } => MAX_STALL_TIMEOUT,
+                Role::Referred(_) => MAX_STALL_TIMEOUT,
                 _ => POLL_TIMEOUT + REQUEST_TIMEOUT,
             };
-            outbox.poll_timer(submission.due_at + timeout)
+            outbox.poll_timer(submission.due_at + timeout + get_delay(submission.endpoint))
         });
         expired.map(|(&id, _)| id).collect()
     }

@@ -11,8 +11,8 @@ use super::outbox::Outbox;
 use super::ranking::Ranking;
 use super::timing::{
     COLD_RESPONSE_TIME, FAILURE_PENALTY, FAULT_WEIGHT, IDLE_DRAIN_DIVISOR, MAX_FAULT_SCORE,
-    PROOF_POLL_TIMEOUT, REGION_PENALTY, REQUEST_TIMEOUT, RETRY_BACKOFF, SLOT_TOLERANCE,
-    TRIAL_BACKOFF, estimate_response_time,
+    MAX_REQUEST_TIMEOUT, PROOF_POLL_TIMEOUT, REGION_PENALTY, REQUEST_TIMEOUT, RETRY_BACKOFF,
+    SLOT_TOLERANCE, TRIAL_BACKOFF, estimate_response_time, get_link_delay,
 };
 
 /// The validators besides the active one to which a connection is kept open.
@@ -44,6 +44,11 @@ pub(super) struct EndpointState {
     /// Delays the next probe after one that failed.
     probe_backoff: Backoff,
     is_unauthorized: bool,
+    /// One status request that stays open after its timeout, and when it was sent. Only its answer
+    /// distinguishes a slow link from a failed one, so timeouts do not grow during a failure.
+    overdue_probe: Option<(RequestId, Time)>,
+    /// What is added to the timeout of each request.
+    pub link_delay: Duration,
 }
 
 impl EndpointState {
@@ -87,6 +92,8 @@ impl Endpoints {
             fault_score: Duration::ZERO,
             probe_backoff: RETRY_BACKOFF,
             is_unauthorized: false,
+            overdue_probe: None,
+            link_delay: Duration::ZERO,
         };
         Self {
             states: vec![state; regions.len()],
@@ -251,17 +258,28 @@ impl Endpoints {
             } else {
                 PROOF_POLL_TIMEOUT
             };
-            outbox.poll_timer(probe.sent_at + poll_timeout + REQUEST_TIMEOUT)
+            let link_delay = self.states[probe.endpoint].link_delay;
+            outbox.poll_timer(probe.sent_at + poll_timeout + REQUEST_TIMEOUT + link_delay)
         };
         let expired: Vec<_> = self.probes.extract_if(.., is_expired).collect();
         let mut disconnected = Vec::new();
         for (id, probe) in expired {
-            outbox.actions.push(Action::Cancel(id));
+            match &mut self.states[probe.endpoint].overdue_probe {
+                overdue @ None if probe.request == Request::Status => {
+                    *overdue = Some((id, probe.sent_at));
+                }
+                _ => outbox.actions.push(Action::Cancel(id)),
+            }
             self.record_result(outbox.now, &probe, &Err(Failure::Unavailable));
             if probe.request == Request::Status {
                 outbox.actions.push(Action::Disconnect(probe.endpoint));
                 disconnected.push(probe.endpoint);
             }
+        }
+        for state in &mut self.states {
+            let overdue = (state.overdue_probe)
+                .take_if(|(_, sent_at)| outbox.poll_timer(*sent_at + MAX_REQUEST_TIMEOUT));
+            (outbox.actions).extend(overdue.map(|(id, _)| Action::Cancel(id)));
         }
         disconnected
     }
@@ -273,7 +291,16 @@ impl Endpoints {
         id: RequestId,
         result: &Result<Response, Failure>,
     ) -> Option<EndpointIndex> {
-        let probe = self.probes.remove(&id)?;
+        let Some(probe) = self.probes.remove(&id) else {
+            for state in &mut self.states {
+                if let Some((_, sent_at)) = state.overdue_probe.take_if(|(open, _)| *open == id)
+                    && result.is_ok()
+                {
+                    state.link_delay = get_link_delay(now - sent_at);
+                }
+            }
+            return None;
+        };
         self.record_result(now, &probe, result);
         Some(probe.endpoint)
     }
@@ -282,6 +309,7 @@ impl Endpoints {
         let state = &mut self.states[probe.endpoint];
         match *result {
             Ok(Response::Status(slot)) => {
+                state.link_delay = state.link_delay.min(get_link_delay(now - probe.sent_at));
                 if state.answered_at.replace(now).is_some() {
                     let sample = now - probe.sent_at;
                     state.response_time = Some(estimate_response_time(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::backlog::{Backlog, MAX_REQUEST_TRANSFER_COUNT, Role, Submission};
+use super::backlog::{Backlog, MAX_REQUEST_TRANSFER_COUNT, Referral, Role, Submission};
 use super::backoff::Backoff;
 use super::message::{
     AbandonReason, Action, Answer, Counters, EndpointIndex, Failure, HOME, RequestId, Response,
@@ -38,6 +38,9 @@ pub struct Failover {
     linger_until: Time,
     /// No request is sent before its end, because the validator is overloaded.
     overload_backoff: Backoff,
+    /// The expired polls that are sent again at the next poll, without the transfers that end until then.
+    expired_polls: Vec<(EndpointIndex, Vec<TransferId>, Role)>,
+    max_faults: usize,
 }
 
 impl Failover {
@@ -57,7 +60,15 @@ impl Failover {
             outbox: Outbox::default(),
             linger_until: Time::ZERO,
             overload_backoff: RETRY_BACKOFF,
+            expired_polls: Vec::new(),
+            max_faults: 0,
         }
+    }
+
+    /// Sets the network's f. A transfer ends as declined once f + 1 validators, and at least the
+    /// standbys, have declined it.
+    pub fn set_max_faults(&mut self, max_faults: usize) {
+        self.max_faults = max_faults;
     }
 
     /// Queues a transfer. It ends exactly once: in [`Self::handle_response`] or by [`Action::Abandon`].
@@ -187,7 +198,8 @@ impl Failover {
                 Answer::Finalized(_) | Answer::Refused => {
                     first_attempt_at =
                         first_attempt_at.or_else(|| self.backlog.get_first_attempt_time(id));
-                    self.backlog.resolve_transfer(now, id, longest_wait);
+                    self.backlog
+                        .resolve_transfer(now, id, submission.due_at, longest_wait);
                     resolved.push((index, id));
                 }
                 Answer::Declined if matches!(submission.role, Role::Active { .. }) => {
@@ -223,13 +235,19 @@ impl Failover {
                     }
                 }
                 self.backlog.schedule_retry(now, unresolved);
-                let declined = self.backlog.withdraw_transfers(declined);
-                self.backlog.refer_transfers(
-                    declined,
-                    endpoint,
-                    self.selector.get_standbys(),
-                    &mut self.outbox,
-                );
+                if let Some(submitted_at) = self.backlog.find_submission_time(&declined) {
+                    let ranking = &self.selector.endpoints.ranking;
+                    let referral = Referral {
+                        declined_by: endpoint,
+                        remaining: ranking.list_alternatives(endpoint).into(),
+                        missing_answer_count: self
+                            .max_faults
+                            .max(self.selector.get_standbys().len()),
+                        ends_at: submitted_at.saturating_add(self.submit_timeout),
+                    };
+                    let declined = self.backlog.withdraw_transfers(declined);
+                    (self.backlog).refer_transfers(declined, referral, &mut self.outbox);
+                }
             }
             Role::Trial { queued_at, .. } if has_new_receipt => {
                 if self
@@ -254,27 +272,18 @@ impl Failover {
                     && answers.contains(&Answer::Pending)
                     && now >= submission.due_at + POLL_TIMEOUT =>
             {
-                self.backlog.send_submission(
-                    endpoint,
-                    unresolved,
-                    submission.role,
-                    now,
-                    &mut self.outbox,
-                );
+                (self.expired_polls).push((endpoint, unresolved, submission.role));
             }
             Role::Draining { .. } => self
                 .backlog
                 .resubmit_transfers(&unresolved, &mut self.outbox),
-            Role::Referred {
-                declined_by,
-                remaining,
-            } => {
+            Role::Referred(mut referral) => {
                 if !resolved.is_empty() || overloaded_count > 0 {
                     self.selector
-                        .record_failure(now, declined_by, Failure::Invalid);
+                        .record_failure(now, referral.declined_by, Failure::Invalid);
                 }
-                self.backlog
-                    .refer_transfers(unresolved, declined_by, &remaining, &mut self.outbox);
+                referral.missing_answer_count -= usize::from(!answers.is_empty());
+                (self.backlog).refer_transfers(unresolved, referral, &mut self.outbox);
             }
             Role::Trial { .. } | Role::Copy | Role::Redundant => {}
         }
@@ -285,7 +294,14 @@ impl Failover {
     pub fn poll_actions(&mut self, now: Time) -> Vec<Action> {
         let planned_wake_at = std::mem::replace(&mut self.outbox.wake_at, Time::MAX);
         self.outbox.now = now;
-        for id in self.backlog.list_expired(&mut self.outbox) {
+        for (endpoint, mut transfers, role) in std::mem::take(&mut self.expired_polls) {
+            transfers.retain(|&id| self.backlog.contains_transfer(id));
+            if !transfers.is_empty() {
+                (self.backlog).send_submission(endpoint, transfers, role, now, &mut self.outbox);
+            }
+        }
+        let get_delay = |endpoint: usize| self.selector.endpoints.states[endpoint].link_delay;
+        for id in self.backlog.list_expired(get_delay, &mut self.outbox) {
             self.outbox.actions.push(Action::Cancel(id));
             self.handle_response(now, id, Err(Failure::Unavailable));
         }
@@ -328,6 +344,9 @@ impl Failover {
             }
             self.backlog.previous_worked_at = None;
             self.drain_route(|_| now);
+            if self.backlog.uplink.record_failover(open_bytes) {
+                self.backlog.cancel_previous_routes(&mut self.outbox);
+            }
         }
         let margin = self.selector.latency.max(2 * self.timing.slot_interval)
             + self.timing.get_queueing_delay(self.backlog.open_bytes);

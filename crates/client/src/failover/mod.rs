@@ -16,6 +16,7 @@ mod selector;
 mod send_queue;
 mod send_schedule;
 pub mod timing;
+mod uplink;
 
 pub use machine::{Failover, FailoverConfig};
 pub use message::{

@@ -8,8 +8,10 @@ use super::backoff::Backoff;
 pub const POLL_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a validator waits for a requested chain proof.
 pub const PROOF_POLL_TIMEOUT: Duration = Duration::from_secs(2);
-/// The timeout of a request beyond the validator's own wait. It covers connecting.
+/// The first timeout of a request beyond the validator's own wait. It covers connecting.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// The bound to which timeouts grow on a slow link.
+pub(crate) const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(64);
 /// The delay before a transfer that a response left unresolved is sent again.
 pub(super) const REPOLL_DELAY: Duration = Duration::from_millis(100);
 /// The longest `Retry-After` that is obeyed.
@@ -84,6 +86,14 @@ pub(super) fn estimate_response_time(previous: Duration, sample: Duration) -> Du
         .min(COLD_RESPONSE_TIME)
 }
 
+/// Returns what to add to the timeouts of a link on which a probe took `response_time`. A request
+/// that has to connect first takes up to four round trips.
+pub(super) fn get_link_delay(response_time: Duration) -> Duration {
+    (4 * response_time)
+        .min(MAX_REQUEST_TIMEOUT)
+        .saturating_sub(REQUEST_TIMEOUT)
+}
+
 /// Returns the new estimate of the time to a receipt: a moving average.
 pub(super) fn estimate_latency(previous: Duration, sample: Duration) -> Duration {
     (7 * previous + sample.min(MAX_STALL_TIMEOUT)) / 8
@@ -102,7 +112,7 @@ pub(crate) fn get_lookup_timeout(key_count: usize) -> Duration {
 
 /// Returns the timeout of a read or stream after `timeout_count` timeouts. It grows, which admits slow links.
 pub(crate) fn get_read_timeout(first_timeout: Duration, timeout_count: u32) -> Duration {
-    Backoff::new(first_timeout, first_timeout.max(32 * REQUEST_TIMEOUT)).get_delay(timeout_count)
+    Backoff::new(first_timeout, first_timeout.max(MAX_REQUEST_TIMEOUT)).get_delay(timeout_count)
 }
 
 /// The timeouts that depend on the slot interval.

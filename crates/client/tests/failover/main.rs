@@ -3,8 +3,13 @@
 mod comparison;
 mod network;
 mod overload;
+mod slow_links;
 
-use delmora_client::failover::{AbandonReason, Answer, Failure, HOME};
+use std::time::Duration;
+
+use delmora_client::failover::timing::POLL_TIMEOUT;
+use delmora_client::failover::*;
+use delmora_types::Slot;
 use network::{Behavior, HEALTHY_LATENCY_MS, Network};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -361,4 +366,65 @@ fn a_failed_home_costs_one_failover_and_one_copy() {
         assert_eq!(failover_count, 1, "{behavior:?}");
         assert!(resubmitted_count <= 1, "{behavior:?}: {resubmitted_count}");
     }
+}
+
+/// The caller may handle several responses before it polls.
+#[test]
+fn an_expired_poll_is_not_renewed_for_a_transfer_that_has_ended_since() {
+    let mut failover = Failover::new(FailoverConfig {
+        regions: vec!["a".into()],
+        slot_interval: Duration::from_millis(250),
+        max_block_bytes: 2_000_000,
+        submit_timeout: Duration::from_secs(60),
+    });
+    let build_response = |answer| {
+        Ok(Response::Submit {
+            answers: vec![answer],
+            seal_schedule: None,
+            retry_after: None,
+        })
+    };
+    failover.add_transfer(Time::ZERO, 200);
+    let (mut submissions, mut now) = (Vec::new(), Time::ZERO);
+    // A failed probe makes the first request redundant, and sends the transfer in a second one.
+    let mut probe_failure = Some(Failure::Unavailable);
+    let mut open_probe = None;
+    while (submissions.get(1)).is_none_or(|(_, sent_at)| now < *sent_at + POLL_TIMEOUT) {
+        now += Duration::from_millis(10);
+        let is_silent = (submissions.get(1))
+            .is_some_and(|(_, sent_at)| now > *sent_at + POLL_TIMEOUT - Duration::from_secs(3));
+        for action in failover.poll_actions(now) {
+            let Action::Send { id, request, .. } = action else {
+                continue;
+            };
+            match request {
+                Request::Submit(_) => submissions.push((id, now)),
+                Request::Status if is_silent => open_probe = Some(id),
+                Request::Status => {
+                    let result = (probe_failure.take_if(|_| !submissions.is_empty()))
+                        .map_or(Ok(Response::Status(Slot(0))), Err);
+                    failover.handle_response(now, id, result);
+                }
+                Request::Proof(_) => {}
+            }
+        }
+    }
+    let [(first, _), (second, _)] = submissions[..] else {
+        panic!("expected two requests, found {submissions:?}");
+    };
+    // The first response after a probe's timeout makes the second request a draining one.
+    failover.handle_response(now, open_probe.unwrap(), Ok(Response::Status(Slot(0))));
+    failover.handle_response(now, second, build_response(Answer::Pending));
+    let resolved = failover.handle_response(now, first, build_response(Answer::Finalized(Slot(1))));
+    assert_eq!(resolved.len(), 1);
+    let is_submission = |action: &Action| {
+        matches!(
+            action,
+            Action::Send {
+                request: Request::Submit(_),
+                ..
+            }
+        )
+    };
+    assert!(!failover.poll_actions(now).iter().any(is_submission));
 }

@@ -38,6 +38,8 @@ struct OpenRequest {
     endpoint: EndpointIndex,
     request: Request,
     arrival_ms: u64,
+    /// The bytes that still wait for the uplink.
+    unsent_bytes: usize,
     /// The response, and when it reaches the bank.
     response: Option<(u64, Result<Response, Failure>)>,
 }
@@ -63,7 +65,9 @@ pub struct Network {
     pub abandoned: BTreeMap<TransferId, AbandonReason>,
     /// The time, endpoint and transfers of every submit request.
     pub submissions: Vec<(u64, EndpointIndex, Vec<TransferId>)>,
-    one_way_ms: Vec<u64>,
+    pub one_way_ms: Vec<u64>,
+    /// The capacity that the bank's connections share. Each sends its requests in order.
+    pub uplink_bytes_per_ms: Option<usize>,
     submission_times_ms: BTreeMap<TransferId, u64>,
     /// The finalization time of each sealed slot.
     slot_times_ms: Vec<u64>,
@@ -98,6 +102,7 @@ impl Network {
                 .chars()
                 .map(|region| if region == 'a' { 1 } else { 35 })
                 .collect(),
+            uplink_bytes_per_ms: None,
             submission_times_ms: BTreeMap::new(),
             slot_times_ms: Vec::new(),
             applied_slots: BTreeMap::new(),
@@ -162,6 +167,7 @@ impl Network {
             if self.interval_ms > 0 && self.now_ms.is_multiple_of(self.interval_ms) {
                 self.submit_transfer();
             }
+            self.transmit_requests();
             for id in Vec::from_iter(self.requests.keys().copied()) {
                 self.advance_request(id);
             }
@@ -170,6 +176,20 @@ impl Network {
             }
             if self.failover.get_wake_time() <= Time::from_millis(self.now_ms) {
                 self.perform_actions();
+            }
+        }
+    }
+
+    fn transmit_requests(&mut self) {
+        let mut heads = BTreeMap::new();
+        for open in (self.requests.values_mut()).filter(|open| open.unsent_bytes > 0) {
+            heads.entry(open.endpoint).or_insert(open);
+        }
+        let share = self.uplink_bytes_per_ms.unwrap_or(0) / heads.len().max(1);
+        for open in heads.into_values() {
+            open.unsent_bytes = open.unsent_bytes.saturating_sub(share);
+            if open.unsent_bytes == 0 {
+                open.arrival_ms = self.now_ms + self.one_way_ms[open.endpoint];
             }
         }
     }
@@ -280,7 +300,15 @@ impl Network {
                         self.submissions
                             .push((self.now_ms, endpoint, transfers.clone()));
                     }
-                    let mut arrival_ms = self.now_ms + self.one_way_ms[endpoint];
+                    let unsent_bytes = match (self.uplink_bytes_per_ms, &request) {
+                        (None, _) => 0,
+                        (_, Request::Submit(transfers)) => 200 * transfers.len(),
+                        _ => 1,
+                    };
+                    let mut arrival_ms = match unsent_bytes {
+                        0 => self.now_ms + self.one_way_ms[endpoint],
+                        _ => u64::MAX,
+                    };
                     for open in
                         (self.requests.values_mut()).filter(|open| open.endpoint == endpoint)
                     {
@@ -298,6 +326,7 @@ impl Network {
                             endpoint,
                             request,
                             arrival_ms,
+                            unsent_bytes,
                             response: None,
                         },
                     );

@@ -1,0 +1,37 @@
+//! Links on which the first timeouts are too short.
+
+use crate::network::Network;
+
+#[test]
+fn transfers_are_finalized_at_round_trips_beyond_the_first_timeout() {
+    for (regions, one_way_ms) in [("a", 1500), ("aab", 1500), ("aab", 4000)] {
+        let mut network = Network::start(regions, 0);
+        network.one_way_ms.fill(one_way_ms);
+        network.behaviors.fill(crate::Behavior::Frozen);
+        network.interval_ms = 500;
+        network.run_for(3000);
+        network.behaviors.fill(crate::Behavior::Honest);
+        network.run_for(70_000);
+        network.drain_transfers();
+        assert!(network.abandoned.is_empty(), "{regions} at {one_way_ms} ms");
+    }
+}
+
+#[test]
+fn a_batch_on_a_slow_uplink_takes_at_most_twice_its_transmission_time() {
+    for (regions, bytes_per_ms) in [("aaaa", 250), ("aab", 625), ("a", 250)] {
+        let mut network = Network::start(regions, 0);
+        network.uplink_bytes_per_ms = Some(bytes_per_ms);
+        // The link carries them in 16 s.
+        for _ in 0..80 * bytes_per_ms {
+            network.submit_transfer();
+        }
+        network.drain_transfers();
+        let max_ms = network.get_max_latency_ms();
+        assert!(
+            network.abandoned.is_empty() && max_ms <= 32_000,
+            "{regions} at {bytes_per_ms} bytes/ms: {max_ms} ms, {:?}",
+            network.count_moves()
+        );
+    }
+}
