@@ -60,6 +60,8 @@ class Block:
     transfers: list[SignedTransfer]
     skipped: list[tuple[SignedTransfer, Outcome]]
     certificate: bytes = field(repr=False, compare=False)
+    # The configuration that its summary commits to, or None in protocol version 1.
+    configuration_hash: bytes | None = field(default=None, repr=False, compare=False)
 
     @classmethod
     def read_certified(cls, genesis: Genesis, reader: Reader) -> Self:
@@ -77,10 +79,9 @@ class Block:
             # A `Block` does not expose the index extensions, so they are not compared with `index_hash`.
             reader.read_bytes(INDEX_UPDATE_SIZE * reader.read_integer(4))
             require(summary.startswith(compute_outcomes_root(batches, digests, outcomes)), "outcomes do not match")
-            genesis.record_commitment(slot, summary[CONFIGURATION_HASH])
-            result = encode_step_result(summary)
+            result, configuration_hash = encode_step_result(summary), summary[CONFIGURATION_HASH]
         else:
-            result = b"\0" + compute_hash(outcomes)
+            result, configuration_hash = b"\0" + compute_hash(outcomes), None
         reader.require_end()
         step = header.compute_block_hash() + window_start + result
         require(compute_chain_hash(parent_chain_hash, step) == chain_hash, "chain_hash does not match")
@@ -89,4 +90,4 @@ class Block:
         pairs = list(zip(transfers, outcomes, strict=True))
         applied = [transfer for transfer, outcome in pairs if not outcome]
         skipped = [(transfer, Outcome(outcome)) for transfer, outcome in pairs if outcome]
-        return cls(header, parent_chain_hash, chain_hash, applied, skipped, certificate)
+        return cls(header, parent_chain_hash, chain_hash, applied, skipped, certificate, configuration_hash)

@@ -35,8 +35,20 @@ SAMPLE_INTERVAL = 100
 
 def map_chunks(process_chunk: Callable[[list[T]], list[R]], items: list[T], thread_count: int) -> list[R]:
     chunks = (items[start : start + CHUNK_SIZE] for start in range(0, len(items), CHUNK_SIZE))
+    errors: list[Exception] = []
+
+    def process_unless_failed(chunk: list[T]) -> list[R]:
+        # A chunk that starts after a timeout would wait for a second one.
+        if errors:
+            raise errors[0]
+        try:
+            return process_chunk(chunk)
+        except Exception as error:
+            errors.append(error)
+            raise
+
     with ThreadPoolExecutor(thread_count) as executor:
-        return [result for results in executor.map(process_chunk, chunks) for result in results]
+        return [result for results in executor.map(process_unless_failed, chunks) for result in results]
 
 
 def check_first_slot(from_slot: int) -> None:

@@ -1,16 +1,20 @@
 """Sends one request's items to validator after validator until each has a result."""
 
 import json
+import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import TypeVar
 
+import httpx
+
 from .backoff import MOVE_BACKOFF
 from .codec import JSON_ERRORS
 from .follower import fetch_chain_proof
-from .pool import VALIDATOR_ERRORS, FailureLog, OverloadedError, Pool
+from .pool import SILENCE_TIMEOUT_S, VALIDATOR_ERRORS, FailureLog, OverloadedError, Pool
 from .response import Answer, Status, decode_answers
+from .sockets import WaitBudget
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -22,6 +26,11 @@ STATUS_PATH = "/v1/status?peers=false"
 POLL_TIMEOUT_S = 1
 # A status request that takes longer shows that the first validator has not recovered.
 HOME_PROBE_TIMEOUT_S = 0.5
+# After this many timeouts, which one failed validator does not explain, requests are made smaller or fewer.
+SLOW_TIMEOUT_COUNT = 2
+# A lookup that is too slow is split into this many parts, unless it has fewer than MIN_SPLIT_COUNT items.
+PART_COUNT = 4
+MIN_SPLIT_COUNT = 8
 
 
 def is_chain_advancing(pool: Pool, endpoint: int) -> bool:
@@ -53,6 +62,8 @@ class Submission:
         self._unproved_count, self._backlog_until = 0, 0.0
 
     def record_poll(self, resolved_count: int) -> None:
+        if resolved_count:
+            self._pool.resolved_at = time.monotonic()
         if self._move_count > 0 and self._poll_count == 0:
             self._pool.retry_budget.refund_transfers(resolved_count)
         self._poll_count += 1
@@ -95,22 +106,53 @@ def resolve_items(
 
     Once every endpoint has answered or failed, `conclude_item` can give an item's result without a further answer.
     """
-    untried_endpoints = set(range(len(pool.urls)))
     results: dict[int, R] = {}
-    failures, endpoint = FailureLog(pool), select_first_endpoint(pool)
-    while unresolved := [item for item in range(len(items)) if item not in results]:
+    # The items that remain to be asked for, the next ones last.
+    parts = [list(range(len(items)))]
+    while parts:
+        failures = FailureLog(pool)
+        # A part that is split keeps its deadline, which only results renew.
+        while unresolved := resolve_part(
+            pool, path, items, parts.pop(), encode_items, evaluate_answer, submission, conclude_item, results, failures
+        ):
+            size = math.ceil(len(unresolved) / PART_COUNT)
+            parts += reversed([unresolved[start : start + size] for start in range(0, len(unresolved), size)])
+    return [results[item] for item in range(len(items))]
+
+
+def resolve_part(
+    pool: Pool,
+    path: str,
+    items: list[T],
+    part: list[int],
+    encode_items: Callable[[list[T]], bytes],
+    evaluate_answer: AnswerEvaluator[R],
+    submission: Submission | None,
+    conclude_item: Callable[[int], R | None] | None,
+    results: dict[int, R],
+    failures: FailureLog,
+) -> list[int]:
+    """Add the results of the items of `part`. Return those of a lookup that is too large for the validators' disks."""
+    untried_endpoints, timeout_count, has_answer = set(range(len(pool.urls))), 0, False
+    endpoint = select_first_endpoint(pool)
+    while unresolved := [item for item in part if item not in results]:
         failures.wait_for_retry(endpoint)
-        sent_at, previous_slot = time.monotonic(), pool.receipt_slots[endpoint]
         known_number = pool.genesis.configuration.number
         try:
             body = encode_items([items[item] for item in unresolved])
-            response = pool.fetch_body(endpoint, path, body)
+            with pool.uplink.reserve_window(len(body) if submission else 0) as wait_s:
+                if wait_s:
+                    failures.record_uplink_wait(wait_s)
+                sent_at, previous_slot = time.monotonic(), pool.receipt_slots[endpoint]
+                budget = WaitBudget(failures.get_timeout_s(), failures.get_remaining_s())
+                response, retry_after_s = pool.fetch_response(endpoint, path, body, budget)
             answers = decode_answers(response, len(unresolved), pool.genesis.configuration_proofs)
             if any(answer.status == Status.REJECTED for answer in answers):
                 pool.update_configuration(endpoint)
             for item, answer in zip(unresolved, answers, strict=True):
                 if (result := evaluate_answer(item, endpoint, answer)) is not None:
                     results[item] = result
+            has_answer = True
             pool.update_if_outdated(endpoint)
             open_answers = [answer for item, answer in zip(unresolved, answers, strict=True) if item not in results]
             if submission:
@@ -121,7 +163,7 @@ def resolve_items(
             # No correct validator answers PENDING to a submission before its poll timeout.
             is_held = Status.PENDING in statuses and time.monotonic() - sent_at > POLL_TIMEOUT_S / 2
             description = f"{open_answers[0].status.name} {open_answers[0].reason}".strip()
-            failures.record_answer(endpoint, description, needs_backoff=not is_held)
+            failures.record_answer(endpoint, description, needs_backoff=not is_held, retry_after_s=retry_after_s)
             is_busy = is_held or Status.OVERLOADED in statuses
         except VALIDATOR_ERRORS as error:
             if pool.explain_failure(endpoint, error, known_number):
@@ -130,17 +172,25 @@ def resolve_items(
             is_busy = isinstance(error, OverloadedError)
             if submission and is_busy:
                 submission.record_poll(0)
+            if not is_busy and pool.preferred_endpoint == endpoint:
+                pool.preferred_endpoint = pool.get_next_endpoint(endpoint)
+            # A validator's own timeout is status 503.
+            timeout_count += isinstance(error, httpx.TimeoutException) or budget.waited_s > SILENCE_TIMEOUT_S
+            if submission and isinstance(error, httpx.TimeoutException) and timeout_count >= SLOW_TIMEOUT_COUNT:
+                pool.uplink.record_congestion()
         untried_endpoints.discard(endpoint)
         if conclude_item and not untried_endpoints:
             for item in unresolved:
                 if item not in results and (result := conclude_item(item)) is not None:
                     results[item] = result
-            if len(results) == len(items):
+            if all(item in results for item in unresolved):
                 break
         failures.check_timeout()
+        if not submission and timeout_count >= SLOW_TIMEOUT_COUNT and not has_answer and len(part) >= MIN_SPLIT_COUNT:
+            return unresolved
         if submission and is_busy:
             has_progress = pool.receipt_slots[endpoint] > previous_slot
             endpoint = submission.select_endpoint(endpoint, len(items) - len(results), has_progress)
         else:
             endpoint = pool.get_next_endpoint(endpoint)
-    return [results[item] for item in range(len(items))]
+    return []

@@ -6,12 +6,16 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
+import httpx
+
 from .backoff import Backoff
 from .block import Block
 from .certificate import verify_chain_proof
 from .codec import JSON_ERRORS, Reader, VerificationError, require
+from .deadline import get_time_ms
 from .genesis import Genesis
 from .json_form import CHAIN_PROOF
+from .lag import LagMonitor
 from .pool import (
     MAX_RESPONSE_BYTES,
     SILENCE_TIMEOUT_S,
@@ -23,8 +27,9 @@ from .pool import (
 )
 
 T = TypeVar("T")
-# Given a response's chunks, its credit and its first slot, yields each proved item with its last slot.
-StreamReader = Callable[[Iterator[bytes], float, int], Iterator[tuple[int, T]]]
+# Given a response's chunks, its credit and its first slot, yields each proved item with its last slot and the
+# timestamp of the proved block.
+StreamReader = Callable[[Iterator[bytes], float, int], Iterator[tuple[int, int, T]]]
 
 # The credit added for each proved slot, in slot intervals, and for each received byte.
 CREDIT_PER_SLOT = 1.5
@@ -81,16 +86,18 @@ class BlockStream(FrameStream):
                 continue
             require(unproved[count - 1].chain_hash == chain_hash, f"outcomes through slot {slot} are false")
             self._add_credit(count * CREDIT_PER_SLOT * self._genesis.slot_interval_ms / 1000)
-            yield from unproved[:count]
+            for block in unproved[:count]:
+                if block.configuration_hash:
+                    self._genesis.record_commitment(block.header.slot, block.configuration_hash)
+                yield block
             del unproved[:count]
             from_slot = slot + 1
 
 
 def follow_blocks(pool: Pool, genesis: Genesis, from_slot: int, to_slot: int | None) -> Iterator[Block]:
-    def read_stream(chunks: Iterator[bytes], max_credit_s: float, from_slot: int) -> Iterator[tuple[int, Block]]:
-        return (
-            (block.header.slot, block) for block in BlockStream(genesis, chunks, max_credit_s).read_blocks(from_slot)
-        )
+    def read_stream(chunks: Iterator[bytes], max_credit_s: float, from_slot: int) -> Iterator[tuple[int, int, Block]]:
+        blocks = BlockStream(genesis, chunks, max_credit_s).read_blocks(from_slot)
+        return ((block.header.slot, block.header.timestamp_ms, block) for block in blocks)
 
     return follow_stream(pool, "/v1/blocks?proofs=true&", read_stream, from_slot, to_slot)
 
@@ -101,23 +108,34 @@ def follow_stream(
     """Yield the items of one stream after another, each continuing after the last proved slot."""
     genesis = pool.genesis
     endpoint, failure_count = pool.preferred_endpoint, 0
-    failures = FailureLog(pool)
+    failures, lag = FailureLog(pool), LagMonitor()
     first_credit_s = SILENCE_TIMEOUT_S + genesis.slot_interval_ms / 1000
     credit_backoff = Backoff(first_credit_s, max(first_credit_s, MAX_CREDIT_S))
     while to_slot is None or from_slot <= to_slot:
         path = f"{path_prefix}from={from_slot}" + (f"&to={to_slot}" if to_slot else "")
         # Each round of failures doubles the credit, which admits a slow link.
         max_credit_s = credit_backoff.get_delay_s(failure_count // len(pool.urls))
+        # Silence at the tip is a halt, which must not lengthen the timeout.
+        timeout_s = max(failures.get_timeout_s(), 0 if lag.is_current else max_credit_s - first_credit_s)
+        timeout_s = min(timeout_s, failures.get_remaining_s())
+        max_credit_s = min(max(max_credit_s, timeout_s), max(failures.get_remaining_s(), first_credit_s))
         known_number = genesis.configuration.number
         try:
-            with pool.open_stream(endpoint, path) as chunks:
-                for last_slot, item in read_stream(chunks, max_credit_s, from_slot):
-                    yield item
-                    if last_slot == to_slot:
-                        pool.preferred_endpoint = endpoint
-                        return
-                    from_slot, failure_count, failures = last_slot + 1, 0, FailureLog(pool)
-                    pool.update_if_outdated(endpoint)
+            with pool.open_stream(endpoint, path, timeout_s) as chunks:
+                try:
+                    for last_slot, timestamp_ms, item in read_stream(
+                        lag.measure_waits(chunks), max_credit_s, from_slot
+                    ):
+                        is_lagging = lag.record_proof(get_time_ms(), timestamp_ms) and len(pool.urls) > 1
+                        yield item
+                        if last_slot == to_slot:
+                            pool.preferred_endpoint = endpoint
+                            return
+                        from_slot, failure_count, failures = last_slot + 1, 0, FailureLog(pool)
+                        pool.update_if_outdated(endpoint)
+                        require(not is_lagging, "the stream lags behind the chain")
+                except httpx.TimeoutException as error:
+                    raise VerificationError(f"the stream is silent for {timeout_s} s") from error
         except VALIDATOR_ERRORS as error:
             if pool.explain_failure(endpoint, error, known_number):
                 continue

@@ -1,14 +1,16 @@
 """The validators of one client, and HTTP requests to them."""
 
 import logging
+import math
 import re
 import ssl
 import threading
 import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 
+import httpcore
 import httpx
 
 from .backoff import AVOIDANCE_BACKOFF, MAX_RETRY_AFTER_S, RETRY_BACKOFF, RETURN_BACKOFF, BackoffTimer, RetryBudget
@@ -17,13 +19,19 @@ from .genesis import Genesis
 from .history import add_proofs, decode_proof_page, store_proofs, void_ended_sets
 from .json_form import Json
 from .response import decode_reason
+from .sockets import LimitedBackend, WaitBudget
 from .transfer import SignedTransfer
+from .uplink import Uplink
 
 BINARY_TYPE = "application/vnd.delmora.v1"
 RESULTS_TYPE = "application/vnd.delmora.results.v2"
 SILENCE_TIMEOUT_S = 2.5
-RESPONSE_TIMEOUT_S = 20
+MAX_SILENCE_TIMEOUT_S = 64
 MAX_RESPONSE_BYTES = 64 << 20
+# The timeout grows after a round of failures, so that hung validators leave time for the others. In a long list it
+# also grows after this many timeouts.
+MAX_TIMEOUTS_PER_STEP = 6
+MAX_DOUBLINGS_PER_STEP = 2
 # OpenSSL's names of the errors that no retry cures, and whose certificate they concern.
 CERTIFICATE_ERRORS = {
     "CERTIFICATE_VERIFY_FAILED": "the validator's certificate is not valid",
@@ -64,10 +72,26 @@ class OverloadedError(VerificationError):
 class HeaderFilteringTransport(httpx.HTTPTransport):
     """Keeps only Retry-After. httpx would parse a validator's Location and cookies, and raise for invalid ones."""
 
+    def __init__(self, context: ssl.SSLContext) -> None:
+        # httpx has no parameter for the backend. Each open stream holds a connection, so their number has no limit.
+        self._pool = httpcore.ConnectionPool(
+            ssl_context=context,
+            max_connections=None,
+            max_keepalive_connections=20,
+            keepalive_expiry=5,
+            network_backend=LimitedBackend(),
+        )
+
     def handle_request(self, request: httpx.Request) -> httpx.Response:
         response = super().handle_request(request)
         response.headers = httpx.Headers([item for item in response.headers.raw if item[0].lower() == b"retry-after"])
         return response
+
+
+def parse_retry_after_s(response: httpx.Response) -> int:
+    with suppress(ValueError):
+        return min(int(response.headers.get("Retry-After", "")), MAX_RETRY_AFTER_S)
+    return 0
 
 
 class Pool:
@@ -89,10 +113,15 @@ class Pool:
         self.retry_budget = RetryBudget()
         self._trial_lock = threading.Lock()
         self._trial_timer, self._return_timer = BackoffTimer(AVOIDANCE_BACKOFF), BackoffTimer(RETURN_BACKOFF)
+        # It is above SILENCE_TIMEOUT_S while the latest requests needed that.
+        self.silence_timeout_s: float = SILENCE_TIMEOUT_S
+        self.uplink = Uplink()
+        # When a submitted transfer last got its result.
+        self.resolved_at = -math.inf
         # An empty context trusts nobody, and spares plain HTTP the loading of a CA bundle.
         context = tls or ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._http = httpx.Client(
-            transport=HeaderFilteringTransport(verify=context, trust_env=False),
+            transport=HeaderFilteringTransport(context),
             headers={"Accept": f"{RESULTS_TYPE}, {BINARY_TYPE}", "Content-Type": BINARY_TYPE},
             trust_env=False,
         )
@@ -120,39 +149,60 @@ class Pool:
                 self._return_timer.start_delay(time.monotonic())
 
     @contextmanager
-    def open_stream(
-        self, endpoint: int, path: str, body: bytes | None = None, timeout_s: float = SILENCE_TIMEOUT_S
-    ) -> Iterator[Iterator[bytes]]:
-        """Send a GET, or a POST of `body`, and yield the chunks of a successful response."""
+    def _open_response(
+        self, endpoint: int, path: str, body: bytes | None, budget: WaitBudget
+    ) -> Iterator[httpx.Response]:
+        """Send a GET, or a POST of `body`, and yield a successful response whose body is unread."""
         method, url = "GET" if body is None else "POST", self.urls[endpoint] + path
+        request = self._http.build_request(method, url, content=body, timeout=budget.get_timeout_s())
         try:
-            with self._http.stream(method, url, content=body, timeout=timeout_s) as response:
+            with budget.limit_sockets():
+                response = self._http.send(request, stream=True)
+            with closing(response):
                 if response.status_code == httpx.codes.TOO_MANY_REQUESTS:
                     overload = OverloadedError(f"HTTP status 429 for {path}")
-                    with suppress(ValueError):
-                        overload.retry_after_s = min(int(response.headers.get("Retry-After", "")), MAX_RETRY_AFTER_S)
+                    overload.retry_after_s = parse_retry_after_s(response)
                     raise overload
                 if not response.is_success:
                     error_type = {403: DeniedError, 404: NotFoundError}.get(response.status_code, VerificationError)
-                    detail = decode_reason(next(response.iter_raw(), b""))
+                    with budget.limit_sockets():
+                        detail = decode_reason(next(response.iter_raw(), b""))
                     raise error_type(f"HTTP status {response.status_code} for {path}: {detail}")
-                yield response.iter_raw()
+                yield response
         except httpx.TransportError as error:
             for pattern, description in CERTIFICATE_ERRORS.items():
                 if re.search(pattern, str(error)):
                     raise DeniedError(f"{description}: {error}") from error
             raise
 
-    def fetch_body(
-        self, endpoint: int, path: str, body: bytes | None = None, timeout_s: float = SILENCE_TIMEOUT_S
-    ) -> bytes:
-        data, deadline = bytearray(), time.monotonic() + RESPONSE_TIMEOUT_S
-        with self.open_stream(endpoint, path, body, timeout_s) as chunks:
-            for chunk in chunks:
+    @contextmanager
+    def open_stream(self, endpoint: int, path: str, timeout_s: float) -> Iterator[Iterator[bytes]]:
+        """Yield the chunks of a successful response. Its headers, and each chunk, have `timeout_s`."""
+
+        def read_chunks(chunks: Iterator[bytes]) -> Iterator[bytes]:
+            while True:
+                with WaitBudget(timeout_s, timeout_s).limit_sockets():
+                    chunk = next(chunks, None)
+                if chunk is None:
+                    return
+                yield chunk
+
+        with self._open_response(endpoint, path, None, WaitBudget(timeout_s, timeout_s)) as response:
+            yield read_chunks(response.iter_raw())
+
+    def fetch_response(self, endpoint: int, path: str, body: bytes | None, budget: WaitBudget) -> tuple[bytes, int]:
+        """Return the body of a successful response, and its Retry-After or 0."""
+        data = bytearray()
+        with self._open_response(endpoint, path, body, budget) as response, budget.limit_sockets():
+            for chunk in response.iter_raw():
                 data += chunk
                 require(len(data) <= MAX_RESPONSE_BYTES, f"the response exceeds {MAX_RESPONSE_BYTES} bytes")
-                require(time.monotonic() < deadline, f"the response takes over {RESPONSE_TIMEOUT_S} s")
-        return bytes(data)
+        self.silence_timeout_s = min(self.silence_timeout_s, max(4 * budget.waited_s, SILENCE_TIMEOUT_S))
+        return bytes(data), parse_retry_after_s(response)
+
+    def fetch_body(self, endpoint: int, path: str, timeout_s: float | None = None) -> bytes:
+        timeout_s = timeout_s or self.silence_timeout_s
+        return self.fetch_response(endpoint, path, None, WaitBudget(timeout_s, max(timeout_s, self.timeout_s / 6)))[0]
 
     def _fetch_proofs(self, endpoint: int, after: int) -> tuple[list[Json], bool]:
         """Return one page, or all pages through the trusted configuration, and whether more follow."""
@@ -194,6 +244,39 @@ class FailureLog:
         self._descriptions: dict[int, str] = {}
         self._attempt_counts: Counter[int] = Counter()
         self._retry_times: dict[int, float] = {}
+        self._silence_timeout_s: float = SILENCE_TIMEOUT_S
+        # The endpoints that have failed in this round, and the timeouts since `_silence_timeout_s` last grew.
+        self._round_endpoints: set[int] = set()
+        self._timeout_count = 0
+        # The endpoints that have denied access since their last answer.
+        self._denying_endpoints: set[int] = set()
+
+    def get_remaining_s(self) -> float:
+        """Return the time until the deadline, but at least that for one attempt on a fast link."""
+        return max(self._deadline - time.monotonic(), SILENCE_TIMEOUT_S)
+
+    def get_timeout_s(self) -> float:
+        """Return the timeout of the next attempt."""
+        return min(max(self._silence_timeout_s, self._pool.silence_timeout_s), self.get_remaining_s())
+
+    def record_uplink_wait(self, wait_s: float) -> None:
+        """A wait behind the client's other submissions postpones the deadline while those get results."""
+        self._deadline = max(
+            self._deadline, min(self._deadline + wait_s, self._pool.resolved_at + self._pool.timeout_s)
+        )
+        self.check_timeout()
+
+    def _update_timeout(self, endpoint: int, failure: Exception) -> None:
+        pool = self._pool
+        self._round_endpoints.add(endpoint)
+        self._timeout_count += isinstance(failure, httpx.TimeoutException)
+        if len(self._round_endpoints) < len(pool.urls) and self._timeout_count < MAX_TIMEOUTS_PER_STEP:
+            return
+        factor = 1 << min(self._timeout_count, MAX_DOUBLINGS_PER_STEP)
+        self._silence_timeout_s = min(self._silence_timeout_s * factor, MAX_SILENCE_TIMEOUT_S)
+        # Other calls start with it, so it leaves most of their time to further validators.
+        pool.silence_timeout_s = max(pool.silence_timeout_s, min(self._silence_timeout_s, pool.timeout_s / 3))
+        self._round_endpoints, self._timeout_count = set(), 0
 
     def _start_backoff(self, endpoint: int, retry_after_s: float = 0) -> None:
         delay_s = max(RETRY_BACKOFF.get_delay_s(self._attempt_counts[endpoint]), retry_after_s)
@@ -204,20 +287,23 @@ class FailureLog:
         """Sleep until the backoff of `endpoint` ends, or the operation's deadline."""
         time.sleep(max(min(self._retry_times.get(endpoint, 0), self._deadline) - time.monotonic(), 0))
 
-    def record_answer(self, endpoint: int, description: str, *, needs_backoff: bool) -> None:
+    def record_answer(self, endpoint: int, description: str, *, needs_backoff: bool, retry_after_s: float = 0) -> None:
         """Record a valid answer that is not yet a result."""
-        if needs_backoff:
-            self._start_backoff(endpoint)
+        if needs_backoff or retry_after_s:
+            self._start_backoff(endpoint, retry_after_s)
+        self._denying_endpoints.discard(endpoint)
         self._failures.pop(endpoint, None)
         self._descriptions[endpoint] = description
 
     def record_failure(self, endpoint: int, failure: Exception) -> None:
-        """Raise AccessError once every endpoint fails and most of them deny access."""
+        """Raise AccessError once every endpoint has denied access."""
         self._failures[endpoint], self._descriptions[endpoint] = failure, str(failure)
         self._start_backoff(endpoint, failure.retry_after_s if isinstance(failure, OverloadedError) else 0)
         logger.info("validator at %s: %s", self._pool.urls[endpoint], failure)
-        denial_count = sum(isinstance(error, DeniedError) for error in self._failures.values())
-        if len(self._failures) == len(self._pool.urls) < 2 * denial_count:
+        self._update_timeout(endpoint, failure)
+        if isinstance(failure, DeniedError):
+            self._denying_endpoints.add(endpoint)
+        if len(self._denying_endpoints) == len(self._pool.urls):
             raise AccessError(self._describe_endpoints())
 
     def check_existence(self) -> None:
@@ -228,7 +314,9 @@ class FailureLog:
 
     def check_timeout(self) -> None:
         if time.monotonic() > self._deadline:
-            raise UnavailableError(f"no verified answer in {self._pool.timeout_s} s; {self._describe_endpoints()}")
+            is_denied = len(self._failures) == len(self._pool.urls) < 2 * len(self._denying_endpoints)
+            error_type = AccessError if is_denied else UnavailableError
+            raise error_type(f"no verified answer in {self._pool.timeout_s} s; {self._describe_endpoints()}")
 
     def _describe_endpoints(self) -> str:
         endpoints = {description: endpoint for endpoint, description in self._descriptions.items()}

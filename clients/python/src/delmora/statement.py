@@ -63,12 +63,16 @@ def append_step(head: bytes, step: bytes) -> bytes:
 
 
 class StatementStream(FrameStream):
+    # That of the last proved block.
+    timestamp_ms = 0
+
     def _verify_summary(self, frame: Reader) -> tuple[int, bytes]:
         """Return the slot and the summary that the rest of `frame` proves."""
         proof = read_slot_proof(frame)
         frame.require_end()
         summary, slot = verify_slot_proof(self._genesis, *proof), proof[0].slot
         require(len(summary) == SUMMARY_SIZE, f"slot {slot} ran protocol version 1, which has no statements")
+        self.timestamp_ms = proof[0].timestamp_ms
         return slot, summary
 
     def _read_start_head(self, member: int, from_slot: int, to_slot: int | None) -> bytes:
@@ -136,8 +140,8 @@ class StatementStream(FrameStream):
 def follow_statement(pool: Pool, member: int, from_slot: int, to_slot: int | None) -> Iterator[StatementPart]:
     def read_stream(
         chunks: Iterator[bytes], max_credit_s: float, from_slot: int
-    ) -> Iterator[tuple[int, StatementPart]]:
-        parts = StatementStream(pool.genesis, chunks, max_credit_s).read_parts(member, from_slot, to_slot)
-        return ((part.last_slot, part) for part in parts)
+    ) -> Iterator[tuple[int, int, StatementPart]]:
+        stream = StatementStream(pool.genesis, chunks, max_credit_s)
+        return ((part.last_slot, stream.timestamp_ms, part) for part in stream.read_parts(member, from_slot, to_slot))
 
     return follow_stream(pool, f"/v1/members/{member}/statement?", read_stream, from_slot, to_slot)

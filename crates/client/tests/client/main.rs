@@ -2,6 +2,7 @@
 
 mod bundles;
 mod failover;
+mod hung_validators;
 mod reads;
 mod renewals;
 mod statements;

@@ -1,0 +1,59 @@
+//! No listed validator holds a read or a stream.
+
+use delmora_client::mock::Behavior;
+use delmora_types::Slot;
+use tokio::time::timeout;
+
+use super::*;
+
+#[tokio::test]
+async fn followers_leave_a_silent_validator_although_every_call_is_cancelled() {
+    let network = MockNetwork::start(4).await;
+    network.set_behavior(0, Behavior::Silent);
+    let mut blocks = start_client(&network).follow_blocks(Slot(1), None);
+    let mut parts = start_client(&network).follow_statement(MemberId(0), Slot(1), None);
+    let (mut has_block, mut has_part) = (false, false);
+    for _ in 0..150 {
+        let poll_time = Duration::from_millis(100);
+        has_block = has_block
+            || (timeout(poll_time, blocks.next_block()).await)
+                .is_ok_and(|block| block.unwrap().unwrap().link.slot == Slot(1));
+        has_part = has_part
+            || (timeout(poll_time, parts.next_part()).await).is_ok_and(|part| part.is_ok());
+    }
+    assert_eq!((has_block, has_part), (true, true));
+}
+
+#[tokio::test]
+async fn a_read_tries_every_validator_before_it_repeats_one() {
+    let network = MockNetwork::start(4).await;
+    let block = network.wait_for_block(Slot(2)).await;
+    (0..3).for_each(|index| network.set_behavior(index, Behavior::Silent));
+    // One round takes 6 s for blocks and 9 s for statements.
+    let start_client = || {
+        start_client_with(&network, |config| {
+            config.read_timeout = Duration::from_secs(14)
+        })
+    };
+    let client = start_client();
+    let mut blocks = start_client().follow_blocks(Slot(2), None);
+    let mut parts = start_client().follow_statement(MemberId(0), Slot(1), None);
+    let (certified, followed, part) = tokio::join!(
+        client.get_certified_block(Slot(2)),
+        blocks.next_block(),
+        parts.next_part()
+    );
+    assert_eq!(certified.unwrap().block, block.block);
+    assert_eq!(followed, Ok(Some(block)));
+    assert!(part.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn f_declining_validators_do_not_end_a_submission() {
+    let network = MockNetwork::start(13).await;
+    let rejected = Behavior::FixedStatus(delmora_types::api::TransferStatus::Rejected);
+    (0..4).for_each(|index| network.set_behavior(index, rejected));
+    let client = start_client_with(&network, |config| config.endpoints.truncate(5));
+    let finality = expect_finality(client.submit_transfer(create_transfer(&network)).await);
+    assert_eq!(finality.validator.0, 4);
+}
