@@ -147,6 +147,8 @@ def resolve_part(
                 budget = WaitBudget(failures.get_timeout_s(), failures.get_remaining_s())
                 response, retry_after_s = pool.fetch_response(endpoint, path, body, budget)
             answers = decode_answers(response, len(unresolved), pool.genesis.configuration_proofs)
+            if any(answer.absence for answer in answers):
+                pool.synchronize_configuration()
             if any(answer.status == Status.REJECTED for answer in answers):
                 pool.update_configuration(endpoint)
             for item, answer in zip(unresolved, answers, strict=True):
