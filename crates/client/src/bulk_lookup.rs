@@ -9,7 +9,7 @@ use delmora_types::{Slot, Transfer};
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use crate::failover::timing::get_lookup_timeout;
+use crate::lookup::parts::Parts;
 use crate::lookup::{MergedLookup, look_up_keys, request_results};
 use crate::payment::convert_lookup;
 use crate::pool::Pool;
@@ -125,11 +125,12 @@ async fn get_slot_hints(
     indices: &[usize],
 ) -> Result<Vec<Option<Slot>>, Error> {
     let request_hints = async |pool: Arc<Pool>, keys: Vec<LookupKey>| {
-        let read = |endpoint| request_results(&pool, endpoint, &keys, false);
-        let (_, results) = pool
-            .read_with_failover(get_lookup_timeout(keys.len()), read)
-            .await?;
-        Ok(results.iter().map(|result| result.slot).collect::<Vec<_>>())
+        let (mut parts, mut hints) = (Parts::new(&keys), Vec::new());
+        let read = |endpoint, part| request_results(&pool, endpoint, part, false);
+        while let Some((_, _, results)) = parts.read_next(&pool, read).await? {
+            hints.extend(results.iter().map(|result| result.slot));
+        }
+        Ok(hints)
     };
     request_in_chunks(pool, keys, indices, request_hints)
         .try_concat()

@@ -12,7 +12,8 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::connection::apply_timeout;
-use crate::failover::timing::{REQUEST_TIMEOUT, RETRY_BACKOFF};
+use crate::error::RequestError;
+use crate::failover::timing::{REQUEST_TIMEOUT, RETRY_BACKOFF, get_read_timeout};
 use crate::payment::convert_lookup;
 use crate::pool::Pool;
 use crate::signing::{check_date, check_transfer, compute_dated_deadline_ms, encode_unsigned};
@@ -104,12 +105,19 @@ impl Client {
     /// Waits, for at most `read_timeout`, until the active validator is ready, and returns it.
     pub async fn wait_until_connected(&self) -> Result<ValidatorIndex, Error> {
         let (started_at, mut failure_count) = (Instant::now(), 0);
+        let mut timeout_counts = vec![0; self.pool.connections.len()];
         loop {
             let active = self.shared.statistics.lock().0;
             let connection = &self.pool.connections[active];
-            match connection.probe_slot(REQUEST_TIMEOUT).await {
+            let remaining_time = self.pool.read_timeout.saturating_sub(started_at.elapsed());
+            let timeout = get_read_timeout(REQUEST_TIMEOUT, timeout_counts[active])
+                .min(remaining_time.max(REQUEST_TIMEOUT));
+            match connection.probe_slot(timeout).await {
                 Ok(_) => return Ok(connection.validator),
-                Err(error) => self.pool.record_failure(active, &error),
+                Err(error) => {
+                    timeout_counts[active] += u32::from(matches!(error, RequestError::Timeout(_)));
+                    self.pool.record_failure(active, &error);
+                }
             }
             self.pool.check_retry(started_at)?;
             tokio::time::sleep(RETRY_BACKOFF.get_delay(failure_count)).await;
@@ -356,7 +364,11 @@ impl Client {
             .find(|connection| connection.validator == validator);
         let connection = connection
             .ok_or_else(|| Error::Config(format!("validator {validator} is not in endpoints")))?;
-        let result = apply_timeout(REQUEST_TIMEOUT, connection.get_status()).await;
+        let result = apply_timeout(
+            self.pool.scale_timeout(REQUEST_TIMEOUT),
+            connection.get_status(),
+        )
+        .await;
         result.map_err(|error| Error::Unavailable {
             last_failure: error.to_string(),
         })

@@ -87,7 +87,11 @@ impl Pool {
         if !self.verifier.is_outdated() {
             return Ok(());
         }
-        apply_timeout(REQUEST_TIMEOUT, self.update_configuration(endpoint)).await
+        apply_timeout(
+            self.scale_timeout(REQUEST_TIMEOUT),
+            self.update_configuration(endpoint),
+        )
+        .await
     }
 
     /// Returns whether `endpoint` proves a configuration after `known_number` that may explain the
@@ -99,16 +103,24 @@ impl Pool {
         known_number: u64,
     ) -> bool {
         matches!(error, RequestError::Invalid(_))
-            && apply_timeout(REQUEST_TIMEOUT, self.update_configuration(endpoint))
-                .await
-                .is_ok()
+            && apply_timeout(
+                self.scale_timeout(REQUEST_TIMEOUT),
+                self.update_configuration(endpoint),
+            )
+            .await
+            .is_ok()
             && self.verifier.get_configuration().get_number() > known_number
     }
 
     /// Asks every endpoint for later configurations, and returns whether any answered. The keys of an
     /// ended set can forge `f + 1` signatures, and one honest endpoint proves that the set has ended.
     async fn update_from_all(&self) -> bool {
-        let update = |endpoint| apply_timeout(REQUEST_TIMEOUT, self.update_configuration(endpoint));
+        let update = |endpoint| {
+            apply_timeout(
+                self.scale_timeout(REQUEST_TIMEOUT),
+                self.update_configuration(endpoint),
+            )
+        };
         let results = join_all((0..self.connections.len()).map(update)).await;
         results.iter().any(Result::is_ok)
     }

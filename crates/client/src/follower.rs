@@ -116,6 +116,9 @@ impl BlockReader {
                 .await?;
         }
         let proved_count = (self.chain.get_proved_slot().next().0 - self.next_slot.0) as usize;
+        for block in self.blocks.range(..proved_count) {
+            (pool.verifier).record_commitment(block.link.slot, block.get_commitment().as_ref());
+        }
         let timestamp_ms = self.blocks[proved_count - 1]
             .block
             .get_header()

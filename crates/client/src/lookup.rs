@@ -1,5 +1,9 @@
 //! Verified reads: transfers by key, single blocks and the finalized slot.
 
+pub(crate) mod parts;
+
+use std::time::Duration;
+
 use delmora_types::api::{
     EvidenceVerifier, LookupRequest, TransferResult, TransferStatus, Verdict,
 };
@@ -9,6 +13,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
+use self::parts::Parts;
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
@@ -144,10 +149,25 @@ pub(crate) async fn look_up_keys(
     hung_endpoints: &Mutex<Vec<EndpointIndex>>,
 ) -> Result<Vec<MergedLookup>, Error> {
     pool.synchronize_configuration().await;
+    let (mut parts, mut merged) = (Parts::new(keys), Vec::new());
     let timeout = get_lookup_timeout(keys.len());
-    let (first, mut lookups) = pool
-        .read_with_failover(timeout, |endpoint| request_lookups(pool, endpoint, keys))
-        .await?;
+    let read = |endpoint, part| request_lookups(pool, endpoint, part);
+    while let Some((first, part, lookups)) = parts.read_next(pool, read).await? {
+        let timeout = pool.scale_timeout(timeout);
+        merged.extend(ask_others(pool, part, first, lookups, timeout, hung_endpoints).await);
+    }
+    Ok(merged)
+}
+
+/// Adds the answers of further validators to the `lookups` of endpoint `first`.
+async fn ask_others(
+    pool: &Pool,
+    keys: &[LookupKey],
+    first: EndpointIndex,
+    mut lookups: Vec<MergedLookup>,
+    timeout: Duration,
+    hung_endpoints: &Mutex<Vec<EndpointIndex>>,
+) -> Vec<MergedLookup> {
     let open_indices: Vec<_> = (0..keys.len())
         .filter(|&index| !lookups[index].is_proved)
         .collect();
@@ -203,7 +223,7 @@ pub(crate) async fn look_up_keys(
             .filter(|state| **state == BodyState::Unconfirmed)
             .for_each(|state| *state = BodyState::Unknown);
     }
-    Ok(lookups)
+    lookups
 }
 
 pub(crate) async fn request_results(

@@ -191,7 +191,8 @@ impl ProofVerifier {
             .is_some_and(|(first, last)| first + window <= last)
     }
 
-    fn record_commitment(&self, slot: Slot, commitment: Option<&SlotCommitment>) {
+    /// `commitment` must be proved, which a block's certificate does not do.
+    pub(crate) fn record_commitment(&self, slot: Slot, commitment: Option<&SlotCommitment>) {
         let history = self.history.read();
         let latest = history.get_latest();
         if slot >= latest.get_first_slot()
@@ -207,9 +208,7 @@ impl ProofVerifier {
 
     /// See [`FinalizedBlock::verify`].
     pub fn verify_block(&self, block: &FinalizedBlock) -> Result<()> {
-        self.get_history().verify_block(block)?;
-        self.record_commitment(block.link.slot, block.get_commitment().as_ref());
-        Ok(())
+        self.get_history().verify_block(block)
     }
 
     /// See [`ChainProof::verify`].

@@ -124,7 +124,7 @@ async fn confirm_chunk(
         let request = request_results(pool, endpoint, &keys, false);
         (
             endpoint,
-            apply_timeout(get_lookup_timeout(keys.len()), request).await,
+            apply_timeout(pool.scale_timeout(get_lookup_timeout(keys.len())), request).await,
         )
     };
     let mut candidates = candidates.into_iter();

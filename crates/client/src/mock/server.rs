@@ -38,6 +38,12 @@ pub enum Behavior {
     Honest,
     /// Follows the API as it is for a member's certificate, which cannot read blocks.
     ForbiddenBlocks,
+    /// Follows the API as it is for a certificate that may not submit.
+    ForbiddenSubmissions,
+    /// Follows the API, but never answers a lookup of more than this many keys.
+    SlowLookups(usize),
+    /// Streams blocks that commit to another configuration, and no chain proof.
+    FalseConfigurations,
     /// Follows the API as if earlier responses had carried every slot proof.
     OmittedSlotProofs,
     /// Keeps its sockets open and answers nothing.
@@ -146,6 +152,16 @@ impl Validator {
             _ if behavior == Behavior::Unavailable => Err(StatusCode::SERVICE_UNAVAILABLE),
             path if behavior == Behavior::ForbiddenBlocks && path.starts_with("/v1/blocks") => {
                 Err(StatusCode::FORBIDDEN)
+            }
+            "/v1/transfers" if behavior == Behavior::ForbiddenSubmissions => {
+                Err(StatusCode::FORBIDDEN)
+            }
+            "/v1/lookups"
+                if let Behavior::SlowLookups(max_count) = behavior
+                    && LookupRequest::decode_claims(&body, true)
+                        .is_ok_and(|claims| claims.len() > max_count) =>
+            {
+                std::future::pending().await
             }
             "/v1/status" => Ok(self.encode_status(behavior)),
             "/v1/configuration/proofs" => {
@@ -427,6 +443,14 @@ impl Validator {
                 block.link.chain_hash =
                     ChainStep::from(&block).compute_chain_hash(&block.parent_chain_hash);
             }
+            Behavior::FalseConfigurations => {
+                block.execution.as_mut()?.summary.configuration_hash = block.link.chain_hash;
+                if let Some(parent) = self.get_block(slot.saturating_sub(1), behavior) {
+                    block.parent_chain_hash = parent.link.chain_hash;
+                }
+                block.link.chain_hash =
+                    ChainStep::from(&block).compute_chain_hash(&block.parent_chain_hash);
+            }
             _ => {}
         }
         Some(block)
@@ -444,7 +468,7 @@ impl Validator {
                 } else {
                     BlockStreamItem::Block(block).encode()
                 };
-                if slot.0.is_multiple_of(2) {
+                if slot.0.is_multiple_of(2) && behavior != Behavior::FalseConfigurations {
                     bytes.extend(
                         BlockStreamItem::Proof(validator.chain.build_checkpoint(
                             link,

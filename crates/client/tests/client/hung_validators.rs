@@ -1,5 +1,6 @@
 //! No listed validator holds a read or a stream.
 
+use delmora_client::Lookup;
 use delmora_client::mock::Behavior;
 use delmora_types::Slot;
 use tokio::time::timeout;
@@ -56,4 +57,44 @@ async fn f_declining_validators_do_not_end_a_submission() {
     let client = start_client_with(&network, |config| config.endpoints.truncate(5));
     let finality = expect_finality(client.submit_transfer(create_transfer(&network)).await);
     assert_eq!(finality.validator.0, 4);
+}
+
+#[tokio::test]
+async fn a_lookup_that_always_times_out_is_split() {
+    let network = MockNetwork::start(4).await;
+    let transfers = Vec::from_iter((0..20).map(|_| create_transfer(&network)));
+    network.finalize_transfers(&transfers).await;
+    (0..4).for_each(|index| network.set_behavior(index, Behavior::SlowLookups(12)));
+    let keys = Vec::from_iter(&transfers);
+    let lookups = start_client(&network).look_up_transfers(&keys).await;
+    let find_transfer = |lookup| match lookup {
+        Lookup::Finalized { transfer, .. } => Some(transfer),
+        _ => None,
+    };
+    let found = Vec::from_iter(lookups.unwrap().into_iter().filter_map(find_transfer));
+    assert_eq!(found, transfers);
+}
+
+#[tokio::test]
+async fn an_unproved_summary_does_not_outdate_the_configuration() {
+    let network = MockNetwork::start(4).await;
+    network.wait_for_block(Slot(20)).await;
+    network.set_behavior(0, Behavior::FalseConfigurations);
+    let mut follower = start_client(&network).follow_blocks(Slot(1), Some(Slot(20)));
+    while follower.next_block().await.unwrap().is_some() {}
+    // The forged stream's failure causes the only request.
+    let counts = [0, 1, 2, 3].map(|index| network.count_configuration_requests(index));
+    assert_eq!(counts, [1, 0, 0, 0]);
+}
+
+#[tokio::test]
+async fn a_transfer_that_the_certificate_may_not_submit_is_unauthorized() {
+    let network = MockNetwork::start(4).await;
+    (0..4).for_each(|index| network.set_behavior(index, Behavior::ForbiddenSubmissions));
+    let submission = start_client(&network).submit_transfer(create_transfer(&network));
+    let result = submission.await;
+    assert!(
+        matches!(&result, Err(Error::Unauthorized { last_failure }) if last_failure.contains("403")),
+        "{result:?}"
+    );
 }

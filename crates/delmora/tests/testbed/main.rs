@@ -9,6 +9,7 @@ mod devnet;
 mod flood;
 mod full_disk;
 mod host_faults;
+mod lagging_endpoints;
 mod local_network;
 mod operations;
 mod operators;
