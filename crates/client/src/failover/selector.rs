@@ -111,6 +111,13 @@ impl Selector {
         self.route.is_failed
     }
 
+    /// Returns whether the active validator has failed, or left a probe unanswered for longer than
+    /// any round trip between regions.
+    pub fn is_active_silent(&self, now: Time) -> bool {
+        self.route.is_failed
+            || (self.route.silent_since).is_some_and(|since| now > since + REGION_PENALTY)
+    }
+
     pub fn get_stall_timeout(&self) -> Duration {
         self.timing.get_stall_timeout(self.latency)
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 const MIN_WINDOW_BYTES: usize = 64 << 10;
 /// Fewer open bytes delay a probe by under 2 s at 2 Mbit/s.
 const MIN_CONGESTED_BYTES: usize = 512 << 10;
-/// The consecutive routes that must end with more open bytes than they resolved. One can be a
+/// The routes that must end in silence, each with more open bytes than it resolved. One can be a
 /// validator's failure.
 const CONGESTED_ROUTE_COUNT: u32 = 2;
 /// The window grows while requests take at most this much longer than the fastest.
@@ -39,14 +39,15 @@ impl Uplink {
         }
     }
 
-    /// Records a failover from a route with `open_bytes`. Returns whether it shows congestion.
-    pub fn record_failover(&mut self, open_bytes: usize) -> bool {
+    /// Records a failover from a route with `open_bytes`. Returns whether it shows congestion, which
+    /// it does not if the validator answered its probes.
+    pub fn record_failover(&mut self, open_bytes: usize, was_silent: bool) -> bool {
         let resolved_bytes = std::mem::take(&mut self.resolved_bytes);
         self.congested_route_count = match open_bytes > resolved_bytes.max(MIN_CONGESTED_BYTES) {
-            true => self.congested_route_count + 1,
+            true => self.congested_route_count + u32::from(was_silent),
             false => 0,
         };
-        let is_congested = self.congested_route_count >= CONGESTED_ROUTE_COUNT;
+        let is_congested = was_silent && self.congested_route_count >= CONGESTED_ROUTE_COUNT;
         if is_congested {
             self.limit = Some((MIN_WINDOW_BYTES, Duration::MAX));
         }
