@@ -6,7 +6,7 @@
 |---|---|---|
 | At a round trip of 1.2 s with TLS, `transfer submit` sent nothing | The fixed timeout of 2 s covered the handshakes, and cancelled them | Connecting runs in a task that outlasts the request. Timeouts of reads grow between rounds, and later reads start with them. Those of submissions grow once an overdue probe is answered |
 | A host name's second address was never tried if the first dropped packets | The timeout cancelled the loop over the addresses | The next address starts after 250 ms (`connection/dialer.rs`) |
-| 16,000 transfers at 2 Mbit/s ended in a retry storm, in both clients | Probes and results queued behind the bank's own requests, and each failover sent those again | Rust: after two routes that end in silence, with over 512 KiB open and less than that resolved, it cancels the old requests and restarts with a window of 64 KiB (`failover/uplink.rs`). Python: after two timeouts of a submission, it sends one large request at a time (`uplink.py`). Both grow again while the latency does not |
+| 16,000 transfers at 2 Mbit/s ended in a retry storm, in both clients | Probes and results queued behind the bank's own requests, and each failover sent those again | Rust: after a late probe and two routes that end with over 512 KiB open and less than that resolved, it cancels the old requests and restarts with a window of 64 KiB (`failover/uplink.rs`). Python: after two timeouts of a submission, it sends one large request at a time (`uplink.py`). Both grow again while the latency does not |
 
 **Rejected.** A small first window: it slows every large batch on a fast link. Doubling a probe's timeout after each expiry: an outage would then delay the recovery from it.
 

@@ -118,7 +118,7 @@ impl Client {
         };
         let (current_slot, current_hash) = self.fetch_current_hash().await?;
         // A validator that the change has retired serves only proofs, so the last statuses are kept.
-        let mut statuses = Vec::new();
+        let (mut statuses, mut refused_count) = (Vec::new(), 0);
         loop {
             let answers = fetch_statuses(&self.pool, current_slot).await?;
             if !answers.is_empty() {
@@ -139,11 +139,14 @@ impl Client {
                         return Ok(none);
                     }
                     None if is_stated && statuses.iter().all(|(_, status)| is_settled(status)) => {
-                        return Err(Error::RecordRefused(format!(
-                            "configuration {latest_number} does not have its effect: another change took its number, or a later one replaced it"
-                        )));
+                        refused_count += 1;
+                        if refused_count >= self.count_required_polls(statuses.len()) {
+                            return Err(Error::RecordRefused(format!(
+                                "configuration {latest_number} does not have its effect: another change took its number, or a later one replaced it"
+                            )));
+                        }
                     }
-                    _ => {}
+                    _ => refused_count = 0,
                 }
             }
             sleep(POLL_INTERVAL).await;
@@ -291,13 +294,18 @@ impl Client {
             return Ok(());
         };
         *refused_count += 1;
-        let required_count = match refusals.len() >= self.pool.count_required_refusals() {
-            true => REFUSED_POLL_COUNT,
-            false => UNCONFIRMED_REFUSED_POLL_COUNT,
-        };
+        let required_count = self.count_required_polls(refusals.len());
         match refusals.pop() {
             Some(refusal) if *refused_count >= required_count => Err(refusal),
             _ => Ok(()),
+        }
+    }
+
+    /// Returns in how many consecutive polls `validator_count` validators must refuse a record.
+    fn count_required_polls(&self, validator_count: usize) -> u32 {
+        match validator_count >= self.pool.count_required_refusals() {
+            true => REFUSED_POLL_COUNT,
+            false => UNCONFIRMED_REFUSED_POLL_COUNT,
         }
     }
 

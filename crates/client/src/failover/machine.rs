@@ -334,7 +334,7 @@ impl Failover {
             self.send_queued(planned_wake_at);
             let (waiting_since, open_bytes) =
                 (self.backlog.get_waiting_since(), self.backlog.open_bytes);
-            let was_silent = self.selector.is_active_silent(now);
+            let has_late_probe = self.selector.has_late_probe(now);
             if !self.selector.poll_route(
                 waiting_since,
                 self.backlog.get_oldest_holders(),
@@ -345,7 +345,11 @@ impl Failover {
             }
             self.backlog.previous_worked_at = None;
             self.drain_route(|_| now);
-            if self.backlog.uplink.record_failover(open_bytes, was_silent) {
+            if self
+                .backlog
+                .uplink
+                .record_failover(open_bytes, has_late_probe)
+            {
                 self.backlog.cancel_previous_routes(&mut self.outbox);
             }
         }

@@ -53,6 +53,7 @@ struct Route {
     fast_trial: Option<Trial>,
     /// When the first probe since `last_response_at` was sent.
     silent_since: Option<Time>,
+    has_late_probe: bool,
     /// Whether a request has failed. No transfer is sent until a validator answers a probe.
     is_failed: bool,
     /// Whether open requests may be on a connection that no longer works.
@@ -111,10 +112,9 @@ impl Selector {
         self.route.is_failed
     }
 
-    /// Returns whether the active validator has failed, or left a probe unanswered for longer than
-    /// any round trip between regions.
-    pub fn is_active_silent(&self, now: Time) -> bool {
-        self.route.is_failed
+    /// Returns whether a probe on this route has taken longer than any round trip between regions.
+    pub fn has_late_probe(&self, now: Time) -> bool {
+        self.route.has_late_probe
             || (self.route.silent_since).is_some_and(|since| now > since + REGION_PENALTY)
     }
 
@@ -181,6 +181,7 @@ impl Selector {
 
     /// Records any valid response. Returns whether it is the active validator's first after a reconnection.
     pub fn record_response(&mut self, now: Time, endpoint: EndpointIndex) -> bool {
+        self.route.has_late_probe = self.has_late_probe(now);
         let route = &mut self.route;
         if endpoint != route.endpoint {
             return false;

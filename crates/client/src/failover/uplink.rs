@@ -8,7 +8,7 @@ use std::time::Duration;
 const MIN_WINDOW_BYTES: usize = 64 << 10;
 /// Fewer open bytes delay a probe by under 2 s at 2 Mbit/s.
 const MIN_CONGESTED_BYTES: usize = 512 << 10;
-/// The routes that must end in silence, each with more open bytes than it resolved. One can be a
+/// The consecutive routes that must end with more open bytes than they resolved. One can be a
 /// validator's failure.
 const CONGESTED_ROUTE_COUNT: u32 = 2;
 /// The window grows while requests take at most this much longer than the fastest.
@@ -21,6 +21,8 @@ pub(super) struct Uplink {
     /// The bytes resolved since the last failover.
     resolved_bytes: usize,
     congested_route_count: u32,
+    /// Whether a probe was late on one of those routes. Otherwise the backlog is the chain's.
+    has_late_probe: bool,
 }
 
 impl Uplink {
@@ -39,15 +41,16 @@ impl Uplink {
         }
     }
 
-    /// Records a failover from a route with `open_bytes`. Returns whether it shows congestion, which
-    /// it does not if the validator answered its probes.
-    pub fn record_failover(&mut self, open_bytes: usize, was_silent: bool) -> bool {
-        let resolved_bytes = std::mem::take(&mut self.resolved_bytes);
-        self.congested_route_count = match open_bytes > resolved_bytes.max(MIN_CONGESTED_BYTES) {
-            true => self.congested_route_count + u32::from(was_silent),
-            false => 0,
-        };
-        let is_congested = was_silent && self.congested_route_count >= CONGESTED_ROUTE_COUNT;
+    /// Records a failover from a route with `open_bytes`. Returns whether it shows congestion.
+    pub fn record_failover(&mut self, open_bytes: usize, has_late_probe: bool) -> bool {
+        if open_bytes > std::mem::take(&mut self.resolved_bytes).max(MIN_CONGESTED_BYTES) {
+            self.congested_route_count += 1;
+            self.has_late_probe |= has_late_probe;
+        } else {
+            (self.congested_route_count, self.has_late_probe) = (0, false);
+        }
+        let is_congested =
+            self.has_late_probe && self.congested_route_count >= CONGESTED_ROUTE_COUNT;
         if is_congested {
             self.limit = Some((MIN_WINDOW_BYTES, Duration::MAX));
         }

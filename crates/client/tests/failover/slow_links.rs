@@ -1,16 +1,21 @@
 //! Links on which the first timeouts are too short.
 
-use crate::network::Network;
+use delmora_client::failover::Failure;
+
+use crate::network::{Behavior, Network};
 
 #[test]
 fn transfers_are_finalized_at_round_trips_beyond_the_first_timeout() {
     for (regions, one_way_ms) in [("a", 1500), ("aab", 1500), ("aab", 4000)] {
         let mut network = Network::start(regions, 0);
         network.one_way_ms.fill(one_way_ms);
-        network.behaviors.fill(crate::Behavior::Frozen);
+        // After a failure, only an answered probe resumes submissions.
+        network
+            .behaviors
+            .fill(Behavior::Failing(Failure::Unavailable));
         network.interval_ms = 500;
-        network.run_for(3000);
-        network.behaviors.fill(crate::Behavior::Honest);
+        network.run_for(6000);
+        network.behaviors.fill(Behavior::Honest);
         network.run_for(70_000);
         network.drain_transfers();
         assert!(network.abandoned.is_empty(), "{regions} at {one_way_ms} ms");
