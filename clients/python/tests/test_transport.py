@@ -150,3 +150,16 @@ def test_unproved_summary_does_not_outdate_the_configuration(devnet, monkeypatch
     with Client(devnet.genesis, devnet.urls) as client:
         next(client.follow_blocks(2, 2))
     assert recorded_slots == [2]
+
+
+def test_second_address_is_used_if_the_first_drops_packets(devnet, monkeypatch):
+    def resolve_name(host, port, *arguments):
+        ports = [full.getsockname()[1], port]
+        return [entry for port in ports for entry in get_addresses(host, port, *arguments)]
+
+    # A listener whose accept queue is full drops further SYN packets.
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as full, socket.create_connection(full.getsockname()):
+        get_addresses = socket.getaddrinfo
+        monkeypatch.setattr(socket, "getaddrinfo", resolve_name)
+        with Client(devnet.genesis, devnet.urls[:1], timeout_s=10) as client:
+            assert client.submit_transfers([devnet.sign_transfer()])[0].status == Status.FINALIZED
