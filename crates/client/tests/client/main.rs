@@ -3,6 +3,7 @@
 mod bundles;
 mod configurations;
 mod failover;
+mod hung_validators;
 mod reads;
 mod renewals;
 mod statements;
