@@ -2,21 +2,25 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::Event;
 use crate::framing::{Decoder, Encoder};
 use crate::greeting::Greeting;
 use crate::handle::SharedState;
 use crate::link::LinkId;
+use crate::liveness::{IdleCounts, RECEIVE_TIMEOUT_FACTOR};
 use crate::permit::ReceiveWindow;
 use crate::stream::{Sink, Stream};
 use crate::warm_up::get_target_rate;
+use crate::{Event, Lane};
 
 /// The most that one link reads or writes before the other links have their turn. It also bounds
 /// the output that a blocked stream retains.
 pub(crate) const CHUNK_BYTES: usize = 128 << 10;
+/// The acknowledgement timeout is at least this many round trips.
+const TIMEOUT_ROUND_TRIP_COUNT: u32 = 4;
 
 pub(crate) struct Connection {
     link: LinkId,
@@ -27,6 +31,7 @@ pub(crate) struct Connection {
     unsent_greeting: Option<Greeting>,
     pub peer_greeting: Option<Greeting>,
     is_flushed: bool,
+    idle_counts: IdleCounts,
     /// Whether closing the connection may lose a message.
     pub has_sent_messages: bool,
     /// The bytes read and written between the last two returns from [`Self::send_messages`].
@@ -43,6 +48,7 @@ impl Connection {
             unsent_greeting: Some(greeting),
             peer_greeting: None,
             is_flushed: false,
+            idle_counts: IdleCounts::default(),
             has_sent_messages: false,
             turn_bytes: 0,
         }
@@ -64,6 +70,7 @@ impl Connection {
         let mut sink = MessageSink {
             link: self.link,
             decoder: &mut self.decoder,
+            idle_counts: &mut self.idle_counts,
             peer_greeting: &mut self.peer_greeting,
             shared,
             window,
@@ -85,6 +92,7 @@ impl Connection {
             message_count = self.encoder.fill_chunk(chunk, CHUNK_BYTES, pop_message);
             if !chunk.is_empty() {
                 self.has_sent_messages = true;
+                self.idle_counts.without_output = 0;
                 self.stream.write_plaintext(chunk)?;
                 self.is_flushed = self.stream.flush_output()?;
             }
@@ -121,6 +129,46 @@ impl Connection {
         Some(frame.len())
     }
 
+    /// Sets the acknowledgement timeout to `min_timeout`, or higher on a slow path, and returns it.
+    fn update_timeout(&mut self, min_timeout: Duration) -> io::Result<Duration> {
+        let timeout = min_timeout.max(TIMEOUT_ROUND_TRIP_COUNT * self.stream.get_round_trip()?);
+        self.stream.set_acknowledgement_timeout(timeout)?;
+        Ok(timeout)
+    }
+
+    /// Fails with `TimedOut` if the peer has been silent for the receive timeout. Otherwise returns
+    /// whether it has buffered a keepalive. Call it once per `LIVENESS_CHECK_INTERVAL`.
+    pub fn check_liveness(
+        &mut self,
+        min_timeout: Duration,
+        window: &ReceiveWindow,
+    ) -> io::Result<bool> {
+        let receive_timeout = RECEIVE_TIMEOUT_FACTOR * self.update_timeout(min_timeout)?;
+        let supports_keepalives = self
+            .peer_greeting
+            .map(|greeting| greeting.supports_keepalives);
+        // The only periodic traffic of a peer without keepalives is the core's statuses.
+        let has_periodic_input =
+            supports_keepalives != Some(false) || self.link.lane == Lane::Consensus;
+        self.idle_counts
+            .record_check(has_periodic_input && window.has_space());
+        self.decoder.allow_keepalive();
+        if self.idle_counts.get_input_idle_time() > receive_timeout {
+            let message = format!("no data was received for {receive_timeout:?}");
+            return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+        }
+        let is_due = supports_keepalives == Some(true)
+            && self.is_flushed
+            && self.idle_counts.is_keepalive_due();
+        let Some(frame) = self.encoder.encode_keepalive().filter(|_| is_due) else {
+            return Ok(false);
+        };
+        self.stream.write_plaintext(&frame)?;
+        self.is_flushed = false;
+        self.idle_counts.without_output = 0;
+        Ok(true)
+    }
+
     /// Returns whether the transport has accepted everything that was written.
     pub fn is_flushed(&self) -> bool {
         self.is_flushed
@@ -131,6 +179,7 @@ impl Connection {
 struct MessageSink<'a> {
     link: LinkId,
     decoder: &'a mut Decoder,
+    idle_counts: &'a mut IdleCounts,
     peer_greeting: &'a mut Option<Greeting>,
     shared: &'a SharedState,
     window: &'a Arc<ReceiveWindow>,
@@ -168,6 +217,7 @@ impl Sink for MessageSink<'_> {
     }
 
     fn consume_plaintext(&mut self, plaintext: &mut &[u8]) -> io::Result<()> {
+        self.idle_counts.without_input = 0;
         let limit_bytes = self.shared.get_max_message_bytes(self.link.lane);
         let message = self.decoder.decode_message(plaintext, limit_bytes)?;
         message.map_or(Ok(()), |payload| self.accept_payload(payload))

@@ -12,7 +12,8 @@ use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
 use slab::Slab;
 
-use crate::handshake::Handshake;
+use crate::adaptive_timeout::AdaptiveTimeout;
+use crate::handshake::{HANDSHAKE_TIMEOUT, Handshake};
 use crate::handshake_limit::HandshakeLimit;
 use crate::link::LinkId;
 use crate::quic::SharedEndpoint;
@@ -70,6 +71,8 @@ struct DialState {
     next_dial_at: Option<Instant>,
     /// Keys of the pending handshakes that dial this link.
     attempts: Vec<usize>,
+    /// The longest extended timeout that has expired since the link was last up.
+    expired_timeout: Option<Duration>,
 }
 
 pub(crate) struct Connector {
@@ -84,6 +87,8 @@ pub(crate) struct Connector {
     /// The number of pending accepted handshakes per source address.
     accepted_counts: HashMap<IpAddr, usize>,
     max_accepted_count: usize,
+    /// Anyone can raise it, so only `max_accepted_count` bounds the accepted handshakes.
+    accept_timeout: AdaptiveTimeout,
     handshake_limit: HandshakeLimit,
     period_accept_count: usize,
     has_accept_backlog: bool,
@@ -108,6 +113,7 @@ impl Connector {
             resolver,
             handshakes: Slab::new(),
             max_accepted_count: 0,
+            accept_timeout: AdaptiveTimeout::new(HANDSHAKE_TIMEOUT),
             handshake_limit: HandshakeLimit::new(0),
             dial_states: Vec::new(),
             is_unreachable: Vec::new(),
@@ -162,13 +168,7 @@ impl Connector {
         {
             return;
         }
-        let expired = self
-            .handshakes
-            .iter()
-            .filter(|(_, entry)| entry.has_expired(now));
-        for key in expired.map(|(key, _)| key).collect::<Vec<_>>() {
-            self.fail_handshake(key, &ErrorKind::TimedOut.into());
-        }
+        self.expire_handshakes(now);
         self.period_accept_count = 0;
         self.handshake_limit.remove_full_buckets(now);
         if self.has_accept_backlog {
@@ -184,6 +184,37 @@ impl Connector {
         if has_down_link || !self.handshakes.is_empty() {
             self.arm_timer();
         }
+    }
+
+    fn expire_handshakes(&mut self, now: Instant) {
+        let accept_timeout = self.accept_timeout.update_duration(now);
+        let expired = (self.handshakes.iter())
+            .filter(|(_, handshake)| handshake.has_expired(now, accept_timeout))
+            .map(|(key, handshake)| (key, handshake.dialed_link));
+        let expired = Vec::from_iter(expired);
+        if expired.iter().any(|(_, link)| link.is_none()) {
+            self.accept_timeout.record_expiry(now);
+        }
+        for (key, link) in expired {
+            if !link.is_some_and(|link| self.extend_attempt(link, key)) {
+                self.fail_handshake(key, &ErrorKind::TimedOut.into());
+            }
+        }
+    }
+
+    /// Gives the expired attempt with `key` twice the last extended timeout, unless `link` has an
+    /// extended attempt. Returns whether it did.
+    fn extend_attempt(&mut self, link: LinkId, key: usize) -> bool {
+        let state = &mut self.dial_states[link.to_index()];
+        let get_timeout = |key: &usize| self.handshakes[*key].extended_timeout;
+        state.expired_timeout = state.expired_timeout.max(get_timeout(&key));
+        if state.attempts.iter().any(|key| get_timeout(key).is_some()) {
+            return false;
+        }
+        let timeout = 2 * state.expired_timeout.unwrap_or(HANDSHAKE_TIMEOUT);
+        self.handshakes[key].extended_timeout = Some(timeout);
+        self.is_unreachable[link.peer.to_usize()] = true;
+        true
     }
 
     /// Starts dialing `link` within one `TIMER_PERIOD` of `start_time`.
@@ -202,7 +233,7 @@ impl Connector {
             || state
                 .attempts
                 .iter()
-                .any(|&key| self.handshakes[key].is_connected())
+                .any(|&key| self.handshakes[key].is_exclusive())
             || (link.lane != Lane::Consensus && is_peer_down)
         {
             return;
@@ -334,10 +365,13 @@ impl Connector {
         handshake
     }
 
-    /// Closes the attempts to dial `link`, except the one with `kept_key`.
-    fn cancel_attempts(&mut self, link: LinkId, kept_key: usize) {
+    /// Closes the attempts to dial `link`, except the one with `kept_key`. The extended attempt
+    /// remains until the link `is_authenticated`.
+    fn cancel_attempts(&mut self, link: LinkId, kept_key: usize, is_authenticated: bool) {
         for key in self.dial_states[link.to_index()].attempts.clone() {
-            if key != kept_key {
+            if key != kept_key
+                && (is_authenticated || self.handshakes[key].extended_timeout.is_none())
+            {
                 self.remove_handshake(key);
             }
         }
@@ -354,7 +388,7 @@ impl Connector {
             }
             Ok(link)
         });
-        let connected_link = handshake.dialed_link.filter(|_| handshake.is_connected());
+        let connected_link = handshake.dialed_link.filter(|_| handshake.is_exclusive());
         let authenticated_link = match result {
             Ok(link) => link,
             Err(error) => {
@@ -363,10 +397,11 @@ impl Connector {
             }
         };
         let link = authenticated_link.or(connected_link)?;
-        self.cancel_attempts(link, key);
+        self.cancel_attempts(link, key, authenticated_link.is_some());
         self.is_unreachable[link.peer.to_usize()] = false;
         authenticated_link?;
-        self.dial_states[link.to_index()].next_dial_at = None;
+        let state = &mut self.dial_states[link.to_index()];
+        (state.next_dial_at, state.expired_timeout) = (None, None);
         let Handshake {
             stream,
             dialed_link,

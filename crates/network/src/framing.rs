@@ -1,5 +1,5 @@
 //! Message framing: a big-endian `u32` length, then the payload. With the length's highest bit set,
-//! the payload is padding, which the decoder skips.
+//! the payload is padding, which the decoder skips. A prefix with all bits set is a keepalive.
 
 use std::{io, mem};
 
@@ -9,6 +9,9 @@ const PREFIX_BYTES: usize = size_of::<u32>();
 const PADDING_FLAG: u32 = 1 << 31;
 /// The padding of one connection in one direction, prefixes included. No peer budget covers it.
 const MAX_PADDING_BYTES: usize = 2 << 20;
+const KEEPALIVE_PREFIX: u32 = u32::MAX;
+/// The keepalives that a connection may carry beyond one per [`Decoder::allow_keepalive`].
+const SPARE_KEEPALIVE_COUNT: u64 = 1024;
 
 /// Serializes messages into chunks of bounded size.
 #[derive(Default)]
@@ -64,6 +67,11 @@ impl Encoder {
         }
         Some(())
     }
+
+    /// Returns a keepalive frame, or `None` in the middle of a message.
+    pub fn encode_keepalive(&self) -> Option<[u8; PREFIX_BYTES]> {
+        (self.remainder.is_empty()).then_some(KEEPALIVE_PREFIX.to_be_bytes())
+    }
 }
 
 /// Reassembles messages from a byte stream. Each payload has an allocation of its own size, so
@@ -77,9 +85,16 @@ pub(crate) struct Decoder {
     padding_bytes: usize,
     /// Of the current padding frame's payload.
     skipped_bytes: usize,
+    keepalive_count: u64,
+    allowed_keepalive_count: u64,
 }
 
 impl Decoder {
+    /// Raises the limit on keepalives by one. No peer budget covers them.
+    pub fn allow_keepalive(&mut self) {
+        self.allowed_keepalive_count += 1;
+    }
+
     /// Consumes `input` up to the end of the next message, and returns that message if complete.
     pub fn decode_message(
         &mut self,
@@ -91,6 +106,9 @@ impl Decoder {
             return Ok(None);
         }
         let prefix = u32::from_be_bytes(self.prefix);
+        if prefix == KEEPALIVE_PREFIX {
+            return self.skip_keepalive().map(|()| None);
+        }
         let payload_bytes = (prefix & !PADDING_FLAG) as usize;
         if prefix & PADDING_FLAG != 0 {
             return self.skip_padding(input, payload_bytes).map(|()| None);
@@ -111,6 +129,17 @@ impl Decoder {
         }
         self.prefix_length = 0;
         Ok(Some(mem::take(&mut self.payload).into()))
+    }
+
+    fn skip_keepalive(&mut self) -> io::Result<()> {
+        self.prefix_length = 0;
+        self.keepalive_count += 1;
+        let max_count = self.allowed_keepalive_count + SPARE_KEEPALIVE_COUNT;
+        if self.keepalive_count > max_count {
+            let message = format!("the keepalives exceed the limit of {max_count}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(())
     }
 
     fn skip_padding(&mut self, input: &mut &[u8], payload_bytes: usize) -> io::Result<()> {
@@ -155,6 +184,19 @@ mod tests {
         assert!(decoder.decode_message(&mut &empty_frame[..], 0).is_err());
     }
 
+    #[test]
+    fn keepalives_are_limited_to_their_allowance() {
+        let (frame, mut decoder) = (
+            Encoder::default().encode_keepalive().unwrap(),
+            Decoder::default(),
+        );
+        decoder.allow_keepalive();
+        for _ in 0..=SPARE_KEEPALIVE_COUNT {
+            assert_eq!(decoder.decode_message(&mut &frame[..], 0).unwrap(), None);
+        }
+        assert!(decoder.decode_message(&mut &frame[..], 0).is_err());
+    }
+
     proptest! {
         #[test]
         fn messages_survive_any_chunk_and_read_size(
@@ -171,6 +213,7 @@ mod tests {
                 let mut padding = Vec::new();
                 encoder.fill_padding(&mut padding, padding_bytes).unwrap();
                 chunk.extend(padding);
+                chunk.extend(encoder.encode_keepalive().into_iter().flatten().filter(|_| padding_bytes % 2 == 1));
                 for mut input in chunk.chunks(read_bytes) {
                     while !input.is_empty() {
                         decoded.extend(decoder.decode_message(&mut input, 39)?);

@@ -16,11 +16,19 @@ pub(crate) struct Greeting {
     pub is_recipient_duplicated: bool,
     /// The sender decodes padding frames, which release 0.2.0 does not.
     pub accepts_padding: bool,
+    /// The sender decodes keepalive frames, and sends them if the recipient does. Releases up to
+    /// 0.3.1 do neither.
+    pub supports_keepalives: bool,
 }
 
 impl Greeting {
     pub fn to_bytes(self) -> Vec<u8> {
-        let flags = [self.is_recipient_duplicated, self.accepts_padding].map(u8::from);
+        let flags = [
+            self.is_recipient_duplicated,
+            self.accepts_padding,
+            self.supports_keepalives,
+        ]
+        .map(u8::from);
         [&self.process_id.to_be_bytes()[..], &flags].concat()
     }
 
@@ -34,6 +42,7 @@ impl Greeting {
             process_id: u64::from_be_bytes(*process_id),
             is_recipient_duplicated: *flag != 0,
             accepts_padding: extension.first().is_some_and(|flag| *flag != 0),
+            supports_keepalives: extension.get(1).is_some_and(|flag| *flag != 0),
         })
     }
 }
@@ -90,6 +99,7 @@ mod tests {
                 process_id,
                 is_recipient_duplicated: false,
                 accepts_padding: true,
+                supports_keepalives: true,
             };
             history.record_greeting(greeting, now);
         }

@@ -84,6 +84,7 @@ impl SharedState {
             process_id: self.process_id,
             is_recipient_duplicated: self.lock_peer(peer).get_counters().has_duplicate_key,
             accepts_padding: true,
+            supports_keepalives: true,
         }
     }
 

@@ -9,7 +9,7 @@ use crate::stream::Stream;
 use crate::tls::TlsContext;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Handshake {
     pub stream: Box<dyn Stream>,
@@ -17,6 +17,9 @@ pub(crate) struct Handshake {
     /// The link that was dialed, or `None` for an accepted connection.
     pub dialed_link: Option<LinkId>,
     pub started_at: Instant,
+    /// Replaces both timeouts of the one dial per link that waits for a slow path. Other dials
+    /// continue beside it, so it does not delay the recovery from a partition.
+    pub extended_timeout: Option<Duration>,
 }
 
 impl Handshake {
@@ -26,6 +29,7 @@ impl Handshake {
             address,
             dialed_link,
             started_at: Instant::now(),
+            extended_timeout: None,
         }
     }
 
@@ -33,9 +37,19 @@ impl Handshake {
         self.stream.is_connected()
     }
 
-    pub fn has_expired(&self, now: Instant) -> bool {
+    /// Returns whether other dials of the link are redundant while this one is pending.
+    pub fn is_exclusive(&self) -> bool {
+        self.extended_timeout.is_none() && self.is_connected()
+    }
+
+    /// `accept_timeout` applies to an accepted connection.
+    pub fn has_expired(&self, now: Instant, accept_timeout: Duration) -> bool {
         let age = now - self.started_at;
-        age >= HANDSHAKE_TIMEOUT || (age >= CONNECT_TIMEOUT && !self.is_connected())
+        match (self.dialed_link, self.extended_timeout) {
+            (None, _) => age >= accept_timeout,
+            (_, Some(timeout)) => age >= timeout,
+            _ => age >= HANDSHAKE_TIMEOUT || (age >= CONNECT_TIMEOUT && !self.is_connected()),
+        }
     }
 
     /// Performs all possible I/O, and returns the link once the peer is authenticated.

@@ -4,6 +4,7 @@
 //! performs all socket I/O. A link is reliable and FIFO while it is up, and every possible loss
 //! is followed by [`Event::Reset`] (R5). `docs/network.md` lists the limits and timeouts.
 
+mod adaptive_timeout;
 mod config;
 mod connection;
 mod connector;
@@ -14,6 +15,7 @@ mod handle;
 mod handshake;
 mod handshake_limit;
 mod link;
+mod liveness;
 mod message;
 mod network;
 mod peer_state;

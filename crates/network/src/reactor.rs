@@ -7,14 +7,17 @@ use std::{io, mem};
 
 use mio::{Events, Poll, Token};
 
+use crate::adaptive_timeout::AdaptiveTimeout;
 use crate::connection::{CHUNK_BYTES, Connection};
 use crate::connector::{
     Authenticated, Connector, FIRST_HANDSHAKE_TOKEN, LISTENER_TOKEN, REFUSAL_DELAY, is_path_failure,
 };
 use crate::handle::SharedState;
 use crate::link::{LinkId, prioritize_links};
+use crate::liveness::LIVENESS_CHECK_INTERVAL;
 use crate::permit::ReceiveWindow;
 use crate::quic::{FIRST_UDP_TOKEN, SharedEndpoint};
+use crate::stream::ACKNOWLEDGEMENT_TIMEOUT;
 use crate::warm_up::WarmUpQueue;
 use crate::{Event, Lane, Topology};
 
@@ -37,6 +40,8 @@ struct Link {
     /// Whether the link is down after a timeout. A frozen peer's kernel can keep the consensus lane
     /// up for minutes, during which this link's queue would retain stale messages.
     has_timed_out: bool,
+    /// The lower bound of the connection's acknowledgement timeout.
+    timeout: AdaptiveTimeout,
 }
 
 pub(crate) struct Reactor {
@@ -52,6 +57,7 @@ pub(crate) struct Reactor {
     /// The links that the last turn did not reach. They go first in their lane.
     deferred_links: Vec<LinkId>,
     warm_up: WarmUpQueue,
+    next_liveness_check_at: Instant,
     events: Vec<Event>,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
@@ -75,6 +81,7 @@ impl Reactor {
             runnable_links: Vec::new(),
             deferred_links: Vec::new(),
             warm_up: WarmUpQueue::new(Instant::now()),
+            next_liveness_check_at: Instant::now(),
             events: Vec::new(),
             read_buffer: vec![0; CHUNK_BYTES],
             write_buffer: Vec::new(),
@@ -92,6 +99,7 @@ impl Reactor {
                 dialed_at: None,
                 needs_reset: false,
                 has_timed_out: false,
+                timeout: AdaptiveTimeout::new(ACKNOWLEDGEMENT_TIMEOUT),
             });
         }
         self.shared.counters.set_regions(&topology);
@@ -140,12 +148,31 @@ impl Reactor {
 
     fn run_timers(&mut self, now: Instant) {
         self.connector.run_timers(now);
+        if now >= self.next_liveness_check_at {
+            self.next_liveness_check_at = now + LIVENESS_CHECK_INTERVAL;
+            (0..self.links.len())
+                .for_each(|index| self.check_liveness(LinkId::from_index(index), now));
+        }
         self.warm_up.run_due_step(now, self.links.len(), |id| {
             let connection = self.links[id.to_index()].connection.as_mut()?;
             let byte_count = connection.write_padding()?;
             self.runnable_links.extend((byte_count > 0).then_some(id));
             Some(byte_count)
         });
+    }
+
+    fn check_liveness(&mut self, id: LinkId, now: Instant) {
+        let link = &mut self.links[id.to_index()];
+        let Some(connection) = &mut link.connection else {
+            return;
+        };
+        match connection.check_liveness(link.timeout.update_duration(now), &link.window) {
+            Ok(false) => return,
+            Ok(true) => {}
+            Err(error) => self.fail_link(id, &error),
+        }
+        // The next turn sends the keepalive, or delivers the events of the failure.
+        self.runnable_links.push(id);
     }
 
     fn receive_datagrams(&mut self) {
@@ -170,6 +197,7 @@ impl Reactor {
             let quic_deadline = (self.quic.iter()).map(|quic| quic.lock_endpoint().get_deadline());
             let deadline = quic_deadline
                 .chain(self.connector.get_timer_deadline())
+                .chain([self.next_liveness_check_at])
                 .fold(self.warm_up.get_deadline(), Instant::min);
             deadline.saturating_duration_since(Instant::now())
         } else {
@@ -231,13 +259,21 @@ impl Reactor {
         match self.transfer_data(id) {
             Ok(true) => self.runnable_links.push(id),
             Ok(false) => {}
+            Err(error) => self.fail_link(id, &error),
+        }
+    }
+
+    fn fail_link(&mut self, id: LinkId, error: &io::Error) {
+        if error.kind() == io::ErrorKind::TimedOut {
+            (self.links[id.to_index()].timeout).record_expiry(Instant::now());
+        }
+        if id.lane == Lane::Consensus && is_path_failure(error) {
             // The other lanes share the path. Closing them too ends their retransmission backoff.
-            Err(error) if id.lane == Lane::Consensus && is_path_failure(&error) => {
-                Lane::ALL
-                    .into_iter()
-                    .for_each(|lane| self.close_link(id.with_lane(lane), &error));
+            for lane in Lane::ALL {
+                self.close_link(id.with_lane(lane), error);
             }
-            Err(error) => self.close_link(id, &error),
+        } else {
+            self.close_link(id, error);
         }
     }
 

@@ -9,8 +9,8 @@ use mio::{Registry, Token};
 use crate::link::LinkId;
 use crate::tls::TlsContext;
 
-/// A connection is closed when its data remains unacknowledged for this duration. Redialing then
-/// replaces the transport's exponential backoff.
+/// A connection is closed when its data remains unacknowledged for this duration at least.
+/// Redialing then replaces the transport's exponential backoff.
 pub(crate) const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(6);
 /// The TLS input accepted before authentication. A valid handshake needs under 1 KiB.
 pub(crate) const MAX_HANDSHAKE_BYTES: usize = 8 << 10;
@@ -47,6 +47,12 @@ pub(crate) trait Stream: Send {
     fn advance_warm_up(&self, _target_rate: u64) -> Option<usize> {
         None
     }
+
+    /// Returns the transport's smoothed round trip.
+    fn get_round_trip(&self) -> io::Result<Duration>;
+
+    /// Fails the stream with `TimedOut` once its data is unacknowledged for `timeout`.
+    fn set_acknowledgement_timeout(&mut self, timeout: Duration) -> io::Result<()>;
 
     /// Returns the traffic since the previous call.
     fn take_traffic(&mut self) -> Traffic;

@@ -7,4 +7,5 @@ mod packet_relay;
 mod quic;
 mod recovery;
 mod rejection;
+mod timeouts;
 mod topology;

@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use nix::sys::socket::{getsockopt, setsockopt, sockopt};
 use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
@@ -70,6 +71,7 @@ const TCP_DELACK_MAX_US: libc::c_int = 46;
 // Indexes in `struct tcp_info`, in 32-bit words.
 const SEGMENT_BYTES_INDEX: usize = 4;
 const UNACKNOWLEDGED_COUNT_INDEX: usize = 6;
+const ROUND_TRIP_US_INDEX: usize = 17;
 const CONGESTION_WINDOW_INDEX: usize = 20;
 const PACING_RATE_INDEX: usize = 26;
 const UNSENT_BYTES_INDEX: usize = 36;
@@ -148,6 +150,12 @@ pub fn advance_warm_up(socket: &impl AsFd, target_rate: u64) -> Option<usize> {
     let fraction = (0.5 + (target_rate - rate) as f64 / rate as f64).min(1.0);
     let segment_count = (f64::from(fields[CONGESTION_WINDOW_INDEX]) * fraction).ceil();
     Some(segment_count as usize * fields[SEGMENT_BYTES_INDEX] as usize)
+}
+
+/// Returns the smoothed round trip of a connected `socket`.
+pub fn get_round_trip(socket: &impl AsFd) -> io::Result<Duration> {
+    let fields = getsockopt(socket, ConnectionInfo)?;
+    Ok(Duration::from_micros(fields[ROUND_TRIP_US_INDEX].into()))
 }
 
 /// Makes writes block while `byte_count` bytes wait to be sent. Bytes in flight are not limited,

@@ -26,6 +26,8 @@ pub(super) const ACK_THRESHOLD: u32 = 15;
 const STREAM_WINDOW_BYTES: u32 = 3 << 20;
 /// Below the 30 s after which firewalls commonly discard the state of an idle UDP flow.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(25);
+/// A Retry token returns after a round trip, so its lifetime limits the delay of a usable path.
+const RETRY_TOKEN_LIFETIME: Duration = Duration::from_secs(3600);
 
 fn create_transport_config() -> Arc<TransportConfig> {
     let mut ack_frequency = AckFrequencyConfig::default();
@@ -58,6 +60,7 @@ pub(super) fn create_endpoint(tls: &TlsContext) -> io::Result<quinn_proto::Endpo
     server_config
         .transport_config(create_transport_config())
         .migration(false)
+        .retry_token_lifetime(RETRY_TOKEN_LIFETIME)
         .incoming_buffer_size(MAX_HANDSHAKE_BYTES as u64);
     let mut config = EndpointConfig::default();
     // The fixed bit distinguishes QUIC packets from parity shards.

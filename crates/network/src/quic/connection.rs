@@ -25,6 +25,7 @@ pub(super) struct QuicConnection {
     pub traffic: Traffic,
     pub has_answered: bool,
     pub is_authenticated: bool,
+    pub acknowledgement_timeout: Duration,
     error: Option<ConnectionError>,
     send_stream: Option<StreamId>,
     receive_stream: Option<StreamId>,
@@ -50,6 +51,7 @@ impl QuicConnection {
             token: None,
             traffic: Traffic::default(),
             is_authenticated: false,
+            acknowledgement_timeout: ACKNOWLEDGEMENT_TIMEOUT,
             error: None,
             send_stream: None,
             receive_stream: None,
@@ -95,7 +97,7 @@ impl QuicConnection {
         {
             self.silent_check_count += 1;
         }
-        if CHECK_INTERVAL * self.silent_check_count > ACKNOWLEDGEMENT_TIMEOUT {
+        if CHECK_INTERVAL * self.silent_check_count > self.acknowledgement_timeout {
             self.error = Some(ConnectionError::TimedOut);
         }
         let is_responsive = self.silent_check_count < 2;

@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{io, mem};
 
 use bytes::Bytes;
@@ -120,6 +121,17 @@ impl Stream for QuicStream {
         let mut endpoint = self.endpoint.lock_endpoint();
         (endpoint.modify_connection(self.handle)).write_chunk(&mut self.output)?;
         Ok(self.output.is_empty())
+    }
+
+    fn get_round_trip(&self) -> io::Result<Duration> {
+        let mut endpoint = self.endpoint.lock_endpoint();
+        Ok(endpoint.get_connection(self.handle).protocol.rtt())
+    }
+
+    fn set_acknowledgement_timeout(&mut self, timeout: Duration) -> io::Result<()> {
+        let mut endpoint = self.endpoint.lock_endpoint();
+        endpoint.get_connection(self.handle).acknowledgement_timeout = timeout;
+        Ok(())
     }
 
     fn take_traffic(&mut self) -> Traffic {

@@ -9,11 +9,12 @@ use nix::libc;
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, SockRef, Socket, Type};
 
-use crate::stream::ACKNOWLEDGEMENT_TIMEOUT;
-
 /// The unsent data that the kernel buffers per connection; the rest stays in the shared queue.
 const MAX_UNSENT_BYTES: u32 = 256 << 10;
 const LISTEN_BACKLOG: i32 = 4096;
+/// Leaves the handshake's timeout to the connector. Without this option, the kernel closes the
+/// connection after 15 retransmissions, which take a second each.
+const HANDSHAKE_USER_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// Makes `listener` non-blocking, with a backlog that holds all peers dialing at once.
 pub(crate) fn prepare_listener(listener: TcpListener) -> io::Result<mio::net::TcpListener> {
@@ -52,8 +53,7 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     delmora_tcp::grow_receive_buffer(stream)?;
     delmora_tcp::tune_for_bursts(stream);
-    // The timeout also applies while the peer's TCP window is zero.
-    socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
+    socket.set_tcp_user_timeout(Some(HANDSHAKE_USER_TIMEOUT))?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     socket.set_tcp_thin_linear_timeouts(true)?;
     // Closing sends RST: the peer learns of it even behind a full buffer, and no orphaned socket

@@ -2,10 +2,12 @@
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::mem;
+use std::time::Duration;
 
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use socket2::SockRef;
 
 use super::socket::configure_stream;
 use crate::Lane;
@@ -182,6 +184,15 @@ impl Stream for TlsStream {
 
     fn advance_warm_up(&self, target_rate: u64) -> Option<usize> {
         delmora_tcp::advance_warm_up(&self.socket, target_rate)
+    }
+
+    fn get_round_trip(&self) -> io::Result<Duration> {
+        delmora_tcp::get_round_trip(&self.socket)
+    }
+
+    /// The timeout also applies while the peer's TCP window is zero.
+    fn set_acknowledgement_timeout(&mut self, timeout: Duration) -> io::Result<()> {
+        SockRef::from(&self.socket).set_tcp_user_timeout(Some(timeout))
     }
 
     fn take_traffic(&mut self) -> Traffic {

@@ -1,7 +1,7 @@
 //! Delays and drops the datagrams between validators 0 and 1.
 
 use std::net::UdpSocket;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -17,6 +17,8 @@ const ONE_WAY_DELAY: Duration = Duration::from_millis(20);
 pub struct Direction {
     /// Every datagram with a multiple of this number is dropped, and none if it is 0.
     pub loss_period: AtomicUsize,
+    /// The delay beyond `ONE_WAY_DELAY`.
+    pub extra_delay_ms: AtomicU64,
     /// Datagrams of parity groups.
     pub shard_count: AtomicUsize,
     /// Longer datagrams are dropped, and none if it is 0.
@@ -101,8 +103,10 @@ fn filter_datagrams(
             .fetch_add((buffer[0] == 0).into(), Ordering::Relaxed);
         if !datagram_count.is_multiple_of(direction.loss_period.load(Ordering::Relaxed)) {
             let datagram = buffer[..byte_count].to_vec();
+            let extra_delay =
+                Duration::from_millis(direction.extra_delay_ms.load(Ordering::Relaxed));
             output
-                .send((Instant::now() + ONE_WAY_DELAY, datagram))
+                .send((Instant::now() + ONE_WAY_DELAY + extra_delay, datagram))
                 .unwrap();
         }
     }

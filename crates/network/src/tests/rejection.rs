@@ -13,7 +13,7 @@ use crate::tcp::create_socket;
 use crate::tls::TlsContext;
 use crate::{Event, Lane, Network, Topology};
 
-fn connect_from(source_node: usize, address: SocketAddr) -> TcpStream {
+pub(super) fn connect_from(source_node: usize, address: SocketAddr) -> TcpStream {
     let socket = create_socket(address.ip(), Some(get_source_ip(source_node))).unwrap();
     socket.set_nonblocking(false).unwrap();
     socket.connect(&address.into()).unwrap();

@@ -1,0 +1,54 @@
+//! A timeout that eventually exceeds any finite delay.
+
+use std::time::{Duration, Instant};
+
+/// The timeout is halved after this multiple of its duration without an expiry.
+const DECAY_FACTOR: u32 = 10;
+
+/// Doubles at each expiry, and returns to its minimum while there is none.
+pub(crate) struct AdaptiveTimeout {
+    min_duration: Duration,
+    duration: Duration,
+    changed_at: Instant,
+}
+
+impl AdaptiveTimeout {
+    pub fn new(min_duration: Duration) -> Self {
+        Self {
+            min_duration,
+            duration: min_duration,
+            changed_at: Instant::now(),
+        }
+    }
+
+    /// Applies the decay up to `now`, and returns the current duration.
+    pub fn update_duration(&mut self, now: Instant) -> Duration {
+        while self.duration > self.min_duration
+            && now >= self.changed_at + DECAY_FACTOR * self.duration
+        {
+            self.changed_at += DECAY_FACTOR * self.duration;
+            self.duration /= 2;
+        }
+        self.duration
+    }
+
+    pub fn record_expiry(&mut self, now: Instant) {
+        self.duration = 2 * self.update_duration(now);
+        self.changed_at = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_duration_doubles_at_each_expiry_and_decays_to_its_minimum() {
+        let (mut timeout, start) = (AdaptiveTimeout::new(Duration::from_secs(6)), Instant::now());
+        (0..3).for_each(|_| timeout.record_expiry(start));
+        for (elapsed_s, expected_s) in [(479, 48), (480, 24), (720, 12), (100_000, 6)] {
+            let duration = timeout.update_duration(start + Duration::from_secs(elapsed_s));
+            assert_eq!(duration.as_secs(), expected_s);
+        }
+    }
+}

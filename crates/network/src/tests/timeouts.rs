@@ -1,0 +1,125 @@
+//! Slow paths, and connections that deliver nothing.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use delmora_types::ValidatorIndex;
+
+use super::harness::*;
+use super::packet_relay::PacketRelay;
+use super::rejection::connect_from;
+use crate::tls::TlsContext;
+use crate::{Event, Lane, Topology, Transport};
+
+/// Longer than the receive timeout.
+const IDLE_TIME: Duration = Duration::from_secs(21);
+const GREETING_0_3_1: &[u8] = b"\0\0\0\x0aprocess1\0\x01";
+const GREETING_WITH_KEEPALIVES: &[u8] = b"\0\0\0\x0bprocess1\0\x01\x01";
+
+/// Connects to validator 0 as `peer`, and sends only `greeting`.
+fn connect_silent_peer(
+    cluster: &Cluster,
+    peer: usize,
+    lane: Lane,
+    greeting: &[u8],
+) -> (rustls::Connection, TcpStream) {
+    let topology = Topology::from_genesis(&cluster.dealt.genesis, ValidatorIndex(peer as u16));
+    let key = cluster.dealt.validator_keys[peer].get_secret_key();
+    let context = TlsContext::new(&topology, key).unwrap();
+    let mut session = context.create_client_session(lane).unwrap();
+    let mut socket = connect_from(peer, cluster.get_direct_address(0));
+    session.writer().write_all(greeting).unwrap();
+    session.complete_io(&mut socket).unwrap();
+    (session, socket)
+}
+
+#[test]
+fn connections_that_a_proxy_discards_are_replaced() {
+    let cluster = Cluster::new();
+    let [mut left, mut right] = cluster.start_connected();
+    cluster.proxy.blackhole_connections(&[0], &[1]).unwrap();
+    exchange_on_all_lanes(&mut left, &mut right, b"replaced");
+}
+
+#[test]
+fn a_silent_lane_is_closed_only_if_its_peer_has_periodic_traffic_there() {
+    let cluster = Cluster::new();
+    let _validator = cluster.start_validator(0);
+    let (mut idle_session, mut idle_socket) =
+        connect_silent_peer(&cluster, 1, Lane::Sync, GREETING_0_3_1);
+    let silent_peers = [
+        (2, Lane::Consensus, GREETING_0_3_1),
+        (3, Lane::Batch, GREETING_WITH_KEEPALIVES),
+        (3, Lane::Sync, GREETING_WITH_KEEPALIVES),
+        (1, Lane::Batch, b""),
+    ];
+    let connections = silent_peers
+        .map(|(peer, lane, greeting)| connect_silent_peer(&cluster, peer, lane, greeting));
+    for (_, mut socket) in connections {
+        socket.set_nonblocking(true).unwrap();
+        wait_until("the silent lane is closed", || {
+            let result = socket.read_to_end(&mut Vec::new());
+            result.is_err_and(|error| error.kind() == ErrorKind::ConnectionReset)
+        });
+    }
+    // The idle lane of release 0.3.1 is open, and has carried only the greeting.
+    idle_socket.set_nonblocking(true).unwrap();
+    let error = loop {
+        match idle_session.read_tls(&mut idle_socket) {
+            Ok(byte_count) => assert!(byte_count > 0),
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(error.kind(), ErrorKind::WouldBlock);
+    let state = idle_session.process_new_packets().unwrap();
+    assert_eq!(
+        state.plaintext_bytes_to_read(),
+        GREETING_WITH_KEEPALIVES.len()
+    );
+}
+
+#[test]
+fn idle_links_and_links_with_a_full_window_stay_connected() {
+    let clusters = Vec::from_iter(Cluster::iter_transports());
+    let start_pair = |cluster: &Cluster| {
+        let [sender, mut receiver] = cluster.start_connected();
+        sender.send_messages(receiver.index, Lane::Consensus, [build_payload(0, 1 << 20)]);
+        let unprocessed = receiver.receive_event(TIMEOUT).unwrap();
+        assert!(matches!(unprocessed, Event::Message { .. }));
+        let connection_count = receiver.handle.get_peer_counters()[0].connection_count;
+        (sender, receiver, unprocessed, connection_count)
+    };
+    let pairs = Vec::from_iter(clusters.iter().map(start_pair));
+    std::thread::sleep(IDLE_TIME);
+    for (mut sender, mut receiver, _unprocessed, expected_count) in pairs {
+        sender.assert_no_event();
+        receiver.assert_no_event();
+        assert_eq!(
+            receiver.handle.get_peer_counters()[0].connection_count,
+            expected_count
+        );
+    }
+}
+
+#[test]
+fn a_round_trip_above_the_connect_timeout_connects() {
+    let cluster = Cluster::with_transport(Transport::Quic);
+    let relay = PacketRelay::new(&cluster);
+    for direction in &relay.directions {
+        direction.extra_delay_ms.store(1100, Ordering::Relaxed);
+    }
+    let [mut left, mut right] = [0, 1].map(|index| relay.start_validator(&cluster, index));
+    exchange_on_all_lanes(&mut left, &mut right, b"connected");
+}
+
+#[test]
+fn a_handshake_above_the_handshake_timeout_connects() {
+    let cluster = Cluster::new();
+    // The proxy delays a new connection by a round trip, so a dial takes 11 s.
+    let delay = Duration::from_millis(2750);
+    cluster.proxy.set_delay(&[0, 1], &[0, 1], delay).unwrap();
+    let [mut left, mut right] = [0, 1].map(|index| cluster.start_validator(index));
+    exchange_on_all_lanes(&mut left, &mut right, b"connected");
+}
