@@ -21,13 +21,13 @@ pub(crate) struct BodyWriter {
 }
 
 impl BodyWriter {
-    /// Runs `produce` as a task and returns the body that it writes. If `produce` fails or the
-    /// server shuts down, the body ends with an error, so no client mistakes it for complete.
+    /// Runs `produce` as a task and returns the body that it writes. If `produce` fails or
+    /// `cancellation` occurs, the body ends with an error, so no client mistakes it for complete.
     ///
     /// The buffers that a stalled reader fills are reserved first, and grow with `chunk_bytes`.
     pub fn spawn_producer<F: Future<Output = Result<(), ApiError>> + Send + 'static>(
         caller: &Caller,
-        shutdown: CancellationToken,
+        cancellation: CancellationToken,
         chunk_bytes: usize,
         produce: impl FnOnce(Self) -> F,
     ) -> Result<Body, ApiError> {
@@ -42,7 +42,7 @@ impl BodyWriter {
             let result = tokio::select! {
                 result = producing => result,
                 () = sender.closed() => Ok(()),
-                () = shutdown.cancelled() => Err(ApiError::shutting_down()),
+                () = cancellation.cancelled() => Err(ApiError::shutting_down()),
             };
             if let Err(error) = result {
                 let _ = sender.send(Err(error)).await;

@@ -14,6 +14,7 @@ use crate::backend::{Backend, BackendError};
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::{Permit, WorkClass};
+use crate::transfers::path_cache::PathCache;
 use crate::transfers::path_search::PathSearches;
 
 /// About 2.5 s of the reference load, which covers the retries of a client failover.
@@ -71,6 +72,7 @@ impl<T> BlockCache<T> {
 /// The finalized prefix as clients may see it (P3).
 pub(crate) struct Chain {
     pub path_searches: PathSearches,
+    pub path_cache: PathCache,
     backend: Arc<dyn Backend>,
     finalized_slot: watch::Sender<Slot>,
     recent_blocks: Mutex<BlockCache<RecentBlock>>,
@@ -82,6 +84,7 @@ impl Chain {
     pub fn new(backend: Arc<dyn Backend>, finalized_slot: Slot) -> Self {
         Self {
             path_searches: PathSearches::default(),
+            path_cache: PathCache::default(),
             backend,
             finalized_slot: watch::Sender::new(finalized_slot),
             recent_blocks: BlockCache::new(RECENT_BLOCK_BYTES),

@@ -35,6 +35,7 @@ impl Api {
         let metrics = Metrics::new();
         let tip = backend.get_chain_state();
         let pending = PendingTable::new(&limits, &tip, metrics.pending_bytes.clone());
+        let shutdown = CancellationToken::new();
         let state = State {
             chain: Chain::new(backend.clone(), tip.get_link().slot),
             followers: FollowerQueue::new(tip.get_link().slot),
@@ -43,7 +44,8 @@ impl Api {
             finality_maximum: Default::default(),
             record_admitter: Default::default(),
             admitter: Admitter::new(pending, verifier, backend.clone()),
-            shutdown: CancellationToken::new(),
+            stream_cancellation: shutdown.child_token(),
+            shutdown,
             is_ready: AtomicBool::new(false),
             is_retired: AtomicBool::new(false),
             genesis,
@@ -77,10 +79,12 @@ impl Api {
         self.state.is_ready.store(true, Ordering::Release);
     }
 
-    /// Closes the transfer and block endpoints of a validator that has left the validator set (G5).
+    /// Closes the transfer and block endpoints of a validator that has left the validator set (G5),
+    /// and aborts its streams.
     pub fn set_retired(&self) {
         self.state.is_retired.store(true, Ordering::Release);
         self.state.is_ready.store(false, Ordering::Release);
+        self.state.stream_cancellation.cancel();
     }
 
     /// Completes the receipts of a decided block, which need not be published yet.

@@ -32,6 +32,8 @@ pub(crate) struct State {
     pub finality_maximum: Mutex<FinalityMaximum>,
     pub metrics: Metrics,
     pub shutdown: CancellationToken,
+    /// Aborts the streams. It is cancelled at shutdown and at retirement, after which no slot follows.
+    pub stream_cancellation: CancellationToken,
     pub is_ready: AtomicBool,
     pub is_retired: AtomicBool,
 }

@@ -15,8 +15,10 @@ pub(super) const ATTESTATIONS_PER_CLIENT: usize = 4;
 pub(crate) enum WorkClass {
     /// Parsing and receipts of one submission, and its search for a bad signature.
     Submit,
-    /// Receipts and block encodings of read requests.
+    /// Encodings of blocks and results for read requests.
     Query,
+    /// Receipts of lookups: one short job per block, which must not each wait for an encoding.
+    Receipt,
     /// The JSON encodings of recent blocks, which followers of the chain wait for.
     Tip,
     /// Index lookups of read requests.
@@ -39,7 +41,7 @@ impl WorkClass {
     /// Returns the permits of a connection, a client and the server, for a validator with two cores.
     fn get_permit_counts(self) -> [usize; 3] {
         match self {
-            Self::Query | Self::Tip => [1, 2, 1],
+            Self::Query | Self::Receipt | Self::Tip => [1, 2, 1],
             Self::Submit | Self::Index | Self::History | Self::Archive | Self::ColdStore => {
                 [1, 2, 2]
             }

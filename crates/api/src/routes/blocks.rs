@@ -30,7 +30,7 @@ fn spawn_writer<F: Future<Output = Result<(), ApiError>> + Send + 'static>(
 ) -> Result<Body, ApiError> {
     BodyWriter::spawn_producer(
         &caller.clone(),
-        state.shutdown.clone(),
+        state.stream_cancellation.clone(),
         chunk_bytes,
         |body| {
             produce(BlockWriter {
@@ -183,7 +183,10 @@ pub(super) async fn get_chain_proof(
     let deadline = Instant::now() + timeout;
     let (state, caller) = (&context.state, &context.caller);
     let slot_finalized = tokio::time::timeout_at(deadline, state.chain.wait_for_slot(slot));
-    state.shutdown.run_until_cancelled(slot_finalized).await;
+    state
+        .stream_cancellation
+        .run_until_cancelled(slot_finalized)
+        .await;
     loop {
         if let Some(proof) = load_proof(state, caller, slot).await? {
             return Ok(Json(proof));

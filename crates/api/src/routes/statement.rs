@@ -37,18 +37,26 @@ pub(super) async fn stream_statement(
     let member = MemberId(parse_field("member", &member)?);
     caller.connection.roles.check_read_access(member)?;
     let SlotRange { from, to } = range.validate_range()?;
-    let (shutdown, range) = (state.shutdown.clone(), StatementRange { member, from, to });
+    let (cancellation, range) = (
+        state.stream_cancellation.clone(),
+        StatementRange { member, from, to },
+    );
     let opening = Box::pin(StatementStream::open(
-        state,
+        state.clone(),
         caller.clone(),
         range,
         response_format,
     ));
-    let stream = shutdown
+    let stream = cancellation
         .run_until_cancelled(opening)
         .await
-        .ok_or_else(ApiError::shutting_down)??;
-    let body = BodyWriter::spawn_producer(&caller, shutdown, CHUNK_BYTES, |body| {
+        .ok_or_else(|| {
+            state
+                .check_ready()
+                .err()
+                .unwrap_or_else(ApiError::shutting_down)
+        })??;
+    let body = BodyWriter::spawn_producer(&caller, cancellation, CHUNK_BYTES, |body| {
         stream.write_frames(body)
     })?;
     let content_type = match response_format {

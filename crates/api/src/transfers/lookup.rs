@@ -87,7 +87,7 @@ pub(crate) async fn look_up_claims(
         state,
         caller,
         &mut answers,
-        has_receipts.then_some(WorkClass::Query),
+        has_receipts.then_some(WorkClass::Receipt),
     )
     .await?;
     attach_absences(state, caller, &mut answers, &absences).await?;

@@ -5,6 +5,7 @@ pub(crate) mod admission;
 mod answer;
 pub(crate) mod lookup;
 mod member_queue;
+pub(crate) mod path_cache;
 pub(crate) mod path_search;
 pub(crate) mod pending;
 pub(crate) mod quota;

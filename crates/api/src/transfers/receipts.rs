@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use delmora_types::{FinalizedBlock, ReceiptBuilder, ReceiptPaths, Slot, TransferRef};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::answer::{ANSWER_BYTES, Answer};
 use super::path_search::PathSearch;
@@ -16,8 +16,11 @@ use crate::isolation::scheduler::WorkClass;
 use crate::slot_proofs::load_slot_proof;
 use crate::state::State;
 
-/// How long a request waits for the blocks and proofs of its receipts.
+/// How long a request waits for the blocks and proofs of its receipts. A lookup has no partial
+/// result, so it waits this long for each block.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this time a request caches the paths that it reads, because its client may time out.
+const PATH_CACHING_DELAY: Duration = Duration::from_millis(500);
 
 /// Waits until the slot of every answer is published (P3), then attaches the receipts unless `class`
 /// is `None`. Each block is read at most once. An answer whose block or proof is unavailable becomes
@@ -37,25 +40,35 @@ pub(super) async fn attach_receipts(
         }
     }
     let mut failures = Vec::new();
-    let attach_all = async {
-        // Newest first: those blocks are in memory, and the oldest may wait for the cold store.
-        while let Some(group) = groups.last_entry() {
-            state.chain.wait_for_slot(*group.key()).await;
-            if let Some(class) = class
-                && let Err(error) =
-                    attach_slot_receipts(state, caller, answers, class, *group.key(), group.get())
+    let started_at = Instant::now();
+    let mut deadline = started_at + RECEIPT_TIMEOUT;
+    // Newest first: those blocks are in memory, and the oldest may wait for the cold store.
+    while let Some((slot, mut indices)) = groups.pop_last() {
+        let attaching = async {
+            state.chain.wait_for_slot(slot).await;
+            match class {
+                Some(class) => {
+                    attach_slot_receipts(state, caller, answers, class, slot, &indices, started_at)
                         .await
-            {
-                failures.push((error, group.get().clone()));
+                }
+                None => Ok(()),
             }
-            group.remove();
+        };
+        match timeout_at(deadline, attaching).await {
+            Ok(Ok(())) if matches!(class, Some(WorkClass::Receipt)) => {
+                deadline = Instant::now() + RECEIPT_TIMEOUT
+            }
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => failures.push((error, indices)),
+            Err(_) => {
+                let detail = format!(
+                    "a receipt's block or proof was not available within {RECEIPT_TIMEOUT:?}"
+                );
+                indices.extend(groups.into_values().flatten());
+                failures.push((ApiError::service_unavailable(detail), indices));
+                break;
+            }
         }
-    };
-    if timeout(RECEIPT_TIMEOUT, attach_all).await.is_err() {
-        let detail =
-            format!("a receipt's block or proof was not available within {RECEIPT_TIMEOUT:?}");
-        let indices = groups.into_values().flatten().collect();
-        failures.push((ApiError::service_unavailable(detail), indices));
     }
     for (error, indices) in &failures {
         indices
@@ -115,34 +128,47 @@ async fn attach_slot_receipts(
     class: WorkClass,
     slot: Slot,
     indices: &[usize],
+    started_at: Instant,
 ) -> Result<(), ApiError> {
-    let mut unread = Vec::new();
+    let (mut unread, mut read) = (Vec::new(), Vec::new());
     for &index in indices {
         let answer = &answers[index];
         if answer.result.slot == Some(slot)
             && answer.paths.is_none()
             && let Some(key) = answer.get_key()
         {
-            unread.push((key, index));
+            match state.chain.path_cache.get_paths((slot, key)) {
+                Some(value) => read.push((index, value)),
+                None => unread.push((key, index)),
+            }
         }
     }
-    let mut byte_count = 0;
     if !unread.is_empty() {
         let keys = unread.iter().map(|(key, _)| *key);
         let search = state.chain.path_searches.join_search(slot, keys);
         run_search(state, caller, class, slot, &search).await?;
         let found = search.found.wait().await;
         for (key, index) in unread {
-            let (paths, transfer) = found.get(&key).cloned().ok_or_else(|| {
+            let value = found.get(&key).ok_or_else(|| {
                 ApiError::storage_failure(
                     &format!("build a receipt from slot {slot}"),
                     "the index names a transfer that the block does not apply",
                 )
             })?;
-            byte_count += transfer.as_bytes().len();
-            answers[index].paths = Some(paths);
-            answers[index].result.transfer = Some(transfer);
+            if started_at.elapsed() >= PATH_CACHING_DELAY {
+                state
+                    .chain
+                    .path_cache
+                    .insert_paths((slot, key), value, &caller.connection.memory);
+            }
+            read.push((index, value.clone()));
         }
+    }
+    let mut byte_count = 0;
+    for (index, (paths, transfer)) in read {
+        byte_count += transfer.as_bytes().len();
+        answers[index].paths = Some(paths);
+        answers[index].result.transfer = Some(transfer);
     }
     let proof = load_slot_proof(state, caller, slot).await?;
     byte_count += proof.byte_size;

@@ -1,6 +1,7 @@
 //! Readiness, shutdown and the guards of the listener.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use delmora_api::Limits;
 use delmora_types::api::TransferStatus::Pending;
@@ -57,6 +58,31 @@ async fn shutdown_answers_waiters_and_aborts_streams() {
     fixture.shut_down().await;
     assert_eq!(waiting.await.unwrap()[0].status, Pending);
     assert!(stream.bytes().await.is_err());
+}
+
+#[tokio::test]
+async fn retirement_aborts_streams() {
+    let fixture = Fixture::start().await;
+    fixture.finalize_block(&[]);
+    let mut streams = Vec::new();
+    for path in ["/v1/blocks", "/v1/block-summaries?to=5"] {
+        streams.push(fixture.get_path(path).await);
+    }
+    let retire = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        fixture.api.set_retired();
+    };
+    let check_responses = async {
+        let waiting_statement = fixture.get_path("/v1/members/0/statement?from=9");
+        let (response, ()) = tokio::join!(waiting_statement, retire);
+        let problem = expect_problem(response, 503, None).await;
+        assert!(problem.detail.contains("retired"), "{problem:?}");
+        for stream in streams {
+            assert!(stream.bytes().await.is_err());
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(20), check_responses).await;
+    result.expect("a response is still open");
 }
 
 #[tokio::test]

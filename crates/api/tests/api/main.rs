@@ -18,4 +18,5 @@ mod malformed;
 mod results;
 mod revocation;
 mod revocation_files;
+mod slow_lookups;
 mod statements;

@@ -1,0 +1,66 @@
+//! Lookups whose receipts are in many old blocks on a slow disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use delmora_types::Transfer;
+use delmora_types::api::LookupRequest;
+use reqwest::RequestBuilder;
+
+use crate::fixture::*;
+
+/// Finalizes each of 12 transfers in a block of its own, whose read then takes `read_delay`.
+async fn start_with_old_blocks(read_delay: Duration) -> (Arc<Fixture>, Vec<Transfer>) {
+    let fixture = Fixture::start().await;
+    let transfers = fixture.sign_transfers(0, 0..12);
+    // Each block exceeds half of the cache of old blocks.
+    for (index, transfer) in (1..).zip(&transfers) {
+        let mut block = fixture.sign_large_transfers(1000 * index..1000 * index + 300);
+        block.push(transfer.clone());
+        fixture.finalize_block(&block);
+    }
+    let fixture = fixture.restart().await;
+    // The lock is fair, so a waiting read runs between two of these holds.
+    let backend = fixture.backend.clone();
+    tokio::spawn(async move {
+        loop {
+            let _guard = backend.archive_lock.write().await;
+            tokio::time::sleep(read_delay).await;
+        }
+    });
+    (fixture, transfers)
+}
+
+fn build_lookup(fixture: &Fixture, transfers: &[Transfer]) -> RequestBuilder {
+    let keys = Vec::from_iter(transfers.iter().map(|transfer| transfer.as_ref().get_key()));
+    use_binary(fixture.build_post("/v1/lookups")).body(LookupRequest { keys }.encode())
+}
+
+async fn assert_receipts(fixture: &Fixture, response: reqwest::Response, transfers: &[Transfer]) {
+    let results = decode_results(response).await;
+    assert_eq!(results.len(), transfers.len());
+    for (slot, (result, transfer)) in (1..).zip(results.iter().zip(transfers)) {
+        fixture.assert_finalized(result, transfer, slot);
+        assert_eq!(result.transfer.as_ref(), Some(transfer));
+    }
+}
+
+#[tokio::test]
+async fn a_lookup_that_reads_blocks_does_not_time_out() {
+    let (fixture, transfers) = start_with_old_blocks(Duration::from_millis(1000)).await;
+    let response = build_lookup(&fixture, &transfers).send().await.unwrap();
+    assert_receipts(&fixture, response, &transfers).await;
+}
+
+#[tokio::test]
+async fn the_retry_of_a_cancelled_lookup_makes_progress() {
+    let (fixture, transfers) = start_with_old_blocks(Duration::from_millis(250)).await;
+    for _ in 0..15 {
+        // Reading all blocks takes 3 s.
+        let request = build_lookup(&fixture, &transfers).timeout(Duration::from_secs(2));
+        if let Ok(response) = request.send().await {
+            return assert_receipts(&fixture, response, &transfers).await;
+        }
+    }
+    panic!("every attempt timed out");
+}
