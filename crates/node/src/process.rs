@@ -23,6 +23,9 @@ pub fn run_validator(config: &Config) -> Result<(), Error> {
     let runtime = build_runtime()?;
     let mut hangup = register_signal(&runtime, SignalKind::hangup())?;
     let result = runtime.block_on(async {
+        // `spawn_blocking` panics if it has no thread and cannot start one. With this thread, jobs
+        // queue instead when the process reaches a thread limit.
+        drop(tokio::task::spawn_blocking(|| {}));
         let validator = Validator::start(config).await?;
         // The chain's threads have started, so only those of the API inherit this.
         lower_thread_priority();
@@ -57,6 +60,8 @@ fn build_runtime() -> Result<Runtime, Error> {
     runtime::Builder::new_current_thread()
         .enable_all()
         .thread_name("api-blocking")
+        // At a thread limit, a thread that has exited cannot be replaced.
+        .thread_keep_alive(Duration::MAX)
         // At a higher priority than the verification of blocks, admission would starve the chain
         // that it feeds (`journal/api-overload.md`).
         .on_thread_start(lower_thread_priority)
@@ -94,4 +99,22 @@ fn watch_termination_signals() -> Result<oneshot::Receiver<()>, Error> {
     let builder = thread::Builder::new().name("signals".to_owned());
     (builder.spawn(watch_signals)).map_err(Error::for_resource("a thread"))?;
     Ok(receiver)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_idle_blocking_thread_does_not_exit() {
+        let runtime = build_runtime().unwrap();
+        let get_thread_id = || {
+            let job = runtime.spawn_blocking(|| thread::current().id());
+            runtime.block_on(job).unwrap()
+        };
+        let expected = get_thread_id();
+        // Tokio's default timeout is 10 s.
+        thread::sleep(Duration::from_secs(11));
+        assert_eq!(get_thread_id(), expected);
+    }
 }

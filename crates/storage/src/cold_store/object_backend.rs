@@ -50,8 +50,11 @@ impl ObjectBackend {
             .worker_threads(1)
             .max_blocking_threads(4)
             .thread_name("cold-store-io")
+            // At a thread limit no blocking thread can start, so the first starts now and none exits.
+            .thread_keep_alive(Duration::MAX)
             .enable_all()
-            .build();
+            .build()
+            .inspect(|runtime| drop(runtime.spawn_blocking(|| {})));
         // Validators hold different certificates, so they must never share an object.
         let owner_path = format!("{}/{}", identity.network_id, identity.public_key);
         Ok(Self {
