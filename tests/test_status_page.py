@@ -178,6 +178,25 @@ def test_the_page_is_not_ready_without_a_quorum_or_without_summaries(validators,
     page.unroute_all(behavior="ignoreErrors")
 
 
+def test_a_starting_validator_names_no_peer_as_silent(validators, page):
+    def send_first_status(route):
+        body = route.fetch().json()
+        body["state"] = "catching_up"
+        body["health"] |= {
+            "stall_ms": 100,
+            "unresponsive": list(range(7)),
+            "warnings": ["no quorum"],
+        }
+        route.fulfill(json=body)
+
+    page.route(re.compile("/v1/status"), send_first_status)
+    page.goto(validators[0]["api_url"])
+    expect(page.locator("#health")).to_contain_text("Starting")
+    expect(page.locator("#warnings li, #regions .failed")).to_have_count(0)
+    page.unroute_all(behavior="ignoreErrors")
+    expect(page.locator("#responding-count")).to_have_text("7 of 7")
+
+
 def test_fetched_slots_do_not_count_towards_the_rate(validators, page):
     def send_fetched_slots(route):
         now_ms = int(time.time() * 1000)

@@ -6,3 +6,4 @@
 - **Fix.** Retirement cancels the token that aborts streams at shutdown. It also ends the waits of a statement that has not started and of a request for a chain proof, with 503.
 - **Test.** `listener::retirement_aborts_streams` in `delmora-api`.
 - **Cost.** A stream of old blocks is aborted too, and continues on another validator.
+- **Result.** The tester's script passes.

@@ -8,3 +8,4 @@
 - **Limit.** A retry still reads each slot's summary and proof. The cache is shared, so other clients' slow requests can evict a retry's entries.
 - **Tests.** `slow_lookups` in `delmora-api`.
 - **Cost.** Up to 4 MiB, charged to the clients' memory. A lookup lasts as long as its client waits.
+- **Result.** The tester's case passes at the first attempt, after 15.7 s.

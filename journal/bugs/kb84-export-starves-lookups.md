@@ -7,3 +7,4 @@
 - **Limit.** Several exporting clients can hold all four permits for old blocks in memory. A lookup then takes turns with them: it is slower, and does not fail.
 - **Test.** `slow_lookups::a_lookup_that_reads_blocks_does_not_time_out` in `delmora-api` covers the failure. No test covers the separate thread, which affects only the duration.
 - **Cost.** One more blocking thread.
+- **Result.** The tester's case passes: 1.1 to 1.4 s during the export.

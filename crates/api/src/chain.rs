@@ -5,7 +5,6 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use delmora_types::api::BlockSummary;
-use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{BodyLocation, FinalizedBlock, Slot, SlotSummary};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -93,14 +92,14 @@ impl Chain {
         }
     }
 
-    pub fn append_block(&self, block: Arc<FinalizedBlock>) {
+    pub fn append_block(&self, block: Arc<FinalizedBlock>, finalized_at_ms: Option<u64>) {
         let slot = block.link.slot;
         assert!(
             slot > self.get_finalized_slot(),
             "blocks must be published in slot order"
         );
         let summary = (
-            BlockSummary::new(&block, Some(get_unix_time_ms())),
+            BlockSummary::new(&block, finalized_at_ms),
             Arc::new(SlotSummary::from(&*block)),
         );
         let recent = Arc::new(RecentBlock {

@@ -92,16 +92,11 @@ impl Api {
         self.state.proof_cache.insert_certificate(certificate);
     }
 
-    /// A block that is fetched before the validator is ready says nothing about the network's latency.
-    fn record_finality(&self, block: &FinalizedBlock) {
-        if !self.state.is_ready.load(Ordering::Acquire) {
-            return;
-        }
+    fn record_finality(&self, block: &FinalizedBlock, now_ms: u64) {
         let previous = self.state.chain.get_latest_summary();
         let start_ms = (previous.filter(|previous| previous.slot.next() == block.link.slot))
             .and_then(|previous| previous.next_start_ms)
             .unwrap_or(block.block.get_header().timestamp_ms);
-        let now_ms = get_unix_time_ms();
         (self.state.finality_maximum.lock())
             .record_latency(now_ms, now_ms.saturating_sub(start_ms));
     }
@@ -111,10 +106,16 @@ impl Api {
     /// Call it in slot order, after the index and the archive hold the block. Only a state sync may
     /// skip slots.
     pub fn publish_block(&self, block: Arc<FinalizedBlock>) {
-        self.record_finality(&block);
+        // A block that is fetched before the validator is ready says nothing about the network's latency.
+        let finalized_at_ms = (self.state.is_ready.load(Ordering::Acquire)).then(get_unix_time_ms);
+        if let Some(now_ms) = finalized_at_ms {
+            self.record_finality(&block, now_ms);
+        }
         // In this order, a transfer that has left the pending table has a readable block.
         self.state.skipped_repeats.record_block(&block);
-        self.state.chain.append_block(block.clone());
+        self.state
+            .chain
+            .append_block(block.clone(), finalized_at_ms);
         let tip = self.state.backend.get_chain_state();
         self.state.admitter.pending.resolve_block(&block, &tip);
         self.state.followers.release_slot(block.link.slot);

@@ -8,6 +8,8 @@ const RATE_PERIOD_MS = 5000;
 // The validator keeps the finalization times of this many slots.
 const MAX_FETCHED_SLOT_COUNT = 256;
 const LAG_THRESHOLD_MS = 2000;
+// A starting validator has heard from its peers after this time.
+const CONNECTION_PERIOD_MS = 3000;
 const PATH_NAMES = { fast: "fast path", backup: "backup leader", coin: "coin view" };
 
 const getElement = (id) => document.getElementById(id);
@@ -189,6 +191,15 @@ async function refreshPage() {
     summaryError = error;
   }
   renderIdentity(configuration, status);
+  if (status.state !== "ready" && status.health.stall_ms < CONNECTION_PERIOD_MS &&
+    3 * status.health.unresponsive.length > 2 * status.peers.length) {
+    getElement("regions").replaceChildren();
+    setText("responding-count", "–");
+    renderFigures(summaries, status.health, true);
+    renderHealth("degraded", "Starting: connecting to the other validators", []);
+    document.body.className = "behind";
+    return;
+  }
   const hasQuorum = renderValidators(configuration, status);
   renderFigures(summaries, status.health, isBehind || (summaries.at(-1)?.slot ?? 0) < status.finalized_slot);
   renderSlots();

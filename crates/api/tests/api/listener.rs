@@ -61,6 +61,18 @@ async fn shutdown_answers_waiters_and_aborts_streams() {
 }
 
 #[tokio::test]
+async fn a_block_that_is_fetched_while_catching_up_has_no_finalization_time() {
+    let fixture = Fixture::start_unready(Arc::default(), Limits::default(), None).await;
+    fixture.finalize_block(&[]);
+    fixture.api.set_ready();
+    fixture.finalize_block(&[]);
+    let response = fixture.get_path("/v1/block-summaries?to=2").await;
+    let text = response.text().await.unwrap();
+    let are_timed = text.lines().map(|line| line.contains("finalized_at_ms"));
+    assert_eq!(Vec::from_iter(are_timed), [false, true]);
+}
+
+#[tokio::test]
 async fn retirement_aborts_streams() {
     let fixture = Fixture::start().await;
     fixture.finalize_block(&[]);

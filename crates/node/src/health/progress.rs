@@ -71,11 +71,25 @@ pub(super) fn describe_validators(
     }
 }
 
-/// Returns the time since the last block, the start or the genesis time.
+/// Returns the time since the last block or the genesis time.
 pub(super) fn get_stall(state: &SharedState) -> Duration {
     let genesis_time = Duration::from_millis(state.genesis.get_parameters().genesis_time_ms);
     let chain_age = get_unix_time().saturating_sub(genesis_time);
-    state.tip.lock().published_at.elapsed().min(chain_age)
+    let local_stall = state.tip.lock().published_at.elapsed().min(chain_age);
+    if state.core.lock().report.is_ready {
+        return local_stall;
+    }
+    let next_start = Duration::from_millis(state.reader.get_state().get_next_start_ms());
+    select_stall(local_stall, get_unix_time().saturating_sub(next_start))
+}
+
+/// A restart resets `local_stall`, so until the rejoin a halt is measured by `next_slot_age`.
+/// Below the threshold, that age may only be this validator's own downtime.
+fn select_stall(local_stall: Duration, next_slot_age: Duration) -> Duration {
+    match local_stall > HALT_THRESHOLD {
+        true => local_stall.max(next_slot_age),
+        false => local_stall,
+    }
 }
 
 /// Returns the highest slot that `f + 1` validators report, so an honest one has finalized it.
@@ -185,6 +199,17 @@ mod tests {
             "halted: no block after slot 0 for 9 s; 4 of 7 validators respond and can sign, the quorum is 5; \
              not responding: validator 5; unable to sign: validators 0, 4"
         );
+    }
+
+    #[test]
+    fn a_halt_is_measured_across_a_restart() {
+        for (local_s, next_slot_age_s, expected_s) in [(1, 45, 1), (10, 54, 54), (10, 0, 10)] {
+            let stall = select_stall(
+                Duration::from_secs(local_s),
+                Duration::from_secs(next_slot_age_s),
+            );
+            assert_eq!(stall.as_secs(), expected_s);
+        }
     }
 
     #[test]
