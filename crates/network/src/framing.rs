@@ -197,6 +197,25 @@ mod tests {
         assert!(decoder.decode_message(&mut &frame[..], 0).is_err());
     }
 
+    /// Known issue: no budget covers the incomplete messages of all peers together.
+    #[test]
+    #[should_panic = "incomplete messages retain"]
+    fn incomplete_messages_of_faulty_peers_fit_the_memory_allowance() {
+        const ALLOWANCE_BYTES: usize = 80 << 20;
+        const FAULTY_PEER_COUNT: usize = 33;
+        const SYNC_MESSAGE_BYTES: usize = 6_200_000;
+        let mut frame = (SYNC_MESSAGE_BYTES as u32).to_be_bytes().to_vec();
+        frame.resize(PREFIX_BYTES + SYNC_MESSAGE_BYTES - 1, 1);
+        let mut decoder = Decoder::default();
+        let message = decoder.decode_message(&mut &frame[..], SYNC_MESSAGE_BYTES);
+        assert_eq!(message.unwrap(), None);
+        let byte_count = FAULTY_PEER_COUNT * decoder.payload.len();
+        assert!(
+            byte_count <= ALLOWANCE_BYTES,
+            "incomplete messages retain {byte_count} bytes"
+        );
+    }
+
     proptest! {
         #[test]
         fn messages_survive_any_chunk_and_read_size(
