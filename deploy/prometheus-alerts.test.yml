@@ -25,6 +25,17 @@ tests:
       - { series: 'up{job="delmora",instance="validator-down"}', values: 0x30 }
       - { series: 'delmora_finalized_slot{instance="halted"}', values: 9x30 }
       - { series: 'delmora_caught_up{instance="halted"}', values: 1x30 }
+      - { series: 'delmora_finalized_slot{instance="restarted-in-halt"}', values: 9x30 }
+      - { series: 'delmora_network_finalized_slot{instance="restarted-in-halt"}', values: 9x30 }
+      - { series: 'delmora_caught_up{instance="restarted-in-halt"}', values: 0x30 }
+      - { series: 'delmora_finalized_slot{instance="catching-up"}', values: 0x30 }
+      - { series: 'delmora_network_finalized_slot{instance="catching-up"}', values: 900+120x30 }
+      - { series: 'delmora_disk_size_bytes{instance="healthy"}', values: 100000x30 }
+      - { series: 'delmora_disk_available_bytes{instance="healthy"}', values: 40000-1x30 }
+      - { series: 'delmora_disk_size_bytes{instance="disk-nearly-full"}', values: 100000x30 }
+      - { series: 'delmora_disk_available_bytes{instance="disk-nearly-full"}', values: 9000x30 }
+      - { series: 'delmora_disk_size_bytes{instance="disk-filling"}', values: 100000x30 }
+      - { series: 'delmora_disk_available_bytes{instance="disk-filling"}', values: 40000-100x30 }
       - { series: 'delmora_quorum_reachable{instance="no-quorum"}', values: 0x30 }
       - { series: 'delmora_disk_failing{instance="disk-failing"}', values: 1x30 }
       - { series: 'delmora_finalized_slot{instance="state-lost"}', values: 0+120x30 }
@@ -73,6 +84,10 @@ tests:
         exp_samples:
           - { labels: '{alertname="DelmoraValidatorDown",instance="validator-down"}', value: 1 }
           - { labels: '{alertname="DelmoraHalted",instance="halted"}', value: 1 }
+          - { labels: '{alertname="DelmoraHalted",instance="restarted-in-halt"}', value: 1 }
+          - { labels: '{alertname="DelmoraCatchingUp",instance="restarted-in-halt"}', value: 1 }
+          - { labels: '{alertname="DelmoraDiskFilling",instance="disk-nearly-full"}', value: 1 }
+          - { labels: '{alertname="DelmoraDiskFilling",instance="disk-filling"}', value: 1 }
           - { labels: '{alertname="DelmoraNoQuorum",instance="no-quorum"}', value: 1 }
           - { labels: '{alertname="DelmoraDiskFailing",instance="disk-failing"}', value: 1 }
           - { labels: '{alertname="DelmoraStateLost",instance="state-lost"}', value: 1 }

@@ -9,7 +9,10 @@ groups:
         annotations:
           summary: The validator does not answer scrapes.
       - alert: DelmoraHalted
-        expr: changes(delmora_finalized_slot[1m]) == 0 and delmora_caught_up == 1
+        # A rejoining validator is exempt only while its peers are ahead.
+        expr: >-
+          changes(delmora_finalized_slot[1m]) == 0
+          unless (delmora_caught_up == 0 and delmora_network_finalized_slot > delmora_finalized_slot)
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -26,6 +29,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: A disk operation keeps failing. Check free space and the log.
+      - alert: DelmoraDiskFilling
+        expr: >-
+          delmora_disk_available_bytes < 0.1 * delmora_disk_size_bytes
+          or (predict_linear(delmora_disk_available_bytes[1h], 24 * 3600) < 0 and delmora_disk_available_bytes < 0.5 * delmora_disk_size_bytes)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The disk of data_dir is 90% full, or fills within a day.
       - alert: DelmoraStateLost
         expr: delmora_awaiting_signing_floor == 1 or delmora_finalized_slot < delmora_signing_floor
         for: 5m

@@ -1,5 +1,6 @@
 //! Prometheus metrics. `docs/monitoring.md` has the alerts on them.
 
+mod disk_space;
 mod encoding;
 mod process;
 mod snapshot;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 
 use prometheus_client::registry::Registry;
 
+use self::disk_space::start_disk_space_sampling;
 use self::snapshot::SnapshotCollector;
 use crate::state::SharedState;
 
@@ -19,6 +21,11 @@ pub(crate) fn build_registry(
 ) -> Registry {
     let mut registry = Registry::default();
     state.metrics.register_metrics(&mut registry);
+    start_disk_space_sampling(
+        &mut registry,
+        state.reader.get_data_directory_path().to_owned(),
+        Arc::downgrade(state),
+    );
     registry.register_collector(Box::new(SnapshotCollector {
         state: Arc::clone(state),
         network,

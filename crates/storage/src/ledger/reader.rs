@@ -1,5 +1,6 @@
 //! Reads of the ledger from any thread, and the restoration of missing blocks.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use delmora_types::api::BlockSummary;
@@ -17,6 +18,11 @@ use crate::{Result, SlotSummary, StorageStatus};
 pub struct LedgerReader(pub(super) Arc<Shared>);
 
 impl LedgerReader {
+    /// Returns the path of the data directory.
+    pub fn get_data_directory_path(&self) -> &Path {
+        self.0.data_directory.get_path()
+    }
+
     /// Returns the last appended slot, or 0.
     pub fn get_last_slot(&self) -> Slot {
         self.0.get_last_link().slot
