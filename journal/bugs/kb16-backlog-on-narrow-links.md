@@ -1,0 +1,12 @@
+# KB16: a halt's backlog does not clear on narrow links (open)
+
+- **Found by** measurements of release 0.2.0, and reproduced by a model tester.
+- **Setup.** 13 validators on one shared machine, blocks of 400 kB, 32% load and a halt of 20 s, which leaves 49 blocks. One run each.
+
+| Path | QUIC | TCP |
+|---|---|---|
+| Unlimited | 1 block remained after 4 s | Not run |
+| Downlinks of 26 Mbit/s, each transfer sent to two validators | 82 blocks remained after 74 s | 41 blocks remained after 74 s |
+
+- **Cause.** Not found. In both narrow runs about 100 slots entered a backup view, and the chain made under 3 slots a second. QUIC's backlog grew while TCP's shrank slowly, which single runs cannot attribute to the transport.
+- **Not tested.** QUIC after a halt of 100 validators. No test in the repository shows this bug, because it needs traffic shaping.
