@@ -5,7 +5,6 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use delmora_types::api::BlockSummary;
-use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{BodyLocation, FinalizedBlock, Slot, SlotSummary};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -14,6 +13,7 @@ use crate::backend::{Backend, BackendError};
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::{Permit, WorkClass};
+use crate::transfers::path_cache::PathCache;
 use crate::transfers::path_search::PathSearches;
 
 /// About 2.5 s of the reference load, which covers the retries of a client failover.
@@ -71,6 +71,7 @@ impl<T> BlockCache<T> {
 /// The finalized prefix as clients may see it (P3).
 pub(crate) struct Chain {
     pub path_searches: PathSearches,
+    pub path_cache: PathCache,
     backend: Arc<dyn Backend>,
     finalized_slot: watch::Sender<Slot>,
     recent_blocks: Mutex<BlockCache<RecentBlock>>,
@@ -82,6 +83,7 @@ impl Chain {
     pub fn new(backend: Arc<dyn Backend>, finalized_slot: Slot) -> Self {
         Self {
             path_searches: PathSearches::default(),
+            path_cache: PathCache::default(),
             backend,
             finalized_slot: watch::Sender::new(finalized_slot),
             recent_blocks: BlockCache::new(RECENT_BLOCK_BYTES),
@@ -90,14 +92,14 @@ impl Chain {
         }
     }
 
-    pub fn append_block(&self, block: Arc<FinalizedBlock>) {
+    pub fn append_block(&self, block: Arc<FinalizedBlock>, finalized_at_ms: Option<u64>) {
         let slot = block.link.slot;
         assert!(
             slot > self.get_finalized_slot(),
             "blocks must be published in slot order"
         );
         let summary = (
-            BlockSummary::new(&block, Some(get_unix_time_ms())),
+            BlockSummary::new(&block, finalized_at_ms),
             Arc::new(SlotSummary::from(&*block)),
         );
         let recent = Arc::new(RecentBlock {

@@ -35,6 +35,7 @@ impl Api {
         let metrics = Metrics::new();
         let tip = backend.get_chain_state();
         let pending = PendingTable::new(&limits, &tip, metrics.pending_bytes.clone());
+        let shutdown = CancellationToken::new();
         let state = State {
             chain: Chain::new(backend.clone(), tip.get_link().slot),
             followers: FollowerQueue::new(tip.get_link().slot),
@@ -43,7 +44,8 @@ impl Api {
             finality_maximum: Default::default(),
             record_admitter: Default::default(),
             admitter: Admitter::new(pending, verifier, backend.clone()),
-            shutdown: CancellationToken::new(),
+            stream_cancellation: shutdown.child_token(),
+            shutdown,
             is_ready: AtomicBool::new(false),
             is_retired: AtomicBool::new(false),
             genesis,
@@ -77,10 +79,12 @@ impl Api {
         self.state.is_ready.store(true, Ordering::Release);
     }
 
-    /// Closes the transfer and block endpoints of a validator that has left the validator set (G5).
+    /// Closes the transfer and block endpoints of a validator that has left the validator set (G5),
+    /// and aborts its streams.
     pub fn set_retired(&self) {
         self.state.is_retired.store(true, Ordering::Release);
         self.state.is_ready.store(false, Ordering::Release);
+        self.state.stream_cancellation.cancel();
     }
 
     /// Completes the receipts of a decided block, which need not be published yet.
@@ -88,16 +92,11 @@ impl Api {
         self.state.proof_cache.insert_certificate(certificate);
     }
 
-    /// A block that is fetched before the validator is ready says nothing about the network's latency.
-    fn record_finality(&self, block: &FinalizedBlock) {
-        if !self.state.is_ready.load(Ordering::Acquire) {
-            return;
-        }
+    fn record_finality(&self, block: &FinalizedBlock, now_ms: u64) {
         let previous = self.state.chain.get_latest_summary();
         let start_ms = (previous.filter(|previous| previous.slot.next() == block.link.slot))
             .and_then(|previous| previous.next_start_ms)
             .unwrap_or(block.block.get_header().timestamp_ms);
-        let now_ms = get_unix_time_ms();
         (self.state.finality_maximum.lock())
             .record_latency(now_ms, now_ms.saturating_sub(start_ms));
     }
@@ -107,10 +106,16 @@ impl Api {
     /// Call it in slot order, after the index and the archive hold the block. Only a state sync may
     /// skip slots.
     pub fn publish_block(&self, block: Arc<FinalizedBlock>) {
-        self.record_finality(&block);
+        // A block that is fetched before the validator is ready says nothing about the network's latency.
+        let finalized_at_ms = (self.state.is_ready.load(Ordering::Acquire)).then(get_unix_time_ms);
+        if let Some(now_ms) = finalized_at_ms {
+            self.record_finality(&block, now_ms);
+        }
         // In this order, a transfer that has left the pending table has a readable block.
         self.state.skipped_repeats.record_block(&block);
-        self.state.chain.append_block(block.clone());
+        self.state
+            .chain
+            .append_block(block.clone(), finalized_at_ms);
         let tip = self.state.backend.get_chain_state();
         self.state.admitter.pending.resolve_block(&block, &tip);
         self.state.followers.release_slot(block.link.slot);
