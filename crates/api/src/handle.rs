@@ -111,6 +111,9 @@ impl Api {
         if let Some(now_ms) = finalized_at_ms {
             self.record_finality(&block, now_ms);
         }
+        if block.link.slot != self.state.chain.get_finalized_slot().next() {
+            self.state.admitter.pending.require_lookups();
+        }
         // In this order, a transfer that has left the pending table has a readable block.
         self.state.skipped_repeats.record_block(&block);
         self.state

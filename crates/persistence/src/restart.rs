@@ -153,3 +153,97 @@ pub fn recover_replica(
         is_damaged,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use delmora_core::Config;
+    use delmora_storage::LedgerOptions;
+    use delmora_types::dealer::deal_network;
+    use delmora_types::{
+        Batch, Block, CertifiedBlock, CommitCertificate, GenesisVerifier, Manifest, Parameters,
+        TransferBody, ValidatorIndex, View,
+    };
+
+    use super::*;
+    use crate::WalGroup;
+
+    const GENESIS_TIME_MS: u64 = 1_000_000;
+    const WINDOW_MS: u64 = 4_000_000;
+
+    #[test]
+    fn restored_transfers_are_pending_unless_they_are_already_final() {
+        let parameters = Parameters {
+            deduplication_window_ms: Some(WINDOW_MS),
+            ..Parameters::new(GENESIS_TIME_MS)
+        };
+        let network = deal_network(1, parameters, &[("region", "127.0.0.1:0"); 4], 1).unwrap();
+        let (genesis, keys) = (&network.genesis, &network.validator_keys[0]);
+        let network_id = genesis.get_network_id();
+        let sign_transfer = |id, lifetime_ms| {
+            let body = TransferBody {
+                id: [id; 16],
+                amount_minor: 1,
+                currency: "EUR".to_owned(),
+                expires_at_ms: GENESIS_TIME_MS + lifetime_ms,
+                ..TransferBody::default()
+            };
+            (body.sign(&network_id, &network.member_keys[0].secret_key)).unwrap()
+        };
+        // The last one outlives the index entry of the first, so a block must skip it.
+        let transfers = [(1, WINDOW_MS), (2, WINDOW_MS), (1, WINDOW_MS + 1)]
+            .map(|(id, lifetime_ms)| sign_transfer(id, lifetime_ms));
+
+        let root = tempfile::tempdir().unwrap();
+        let public_key = &genesis.get_validators()[0].public_key;
+        let directory = DataDirectory::open(root.path(), &network_id, public_key).unwrap();
+        let mut ledger = Ledger::open(&directory, genesis, LedgerOptions::default()).unwrap();
+        let (mut wal, _) = recover_wal(&directory, &ledger, WalOptions::default(), drop).unwrap();
+        let entry = LogEntry {
+            retain_through: Slot(100),
+            record: Record::Submitted(transfers.to_vec()),
+        };
+        wal.start_group(WalGroup::new(vec![entry], None, None));
+        wal.sync_records().unwrap();
+        drop(wal);
+
+        let (slot, index) = (Slot(1), ValidatorIndex(0));
+        let batch = Batch::from_transfers(&transfers[..1]).unwrap();
+        let digests = vec![batch.get_digest()];
+        let manifest = Manifest::new(slot, index, GENESIS_TIME_MS, network_id, digests).unwrap();
+        let certificate = CommitCertificate {
+            slot,
+            view: View(0),
+            block_hash: manifest.get_block_hash(),
+            signatures: network.sign_message(b"storage verifies no signature", 3),
+        };
+        let block = Block::new(manifest, vec![batch]).unwrap();
+        (ledger.append_block(CertifiedBlock { block, certificate })).unwrap();
+
+        let setup = Setup {
+            genesis: Arc::new(genesis.clone()),
+            index,
+            signer: Arc::new(keys.clone()),
+            verifier: Arc::new(GenesisVerifier::new(genesis)),
+            secret_key: Arc::new(keys.get_secret_key().clone()),
+            bootstrap_peers: Vec::new(),
+            trusted_configuration: None,
+            config: Config::default(),
+            nonce: [0; 32],
+        };
+        let now = Now {
+            monotonic_ms: 0,
+            wall_ms: GENESIS_TIME_MS,
+        };
+        let recovered = recover_replica(
+            &setup,
+            &directory,
+            &ledger,
+            WalOptions::default(),
+            now,
+            |_| {},
+        );
+        assert_eq!(recovered.unwrap().pending_transfers, transfers[1..]);
+    }
+}

@@ -20,7 +20,7 @@ use super::answer::Answer;
 use super::pending::{Decision, PendingTable, PendingTransfer, TransferIdentity};
 use super::quota::Overload;
 use crate::backend::{Backend, BackendError};
-use crate::error::ApiError;
+use crate::error::{ApiError, log_storage_failure};
 use crate::isolation::batcher::{Batcher, Ticket};
 use crate::isolation::connection::Caller;
 use crate::isolation::scheduler::WorkClass;
@@ -376,12 +376,41 @@ impl Admitter {
             (self.backend).submit(transfers, tip.get_configuration(), persisted);
         }
         let mut decisions = decisions.into_iter();
-        for chunk in chunks {
+        for chunk in chunks.iter_mut() {
             for (item, decision) in chunk.unverified.iter().zip(&mut decisions) {
                 chunk.admissions[item.index] = Some(Admission::new(item.identity.key, decision));
             }
         }
+        if policy == RepeatPolicy::AnswerFromIndex {
+            self.recheck_attached(chunks);
+        }
         time_ms
+    }
+
+    /// Resolves the resubmitted entries that a skipped slot has decided. The backend holds their
+    /// transfers, so it releases their quota, and they stay pending if the index is unreadable.
+    fn recheck_attached(&self, chunks: &[Chunk<'_>]) {
+        let admissions = chunks.iter().flat_map(|chunk| &chunk.admissions);
+        let entries = Vec::from_iter(admissions.filter_map(|admission| match admission {
+            Some(Admission::Pending(entry)) if entry.needs_lookup() => Some(entry),
+            _ => None,
+        }));
+        if !entries.is_empty()
+            && let Err(cause) = self.resolve_from_index(&entries)
+        {
+            log_storage_failure("read the transfer index", cause);
+        }
+    }
+
+    /// Resolves the `entries` that need no block, and returns for each whether it remains.
+    fn resolve_from_index(
+        &self,
+        entries: &[&Arc<PendingTransfer>],
+    ) -> Result<Vec<bool>, BackendError> {
+        let keys: Vec<_> = entries.iter().map(|entry| entry.identity.key).collect();
+        let lookups = self.backend.look_up_transfers(&keys)?;
+        let next_start_ms = self.backend.get_chain_state().get_next_start_ms();
+        Ok(self.pending.apply_lookups(entries, lookups, next_start_ms))
     }
 
     /// Looks up the inserted entries and returns the indices of the decisions that need a block.
@@ -401,13 +430,10 @@ impl Admitter {
         if entries.is_empty() || policy == RepeatPolicy::RequireBlock {
             return Ok(indices);
         }
-        let keys: Vec<_> = entries.iter().map(|entry| entry.identity.key).collect();
-        let lookups = self.backend.look_up_transfers(&keys).inspect_err(|_| {
+        let pending_flags = self.resolve_from_index(&entries).inspect_err(|_| {
             let reason = "failed to read the transfer index";
             self.pending.refuse_entries(&entries, reason);
         })?;
-        let next_start_ms = self.backend.get_chain_state().get_next_start_ms();
-        let pending_flags = self.pending.apply_lookups(&entries, lookups, next_start_ms);
         let pairs = indices.into_iter().zip(pending_flags);
         Ok(pairs
             .filter_map(|(index, is_pending)| is_pending.then_some(index))

@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use ahash::AHashMap;
@@ -75,9 +76,15 @@ pub(super) struct PendingTransfer {
     pub persistence: Persistence,
     /// Set once, by whoever removes the entry from the table.
     pub answer: SetOnce<Box<Answer>>,
+    needs_lookup: AtomicBool,
 }
 
 impl PendingTransfer {
+    /// Returns whether a slot that the table never saw can have decided this unresolved entry.
+    pub fn needs_lookup(&self) -> bool {
+        self.needs_lookup.load(Ordering::Acquire) && !self.answer.initialized()
+    }
+
     fn set_answer(&self, answer: Answer) {
         let outcome = self.answer.set(Box::new(answer));
         debug_assert!(outcome.is_ok(), "an entry is resolved once");
@@ -211,6 +218,15 @@ impl PendingTable {
                 }
             }
         });
+        // The recovery cannot filter them while the index has a gap.
+        self.require_lookups();
+    }
+
+    /// Makes each resubmission of a current entry read the index. Call it before slots are skipped.
+    pub fn require_lookups(&self) {
+        for entry in self.inner.lock().entries.values().flatten() {
+            entry.needs_lookup.store(true, Ordering::Release);
+        }
     }
 
     /// Releases charged bytes without blocking: at once, or else with the next use of the table.
@@ -303,7 +319,7 @@ impl PendingTable {
     }
 
     /// Resolves the entries that `finalized` decides, and those that `tip` excludes. An entry that a
-    /// skipped slot has decided remains, since the backend seals it and a block then skips it.
+    /// skipped slot has decided remains until it is resubmitted or a block skips it.
     pub fn resolve_block(&self, finalized: &FinalizedBlock, tip: &ChainState) {
         let matches = self.update_table(|inner| {
             let matches = inner.remove_matches(finalized);
@@ -384,6 +400,7 @@ impl Inner {
             identity,
             persistence,
             answer: SetOnce::new(),
+            needs_lookup: AtomicBool::new(false),
         });
         let key = identity.key;
         self.deadlines.insert(identity.get_deadline_key());

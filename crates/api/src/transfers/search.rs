@@ -1,5 +1,6 @@
 //! Reads of the index and of the history of applied transfers, off the I/O thread.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use delmora_types::{HistoryAnswer, HistoryQuery, IndexEntry, TransferKey};
@@ -45,8 +46,44 @@ pub(super) async fn search_index(
     (result.await?).map_err(|cause| ApiError::storage_failure("read the transfer index", cause))
 }
 
-/// Answers `queries`, whose deadlines the caller has seen to be past.
+/// Answers `queries`, whose deadlines the caller has seen to be past. `live_entries` has the index
+/// entry of each query's key.
+///
+/// Where the history cannot tell, an entry is the answer if it spans the deadline from its block's
+/// timestamp on: an earlier entry that reached the deadline would have made that block skip the key.
 pub(super) async fn search_history(
+    state: &State,
+    caller: &Caller,
+    queries: &[HistoryQuery],
+    live_entries: &[Option<IndexEntry>],
+) -> Result<Vec<Finding>, ApiError> {
+    let mut findings = read_history(state, caller, queries).await?;
+    let mut candidates_by_slot = BTreeMap::<_, Vec<_>>::new();
+    for (index, (query, entry)) in queries.iter().zip(live_entries).enumerate() {
+        if let (Err(_), Some(deadline_ms), Some(entry)) =
+            (findings[index], query.deadline_ms, entry)
+            && entry.retain_until_ms >= deadline_ms
+            && entry.slot <= state.chain.get_finalized_slot()
+        {
+            let candidates = candidates_by_slot.entry(entry.slot).or_default();
+            candidates.push((index, deadline_ms));
+        }
+    }
+    // Newest first, since the oldest blocks may wait for the cold store.
+    for (slot, candidates) in candidates_by_slot.into_iter().rev() {
+        let loading = timeout(HISTORY_TIMEOUT, state.chain.load_slot_summary(caller, slot));
+        let Ok(summary) = loading.await else { break };
+        let Ok(summary) = summary else { continue };
+        for (index, deadline_ms) in candidates {
+            if summary.header.timestamp_ms <= deadline_ms {
+                findings[index] = Ok(live_entries[index]);
+            }
+        }
+    }
+    Ok(findings)
+}
+
+async fn read_history(
     state: &State,
     caller: &Caller,
     queries: &[HistoryQuery],

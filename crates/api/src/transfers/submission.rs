@@ -167,8 +167,11 @@ impl Submission<'_> {
             let tip = state.backend.get_chain_state();
             let build_query =
                 |(_, transfer): &(_, TransferRef<'_>)| find_history_query(&tip, *transfer);
-            let queries = Vec::from_iter(transfers.iter().filter_map(build_query));
-            let mut history = search_history(state, caller, &queries).await?.into_iter();
+            let (queries, live_entries): (Vec<_>, Vec<_>) = (transfers.iter().zip(&entries))
+                .filter_map(|(item, entry)| Some((build_query(item)?, *entry)))
+                .unzip();
+            let mut history =
+                (search_history(state, caller, &queries, &live_entries).await?).into_iter();
             let parameters = tip.get_configuration().get_parameters();
             let mut findings: Vec<Finding> = Vec::new();
             for (item, entry) in transfers.iter().zip(entries) {

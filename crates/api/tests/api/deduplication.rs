@@ -72,7 +72,12 @@ fn assert_proved(fixture: &Fixture, result: &TransferResult, transfer: &Transfer
         .iter()
         .map(|applied| applied.as_ref().get_expires_at_ms()))
     .any(|expiry_ms| ![0, transfer.as_ref().get_expires_at_ms()].contains(&expiry_ms));
+    // A skip proves `Duplicate` only within the first retention, which is at least one window.
+    let is_late_skip = (result.receipt.as_ref().zip(result.repeat_receipt.as_ref())).is_some_and(
+        |(receipt, repeat)| repeat.header.timestamp_ms > receipt.header.timestamp_ms + WINDOW_MS,
+    );
     let expected = match result.status {
+        Finalized if has_other_expiry && is_late_skip => Some(Verdict::Skipped),
         Finalized if has_other_expiry => Some(Verdict::Duplicate),
         Finalized => Some(Verdict::Finalized),
         Conflict => Some(Verdict::Conflict),
@@ -80,10 +85,11 @@ fn assert_proved(fixture: &Fixture, result: &TransferResult, transfer: &Transfer
         _ => None,
     };
     let verifier = (&*fixture.network.genesis, &fixture.verifier.inner as _);
-    let verdict = result.verify(transfer.as_ref(), &verifier).unwrap();
-    // Whose entry a block's skip was due to is proved only within the first retention.
-    let is_skipped = expected == Some(Verdict::Duplicate) && verdict == Some(Verdict::Skipped);
-    assert!(verdict == expected || is_skipped, "{verdict:?}: {result:?}");
+    assert_eq!(
+        result.verify(transfer.as_ref(), &verifier),
+        Ok(expected),
+        "{result:?}"
+    );
 }
 
 async fn look_up_with_expiry(fixture: &Fixture, transfer: &Transfer) -> TransferResult {
@@ -264,6 +270,31 @@ async fn a_lookup_without_the_history_names_no_other_use() {
 }
 
 #[tokio::test]
+async fn a_live_entry_from_before_the_deadline_needs_no_history() {
+    // A post-dated UUIDv7 and a skipped renewal both retain an entry beyond the deadline plus a window.
+    for id in [build_uuid_v7(GENESIS_TIME_MS + WINDOW_MS / 2, 1), 1] {
+        let fixture = Fixture::start().await;
+        let transfer = sign_payment(&fixture, id, 100, 0);
+        finalize_next(&fixture, &[&transfer], 0);
+        advance_time(&fixture, WINDOW_MS / 4);
+        if id == 1 {
+            let renewal = sign_payment(&fixture, id, 100, WINDOW_MS * 5 / 4);
+            let outcomes = finalize_next(&fixture, &[&renewal], 0);
+            assert_eq!(outcomes, [Outcome::Duplicate]);
+        }
+        let fixture = fixture.restart().await;
+        fixture.backend.ledger.lock().is_history_missing = true;
+        fixture.backend.ledger.lock().corrupt_slots.insert(Slot(1));
+        let result = look_up_with_expiry(&fixture, &transfer).await;
+        assert_eq!(result.status, Indeterminate);
+        fixture.backend.ledger.lock().corrupt_slots.clear();
+        let result = look_up_with_expiry(&fixture, &transfer).await;
+        fixture.assert_finalized(&result, &transfer, 1);
+        fixture.assert_finalized(&submit_verified(&fixture, &transfer).await, &transfer, 1);
+    }
+}
+
+#[tokio::test]
 async fn an_expired_body_stays_expired_beside_a_pending_and_a_paid_renewal() {
     let fixture = Fixture::start().await;
     advance_time(&fixture, WINDOW_MS / 2);
@@ -343,11 +374,51 @@ async fn a_pending_transfer_that_a_skipped_slot_applied_is_not_expired() {
     assert_eq!(fixture.look_up_transfer(&held[0]).await.status, Pending);
     fixture.finalize_block(&held);
     assert_eq!(other.await.unwrap()[0].status, Finalized);
+    let held_bytes = transfers[0].get_pending_size() as u64;
+    assert_eq!(fixture.get_metric("pending_bytes"), Some(held_bytes));
+    // The core releases a transfer that is past its deadline.
+    let expired = fixture.backend.ledger.lock().held.pop().unwrap();
+    let member = expired.as_ref().get_debtor_member();
+    (fixture.api).release_quota([(member, expired.get_pending_size())].into());
+    assert_eq!(fixture.get_metric("pending_bytes"), Some(0));
     fixture.backend.ledger.lock().corrupt_slots.clear();
     assert_eq!(
         submit_verified(&fixture, &transfers[0]).await.status,
         Finalized
     );
+    assert_eq!(fixture.get_metric("pending_bytes"), Some(0));
+}
+
+#[tokio::test]
+async fn a_held_transfer_that_the_index_has_gained_is_finalized_on_resubmission() {
+    for is_restored in [false, true] {
+        let fixture = Fixture::start().await;
+        let transfers = fixture.sign_transfers(0, 0..2);
+        if is_restored {
+            fixture.finalize_block(&transfers[..1]);
+            fixture.backend.ledger.lock().held = transfers.clone();
+            fixture.api.restore_pending(&transfers);
+        } else {
+            fixture.submit_now(&transfers).await;
+            fixture.execute_block(&transfers[..1], View(0), 0);
+            fixture.finalize_block(&[]);
+        }
+        let (submitted, charged_bytes) =
+            (fixture.get_submitted(), fixture.get_metric("pending_bytes"));
+        fixture.backend.ledger.lock().is_index_corrupt = true;
+        let results = fixture.submit_now(&transfers).await;
+        assert_eq!(get_statuses(&results), [Pending; 2]);
+        fixture.backend.ledger.lock().is_index_corrupt = false;
+        for _ in 0..2 {
+            let results = fixture.submit_now(&transfers).await;
+            fixture.assert_finalized(&results[0], &transfers[0], 1);
+            assert_eq!(results[1].status, Pending);
+        }
+        assert_eq!(fixture.get_submitted(), submitted);
+        assert_eq!(fixture.get_metric("pending_bytes"), charged_bytes);
+        fixture.finalize_block(&transfers);
+        assert_eq!(fixture.get_metric("pending_bytes"), Some(0));
+    }
 }
 
 #[tokio::test]
