@@ -41,9 +41,10 @@ impl Directory {
         }
     }
 
-    fn wrap_handle(&self, handle: Box<dyn FileHandle>, path: PathBuf) -> File {
+    fn wrap_handle(&self, handle: Box<dyn FileHandle>, mode: OpenMode, path: PathBuf) -> File {
         File::new(
             handle,
+            mode,
             path,
             self.get_block_bytes(),
             self.budget.clone(),
@@ -116,7 +117,7 @@ impl Directory {
     pub fn create_file(&self, name: &str) -> Result<File> {
         let path = self.get_file_path(name);
         let handle = self.file_system.create_file(&path).with_path(&path)?;
-        Ok(self.wrap_handle(handle, path))
+        Ok(self.wrap_handle(handle, OpenMode::Write, path))
     }
 
     /// Like [`Self::create_file`], but first creates this directory again if it was removed.
@@ -142,7 +143,7 @@ impl Directory {
         let path = self.get_file_path(name);
         let handle = self.file_system.open_file(&path, mode);
         let handle = ignore_error(handle, io::ErrorKind::NotFound).with_path(&path)?;
-        Ok(handle.map(|handle| self.wrap_handle(handle, path)))
+        Ok(handle.map(|handle| self.wrap_handle(handle, mode, path)))
     }
 
     /// Atomically renames a file, replacing `to` if it exists. Open handles stay valid.

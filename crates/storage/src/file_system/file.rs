@@ -11,8 +11,8 @@ use bytes::Bytes;
 use rustix::io::Errno;
 
 use super::budget::{IoBudget, MAX_BACKGROUND_BYTES};
-use super::read_failures::ReadFailures;
-use super::{FileHandle, IoPriority};
+use super::read_failures::{ReadFailures, ReadSource};
+use super::{FileHandle, IoPriority, OpenMode};
 use crate::error::WithPath;
 use crate::{Result, StorageError};
 
@@ -64,7 +64,8 @@ fn get_max_operation_bytes() -> usize {
 
 /// An open file. Threads may share it.
 pub struct File {
-    handle: Box<dyn FileHandle>,
+    handle: Arc<dyn FileHandle>,
+    mode: OpenMode,
     path: PathBuf,
     block_bytes: u64,
     has_bad_sector: AtomicBool,
@@ -75,13 +76,15 @@ pub struct File {
 impl File {
     pub(super) fn new(
         handle: Box<dyn FileHandle>,
+        mode: OpenMode,
         path: PathBuf,
         block_bytes: usize,
         budget: Arc<IoBudget>,
         read_failures: Arc<ReadFailures>,
     ) -> Self {
         Self {
-            handle,
+            handle: handle.into(),
+            mode,
             path,
             block_bytes: block_bytes as u64,
             has_bad_sector: AtomicBool::new(false),
@@ -114,14 +117,19 @@ impl File {
         })
     }
 
-    /// Like [`Self::read_at`], but a sector reads as zeros only once repeated calls have failed for
-    /// [`super::FileSystem::get_read_retry_timeout`]. Until then they fail with `Unreadable`.
+    /// Like [`Self::read_at`], but a sector reads as zeros only once this read has failed for
+    /// [`super::FileSystem::get_read_retry_timeout`]. Until then it fails with `Unreadable`,
+    /// and is repeated in the background.
     pub fn read_confirmed(&self, offset: u64, length: usize) -> Result<Bytes> {
         read_in_parts(offset, length, |offset, length| {
             let result = self.budget.run_read(|| self.handle.read_at(offset, length));
             if let Some(errno) = find_bad_sector_errno(&result)
                 && !(self.read_failures).record_failure(
                     &self.path,
+                    ReadSource {
+                        handle: Arc::downgrade(&self.handle),
+                        mode: self.mode,
+                    },
                     (offset, length),
                     Instant::now(),
                 )
