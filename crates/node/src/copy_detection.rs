@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-use delmora_storage::{DAMAGE_MARKER, DataDirectory, StorageError};
+use delmora_storage::{DAMAGE_MARKER, DataDirectory, Directory, OpenMode, StorageError};
 
 const ORIGIN_FILE: &str = "origin";
 const TEMPORARY_FILE: &str = "origin.tmp";
@@ -31,12 +31,16 @@ fn attach_path<T>(result: io::Result<T>, path: &Path) -> Result<T, StorageError>
 }
 
 /// A WAL without [`ORIGIN_FILE`] is from an earlier release, or an operator vouches for it.
-fn is_copy(origin_path: &Path) -> io::Result<bool> {
-    let recorded = match fs::read(origin_path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
-        result => result?,
+/// A bad sector counts as a copy, because a copy can have one too.
+fn is_copy(wal: &Directory) -> Result<bool, StorageError> {
+    let Some(file) = wal.find_file(ORIGIN_FILE, OpenMode::Read)? else {
+        return Ok(false);
     };
-    let identifiers = list_identifiers(&fs::metadata(origin_path)?);
+    let (recorded, path) = (file.wait_for_content()?, file.get_path());
+    if file.has_bad_sector() {
+        return Ok(true);
+    }
+    let identifiers = list_identifiers(&attach_path(fs::metadata(path), path)?);
     Ok(!identifiers.iter().any(|text| text.as_bytes() == recorded))
 }
 
@@ -66,9 +70,8 @@ fn write_origin(directory: &DataDirectory) -> Result<(), StorageError> {
 /// Marks the WAL of `directory` as damaged if it is a copy, and records it as the original.
 pub(crate) fn mark_copied_wal(directory: &DataDirectory) -> Result<(), StorageError> {
     let wal = directory.create_wal_directory()?;
-    let origin_path = wal.get_file_path(ORIGIN_FILE);
-    if attach_path(is_copy(&origin_path), &origin_path)? {
-        tracing::warn!(path = %wal.get_path().display(), "the WAL is a copy, which counts as lost state");
+    if is_copy(&wal)? {
+        tracing::warn!(path = %wal.get_path().display(), "the WAL is a copy or its origin is unreadable, which counts as lost state");
         wal.create_file(DAMAGE_MARKER)?;
         wal.sync_entries()?;
     }
@@ -82,6 +85,7 @@ mod tests {
     use std::thread;
     use std::time::Duration;
 
+    use delmora_storage::MemoryFileSystem;
     use delmora_types::{Hash, PublicKey};
 
     use super::*;
@@ -124,5 +128,29 @@ mod tests {
         ] {
             assert!(!is_marked_after(script), "{script}");
         }
+    }
+
+    #[test]
+    fn unreadable_origin_is_marked_for_a_bad_sector_and_not_for_an_outage() {
+        let disk = MemoryFileSystem::new(1);
+        let directory =
+            DataDirectory::open_unlocked(disk.get_root(), &Hash([1; 32]), &PublicKey([2; 32]))
+                .unwrap();
+        let wal = directory.create_wal_directory().unwrap();
+        wal.replace_file(ORIGIN_FILE, b"inode=1\n").unwrap();
+
+        disk.set_read_outage(Some("wal/origin"));
+        let result = mark_copied_wal(&directory);
+        assert!(matches!(result, Err(StorageError::Unreadable { .. })));
+        assert_eq!(wal.list_files().unwrap(), [ORIGIN_FILE]);
+
+        disk.set_read_outage(None);
+        disk.mark_bad_sector("wal/origin", 0);
+        mark_copied_wal(&directory).unwrap();
+        assert!(
+            wal.list_files()
+                .unwrap()
+                .contains(&DAMAGE_MARKER.to_owned())
+        );
     }
 }
