@@ -7,7 +7,7 @@ use std::sync::Arc;
 use delmora_core::message::{Proposal, RejoinAnswer, Statement, Status, Timeout};
 use delmora_core::{
     Action, Config, Ingress, Input, Message, Now, Record, Rejection, Replica, Restorer, Setup,
-    SyncId, VoteRouting,
+    StopReason, SyncId, VoteRouting,
 };
 use delmora_types::{Manifest, MemoryLedger, Slot, ValidatorIndex};
 
@@ -25,6 +25,7 @@ pub struct Harness {
     pub durable_records: Vec<Record>,
     /// An fsync waits for [`Self::complete_sync`].
     pub is_disk_stalled: bool,
+    pub stop_reasons: Vec<StopReason>,
     pub ingress: Ingress,
     replica: Replica,
     now_ms: u64,
@@ -73,6 +74,7 @@ impl Harness {
             ledger,
             durable_records,
             is_disk_stalled: false,
+            stop_reasons: Vec::new(),
             ingress,
             replica: restorer.finish(false).0,
             now_ms,
@@ -235,6 +237,7 @@ impl Harness {
                         self.ledger.append_block(block).into(),
                         self.ledger.state.clone().into(),
                     )),
+                    Action::Stop(reason) => self.stop_reasons.push(reason),
                     _ => {}
                 }
             }

@@ -1,6 +1,7 @@
 //! The voting rules of `docs/protocol.md`, each as a script against one replica of four.
 
 mod coin_views;
+mod conflicts;
 mod every_view;
 mod harness;
 mod ingress;

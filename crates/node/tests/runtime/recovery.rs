@@ -3,11 +3,13 @@
 use std::fs;
 use std::path::PathBuf;
 
+use delmora_core::StopReason;
+use delmora_node::{Error, Validator, initialize_data_directory};
 use delmora_storage::{ArchiveReader, SLOTS_PER_SEGMENT};
 use delmora_types::{Slot, Transfer};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
-use crate::cluster::{Cluster, VALIDATOR_COUNT, wait_until};
+use crate::cluster::{Cluster, VALIDATOR_COUNT, WAIT_TIMEOUT, wait_until};
 
 async fn start_cluster() -> Cluster {
     let mut cluster = Cluster::new();
@@ -272,4 +274,34 @@ async fn unarchived_block_is_restored_from_staged_batches_without_peers() {
         Ok(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn validator_stops_when_its_peers_have_certified_another_chain() {
+    let mut cluster = start_cluster().await;
+    let slot = cluster.finalize_transfer(0, &cluster.sign_transfer()).await;
+    cluster.stop_validators(0..VALIDATOR_COUNT);
+
+    // A false first start makes a quorum sign every slot again, without the transfer.
+    for config in &cluster.configs[1..] {
+        fs::remove_dir_all(&config.data_dir).unwrap();
+        initialize_data_directory(config).unwrap();
+    }
+    cluster.start_validators(1..VALIDATOR_COUNT).await;
+    let archive = ArchiveReader::open(&cluster.get_data_path(0), None).unwrap();
+    let last_slot = archive.read_last_slot().unwrap();
+    for index in 1..VALIDATOR_COUNT {
+        cluster.wait_for_slot(index, last_slot + 64).await;
+    }
+
+    let validator = Validator::start(&cluster.configs[0]).await.unwrap();
+    match validator
+        .serve_until(tokio::time::sleep(WAIT_TIMEOUT))
+        .await
+    {
+        Err(Error::Stopped(StopReason::ConflictingChain(_))) => {}
+        result => panic!("expected a conflicting chain, found {result:?}"),
+    }
+    let block = archive.read_block(slot).unwrap();
+    assert_eq!(block.iter_outcomes().count(), 1);
 }
