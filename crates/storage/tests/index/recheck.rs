@@ -123,3 +123,27 @@ fn summary_is_complete_only_after_the_recheck() {
         assert_eq!(is_unused_id_absent(&index, get_time_ms(100)), is_rechecked);
     }
 }
+
+/// Known bug KB17: the time until readiness is that of reading at least three windows of blocks.
+#[test]
+#[should_panic = "readiness requires more than two windows of blocks"]
+fn intact_index_is_ready_after_an_upgrade_without_reading_three_windows() {
+    let disks = Disks::new(1, true);
+    let (mut chain, _) = disks.build_index(400);
+    let index = upgrade_index(&disks, &chain);
+    // Two windows have 80 slots.
+    chain.first_stored_slot = chain.get_last_slot() - 80;
+    chain.push_mixed_slots(6);
+    chain.catch_up(&index).unwrap();
+    let is_ready_after_steps = |chain: &Chain| {
+        (0..200).for_each(|_| chain.run_steps(&index).unwrap());
+        !index.get_statistics().is_rechecking_recent_history
+    };
+    let is_ready = is_ready_after_steps(&chain);
+    chain.first_stored_slot = 1;
+    assert!(is_ready_after_steps(&chain));
+    assert!(
+        is_ready,
+        "readiness requires more than two windows of blocks"
+    );
+}

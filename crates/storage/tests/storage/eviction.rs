@@ -271,15 +271,9 @@ static FORK: LazyLock<ModelChain> = LazyLock::new(|| {
 
 #[test]
 fn object_of_another_chain_with_the_same_genesis_is_kept_until_it_is_moved_away() {
-    let mut machine = Machine::new(MemoryFileSystem::new(1), true);
-    machine.chain = &FORK;
-    machine.fill_ledger(24);
+    let (machine, ledger) = prepare_conflicting_object();
     let (cold_disk, name) = (machine.cold_disk.clone().unwrap(), &get_object_name(1));
     let object = read_file(&cold_disk, name);
-    (machine.chain, machine.disk) = (&CHAIN, MemoryFileSystem::new(2));
-    let mut ledger = machine.open_ledger().unwrap();
-    CHAIN.append_through(&mut ledger, 80).unwrap();
-    ledger.sync_archive().unwrap();
     let reader = ledger.get_reader();
     let get_error = || reader.get_status().cold_store.unwrap().error;
     // Neither an object that cannot be read nor one of another chain is replaced.
@@ -294,6 +288,55 @@ fn object_of_another_chain_with_the_same_genesis_is_kept_until_it_is_moved_away(
     cold_disk.get_root().rename_file(name, "fork").unwrap();
     machine.repair_ledger(&ledger);
     assert_eq!((count_local_segments(&machine), get_error()), (2, None));
+}
+
+/// Returns a ledger of 10 local segments, whose cold store has an object of [`FORK`] for the first.
+fn prepare_conflicting_object() -> (Machine, Ledger) {
+    let mut machine = Machine::new(MemoryFileSystem::new(1), true);
+    machine.chain = &FORK;
+    machine.fill_ledger(24);
+    (machine.chain, machine.disk) = (&CHAIN, MemoryFileSystem::new(2));
+    let mut ledger = machine.open_ledger().unwrap();
+    CHAIN.append_through(&mut ledger, 80).unwrap();
+    ledger.sync_archive().unwrap();
+    while ledger.run_step(BackgroundTask::IndexMaintain).unwrap() {}
+    (machine, ledger)
+}
+
+fn require_eviction_of_later_segments(machine: &Machine, ledger: &Ledger) {
+    (0..10).for_each(|_| _ = ledger.run_step(BackgroundTask::ArchiveEvict));
+    assert_eq!(
+        count_local_segments(machine),
+        3,
+        "later segments stay local"
+    );
+}
+
+/// Known bug KB111.
+#[test]
+#[should_panic = "later segments stay local"]
+fn object_of_another_chain_does_not_block_the_eviction_of_later_segments() {
+    let (machine, ledger) = prepare_conflicting_object();
+    require_eviction_of_later_segments(&machine, &ledger);
+}
+
+/// Known bug KB111.
+#[test]
+#[should_panic = "later segments stay local"]
+fn unreadable_object_does_not_block_the_eviction_of_later_segments() {
+    let (machine, ledger) = prepare_conflicting_object();
+    let cold_disk = machine.cold_disk.as_ref().unwrap();
+    cold_disk.set_read_outage(Some(&get_object_name(1)));
+    require_eviction_of_later_segments(&machine, &ledger);
+}
+
+/// A read through `last_cold_slot` falls back to the object, so eviction must not just skip it.
+#[test]
+fn lost_local_segment_is_not_read_from_an_object_of_another_chain() {
+    let (machine, ledger) = prepare_conflicting_object();
+    ledger.run_step(BackgroundTask::ArchiveEvict).unwrap_err();
+    assert!((machine.disk).inject_fault(DiskFault::DeletedFile, &get_segment_path(1)));
+    assert_corrupt(ledger.get_reader().read_block(Slot(8)), 8);
 }
 
 #[test]
