@@ -46,3 +46,25 @@ def test_every_named_fault_test_exists():
     )
     assert names
     assert set(names) - set(re.findall(r"\bfn (\w+)", source)) == set()
+
+
+def test_every_known_issue_names_a_test_that_is_expected_to_fail():
+    section = read_prose(ROOT / "README.md").split("## Known issues")[1]
+    cells = re.findall(r"^\| KB\d+ \|.*\| (.+) \|$", section, flags=re.MULTILINE)
+    assert len(cells) == section.count("\n| KB") > 0
+    expected_failures = {
+        name
+        for glob, pattern in [
+            ("crates/**/*.rs", r"#\[should_panic.*\]\s+(?:async )?fn (\w+)"),
+            ("clients/python/tests/*.py", r"@pytest.mark.xfail.*\sdef (\w+)"),
+        ]
+        for path in ROOT.glob(glob)
+        for name in re.findall(pattern, path.read_text())
+    }
+    known_misses = (ROOT / "crates/simulator/known_misses.tsv").read_text()
+    for cell in set(cells) - {"None"}:
+        name = cell.strip("`")
+        if name.startswith("bench "):
+            assert f"\n{name} " in known_misses, name
+        else:
+            assert name in expected_failures, name

@@ -8,7 +8,7 @@ import pytest
 from conftest import run_devnet
 from nacl.signing import SigningKey
 
-from delmora import Client, Genesis, Status, VerificationError, read_receipts
+from delmora import Client, Genesis, Status, VerificationError, read_receipts, write_receipts
 from delmora.codec import SignerError, compute_domain_hash, encode_text, require
 from delmora.genesis import ENDED_SET
 from delmora.merkle import hash_absence_leaf
@@ -48,17 +48,21 @@ def forge_expiry(devnet, transfer):
     return (1).to_bytes(4) + result + bytes(4) + (1).to_bytes(4) + signatures
 
 
-def test_retired_keys_prove_no_expiry_to_a_client_without_state(devnet, start_proxy):
-    transfer = devnet.sign_transfer()
-    with Client(devnet.genesis, devnet.urls[:4]) as client:
-        assert client.submit_transfers([transfer])[0].status == Status.FINALIZED
-
+def start_lying_proxy(devnet, start_proxy, transfer):
     def forge_response(path):
         if path.startswith("/v1/configuration/proofs"):
             return httpx.Response(200, json={"proofs": [], "has_more": False})
         return httpx.Response(200, content=forge_expiry(devnet, transfer))
 
-    lying_urls = [start_proxy(bytes, intercept_path=forge_response) for _ in range(3)]
+    return start_proxy(bytes, intercept_path=forge_response)
+
+
+def test_retired_keys_prove_no_expiry_to_a_client_without_state(devnet, start_proxy):
+    transfer = devnet.sign_transfer()
+    with Client(devnet.genesis, devnet.urls[:4]) as client:
+        assert client.submit_transfers([transfer])[0].status == Status.FINALIZED
+
+    lying_urls = [start_lying_proxy(devnet, start_proxy, transfer) for _ in range(3)]
     for urls, expected in [(lying_urls, Status.EXPIRED), ([*lying_urls, devnet.urls[0]], Status.FINALIZED)]:
         with Client(Genesis.load(devnet.directory / "genesis.json"), urls) as client:
             assert client.submit_transfers([transfer])[0].status == expected
@@ -72,3 +76,24 @@ def test_anchors_keep_a_receipt_valid_after_its_signers_have_left(devnet, monkey
     path.write_text(path.read_text().splitlines(keepends=True)[0])
     with pytest.raises(VerificationError, match="set that has ended"):
         list(read_receipts(genesis, path))
+
+
+@pytest.mark.xfail(reason="An open bug: journal/bugs/kb13-retired-keys-prove-expiry.md", strict=False)
+def test_retired_keys_prove_no_expiry_without_an_honest_endpoint(devnet, start_proxy):
+    transfer = devnet.sign_transfer()
+    with Client(devnet.genesis, devnet.urls[:4]) as client:
+        assert client.submit_transfers([transfer])[0].status == Status.FINALIZED
+
+    lying_urls = [start_lying_proxy(devnet, start_proxy, transfer) for _ in range(3)]
+    with Client(Genesis.load(devnet.directory / "genesis.json"), lying_urls) as client:
+        assert client.submit_transfers([transfer])[0].status != Status.EXPIRED
+
+
+@pytest.mark.xfail(reason="An open bug: journal/bugs/kb12-saved-proofs-after-set-change.md", strict=False)
+def test_a_receipt_from_write_receipts_stays_valid_after_its_signers_have_left(devnet, monkeypatch, tmp_path):
+    transfer, path = devnet.sign_transfer(), tmp_path / "receipts.jsonl"
+    with Client(devnet.genesis, devnet.urls[:4]) as client, path.open("w") as file:
+        write_receipts(file, [(transfer, client.submit_transfers([transfer])[0].receipt)])
+    genesis = Genesis.load(devnet.directory / "genesis.json")
+    monkeypatch.setattr(genesis, "require_attesters", lambda _: require(False, ENDED_SET, SignerError))
+    assert len(list(read_receipts(genesis, path))) == 1

@@ -115,6 +115,23 @@ fn a_cut_in_the_last_amount_is_refused_only_with_evidence() {
     }
 }
 
+/// An open bug: `journal/bugs/kb11-cut-amount-and-future-date.md`.
+#[test]
+#[should_panic = "the truncated amount is accepted"]
+fn a_cut_in_the_amount_of_a_single_row_is_refused() {
+    let complete = "id,creditor_member,currency,amount\nA,1,EUR,12500.00\n";
+    let result = parse_amounts(complete.strip_suffix("00.00\n").unwrap());
+    assert!(result.is_err(), "the truncated amount is accepted");
+}
+
+/// An open bug: `journal/bugs/kb42-shifted-csv-columns.md`.
+#[test]
+#[should_panic = "the decimals become the remittance"]
+fn an_unquoted_decimal_comma_is_refused_in_a_row_without_its_last_field() {
+    let result = parse_amounts("id,creditor_member,currency,amount,remittance\nA,1,EUR,12,50\n");
+    assert_ne!(result, Ok(vec![1200]), "the decimals become the remittance");
+}
+
 #[test]
 fn dates_with_missing_digits_are_refused() {
     let options = InputOptions {
@@ -264,4 +281,12 @@ fn an_export_is_read_whatever_text_its_transfers_have() {
     let text = "slot,timestamp,id,creditor_member,amount_minor,currency,remittance\n\
         1,,A,1,5,EUR,1.23457E+17\n1,,B,1,5,EUR,\"x\n1,2,3,4,5,6,7\"\n";
     assert_eq!(parse_rows(text, &get_lookup_options()).unwrap().len(), 2);
+}
+
+/// An open bug: `journal/bugs/kb44-rewritten-references.md`.
+#[test]
+#[should_panic = "the reference is accepted"]
+fn a_reference_that_is_an_amount_with_a_currency_in_letters_is_refused() {
+    let result = parse_amounts(&format_reference_file("100 kr"));
+    assert!(result.is_err(), "the reference is accepted");
 }

@@ -297,6 +297,23 @@ async fn an_edited_batch_with_a_new_date_is_refused_without_a_local_record() {
     assert!(error.to_string().contains("an edited row"), "{error:#}");
 }
 
+/// An open bug: `journal/bugs/kb6-edited-batch-on-another-machine.md`.
+#[tokio::test]
+#[should_panic = "the edited row is paid again"]
+async fn an_edited_batch_that_another_machine_paid_is_refused_beyond_the_horizon() {
+    let fixture = Fixture::start(&format!("{BATCH_HEADER}1,5,EUR"), 60).await;
+    // The search also reads one window of slots before the horizon.
+    for age in [56, 55] {
+        fixture.mock.set_lag_ms(convert_age_to_ms(age)).await;
+    }
+    let fixture = Fixture {
+        now_ms: fixture.wait_for_later_time().await,
+        ..fixture
+    };
+    let result = (fixture.submit_text(&format!("{BATCH_HEADER}1,6,EUR"), 0)).await;
+    assert!(result.is_err(), "the edited row is paid again");
+}
+
 #[tokio::test]
 async fn nothing_is_sent_while_the_validators_lack_the_history() {
     let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 25).await;
@@ -392,6 +409,49 @@ async fn a_later_use_is_found_at_any_age_and_is_not_taken_for_the_row() {
         }
         assert_eq!(fixture.count_sent_transfers(), 0);
     }
+}
+
+/// An open bug: `journal/bugs/kb10-renewal-takes-a-later-payment.md`.
+#[tokio::test]
+#[should_panic = "one payment confirms two rows"]
+async fn a_separate_payment_with_the_date_of_a_renewal_does_not_confirm_it() {
+    let text = format!("{HEADER}RENT,1,900,EUR");
+    let mut fixture = Fixture::start(&text, 1).await;
+    fixture.options.previous_date_ms = Some(fixture.get_date_ms(60));
+    let summary = fixture.submit_text(&text, 1).await.unwrap();
+    assert!(
+        !summary.counts.contains_key(&AlreadyFinalized),
+        "one payment confirms two rows"
+    );
+}
+
+/// An open bug: `journal/bugs/kb47-pending-renewal-is-expired.md`.
+#[tokio::test]
+#[should_panic = "the row is expired while its renewal is pending"]
+async fn a_pending_renewal_from_another_machine_keeps_its_row_open() {
+    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
+    let text = format!("{HEADER}B,1,5,EUR");
+    fixture.options.previous_date_ms = Some(fixture.get_date_ms(60));
+    fixture.mock.set_halted(true);
+    let renewal = fixture.submit_text(&text, 1);
+    let wait_for_submission = async {
+        while fixture.count_sent_transfers() == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        result = renewal => panic!("the renewal ended in a halt: {result:?}"),
+        () = wait_for_submission => {}
+    }
+
+    let other_directory = tempfile::tempdir().unwrap();
+    fixture.network.state_directory = other_directory.path().into();
+    fixture.options.previous_date_ms = None;
+    let summary = fixture.look_up_text(&text, 60).await;
+    assert!(
+        !summary.counts.contains_key(&Expired),
+        "the row is expired while its renewal is pending"
+    );
 }
 
 #[tokio::test]

@@ -281,3 +281,44 @@ async fn a_later_date_and_statement_do_not_prove_a_paid_row_unpaid() {
         assert_eq!(report.rows[0].1, expected, "from slot {from_slot}");
     }
 }
+
+/// An open bug: `journal/bugs/kb9-unpaid-with-later-date.md`.
+#[tokio::test]
+#[should_panic = "a paid row is proved unpaid"]
+async fn a_date_beyond_the_horizon_does_not_prove_a_paid_row_unpaid() {
+    let window_ms = delmora_types::Parameters::new(0).get_deduplication_window_ms();
+    let mock = MockNetwork::start_in_past(4, 10 * window_ms).await;
+    let parse_rows = |age_ms: u64| {
+        let options = InputOptions {
+            member: Some(MemberId(1)),
+            date_ms: Some(*DATE_MS - age_ms),
+            ..InputOptions::default()
+        };
+        let text = b"id,creditor_member,amount,currency\nA,0,5,EUR";
+        TransferFile::parse(text, &mock.keys.genesis, &options)
+            .unwrap()
+            .rows
+    };
+    mock.set_lag_ms(8 * window_ms).await;
+    let paid = [parse_rows(8 * window_ms).remove(0).unsigned];
+    mock.finalize_transfers(&paid).await;
+    mock.set_lag_ms(6 * window_ms).await;
+    let from_slot = mock.finalize_transfers(&[]).await.link.slot + 20;
+    mock.wait_for_block(from_slot + 2).await;
+    mock.set_lag_ms(0).await;
+    let last_slot = mock.finalize_transfers(&[]).await.link.slot;
+    mock.wait_for_block(last_slot + 22).await;
+
+    let network = connect_network(&mock);
+    let get_status = async |from_slot, age_ms| {
+        let range = Range {
+            from_slot,
+            ..Range::default()
+        };
+        let text = export_text(&network, range, ExportFormat::JsonLines).await;
+        verify_text(&mock, &text, &parse_rows(age_ms)).unwrap().rows[0].1
+    };
+    assert_eq!(get_status(None, 8 * window_ms).await, Paid);
+    let status = get_status(Some(from_slot), window_ms).await;
+    assert_ne!(status, NotPaid, "a paid row is proved unpaid");
+}

@@ -89,3 +89,39 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     print_line!("validator {index} approved it in {}", path.display());
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Command {
+        #[command(flatten)]
+        arguments: Arguments,
+    }
+
+    /// An open bug: `journal/bugs/kb64-stale-approval-text.md`.
+    #[test]
+    #[should_panic = "the change is described against an outdated configuration"]
+    fn a_proposal_without_its_latest_configuration_proof_is_refused() {
+        let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../ceremony/samples/v3/change");
+        let directory = tempfile::tempdir().unwrap();
+        let [genesis, path] =
+            ["genesis.json", "change.json"].map(|name| directory.path().join(name));
+        std::fs::copy(samples.join("genesis.json"), &genesis).unwrap();
+        let network_id = (delmora_types::Genesis::load(genesis).unwrap()).get_network_id();
+        let mut proposal = Proposal::load(&samples.join("change-2.json"), network_id).unwrap();
+        assert!(proposal.configuration_proofs.pop().is_some());
+        proposal.save(&path).unwrap();
+
+        let devnet = directory.path().to_str().unwrap();
+        let words = ["approve", "unused", "--key-file=unused", "--devnet", devnet];
+        let offline = Command::try_parse_from(words).unwrap().arguments.offline;
+        assert!(
+            print_proposal(&path, &offline).is_err(),
+            "the change is described against an outdated configuration"
+        );
+    }
+}

@@ -240,3 +240,14 @@ fn an_origin_keeps_an_early_transfer_until_a_block_applies_it() -> Verdict {
     assert_eq!(list_outcomes(&simulation, &transfer), [Outcome::Applied]);
     Ok(())
 }
+
+/// An open bug: `journal/bugs/kb16-backlog-on-narrow-links.md`. The load is a fifth of the link rate.
+#[test]
+#[should_panic(expected = "the backlog does not clear")]
+fn the_backlog_of_a_halt_clears_on_narrow_links() {
+    let report = run_benchmark(&parse_options("retry-storm --link-mbit-s 13")).unwrap();
+    assert!(
+        report.backlog_cleared_ms.is_some(),
+        "the backlog does not clear: {report}"
+    );
+}

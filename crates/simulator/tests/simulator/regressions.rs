@@ -218,3 +218,34 @@ fn includes_transfers_although_only_a_censoring_leader_meets_its_deadlines() -> 
     assert!(simulation.get_event_count(Event::TimedOutByChainQuality) > 0);
     Ok(())
 }
+
+/// An open bug: `journal/chain-quality.md`.
+#[test]
+#[should_panic(expected = "transfers are censored")]
+fn a_censoring_leader_delays_transfers_by_at_most_one_leader_rotation() {
+    const VALIDATOR_COUNT: usize = 4;
+    let mut simulation = start_network(Scenario::new(1, VALIDATOR_COUNT), BOOT_MS).unwrap();
+    let (all, leader) = (simulation.get_all(), simulation.get_minority(0));
+    let leader_proposals = Selector {
+        views: 0..=simulation.get_scenario().parameters.backup_views,
+        ..Selector::new(&[Proposal])
+    };
+    for fault in [
+        drop_selected(all - leader, all, leader_proposals),
+        drop_selected(all, leader, Selector::new(&[Data])),
+    ] {
+        simulation.start_fault(fault).unwrap();
+    }
+    simulation.run_for(1_000).unwrap();
+    simulation.set_load_running(false);
+    let first_slot = simulation.get_tip();
+    let result = simulation.run_until("the transfers are finalized", 60_000, |simulation| {
+        simulation.count_unresolved_transfers(all - leader) == 0
+    });
+    result.unwrap();
+    let slot_count = simulation.get_tip().0 - first_slot.0;
+    assert!(
+        slot_count <= VALIDATOR_COUNT as u64,
+        "transfers are censored for {slot_count} slots"
+    );
+}

@@ -75,6 +75,14 @@ fn no_hash_confirms_the_guessed_fields_of_another_member() {
     assert_eq!(count_confirmed_hashes(create_switched_chain), 0);
 }
 
+/// An open bug: slots of protocol version 2 have no salts.
+#[test]
+#[should_panic = "a hash confirms the guess"]
+fn no_hash_of_version_2_confirms_the_guessed_fields_of_another_member() {
+    let confirmed_count = count_confirmed_hashes(|| Chain::with_version(2));
+    assert_eq!(confirmed_count, 0, "a hash confirms the guess");
+}
+
 #[test]
 fn every_hash_of_a_path_changes_in_a_slot_without_transfers() {
     let mut chain = Chain::with_version(3);

@@ -48,6 +48,13 @@ fn a_quorum_of_lost_disks_halts() -> Verdict {
         .try_for_each(|loss| lose_current_quorum(Scenario::new(1, 4), loss))
 }
 
+/// An open bug: `journal/bugs/kb31-fork-by-an-ended-set.md`.
+#[test]
+#[should_panic(expected = "invariant: Agreement")]
+fn a_quorum_of_unmarked_snapshots_halts() {
+    lose_current_quorum(Scenario::new(1, 4), DiskLoss::Rollback).unwrap();
+}
+
 /// The lost validators are a quorum of the genesis, and `f` of the grown set.
 #[test]
 fn a_lost_quorum_of_an_ended_set_signs_nothing_and_then_follows_the_real_chain() -> Verdict {
