@@ -150,3 +150,20 @@ async fn decisions_agree_with_openssl() {
         }
     }
 }
+
+/// An open bug: `journal/bugs/kb63-revocation-fails-open.md`.
+#[tokio::test]
+#[should_panic = "the client of a revoked authority is served"]
+async fn the_revocation_of_an_unlisted_parent_authority_ends_access() {
+    let root = Authority::new();
+    let (policy, policy_certificate) = root.create_intermediate();
+    let (issuing, _) = policy.create_intermediate();
+    let pem = root.issuer.pem() + &issuing.issuer.pem();
+    replace_file(&root.config.client_ca_file, &pem);
+    root.revoke_credentials(&[&policy_certificate]);
+    let server = Server::start(&root).await;
+    assert!(
+        !server.is_served(&issuing.issue_credential(&[])).await,
+        "the client of a revoked authority is served"
+    );
+}
