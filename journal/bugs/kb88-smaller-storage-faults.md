@@ -10,6 +10,8 @@ Found by model testers on release 0.3.1. The tests are in `crates/storage/tests/
 | Each failed fsync in a directory store left a copy of the segment | `object_store` gives up the staging path before it syncs | An upload first removes the staging files of its name | `upload_removes_the_staging_files_of_failed_uploads` |
 | A configuration proof of another network was served for ever | Its checksum covers only its number, and a stored proof was never replaced | A start forgets proofs that do not follow from the genesis, and a verified proof replaces one of another configuration | `configuration_proof_of_another_network_is_not_served_and_is_replaced` |
 
+One part was an error of the manual: `docs/api.md` gave the limits on incomplete TLS handshakes as 1,024, and 768 for one address. It was corrected to 640 and 480, which the code enforces.
+
 ## Case
 
 The testers' six cases for these faults pass.
