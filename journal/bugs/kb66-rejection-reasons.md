@@ -10,7 +10,9 @@ Test: `a_reason_or_a_detail_quotes_only_a_part_of_a_long_value`. The tester's sc
 
 ## HTTP/2 heads
 
-A model tester kept HTTP/2 requests open whose heads had many small fields. Each request was charged a fixed amount, but its decoded head takes far more memory than its bytes: about 80 kB for 400 fields.
+A model tester held 24,000 HTTP/2 lookups open, each with 440 small header fields. The validator took 1,895 MiB, with 162 MiB charged.
+
+Every request was charged 7 KiB, whatever its head, and such a head takes about 90 kB once it is decoded.
 
 `handle_request` now charges the part of a head beyond 3 KiB, and counts 200 bytes extra for each field.
 
