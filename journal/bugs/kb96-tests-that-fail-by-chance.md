@@ -13,3 +13,7 @@ The other tests named with it:
 | The concurrent renewal test | Its one failure was a product fault: a probe got no proof while the other command had the id pending. 0.3.1 repeats such probes |
 | The flood tests' 10 s | They require real validators to stay on schedule, which a starved machine cannot. The limit is unchanged |
 | The flood memory test | It measures resident memory after fixed loads. No cause of a chance failure was isolated, and it is unchanged |
+
+`small_requests_in_a_halt_are_refused_within_the_memory_limit` also failed on a loaded machine, with a reset connection. A request that is refused before its body arrives leaves a charged entry in its connection's HTTP/2 table,
+and scheduling decides how many do. With enough of them the client exceeds its share, and the validator closes its largest connections, as documented. The test now repeats a connection once,
+and only if the validator has counted such a closure. It counts only the refusals of the 100 complete connections, and keeps its limits.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
@@ -79,6 +80,15 @@ impl Devnet {
         assert!(resident_mib + queue_mib < MAX_MEMORY_MIB);
     }
 
+    /// Returns how many connections validator 0 has closed because of `max_memory_bytes`.
+    fn get_memory_closure_count(&self) -> u64 {
+        let response = fetch_response(&self.address.to_string(), "/metrics").unwrap();
+        assert!(response.starts_with("HTTP/1.0 200"), "{response}");
+        let series = "delmora_api_closed_connections_total{reason=\"max_memory_bytes\"} ";
+        let value = response.lines().find_map(|line| line.strip_prefix(series));
+        value.map_or(0, |value| value.parse().unwrap())
+    }
+
     fn stop(self) {
         assert!(self.process.stop_with(Signal::SIGTERM));
     }
@@ -86,7 +96,6 @@ impl Devnet {
 
 #[test]
 fn small_requests_in_a_halt_are_refused_within_the_memory_limit() {
-    static REFUSED_COUNT: AtomicUsize = AtomicUsize::new(0);
     let devnet = Devnet::start();
     let directory = devnet.directory.path().join("devnet");
     let network = delmora_client::Devnet::load(directory).unwrap();
@@ -115,6 +124,7 @@ fn small_requests_in_a_halt_are_refused_within_the_memory_limit() {
         builder.initial_connection_window_size(8 << 20);
         let (mut sender, connection) = builder.handshake(socket.unwrap()).await?;
         tokio::spawn(connection);
+        let refused_count = Arc::new(AtomicUsize::new(0));
         for transfer in transfers.iter().cycle().take(4000) {
             let request = http::Request::post("http://localhost/v1/transfers?timeout_ms=60000");
             let request = request.header("content-type", BINARY_CONTENT_TYPE).body(());
@@ -122,24 +132,33 @@ fn small_requests_in_a_halt_are_refused_within_the_memory_limit() {
             let (response, mut stream) = sender.send_request(request.unwrap(), false)?;
             // This fails if the refusal has already arrived.
             let _ = stream.send_data(transfer.clone(), true);
-            tokio::spawn(async {
+            let refused_count = refused_count.clone();
+            tokio::spawn(async move {
                 if response
                     .await
                     .is_ok_and(|response| response.status() == 429)
                 {
-                    REFUSED_COUNT.fetch_add(1, Relaxed);
+                    refused_count.fetch_add(1, Relaxed);
                 }
             });
         }
         // The response shows that the server has read the requests before it.
         let request = http::Request::get("http://localhost/livez").body(());
         let (response, _) = sender.ready().await?.send_request(request.unwrap(), true)?;
-        response.await
+        response.await.map(|_| refused_count)
     };
-    for _ in 0..100 {
-        runtime.block_on(send_requests()).unwrap();
-    }
-    assert!(REFUSED_COUNT.load(Relaxed) > 200_000);
+    let complete_connection = |_| {
+        let closure_count = devnet.get_memory_closure_count();
+        runtime.block_on(send_requests()).unwrap_or_else(|error| {
+            // The HTTP/2 tables of the open connections exceed the client's share, and this one can
+            // be among the largest. The closures free a fifth of the share, so a repeat must succeed.
+            assert!(devnet.get_memory_closure_count() > closure_count, "{error}");
+            runtime.block_on(send_requests()).unwrap()
+        })
+    };
+    let refused_counts = Vec::from_iter((0..100).map(complete_connection));
+    let refused_count: usize = refused_counts.iter().map(|count| count.load(Relaxed)).sum();
+    assert!(refused_count > 200_000);
     devnet.assert_healthy("400,000 requests");
     // The same requests at once. Their refusals exceed the client's share, which closes connections.
     runtime.block_on(join_all((0..100).map(|_| send_requests())));
