@@ -11,4 +11,6 @@ A stale manifest has an earlier tip, from which the start replays, and each tabl
 
 ## What remains
 
-Only the anchor detects these two, at most one window later: a version 1 index that already had a stale page when it was migrated, and an index of a fork with the same genesis that is ahead of the archive. Neither was run.
+Only the anchor detects these two, at most one window later: a version 1 index that already had a stale page when it was migrated, and an index of a fork with the same genesis that is ahead of the archive. The first was not run. The expected failure `index_of_a_fork_that_is_ahead_of_the_archive_is_discarded` shows the second.
+
+The index records only its tip's chain hash, which a shorter archive cannot check. Discarding every index that is ahead was rejected: a backup of a running validator can have one, and would then rebuild its whole history.

@@ -9,7 +9,7 @@ Found by a model tester, on release 0.3.1, with two triggers.
 **Fix.** `GapReport` states completeness separately, from the count of missing slots and the index's live gaps. A failing cold store that holds blocks also clears it.
 The report carries the ledger's last slot, so one from before a state sync cannot overwrite the gaps of that sync, and `Input::Restored` updates the flag too.
 
-**What remains.** Damage that no read or scrub has found is not reported. Successors on 0.3.1 still claim too much, so the runbook has them upgraded first.
+**What remains.** Damage that no read or scrub has found is not reported, as the expected failure `damage_that_no_read_has_found_counts_as_missing` shows. A full scrub before each retirement would take 34 hours for each day of the chain at the full load, and damage can follow it too. Successors on 0.3.1 still claim too much, so the runbook has them upgraded first.
 
 **Test.** `hand_over_to_a_set_without_cold_stores`. The simulator's retirement invariant now requires the successors' blocks, and fails under the mutation `ignore-paused-gaps`. Both of the tester's scripts keep every block.
 

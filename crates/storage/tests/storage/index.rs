@@ -201,3 +201,26 @@ fn any_mix_of_stale_index_files_yields_the_right_outcomes() {
         assert!(has_finished, "seed {seed}");
     }
 }
+
+/// An open bug: `journal/bugs/kb26-stale-index.md`.
+#[test]
+#[should_panic = "the index keeps entries of the fork"]
+fn index_of_a_fork_that_is_ahead_of_the_archive_is_discarded() {
+    let window_ms = delmora_types::Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS;
+    let source = Machine {
+        chain: Box::leak(Box::new(ModelChain::generate_fork(1, 300, window_ms, 1))),
+        ..Machine::new(MemoryFileSystem::new(1), false)
+    };
+    let target = Machine::new(MemoryFileSystem::new(2), false);
+    let transfers = (1..=299).flat_map(|slot| CHAIN.get_block(slot).block.iter_transfers());
+    let keys = Vec::from_iter(transfers.map(|transfer| transfer.get_key()));
+    let read_entries = |ledger: Ledger| {
+        run_tasks(&ledger, 1);
+        ledger.get_reader().look_up_transfers(&keys).unwrap()
+    };
+    source.fill_ledger(300);
+    let expected = read_entries(target.fill_ledger(299));
+    copy_index(&source, &target);
+    let entries = read_entries(target.open_ledger().unwrap());
+    assert!(entries == expected, "the index keeps entries of the fork");
+}
