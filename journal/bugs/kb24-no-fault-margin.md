@@ -14,3 +14,8 @@ Options that were not taken:
 - Withholding reviews until more than a quorum runs: `f` faulty validators of the new set could then block every change, including the removal of a stolen key. The simulator requires changes to complete under `f` faults.
 - Withholding them for a limited time: the same takeover happens later.
 - A check before `submit`: a joining validator cannot connect until the change lists its key.
+
+**Why no rule of the validators fixes it.** Take a new set of four, of which one sends nothing. In one run it was never started, and in another it is the set's one permitted fault.
+Every other validator receives the same messages in both. The change must complete in the second run, so it completes in the first, without a margin.
+Waiting only while the old set has a margin does not separate the runs either: a validator with a stolen key responds like an honest one.
+Only the approvers know which they prefer, and a signed field for that needs a new protocol version.

@@ -11,11 +11,16 @@ All searches of the history shared two permits, and a search kept its permit unt
 A search whose time overlaps no history table runs under the permits of the live index.
 
 What remains: a search reads history from one window before its deadline, so on a chain with steady traffic it needs tables that are in the cold store, and is `indeterminate` while that hangs.
-The attester checks one assertion at a time, so a peer's assertion about cold history delays its other attestations for up to 30 s.
+
+The attester had the same defect: it checked one assertion at a time, so one about cold history delayed all others for up to 30 s.
+An assertion that the live tables cannot answer now moves to a second queue with its own thread. Those still wait for each other, also if their tables happen to be local.
+A check of a reused id reads one block summary in the first queue, and waits if that block was evicted while its entry is live.
+More threads without that distinction were rejected: any number of them can hang.
 
 ## Tests
 
 `a_hung_history_is_indeterminate_and_delays_no_recent_answer` in the API's tests, and `query_that_needs_only_live_tables_is_recognized_and_reads_no_cold_store` in the index's.
+`a_hung_check_of_history_delays_no_check_of_the_live_index` in the simulator covers the core's two queues; no test hangs the node's thread.
 
 ## Case
 
@@ -23,4 +28,4 @@ The tester's script passes: three of three such transfers are `expired` while th
 
 ## Cost
 
-None.
+One more thread. Checks can take two fifths of a core instead of one fifth.

@@ -8,8 +8,8 @@ use delmora_types::{Assertion, Hash, Signature, ValidatorIndex, build_attestatio
 use crate::context::Context;
 use crate::outbox::Outbox;
 use crate::timers::Timer;
-use crate::timing::{ATTESTATION_TIMEOUT_MS, get_attestation_pause_ms};
-use crate::{Action, Committee, Event, Message};
+use crate::timing::{self, ASSERTION_QUEUE_TIMEOUT_MS, get_attestation_pause_ms};
+use crate::{Action, CheckScope, Committee, Event, Message};
 
 /// Limit on one validator's open assertions, both where they originate and where they are checked.
 const MAX_OPEN_ASSERTIONS: usize = 16;
@@ -17,8 +17,19 @@ const MAX_OPEN_ASSERTIONS: usize = 16;
 struct OwnRequest {
     /// All signers belong to this one set.
     committee: Arc<Committee>,
-    deadline_ms: u64,
+    sent_ms: u64,
+    timeout_ms: u64,
     signatures: BTreeMap<ValidatorIndex, Signature>,
+}
+
+impl OwnRequest {
+    /// Returns whether the request has `f + 1` signatures afterwards.
+    fn add_signature(&mut self, signer: ValidatorIndex, signature: Signature) -> bool {
+        if self.committee.has_validator(signer) {
+            self.signatures.insert(signer, signature);
+        }
+        self.signatures.len() > self.committee.get_max_faults()
+    }
 }
 
 #[derive(Default)]
@@ -37,6 +48,18 @@ struct RunningCheck {
 #[derive(Default)]
 pub(crate) struct Attestations {
     own_requests: BTreeMap<Hash, OwnRequest>,
+    /// Each with the end of its retention. Their late attestations raise `latency_ms`.
+    timed_out_requests: BTreeMap<Hash, (OwnRequest, u64)>,
+    timeout_count: u64,
+    /// The time that recent requests needed for `f + 1` signatures.
+    latency_ms: u64,
+    /// By [`CheckScope`], so that a hung cold store delays only the checks that may read it.
+    queues: [CheckQueue; CheckScope::ALL.len()],
+}
+
+/// Runs one check at a time, and shares that time equally among the requesters.
+#[derive(Default)]
+struct CheckQueue {
     requesters: BTreeMap<ValidatorIndex, Requester>,
     /// The `virtual_time_ms` at which the latest check started.
     virtual_time_ms: u64,
@@ -64,7 +87,8 @@ impl Attestations {
         }
         let request = OwnRequest {
             committee: context.committee.clone(),
-            deadline_ms: context.now.monotonic_ms + ATTESTATION_TIMEOUT_MS,
+            sent_ms: context.now.monotonic_ms,
+            timeout_ms: timing::get_attestation_timeout_ms(self.latency_ms),
             signatures: BTreeMap::new(),
         };
         self.own_requests.insert(digest, request);
@@ -76,24 +100,28 @@ impl Attestations {
 
     pub fn handle_attestation(
         &mut self,
+        context: &Context,
         outbox: &mut Outbox,
         signer: ValidatorIndex,
         digest: Hash,
         signature: Signature,
     ) {
-        let Some(request) = self
-            .own_requests
-            .get_mut(&digest)
-            .filter(|request| request.committee.has_validator(signer))
-        else {
-            return;
-        };
-        request.signatures.insert(signer, signature);
-        if request.signatures.len() > request.committee.get_max_faults() {
+        let now_ms = context.now.monotonic_ms;
+        if let Some(request) = self.own_requests.get_mut(&digest)
+            && request.add_signature(signer, signature)
+        {
             outbox.count_event(Event::AssertionAttested);
+            self.latency_ms = (now_ms - request.sent_ms).max(self.latency_ms / 2);
             let request = self.own_requests.remove(&digest);
             let signatures = request.map(|request| request.signatures.into_iter().collect());
             outbox.emit_action(Action::FinishAttestations { digest, signatures });
+        }
+        if let Some((request, _)) = self.timed_out_requests.get_mut(&digest)
+            && request.add_signature(signer, signature)
+        {
+            // Faulty signers choose their delay, so the timeout at most doubles.
+            self.latency_ms = self.latency_ms.max(request.timeout_ms);
+            self.timed_out_requests.remove(&digest);
         }
     }
 
@@ -103,20 +131,69 @@ impl Attestations {
         sender: ValidatorIndex,
         assertion: Assertion,
     ) {
-        let queue = &mut self.requesters.entry(sender).or_default().queue;
-        if queue.len() == MAX_OPEN_ASSERTIONS {
-            queue.pop_front();
-        }
-        queue.push_back((assertion, context.now.monotonic_ms + ATTESTATION_TIMEOUT_MS));
+        self.queues[CheckScope::LiveIndex as usize].push_assertion(context, sender, assertion);
     }
 
-    /// Ends the running check. `confirmed_digest` is that of its assertion, if it holds.
+    /// Moves the running check of the live index, whose assertion is `assertion`, to the history's queue.
+    pub fn defer_check(&mut self, context: &Context, assertion: Assertion) {
+        let requester = self.queues[CheckScope::LiveIndex as usize].finish_check(context);
+        self.queues[CheckScope::History as usize].push_assertion(context, requester, assertion);
+    }
+
+    /// Ends the running check of `scope`. `confirmed_digest` is that of its assertion, if it holds.
     pub fn finish_check(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
+        scope: CheckScope,
         confirmed_digest: Option<Hash>,
     ) {
+        let requester = self.queues[scope as usize].finish_check(context);
+        if let Some(digest) = confirmed_digest {
+            let signature = context
+                .signer
+                .sign(&build_attestation_message(&context.network_id, &digest));
+            outbox.send_message(vec![requester], Message::Attestation { digest, signature });
+        }
+    }
+
+    /// Ends own requests at their timeout, and starts the checks that are due.
+    pub fn run_due_work(&mut self, context: &Context, outbox: &mut Outbox) {
+        let now_ms = context.now.monotonic_ms;
+        for (digest, request) in (self.own_requests).extract_if(.., |_, request| {
+            request.sent_ms + request.timeout_ms <= now_ms
+        }) {
+            outbox.emit_action(Action::FinishAttestations {
+                digest,
+                signatures: None,
+            });
+            (self.timed_out_requests).retain(|_, (_, retain_until_ms)| now_ms < *retain_until_ms);
+            self.timed_out_requests.entry(digest).or_insert_with(|| {
+                self.timeout_count += 1;
+                let retention_ms = timing::get_request_retention_ms(self.timeout_count);
+                (request, now_ms + retention_ms)
+            });
+        }
+        for scope in CheckScope::ALL {
+            self.queues[scope as usize].start_due_check(context, outbox, scope);
+        }
+    }
+}
+
+impl CheckQueue {
+    fn push_assertion(&mut self, context: &Context, sender: ValidatorIndex, assertion: Assertion) {
+        let queue = &mut self.requesters.entry(sender).or_default().queue;
+        if queue.len() == MAX_OPEN_ASSERTIONS {
+            queue.pop_front();
+        }
+        queue.push_back((
+            assertion,
+            context.now.monotonic_ms + ASSERTION_QUEUE_TIMEOUT_MS,
+        ));
+    }
+
+    /// Ends the running check, and returns its requester.
+    fn finish_check(&mut self, context: &Context) -> ValidatorIndex {
         let RunningCheck {
             requester,
             started_ms,
@@ -130,25 +207,12 @@ impl Attestations {
             .entry(requester)
             .or_default()
             .virtual_time_ms = self.virtual_time_ms + duration_ms + 1;
-        if let Some(digest) = confirmed_digest {
-            let signature = context
-                .signer
-                .sign(&build_attestation_message(&context.network_id, &digest));
-            outbox.send_message(vec![requester], Message::Attestation { digest, signature });
-        }
+        requester
     }
 
-    /// Ends own requests at their deadline, and starts the check of the least served requester.
-    pub fn run_due_work(&mut self, context: &Context, outbox: &mut Outbox) {
+    /// Starts the check of the least served requester.
+    fn start_due_check(&mut self, context: &Context, outbox: &mut Outbox, scope: CheckScope) {
         let now_ms = context.now.monotonic_ms;
-        for (digest, _) in
-            (self.own_requests).extract_if(.., |_, request| request.deadline_ms <= now_ms)
-        {
-            outbox.emit_action(Action::FinishAttestations {
-                digest,
-                signatures: None,
-            });
-        }
         if self.running_check.is_some() {
             return;
         }
@@ -174,7 +238,7 @@ impl Attestations {
                 requester: index,
                 started_ms: now_ms,
             });
-            outbox.emit_action(Action::CheckAssertion(assertion));
+            outbox.emit_action(Action::CheckAssertion(scope, assertion));
         }
     }
 }

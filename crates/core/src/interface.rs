@@ -61,7 +61,9 @@ pub enum Input {
     /// Gather attestations, and emit [`Action::FinishAttestations`] (R9).
     RequestAttestations(Assertion),
     /// The result of an [`Action::CheckAssertion`]: the assertion's digest if it holds.
-    AssertionChecked(Option<Hash>),
+    AssertionChecked(CheckScope, Option<Hash>),
+    /// Replaces the result of a check in [`CheckScope::LiveIndex`] that needs [`CheckScope::History`].
+    AssertionDeferred(Assertion),
     /// The ledger executed the next [`Action::Finalize`].
     Executed(Arc<FinalizedBlock>, Arc<ChainState>),
     /// The archive is fsynced through this slot, which was reported `Executed` before.
@@ -145,8 +147,8 @@ pub enum Action {
     /// The proof of a decided block's results. Its slot may be above the finalized slot.
     PublishExecutionCertificate(ExecutionCertificate),
     /// Check this against the finalized chain, off the consensus thread, and report
-    /// [`Input::AssertionChecked`]. One check runs at a time.
-    CheckAssertion(Assertion),
+    /// [`Input::AssertionChecked`]. One check of each scope runs at a time.
+    CheckAssertion(CheckScope, Assertion),
     /// The `f + 1` attestations of the assertion with `digest`, or `None` if they did not arrive.
     FinishAttestations {
         digest: Hash,
@@ -279,4 +281,18 @@ pub struct Footprint {
     pub pool_bytes: usize,
     /// Bytes of own transfers that are queued or sealed, and not finalized.
     pub pending_bytes: usize,
+}
+
+/// What the check of an assertion may read (R9).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CheckScope {
+    /// The live tables of the index, which are on the local disk.
+    LiveIndex,
+    /// Also history tables and blocks, which can be in the cold store.
+    History,
+}
+
+impl CheckScope {
+    /// In the order of their discriminants.
+    pub const ALL: [Self; 2] = [Self::LiveIndex, Self::History];
 }

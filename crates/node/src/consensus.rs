@@ -34,7 +34,8 @@ pub(crate) struct Sinks {
     pub wal: WalWriter,
     pub jobs: JobPool,
     pub ledger: Sender<LedgerTask>,
-    pub attester: Sender<Assertion>,
+    /// By [`delmora_core::CheckScope`].
+    pub attesters: Vec<Sender<Assertion>>,
     pub repair: Sender<Restoration>,
     pub history: HistoryServer,
     pub api: Api,
@@ -222,7 +223,9 @@ impl ConsensusLoop {
             Action::PublishExecutionCertificate(certificate) => {
                 sinks.api.publish_execution_certificate(certificate)
             }
-            Action::CheckAssertion(assertion) => drop(sinks.attester.send(assertion)),
+            Action::CheckAssertion(scope, assertion) => {
+                drop(sinks.attesters[scope as usize].send(assertion))
+            }
             Action::FinishAttestations { digest, signatures } => {
                 let requests = self.attestation_requests.remove(&digest);
                 if let Some((requests, signatures)) = requests.zip(signatures) {

@@ -11,7 +11,7 @@ use delmora_storage::{DataDirectory, Ledger, LedgerOptions, WalOptions};
 use delmora_types::{Genesis, GenesisVerifier, ValidatorKeys};
 use parking_lot::RwLock;
 
-use crate::attester::start_attester;
+use crate::attester::start_attesters;
 use crate::backend::RuntimeBackend;
 use crate::clock::Clock;
 use crate::clock_record::ClockRecorder;
@@ -145,7 +145,7 @@ impl Validator {
             )?,
             jobs: JobPool::start(&mut threads, &inbox, &state)?,
             ledger: start_ledger(&mut threads, ledger, &api, &state, &inbox)?,
-            attester: start_attester(&mut threads, state.reader.clone(), inbox.clone())?,
+            attesters: start_attesters(&mut threads, &state.reader, &inbox)?,
             repair: start_repair(&mut threads, Arc::clone(&state), inbox.clone())?,
             history: HistoryServer::start(&mut threads, config, network.get_handle(), &state)?,
             api: api.clone(),

@@ -369,7 +369,9 @@ impl Simulation {
                 self.record_chain_proof(node, certificate.slot);
                 self.chain.check_execution_certificate(&certificate)?
             }
-            Action::CheckAssertion(assertion) => self.check_assertion(node, &assertion)?,
+            Action::CheckAssertion(scope, assertion) => {
+                self.check_assertion(node, scope, &assertion)?
+            }
             Action::FinishAttestations { .. } | Action::ObserveStage { .. } => {}
         }
         Ok(())

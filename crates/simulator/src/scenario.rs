@@ -146,6 +146,8 @@ pub struct Scenario {
     pub link_mbit_s: u64,
     /// The regions have the delays of the reference setting instead of sampled ones.
     pub uses_reference_delays: bool,
+    /// The check of an assertion that needs history never returns, as with a hung cold store.
+    pub has_hung_history_checks: bool,
     /// Replaces the random submissions.
     pub bank_load: Option<BankLoad>,
     /// Upper bound on the one-way delay between two regions.
@@ -228,6 +230,7 @@ impl Scenario {
             slow_validators: ValidatorSet::default(),
             link_mbit_s: 1_000,
             uses_reference_delays: false,
+            has_hung_history_checks: false,
             bank_load: None,
             max_region_delay_ms: 60,
             max_jitter_ms: 2,

@@ -1,7 +1,7 @@
 //! Banks that sign a few ids again and again, with deadlines on both sides of the deduplication
 //! window, and ask validators to attest that those bodies never took effect.
 
-use delmora_core::Input;
+use delmora_core::{CheckScope, Input};
 use delmora_types::{Assertion, MemberId, TransferBody, ValidatorIndex};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -53,7 +53,7 @@ impl Simulation {
             .collect();
         if self.get_process(origin).is_some() {
             for assertion in assertions {
-                self.push_input(origin.to_usize(), Input::RequestAttestations(assertion));
+                self.request_attestations(origin, assertion);
             }
         }
         // The others reach a block only through a Byzantine proposer.
@@ -62,7 +62,34 @@ impl Simulation {
         }
     }
 
-    pub(crate) fn check_assertion(&mut self, node: usize, assertion: &Assertion) -> Verdict {
+    /// Has the running validator `origin` gather attestations of `assertion`, as its API would.
+    pub fn request_attestations(&mut self, origin: ValidatorIndex, assertion: Assertion) {
+        self.push_input(origin.to_usize(), Input::RequestAttestations(assertion));
+    }
+
+    pub(crate) fn check_assertion(
+        &mut self,
+        node: usize,
+        scope: CheckScope,
+        assertion: &Assertion,
+    ) -> Verdict {
+        let needs_history = match (assertion, self.get_ledger_reader(node)) {
+            (Assertion::Absences(claims), Some(reader)) => {
+                let state = reader.get_state();
+                let queries = claims
+                    .iter()
+                    .filter_map(|claim| state.find_history_query(claim));
+                !reader.can_answer_from_live_tables(&Vec::from_iter(queries))
+            }
+            _ => true,
+        };
+        if needs_history && scope == CheckScope::LiveIndex {
+            self.push_input(node, Input::AssertionDeferred(assertion.clone()));
+            return Ok(());
+        }
+        if needs_history && self.scenario.has_hung_history_checks {
+            return Ok(());
+        }
         let is_confirmed = (self.get_ledger_reader(node))
             .is_some_and(|reader| reader.check_assertion(assertion).unwrap_or(false));
         if is_confirmed && let Assertion::Absences(claims) = assertion {
@@ -72,7 +99,7 @@ impl Simulation {
         }
         self.push_input(
             node,
-            Input::AssertionChecked(is_confirmed.then(|| assertion.compute_digest())),
+            Input::AssertionChecked(scope, is_confirmed.then(|| assertion.compute_digest())),
         );
         Ok(())
     }

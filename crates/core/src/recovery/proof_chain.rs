@@ -1,5 +1,7 @@
 //! The proofs from the genesis to the latest configuration (G6): built, fetched and served.
 
+use std::collections::BTreeSet;
+
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{Configuration, ValidatorIndex};
 
@@ -34,7 +36,8 @@ pub(crate) struct ProofChain {
     pub proofs: Vec<ConfigurationProof>,
     /// Peers take turns, so one honest holder is enough.
     last_asked: Option<ValidatorIndex>,
-    is_awaiting_reply: bool,
+    /// The peers with an unanswered request. A reply counts after any delay.
+    awaited_peers: BTreeSet<ValidatorIndex>,
     next_request_ms: u64,
 }
 
@@ -67,7 +70,8 @@ impl ProofChain {
             .map(|(peer, _)| peer)
             .min_by_key(|peer| Some(*peer) <= self.last_asked)
         {
-            (self.last_asked, self.is_awaiting_reply) = (Some(peer), true);
+            self.last_asked = Some(peer);
+            self.awaited_peers.insert(peer);
             self.next_request_ms = context.now.monotonic_ms
                 + timing::get_proof_timeout_ms(context.peers.get_round_trip_ms(peer));
             outbox.send_message(vec![peer], Message::ProofRequest { after });
@@ -81,7 +85,7 @@ impl ProofChain {
         sender: ValidatorIndex,
         proofs: Vec<ConfigurationProof>,
     ) {
-        if self.last_asked == Some(sender) && std::mem::take(&mut self.is_awaiting_reply) {
+        if self.awaited_peers.remove(&sender) {
             context.start_job(
                 outbox,
                 Task::VerifyProofs {

@@ -48,8 +48,8 @@ struct SentRequest {
     request: SyncRequest,
     attempt: u32,
     sent_ms: u64,
-    /// Its piece went to another peer. A late reply still counts.
-    is_timed_out: bool,
+    /// Set at the timeout, when its piece goes to another peer. A late reply counts until then.
+    retain_until_ms: Option<u64>,
 }
 
 pub(super) struct Download {
@@ -61,6 +61,7 @@ pub(super) struct Download {
     request_slot_count: u64,
     requests: BTreeMap<u64, SentRequest>,
     last_id: u64,
+    timeout_count: u64,
     pub sources: Sources,
 }
 
@@ -74,6 +75,7 @@ impl Download {
             request_slot_count: 1,
             requests: BTreeMap::new(),
             last_id: seed,
+            timeout_count: 0,
             sources: Sources::new(seed),
         }
     }
@@ -178,10 +180,10 @@ impl Download {
         let SentRequest {
             request,
             sent_ms,
-            is_timed_out,
+            retain_until_ms,
             ..
         } = self.requests.remove(&id)?;
-        if !is_timed_out {
+        if retain_until_ms.is_none() {
             self.sources.release_peer(peer, now_ms);
         }
         Self::requeue_piece(&mut self.pieces, id);
@@ -256,7 +258,7 @@ impl Download {
                 request,
                 attempt,
                 sent_ms: now_ms,
-                is_timed_out: false,
+                retain_until_ms: None,
             };
             outbox.timers.advance_timer(
                 Timer::Download,
@@ -274,8 +276,8 @@ impl Download {
     fn time_out_requests(&mut self, context: &Context, outbox: &mut Outbox) {
         let now_ms = context.now.monotonic_ms;
         self.requests.retain(|id, sent| {
-            if sent.is_timed_out {
-                return now_ms < sent.sent_ms + timing::MAX_SYNC_REPLY_AGE_MS;
+            if let Some(retain_until_ms) = sent.retain_until_ms {
+                return now_ms < retain_until_ms;
             }
             let deadline_ms = sent.get_deadline_ms(context, &self.sources);
             let is_connected = context.peers.get_status(sent.peer).is_some();
@@ -284,7 +286,9 @@ impl Download {
                 return true;
             }
             outbox.count_event(Event::SyncRequestTimedOut);
-            sent.is_timed_out = true;
+            self.timeout_count += 1;
+            sent.retain_until_ms =
+                Some(now_ms + timing::get_request_retention_ms(self.timeout_count));
             self.sources.release_peer(sent.peer, now_ms);
             let failure = if context.peers.is_responsive(sent.peer) {
                 self.sources

@@ -11,6 +11,7 @@ mod handoff;
 pub mod history_holders;
 pub mod index_repair;
 mod links;
+mod long_delays;
 pub mod lost_quorum;
 mod memory;
 pub mod rejoin;
