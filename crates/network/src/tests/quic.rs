@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::Duration;
 
+use bytes::Bytes;
 use delmora_link_proxy::get_source_ip;
 
 use super::harness::*;
@@ -66,17 +67,30 @@ fn short_partition_loses_nothing() {
     sender.assert_no_event();
 }
 
+/// The receiver can time out first. It then closes each lane with a separate datagram.
 #[test]
 fn one_way_cut_times_out_and_reconnects_after_the_heal() {
+    send_during_cut([1, 0], |payload| {
+        wait_until("all lanes release the payload", || payload.is_unique())
+    });
+}
+
+#[test]
+fn own_timeout_releases_the_queues_of_all_lanes_at_once() {
+    send_during_cut([1, 1], |payload| assert!(payload.is_unique()));
+}
+
+/// Calls `check_payload` after `Disconnected` and before the heal.
+fn send_during_cut(loss_periods: [usize; 2], check_payload: impl Fn(&Bytes)) {
     let cluster = Cluster::with_transport(Transport::Quic);
     let (relay, [mut sender, mut receiver]) = start_relayed_pair(&cluster);
-    relay.set_loss_periods([1, 0]);
+    relay.set_loss_periods(loss_periods);
     let payload = build_payload(0, 2_000_000);
     for lane in Lane::ALL {
         sender.send_messages(receiver.index, lane, vec![payload.clone(); 3]);
     }
     sender.wait_for_event(|event| matches!(event, Event::Disconnected { .. }));
-    assert!(payload.is_unique());
+    check_payload(&payload);
     relay.set_loss_periods([0, 0]);
     exchange_on_all_lanes(&mut sender, &mut receiver, b"resumed");
 }
