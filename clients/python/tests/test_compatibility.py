@@ -193,6 +193,7 @@ def test_version_3_receipts_file_verifies_and_is_written_again_unchanged():
 def test_config_file_connects_with_mutual_tls(devnet, start_proxy, tmp_path):
     tls = create_server_context(tmp_path)
     (tmp_path / "key.json").write_text(json.dumps({"version": 1, "id": 0, "secret_key": devnet.secret_keys[0].hex()}))
+    (tmp_path / "key.json").chmod(0o600)
     config_path = tmp_path / "bank.toml"
     config = f"""
         genesis_file = "{devnet.directory}/genesis.json"

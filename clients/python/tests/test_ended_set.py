@@ -89,11 +89,18 @@ def test_retired_keys_prove_no_expiry_without_an_honest_endpoint(devnet, start_p
         assert client.submit_transfers([transfer])[0].status != Status.EXPIRED
 
 
-@pytest.mark.xfail(reason="An open bug: journal/bugs/kb12-saved-proofs-after-set-change.md", strict=False)
-def test_a_receipt_from_write_receipts_stays_valid_after_its_signers_have_left(devnet, monkeypatch, tmp_path):
+@pytest.mark.parametrize(
+    "has_client",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="journal/bugs/kb12-saved-proofs-after-set-change.md"))],
+)
+def test_a_receipt_from_write_receipts_stays_valid_after_its_signers_have_left(
+    devnet, monkeypatch, tmp_path, has_client
+):
     transfer, path = devnet.sign_transfer(), tmp_path / "receipts.jsonl"
     with Client(devnet.genesis, devnet.urls[:4]) as client, path.open("w") as file:
-        write_receipts(file, [(transfer, client.submit_transfers([transfer])[0].receipt)])
+        write_proofs = client.write_receipts if has_client else write_receipts
+        write_proofs(file, [client.submit_transfers([transfer])[0].get_proof()])
+    assert devnet.run_command("verify", "--receipts", path).endswith("valid receipts: 1\n")
     genesis = Genesis.load(devnet.directory / "genesis.json")
     monkeypatch.setattr(genesis, "require_attesters", lambda _: require(False, ENDED_SET, SignerError))
     assert len(list(read_receipts(genesis, path))) == 1

@@ -7,7 +7,6 @@ import pytest
 from delmora import Network
 
 
-@pytest.mark.xfail(reason="An open bug: only the commands and the Rust client check the mode", strict=False)
 def test_a_member_key_that_every_user_can_read_is_refused(devnet, tmp_path):
     key_path, config_path = tmp_path / "key.json", tmp_path / "bank.toml"
     key_path.write_text(json.dumps({"id": 0, "secret_key": devnet.secret_keys[0].hex()}))
@@ -18,5 +17,7 @@ def test_a_member_key_that_every_user_can_read_is_refused(devnet, tmp_path):
         state_directory = "state"
         endpoints = [{{ validator = 0, url = "{devnet.urls[0]}" }}]
     """)
-    with pytest.raises((ValueError, PermissionError), match=r"key\.json"):
+    with pytest.raises(PermissionError, match=r"key\.json: mode 0644"):
         Network.load_config_file(config_path)
+    key_path.chmod(0o640)
+    assert Network.load_config_file(config_path).secret_keys == {0: devnet.secret_keys[0]}

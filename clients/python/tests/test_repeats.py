@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 from types import SimpleNamespace
 from uuid import UUID
 
+import httpx
 import pytest
 
 from delmora import Client, SignedTransfer, Status, Transfer, compute_expiry_ms, derive_transfer_id, sign_transfers
@@ -126,3 +127,18 @@ def test_only_an_expired_transfer_gets_a_new_date(short_window_devnet):
         assert verify_claim(genesis, replay, second.get_claim()) is None
         assert verify_claim(genesis, replay, second.get_claim(), second) is None
         assert verify_claim(genesis, replay, first.transfer.get_claim()).status == Status.FINALIZED
+
+
+def test_a_pending_id_keeps_an_expired_transfer_open_only_in_a_halt(devnet, start_proxy, monkeypatch):
+    def state_pending(path):
+        body = (1).to_bytes(4) + bytes([Status.PENDING.value]) + bytes(19)
+        return httpx.Response(200, content=body) if path.startswith("/v1/lookups?receipts") else None
+
+    expired = devnet.sign_transfer(expires_at_ms=devnet.genesis.genesis_time_ms - 1).decode_body()
+    with Client(devnet.genesis, [*devnet.urls[1:], start_proxy(bytes, intercept_path=state_pending)]) as client:
+        assert client.submit_transfers([devnet.sign_transfer()])[0].status == Status.FINALIZED
+        monkeypatch.setattr("delmora.id_check.HALT_TIMEOUT_S", 600)
+        assert client.check_transfers([expired])[0].status == Status.EXPIRED
+        monkeypatch.setattr("delmora.id_check.HALT_TIMEOUT_S", 0)
+        monkeypatch.setattr(client, "get_finalized_slot", lambda: 1)
+        assert client.check_transfers([expired])[0].status == Status.PENDING

@@ -211,8 +211,10 @@ fn convert_unapplied(
         PaymentStatus::Expired => (RowStatus::Expired, describe_expiry(payment.key, parameters)),
         PaymentStatus::Pending => (RowStatus::Pending, String::new()),
         PaymentStatus::RenewalPending => {
-            let deadline = TimeMs(payment.renewal_expiries_ms.iter().copied().max().unwrap_or(0));
-            let reason = format!("it expired under this date, but its renewal can take effect until {deadline}");
+            let reason = match payment.renewal_expiries_ms.iter().copied().max().map(TimeMs) {
+                Some(deadline) => format!("it expired under this date, but its renewal can take effect until {deadline}"),
+                None => "it expired under this date, but the chain is halted and a validator holds a transfer with its id".into(),
+            };
             (RowStatus::Pending, reason)
         }
         PaymentStatus::NotRenewable => (

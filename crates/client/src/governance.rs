@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 pub use self::effect::Activation;
 use self::effect::{find_activations, is_reflected, list_configurations};
-use self::statuses::{fetch_current_statuses, fetch_statuses, find_median};
+use self::statuses::{confirm_change_number, fetch_current_statuses, fetch_statuses, find_median};
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::timing::REQUEST_TIMEOUT;
@@ -64,7 +64,7 @@ impl Client {
     }
 
     /// Fails with [`Error::RecordRefused`] if the validators that do not lag find `change` invalid
-    /// apart from its approvals.
+    /// apart from its approvals, or if one states another number and at most f state its own.
     pub async fn check_change(&self, change: &Change) -> Result<(), Error> {
         let statuses = fetch_current_statuses(&self.pool).await?;
         let post = async |endpoint: EndpointIndex| {
@@ -76,7 +76,8 @@ impl Client {
         let admissions = self.pool.read_from_all(post).await?;
         (admissions.into_iter().reduce(Result::or))
             .unwrap_or(Ok(()))
-            .map_err(Error::RecordRefused)
+            .map_err(Error::RecordRefused)?;
+        confirm_change_number(&self.pool, &statuses, change.number)
     }
 
     /// Submits `change` to each validator that lacks it, until one states that its number is used.

@@ -13,7 +13,7 @@ use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
     AbsenceClaim, MemberId, Parameters, SecretKey, Transfer, TransferBody, TransferRef,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::bulk_lookup::visit_lookups;
 use crate::lookup::{MergedLookup, look_up_keys};
@@ -29,6 +29,8 @@ use crate::{
 const PROBED_WINDOW_COUNT: u64 = 3;
 /// A probe without a proof is repeated for this many slots, in which a block decides a pending transfer.
 const PROBE_RETRY_SLOTS: u32 = 8;
+/// The chain counts as halted if those slots are this late.
+const HALT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns the earliest block timestamp that [`Client::check_transfers`] covers for `deadline_ms`.
 pub fn compute_horizon_ms(deadline_ms: u64, parameters: &Parameters) -> u64 {
@@ -86,7 +88,8 @@ async fn visit_probes<E: From<Error>>(
         let start_search = |chunk: &[usize]| {
             let keys = Vec::from_iter(chunk.iter().map(|index| probes[*index]));
             let (pool, hung_endpoints) = (pool.clone(), Arc::clone(&hung_endpoints));
-            let search = async move { look_up_keys(&pool, &keys, &hung_endpoints).await };
+            let asks_all = keys.iter().any(|key| key.expires_at_ms.is_none());
+            let search = async move { look_up_keys(&pool, &keys, asks_all, &hung_endpoints).await };
             async { tokio::spawn(search).await.unwrap_or(Err(Error::Closed)) }
         };
         let searches = indices
@@ -266,12 +269,18 @@ impl Client {
         }
 
         let (probes, owner_indices) = plan_probes(pool, payments, &open_findings).await;
+        let (mut pending_probes, mut pending_indices) = (Vec::new(), Vec::new());
         visit_probes(pool, &probes, |probe_index, probe| {
             let (index, parameters) = (owner_indices[probe_index], pool.verifier.get_parameters());
             let findings = open_findings[index].as_mut().expect("its probes are open");
             // Even a use that is ignored leaves the rest of the window unproved.
             match probe.state {
-                _ if probes[probe_index].expires_at_ms.is_none() => {}
+                state if probes[probe_index].expires_at_ms.is_none() => {
+                    if state == BodyState::Pending {
+                        pending_probes.push(probes[probe_index]);
+                        pending_indices.push(index);
+                    }
+                }
                 BodyState::Absent => {}
                 BodyState::Indeterminate => findings.add_uncleared_window(&probe.reason),
                 _ => findings.add_uncleared_window("the validators gave no proof"),
@@ -281,10 +290,38 @@ impl Client {
             Ok::<_, E>(())
         })
         .await?;
+        // The pending body of an expired payment's id may be another machine's renewal. The status has
+        // no proof, so it counts only until the chain has had the blocks to decide that body.
+        if !pending_probes.is_empty() {
+            let has_advanced = self.wait_for_retry_slots().await?;
+            visit_probes(pool, &pending_probes, |probe_index, probe| {
+                let index = pending_indices[probe_index];
+                let findings = open_findings[index].as_mut().expect("its probes are open");
+                findings.evidence.has_undecided_body = !has_advanced;
+                let compare = |applied: TransferRef<'_>| has_same_content(index, applied);
+                findings.add_uses(probe.uses, &pool.verifier.get_parameters(), compare);
+                Ok::<_, E>(())
+            })
+            .await?;
+        }
         for (index, findings) in open_findings.into_iter().enumerate() {
             findings.map_or(Ok(()), |findings| visit(index, findings.into_result()))?;
         }
         Ok(())
+    }
+
+    /// Waits for `PROBE_RETRY_SLOTS` further proved slots. Returns `false` if the chain is halted.
+    async fn wait_for_retry_slots(&self) -> Result<bool, Error> {
+        let slot_interval =
+            Duration::from_millis(self.pool.verifier.get_parameters().slot_interval_ms);
+        let last_slot = self.get_finalized_slot().await? + u64::from(PROBE_RETRY_SLOTS);
+        let wait = async {
+            while self.get_finalized_slot().await? < last_slot {
+                sleep(slot_interval).await;
+            }
+            Ok(true)
+        };
+        (timeout(PROBE_RETRY_SLOTS * slot_interval + HALT_TIMEOUT, wait).await).unwrap_or(Ok(false))
     }
 
     /// Signs each of `bodies` again with the later `expires_at_ms`, but only if it provably expired

@@ -142,10 +142,12 @@ fn count_required_answers(pool: &Pool) -> usize {
 
 /// Asks one validator, then up to f more about the keys that it did not prove, so that no faulty one can hide a transfer.
 /// About a deadline that has passed it asks all others, since a validator that lags has no proof yet.
+/// With `asks_all` it does so about every key, since a pending transfer is on only one validator.
 /// It adds those that time out to `hung_endpoints`, and does not wait for them again.
 pub(crate) async fn look_up_keys(
     pool: &Pool,
     keys: &[LookupKey],
+    asks_all: bool,
     hung_endpoints: &Mutex<Vec<EndpointIndex>>,
 ) -> Result<Vec<MergedLookup>, Error> {
     pool.synchronize_configuration().await;
@@ -154,7 +156,18 @@ pub(crate) async fn look_up_keys(
     let read = |endpoint, part| request_lookups(pool, endpoint, part);
     while let Some((first, part, lookups)) = parts.read_next(pool, read).await? {
         let timeout = pool.scale_timeout(timeout);
-        merged.extend(ask_others(pool, part, first, lookups, timeout, hung_endpoints).await);
+        merged.extend(
+            ask_others(
+                pool,
+                part,
+                first,
+                lookups,
+                timeout,
+                asks_all,
+                hung_endpoints,
+            )
+            .await,
+        );
     }
     Ok(merged)
 }
@@ -166,6 +179,7 @@ async fn ask_others(
     first: EndpointIndex,
     mut lookups: Vec<MergedLookup>,
     timeout: Duration,
+    asks_all: bool,
     hung_endpoints: &Mutex<Vec<EndpointIndex>>,
 ) -> Vec<MergedLookup> {
     let open_indices: Vec<_> = (0..keys.len())
@@ -192,9 +206,9 @@ async fn ask_others(
         let deadline_ms = AbsenceClaim::from(*key).get_deadline_ms(&parameters);
         deadline_ms.is_some_and(|deadline_ms| deadline_ms < now_ms)
     };
-    while (keys.iter().zip(&lookups))
-        .any(|(key, lookup)| !lookup.is_proved && (missing_count > 0 || is_provable(key)))
-    {
+    while (keys.iter().zip(&lookups)).any(|(key, lookup)| {
+        !lookup.is_proved && (missing_count > 0 || asks_all || is_provable(key))
+    }) {
         if missing_count == 0 {
             requests.extend(alternatives.by_ref().map(ask_endpoint));
         }

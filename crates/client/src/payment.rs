@@ -145,6 +145,7 @@ impl Findings {
                 implied_deadlines_ms: payment.implied_expiries_ms.clone(),
                 uses: Vec::new(),
                 has_uncleared_window: false,
+                has_undecided_body: false,
                 reuses_ids: payment.reuses_ids,
             },
             uses: Vec::new(),

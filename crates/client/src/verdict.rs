@@ -72,6 +72,9 @@ pub(crate) struct Evidence {
     /// Whether a searched window may have a use that is not in `uses`.
     #[serde(default)]
     pub has_uncleared_window: bool,
+    /// Whether a validator states that it holds the id, and the chain produced too few blocks to decide that body.
+    #[serde(default)]
+    pub has_undecided_body: bool,
     /// Whether uses before the validity of the first date are ignored.
     #[serde(default)]
     pub reuses_ids: bool,
@@ -93,7 +96,7 @@ pub enum PaymentStatus {
     IdInUse,
     /// It, or another payment with its id, may have taken effect.
     Indeterminate,
-    /// It expired under the given date, and a recorded renewal may still take effect.
+    /// It expired under the given date, and a renewal may still take effect.
     RenewalPending,
     /// It expired under all of its deadlines.
     Expired,
@@ -201,6 +204,7 @@ pub(crate) fn decide_status(evidence: &Evidence) -> Decision {
         NotRenewable
     } else {
         match own.state {
+            BodyState::Absent if evidence.has_undecided_body => RenewalPending,
             BodyState::Absent if evidence.renewals.iter().all(is_absent) => Expired,
             BodyState::Absent => RenewalPending,
             BodyState::Pending => Pending,

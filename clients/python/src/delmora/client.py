@@ -6,10 +6,11 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import pairwise
-from typing import Self, TypeVar
+from typing import Self, TextIO, TypeVar
 from uuid import UUID
 
 from . import follower, id_check, statement, tip
+from .anchors import fetch_anchors
 from .block import Block
 from .configuration import Configuration
 from .deadline import check_assumed_window, check_deadline, get_time_ms
@@ -19,6 +20,7 @@ from .genesis import Genesis
 from .history import store_proofs
 from .payment import BodyState
 from .pool import Pool, UnavailableError
+from .receipt_file import Proof, write_anchored_receipts
 from .response import Answer, Status
 from .transfer import SignedTransfer, Transfer, encode_transfers
 from .verdict import KEY_BYTES, Result, verify_submission
@@ -112,7 +114,7 @@ class Client:
         forgotten, so only such a transfer is safe to submit under a date that may be new.
         """
         self._confirm_window()
-        return id_check.check_transfers(self._genesis, self._look_up_claims, list(transfers))
+        return id_check.check_transfers(self._genesis, self._search_claims, list(transfers))
 
     def renew_transfers(
         self, transfers: Iterable[Transfer], expires_at_ms: int, secret_keys: Mapping[int, bytes]
@@ -124,9 +126,14 @@ class Client:
         """
         self.fetch_configuration()
         check_assumed_window(self._genesis)
-        return id_check.renew_transfers(
-            self._genesis, self._look_up_claims, list(transfers), expires_at_ms, secret_keys
-        )
+        return id_check.renew_transfers(self._genesis, self._search_claims, list(transfers), expires_at_ms, secret_keys)
+
+    def write_receipts(self, file: TextIO, proofs: Iterable[Proof]) -> None:
+        """Write and flush the receipts, then append their anchors, which keep them valid under later validator sets.
+
+        An anchor exists 64 slots after its receipt. After an UnavailableError, the file has all receipts.
+        """
+        write_anchored_receipts(self._genesis, file, proofs, partial(fetch_anchors, self._pool))
 
     def _confirm_window(self) -> None:
         """Release 0.2.0 could upgrade a network from protocol version 1 to any window."""
@@ -134,10 +141,18 @@ class Client:
             self.fetch_configuration()
         check_assumed_window(self._genesis)
 
-    def _look_up_claims(self, queries: list[bytes]) -> list[MergedLookup]:
+    def _search_claims(self, queries: list[bytes]) -> list[MergedLookup]:
+        """The lookups of `id_check`, whose keys without an expiry are the ids of expired payments."""
+        if not queries or len(queries[0]) > KEY_BYTES:
+            return self._look_up_claims(queries)
+        # A pending transfer is on only one validator.
+        look_up_claims = partial(self._look_up_claims, asks_all=True)
+        return id_check.look_up_renewals(self._genesis, look_up_claims, self.get_finalized_slot, queries)
+
+    def _look_up_claims(self, queries: list[bytes], *, asks_all: bool = False) -> list[MergedLookup]:
         """`queries` are keys, either all with or all without an expiry."""
         path = "/v1/lookups?deadlines=true&" if queries and len(queries[0]) > KEY_BYTES else "/v1/lookups?"
-        look_up_chunk = partial(self._look_up_chunk, path + "receipts=true")
+        look_up_chunk = partial(self._look_up_chunk, path + "receipts=true", asks_all)
         if len(queries) <= CHUNK_SIZE:
             return look_up_chunk(queries)
         # A validator reads a whole block to build a receipt, so each request should cover few slots.
@@ -208,7 +223,7 @@ class Client:
         """Return the slot that one validator states for each query, unverified, or 0."""
         return resolve_items(self._pool, path, queries, b"".join, lambda _item, _endpoint, answer: answer.slot)
 
-    def _look_up_chunk(self, path: str, queries: list[bytes]) -> list[MergedLookup]:
+    def _look_up_chunk(self, path: str, asks_all: bool, queries: list[bytes]) -> list[MergedLookup]:
         genesis, lookups = self._genesis, [MergedLookup() for _ in queries]
 
         def conclude_item(item: int) -> MergedLookup | None:
@@ -224,6 +239,7 @@ class Client:
             # A validator that lags has no proof yet of a deadline that has passed, so all others are asked.
             deadline_ms = compute_claim_deadline_ms(genesis, queries[item])
             is_provable = deadline_ms is not None and deadline_ms < get_time_ms()
-            return None if is_provable or len(lookups[item].endpoints) <= genesis.max_faults else conclude_item(item)
+            is_open = asks_all or is_provable or len(lookups[item].endpoints) <= genesis.max_faults
+            return None if is_open else conclude_item(item)
 
         return resolve_items(self._pool, path, queries, b"".join, evaluate_answer, conclude_item=conclude_item)

@@ -21,6 +21,7 @@ UNPROVED_STATES = {
 STATUSES_WITHOUT_USE = {
     PaymentStatus.EXPIRED: Status.EXPIRED,
     PaymentStatus.PENDING: Status.PENDING,
+    PaymentStatus.RENEWAL_PENDING: Status.PENDING,
     PaymentStatus.INDETERMINATE: Status.INDETERMINATE,
 }
 

@@ -19,6 +19,8 @@ from .verdict import KEY_BYTES, Result
 PROBED_WINDOW_COUNT = 3
 # A probe without a proof is repeated for this many slots, in which a block decides a pending transfer.
 PROBE_RETRY_SLOTS = 8
+# The chain counts as halted if those slots are this late.
+HALT_TIMEOUT_S = 5
 LookUpClaims = Callable[[list[bytes]], list[MergedLookup]]
 
 
@@ -48,6 +50,25 @@ def look_up_probes(genesis: Genesis, look_up_claims: LookUpClaims, claims: list[
     return lookups
 
 
+def look_up_renewals(
+    genesis: Genesis, look_up_claims: LookUpClaims, get_finalized_slot: Callable[[], int], keys: list[bytes]
+) -> list[MergedLookup]:
+    """Look up the ids of expired payments. PENDING has no proof, so it counts only while the chain is halted."""
+    lookups = look_up_claims(keys)
+    indices = [index for index, lookup in enumerate(lookups) if lookup.state == BodyState.PENDING]
+    if not indices:
+        return lookups
+    slot_interval_s, last_slot = genesis.slot_interval_ms / 1000, get_finalized_slot() + PROBE_RETRY_SLOTS
+    deadline = time.monotonic() + PROBE_RETRY_SLOTS * slot_interval_s + HALT_TIMEOUT_S
+    while not (has_advanced := get_finalized_slot() >= last_slot) and time.monotonic() < deadline:
+        time.sleep(slot_interval_s)
+    for index, lookup in zip(indices, look_up_claims([keys[index] for index in indices]), strict=True):
+        lookups[index].uses += lookup.uses
+        if has_advanced:
+            lookups[index].state = BodyState.UNCONFIRMED
+    return lookups
+
+
 def collect_findings(
     genesis: Genesis, look_up_claims: LookUpClaims, payments: list[tuple[Transfer, ...]]
 ) -> list[Findings]:
@@ -74,6 +95,7 @@ def collect_findings(
     expired = [findings for findings in open_findings if findings.evidence.own.state == BodyState.ABSENT]
     for findings, lookup in zip(expired, look_up_claims([item.claims[0][:KEY_BYTES] for item in expired]), strict=True):
         findings.add_uses(lookup)
+        findings.evidence.has_undecided_body = lookup.state == BodyState.PENDING
     now_ms, probes = get_time_ms(), list[tuple[Findings, bytes]]()
     for findings in open_findings:
         key, deadlines_ms = (

@@ -25,6 +25,14 @@ def get_default_state_directory() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state", "delmora")
 
 
+def read_secret_file(path: Path) -> bytes:
+    """Raise PermissionError if users outside the owner's group may read `path`. Windows has no such mode."""
+    mode = path.stat().st_mode & 0o777
+    if os.name == "posix" and mode & 0o004:
+        raise PermissionError(f"{path}: mode {mode:04o} lets every user read a secret key; expected 0600")
+    return path.read_bytes()
+
+
 @dataclass(frozen=True)
 class Network:
     """`secret_keys` holds the 32-byte Ed25519 seeds by member."""
@@ -59,7 +67,7 @@ class Network:
                 tls = ssl.create_default_context(cafile=directory / files["ca_file"])
                 tls.load_cert_chain(directory / files["certificate_file"], directory / files["key_file"])
             if "key_file" in config:
-                key = json.loads((directory / config["key_file"]).read_bytes())
+                key = json.loads(read_secret_file(directory / config["key_file"]))
                 secret_keys[key["id"]] = bytes.fromhex(key["secret_key"])
             genesis = Genesis.load(directory / config["genesis_file"])
             load_configurations(genesis, directory / (config.get("state_directory") or get_default_state_directory()))

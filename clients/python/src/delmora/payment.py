@@ -31,6 +31,8 @@ class PaymentStatus(StrEnum):
     PAID_AFTER_DATE = auto()
     ID_IN_USE = auto()
     INDETERMINATE = auto()
+    # It expired under the given date, and a renewal may still take effect.
+    RENEWAL_PENDING = auto()
     EXPIRED = auto()
     # Nothing proves that it expired under the previous date.
     NOT_RENEWABLE = auto()
@@ -69,6 +71,8 @@ class Evidence:
     uses: list[IdUse] = field(default_factory=list)
     # Whether a searched window may have a use that is not in `uses`.
     has_uncleared_window: bool = False
+    # Whether a validator states that it holds the id, and the chain produced too few blocks to decide that body.
+    has_undecided_body: bool = False
 
     def list_bodies(self) -> list[BodyEvidence]:
         """Return the bodies, starting with that of the first date."""
@@ -101,5 +105,7 @@ def decide_status(evidence: Evidence) -> tuple[PaymentStatus, int | None]:
         return PaymentStatus.INDETERMINATE, None
     if evidence.previous and evidence.previous.state != BodyState.ABSENT:
         return PaymentStatus.NOT_RENEWABLE, None
+    if own.state == BodyState.ABSENT and evidence.has_undecided_body:
+        return PaymentStatus.RENEWAL_PENDING, None
     statuses = {BodyState.ABSENT: PaymentStatus.EXPIRED, BodyState.PENDING: PaymentStatus.PENDING}
     return statuses.get(own.state, PaymentStatus.UNKNOWN), None

@@ -27,6 +27,7 @@ LINE_PREFIX = b'{"version":'
 LINE_FIELDS = {SINGLE_VERSION: {"transfer", "receipt"}, SHARED_VERSION: {"transfer_count", "receipts", "anchors"}}
 # The receipts that are collected for one line, and the size of their encoding beyond which they are divided.
 MAX_COLLECTED_COUNT, MAX_SHARED_BYTES = 8192, 16 << 20
+MAX_ANCHORS_PER_LINE = 64
 INCLUSION_ONLY = (
     "a version 1 receipt proves only that a block includes the transfer; "
     "`delmora transfer status FILE --receipts FILE` fetches receipts that prove its effect"
@@ -98,15 +99,40 @@ def format_lines(proofs: Sequence[Proof]) -> Iterator[Json]:
             yield {"version": SHARED_VERSION, "transfer_count": len(run), "receipts": b64encode(data).decode()}
 
 
+def write_line(file: TextIO, line: Json, configuration_proofs: Sequence[Json], proof_count: int) -> int:
+    """Write `line` with the configuration proofs after the `proof_count` that `file` has. Return their new count."""
+    if new_proofs := configuration_proofs[proof_count:]:
+        line["configuration_proofs"] = new_proofs
+    file.write(json.dumps(line, separators=(",", ":")) + "\n")
+    return proof_count + len(new_proofs)
+
+
 def write_receipts(file: TextIO, proofs: Iterable[Proof]) -> None:
-    """Write the transfers with their receipts, and the configuration proofs that verify them."""
+    """Write the transfers with their receipts, and the configuration proofs that verify them, without a network.
+
+    The file verifies offline until the validator set changes. That of `Client.write_receipts` does so for ever.
+    """
     proof_count, remaining = 0, iter(proofs)
     while collected := list(islice(remaining, MAX_COLLECTED_COUNT)):
         configuration_proofs = max((receipt.configuration_proofs for _, receipt in collected), key=len)
         for line in format_lines(collected):
-            if new_proofs := configuration_proofs[proof_count:]:
-                line["configuration_proofs"], proof_count = new_proofs, proof_count + len(new_proofs)
-            file.write(json.dumps(line, separators=(",", ":")) + "\n")
+            proof_count = write_line(file, line, configuration_proofs, proof_count)
+
+
+def write_anchored_receipts(
+    genesis: Genesis, file: TextIO, proofs: Iterable[Proof], fetch_anchors: Callable[[set[int]], Iterator[Json]]
+) -> None:
+    """Implements `Client.write_receipts`."""
+    proofs = list(proofs)
+    write_receipts(file, proofs)
+    file.flush()
+    anchors = fetch_anchors({receipt.header.slot for _, receipt in proofs})
+    proof_count = max((len(receipt.configuration_proofs) for _, receipt in proofs), default=0)
+    empty_receipts = b64encode(encode_receipts([])).decode()
+    while collected := list(islice(anchors, MAX_ANCHORS_PER_LINE)):
+        line = {"version": SHARED_VERSION, "transfer_count": 0, "receipts": empty_receipts, "anchors": collected}
+        # A later validator set may have certified the anchors.
+        proof_count = write_line(file, line, genesis.configuration_proofs, proof_count)
 
 
 def parse_line(document: Json) -> list[Proof]:

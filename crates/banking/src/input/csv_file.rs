@@ -2,9 +2,10 @@
 
 use anyhow::{Result, anyhow, bail, ensure};
 use csv::{Reader, ReaderBuilder, StringRecord};
+use delmora_types::currency::get_decimal_count;
 
 use super::Column;
-use super::collector::RowCollector;
+use super::collector::{RowCollector, TEXT_COLUMNS};
 use super::identity::is_integer;
 use super::truncation::TruncationDetector;
 
@@ -41,6 +42,9 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
             last_column,
             Some(Column::CreditorMember | Column::Amount | Column::AmountMinor)
         );
+    // A lookup pays nothing, and a control sum detects any amount that was cut at a comma.
+    let checks_whole_amounts =
+        !collector.options.is_lookup && collector.options.control_sum.is_none();
     let (mut first_field_count, mut truncation) = (None, TruncationDetector::default());
     while reader.read_record(&mut record)? {
         if count_filled_fields(&record) == 0 {
@@ -104,9 +108,16 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
                 record.len(),
                 char::from(delimiter)
             ))
-        } else if let Some(amount) = amount_index
-            .filter(|_| delimiter == b',')
-            .and_then(|index| find_split_amount(&record, index))
+        } else if let Some(amount) = [amount_index, find_column(Column::AmountMinor)]
+            .into_iter()
+            .flatten()
+            .filter(|index| delimiter == b',' && !is_pair_quoted(source, &record, *index))
+            .find_map(|index| {
+                find_split_amount(&record, index).or_else(|| {
+                    let currency = get_field(currency_index).filter(|_| checks_whole_amounts)?;
+                    find_split_whole_amount(&record, &columns[..named_count], index, currency)
+                })
+            })
         {
             Err(format!(
                 "amount: {amount} may be one amount or two fields; quote it, or write the amount with its decimals"
@@ -133,21 +144,30 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
     Ok(())
 }
 
-/// Returns the index of a field such as `"12"34`, which the reader joins, or `"12`, which it closes.
-fn find_misquoted_field(source: &str, record: &StringRecord) -> Option<usize> {
+/// Iterates over the values of `record`, each with the part of `source` that starts at its field.
+fn iter_field_sources<'a>(
+    source: &'a str,
+    record: &'a StringRecord,
+) -> impl Iterator<Item = (&'a str, &'a str)> {
     let mut rest = source.trim_start_matches('\n');
-    for (index, value) in record.iter().enumerate() {
-        let mut length = value.len();
-        if let Some(quoted) = rest.strip_prefix('"') {
-            let tail = quoted.strip_prefix(&value.trim_end().replace('"', "\"\""));
-            if !tail.is_some_and(|tail| tail.trim_start().starts_with('"')) {
-                return Some(index);
-            }
+    record.iter().map(move |value| {
+        let (field_source, mut length) = (rest, value.len());
+        if rest.starts_with('"') {
             length += value.matches('"').count() + 2;
         }
         rest = rest.get(length + 1..).unwrap_or_default();
-    }
-    None
+        (value, field_source)
+    })
+}
+
+/// Returns the index of a field such as `"12"34`, which the reader joins, or `"12`, which it closes.
+fn find_misquoted_field(source: &str, record: &StringRecord) -> Option<usize> {
+    iter_field_sources(source, record).position(|(value, rest)| {
+        rest.strip_prefix('"').is_some_and(|quoted| {
+            let tail = quoted.strip_prefix(&value.trim_end().replace('"', "\"\""));
+            !tail.is_some_and(|tail| tail.trim_start().starts_with('"'))
+        })
+    })
 }
 
 /// Returns an amount such as `1,250.00` that occupies the field `index` and the next one.
@@ -162,6 +182,48 @@ fn find_split_amount(record: &StringRecord, index: usize) -> Option<String> {
         && group.len() == 3
         && fraction.len() <= 3;
     is_split.then(|| format!("{head},{tail}"))
+}
+
+/// Returns an amount such as `12,50` or `1,250` in the field `index` and the next one, if the record is
+/// also a row with that amount and without its empty last field.
+fn find_split_whole_amount(
+    record: &StringRecord,
+    columns: &[Option<Column>],
+    index: usize,
+    currency: &str,
+) -> Option<String> {
+    let (head, tail) = (
+        record.get(index)?.trim_start(),
+        record.get(index + 1)?.trim_end(),
+    );
+    if !is_integer(tail) {
+        return None;
+    }
+    let is_group = |group: &str| group.len() == 3 && is_integer(group);
+    let mut groups = head.split(['.', ' ', '\'', '\u{a0}', '\u{202f}']);
+    let is_whole = groups.next().is_some_and(is_integer) && groups.all(is_group);
+    let is_fraction = columns[index] == Some(Column::Amount)
+        && tail.len() <= get_decimal_count(&currency.to_ascii_uppercase())?;
+    let accepts_next_field = |column_index: usize| {
+        let next_field = record.get(column_index + 1).unwrap_or_default().trim();
+        match columns[column_index] {
+            None => true,
+            Some(Column::Id) => !next_field.is_empty(),
+            Some(Column::CreditorMember | Column::DebtorMember) => is_integer(next_field),
+            Some(column) => {
+                TEXT_COLUMNS.contains(&column) || record[column_index].trim().is_empty()
+            }
+        }
+    };
+    let is_split = is_whole
+        && (is_fraction || (head.len() <= 3 && is_group(tail)))
+        && (index + 1..columns.len()).all(accepts_next_field);
+    is_split.then(|| format!("{head},{tail}"))
+}
+
+/// Returns whether the field `index` or the next one is quoted in `source`, which has no misquoted field.
+fn is_pair_quoted(source: &str, record: &StringRecord, index: usize) -> bool {
+    (iter_field_sources(source, record).skip(index).take(2)).any(|(_, rest)| rest.starts_with('"'))
 }
 
 /// Counts the lines of one record that could be rows if its quotation marks were text: they have

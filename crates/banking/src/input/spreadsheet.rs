@@ -1,5 +1,6 @@
 //! Text that a spreadsheet converts to another type when it opens a CSV file, and saves differently.
 
+use delmora_types::currency::get_decimal_count;
 use unicode_normalization::UnicodeNormalization;
 use uuid::Uuid;
 
@@ -9,6 +10,9 @@ use crate::amount::is_decimal_number;
 /// A leading apostrophe marks a cell as text and may be removed. The others start a formula.
 const CELL_PREFIXES: [char; 5] = ['=', '+', '-', '@', '\''];
 const NUMBER_AFFIXES: &str = "+-%() $¢£¥€₹₩₽₺₪₫฿₱₴₦";
+/// The currency symbols in letters that locales write after a number, and those that they write before it.
+const CURRENCY_SUFFIXES: &str = "kr zł kč ft lei kn km din tl лв р руб грн ден 円 元 원";
+const CURRENCY_PREFIXES: &str = "kr fr sfr rs rp rm r s/";
 /// The month names and irregular abbreviations of English, German, French, Spanish, Italian,
 /// Portuguese and Dutch. A spreadsheet also accepts a prefix of at least three letters.
 const MONTH_NAMES: &str = "january february march april may june july august september october \
@@ -33,12 +37,33 @@ pub(super) fn is_convertible(text: &str) -> bool {
         || (folded.len() > 1 && folded.starts_with(CELL_PREFIXES))
         || matches!(folded.as_str(), "true" | "false")
         || (!is_integer(text) && is_formatted_number(&folded))
+        || is_currency_amount(&folded)
         || is_date_or_time(&folded)
 }
 
 fn is_formatted_number(text: &str) -> bool {
     let number = text.trim_matches(|character| NUMBER_AFFIXES.contains(character));
     is_decimal_number(number) || (number.replace(',', "").parse()).is_ok_and(f64::is_finite)
+}
+
+/// Recognizes amounts whose currency has letters, such as `100 kr`, `chf 100` and `r$5`. Letters that
+/// directly precede the digits, as in `r100`, are the usual form of a reference and do not count.
+fn is_currency_amount(text: &str) -> bool {
+    let number = text.trim_matches(|character: char| !character.is_ascii_digit());
+    let is_currency = |affix: &str, symbols: &str| {
+        let name = affix.trim().trim_end_matches('.');
+        symbols.split(' ').any(|symbol| symbol == name)
+            || get_decimal_count(&name.to_ascii_uppercase()).is_some()
+            || (name.len() <= 3 && name.ends_with('$'))
+    };
+    let has_currency = match text.split_once(number) {
+        Some(("", suffix)) => is_currency(suffix, CURRENCY_SUFFIXES),
+        Some((prefix, "")) => {
+            prefix.ends_with([' ', '$']) && is_currency(prefix, CURRENCY_PREFIXES)
+        }
+        _ => false,
+    };
+    has_currency && !number.is_empty() && is_formatted_number(number)
 }
 
 /// Recognizes dates and times that contain a word, such as `1jan`, `okt-27` and `12 am`.

@@ -26,8 +26,10 @@ use crate::statement::{STATEMENT_OUTPUT, StatementLine};
 pub enum PaymentStatus {
     /// The statement lists a transfer with the row's debtor and id.
     Paid,
-    /// It lists none, and covers the time from the row's horizon through its deadline. That says nothing about times outside the statement.
+    /// It lists none, and covers the whole chain through the row's deadline.
     NotPaid,
+    /// It lists none, and covers the time from the row's horizon through its deadline. The row may have been paid earlier.
+    NotPaidInPeriod,
     /// The same for the part of that time since an upgrade, before which there are no statements.
     NotPaidSinceUpgrade,
     /// It lists none, but lacks a part of that time or belongs to neither party.
@@ -70,7 +72,9 @@ impl StatementReport {
             let TransferKey { debtor_member, id } = row.get_key();
             let is_unpaid = matches!(
                 status,
-                PaymentStatus::NotPaid | PaymentStatus::NotPaidSinceUpgrade
+                PaymentStatus::NotPaid
+                    | PaymentStatus::NotPaidInPeriod
+                    | PaymentStatus::NotPaidSinceUpgrade
             );
             let [start, end] =
                 [self.times.start, self.times.end].map(|time| is_unpaid.then(|| time.to_string()));
@@ -182,8 +186,11 @@ pub fn verify_statement(
         let paid_slot = paid_slots[&row.get_key()];
         let status = match (paid_slot, deadline_ms) {
             (Some(_), _) => PaymentStatus::Paid,
+            // The claimant chooses the date, so the row may have been paid under any earlier one.
+            (None, Some(_)) if times.start.0 <= configuration.get_parameters().genesis_time_ms => {
+                PaymentStatus::NotPaid
+            }
             (None, Some(deadline_ms)) => {
-                // The claimant chooses the date, so the row may have been paid under an earlier one.
                 let horizon_ms = compute_horizon_ms(deadline_ms, configuration.get_parameters());
                 let id_validity_ms = (row.get_key().get_deadline_ms(0, window_ms))
                     .map_or(u64::MAX, |implied_ms| implied_ms.saturating_sub(window_ms));
@@ -208,7 +215,7 @@ pub fn verify_statement(
 /// `start` until after its deadline.
 fn classify_unpaid_row(valid_from_ms: u64, start: TimeMs, is_from_upgrade: bool) -> PaymentStatus {
     match (start.0 <= valid_from_ms, is_from_upgrade) {
-        (true, _) => PaymentStatus::NotPaid,
+        (true, _) => PaymentStatus::NotPaidInPeriod,
         (false, true) => PaymentStatus::NotPaidSinceUpgrade,
         (false, false) => PaymentStatus::NotCovered,
     }
@@ -222,8 +229,8 @@ mod tests {
     #[test]
     fn a_row_that_became_valid_after_the_upgrade_is_proved_unpaid() {
         for (valid_from_ms, is_from_upgrade, expected) in [
-            (1000, true, NotPaid),
-            (1000, false, NotPaid),
+            (1000, true, NotPaidInPeriod),
+            (1000, false, NotPaidInPeriod),
             (999, true, NotPaidSinceUpgrade),
             (999, false, NotCovered),
         ] {

@@ -124,12 +124,75 @@ fn a_cut_in_the_amount_of_a_single_row_is_refused() {
     assert!(result.is_err(), "the truncated amount is accepted");
 }
 
-/// An open bug: `journal/bugs/kb42-shifted-csv-columns.md`.
 #[test]
-#[should_panic = "the decimals become the remittance"]
 fn an_unquoted_decimal_comma_is_refused_in_a_row_without_its_last_field() {
-    let result = parse_amounts("id,creditor_member,currency,amount,remittance\nA,1,EUR,12,50\n");
-    assert_ne!(result, Ok(vec![1200]), "the decimals become the remittance");
+    for (names, values) in [
+        ("creditor_member,amount,remittance", "1,12,50"),
+        ("creditor_member,amount,remittance", "1,12,5"),
+        ("creditor_member,amount,remittance", "1,1,250"),
+        ("creditor_member,amount,remittance", "1,1 250,50"),
+        ("creditor_member,amount_minor,remittance", "1,1,250"),
+        (
+            "creditor_member,amount,creditor_account,remittance",
+            "1,12,50,FR76",
+        ),
+        ("amount,creditor_member,remittance", "12,1,2"),
+    ] {
+        assert_refused(
+            &format!("id,currency,{names}\nA,EUR,{values}\n"),
+            "may be one amount or two fields",
+        );
+    }
+}
+
+#[test]
+fn a_number_after_an_amount_is_accepted_if_the_row_has_one_reading() {
+    for (names, values) in [
+        (
+            "creditor_member,currency,amount,remittance",
+            "1,EUR,12.00,50",
+        ),
+        (
+            "creditor_member,currency,amount,remittance",
+            "1,EUR,\"12\",50",
+        ),
+        (
+            "creditor_member,currency,amount,remittance",
+            "1,EUR,12,\"50\"",
+        ),
+        (
+            "creditor_member,currency,amount,remittance",
+            "1,EUR,12,1001",
+        ),
+        (
+            "creditor_member,currency,amount,remittance",
+            "1,JPY,1200,50",
+        ),
+        (
+            "creditor_member,currency,amount_minor,remittance",
+            "1,EUR,1200,50",
+        ),
+        ("creditor_member,amount,remittance,currency", "1,12,50,EUR"),
+        (
+            "currency,amount,creditor_member,remittance",
+            "EUR,12,1,Rent",
+        ),
+        ("currency,amount,creditor_member", "EUR,12,1"),
+    ] {
+        let text = format!("id,{names}\nA,{values}\n");
+        assert_eq!(parse_amounts(&text), Ok(vec![1200]), "{text}");
+    }
+    let control_options = InputOptions {
+        control_sum: Some("12.00".into()),
+        ..get_default_options()
+    };
+    for options in [control_options, get_lookup_options()] {
+        parse_rows(
+            "id,creditor_member,currency,amount,remittance\nA,1,EUR,12,50\n",
+            &options,
+        )
+        .unwrap();
+    }
 }
 
 #[test]
@@ -229,6 +292,11 @@ fn ordinary_references_stay_valid() {
         "1234 5678 90",
         "a@b.example",
         "E1",
+        "INV 100",
+        "KR-100",
+        "EUR2027",
+        "FT 123",
+        "kr",
         "inf",
         "0194c1a07e5b4c3e9f103d2a5b6c7d8e",
         "12345e78901234567890123456789012",
@@ -283,10 +351,32 @@ fn an_export_is_read_whatever_text_its_transfers_have() {
     assert_eq!(parse_rows(text, &get_lookup_options()).unwrap().len(), 2);
 }
 
-/// An open bug: `journal/bugs/kb44-rewritten-references.md`.
+#[test]
+fn a_reference_that_is_an_amount_with_a_currency_in_letters_is_refused() {
+    for reference in [
+        "100 kr",
+        "100kr.",
+        "1 250,50 zł",
+        "100 Kč",
+        "100 руб.",
+        "100 EUR",
+        "CHF 100",
+        "Fr. 100",
+        "R$5",
+    ] {
+        let text = format_reference_file(reference);
+        assert_refused(
+            &text,
+            &Uuid::from_bytes(parse_id(reference, true).unwrap()).to_string(),
+        );
+        parse_rows(&text, &get_lookup_options()).unwrap();
+    }
+}
+
+/// A limit: `journal/bugs/kb44-rewritten-references.md`.
 #[test]
 #[should_panic = "the reference is accepted"]
-fn a_reference_that_is_an_amount_with_a_currency_in_letters_is_refused() {
-    let result = parse_amounts(&format_reference_file("100 kr"));
+fn a_reference_that_is_an_amount_in_only_one_locale_is_refused() {
+    let result = parse_amounts(&format_reference_file("R100"));
     assert!(result.is_err(), "the reference is accepted");
 }

@@ -425,9 +425,17 @@ async fn a_separate_payment_with_the_date_of_a_renewal_does_not_confirm_it() {
     );
 }
 
-/// An open bug: `journal/bugs/kb47-pending-renewal-is-expired.md`.
 #[tokio::test]
-#[should_panic = "the row is expired while its renewal is pending"]
+async fn a_false_pending_status_does_not_keep_an_expired_row_open() {
+    let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
+    (fixture.mock).set_behavior(3, Behavior::FixedStatus(TransferStatus::Pending));
+    let summary = fixture
+        .look_up_text(&format!("{HEADER}B,1,5,EUR"), 60)
+        .await;
+    assert_eq!(summary.counts, BTreeMap::from([(Expired, 1)]));
+}
+
+#[tokio::test]
 async fn a_pending_renewal_from_another_machine_keeps_its_row_open() {
     let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
     let text = format!("{HEADER}B,1,5,EUR");
@@ -447,11 +455,10 @@ async fn a_pending_renewal_from_another_machine_keeps_its_row_open() {
     let other_directory = tempfile::tempdir().unwrap();
     fixture.network.state_directory = other_directory.path().into();
     fixture.options.previous_date_ms = None;
+    // The validator that holds the renewal is asked last.
+    fixture.network.client_config.endpoints.reverse();
     let summary = fixture.look_up_text(&text, 60).await;
-    assert!(
-        !summary.counts.contains_key(&Expired),
-        "the row is expired while its renewal is pending"
-    );
+    assert_eq!(summary.counts, BTreeMap::from([(Pending, 1)]));
 }
 
 #[tokio::test]

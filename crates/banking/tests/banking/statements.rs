@@ -270,7 +270,7 @@ async fn a_later_date_and_statement_do_not_prove_a_paid_row_unpaid() {
     let rows = TransferFile::parse(text.as_bytes(), &mock.keys.genesis, &options)
         .unwrap()
         .rows;
-    for (from_slot, expected) in first_slots.into_iter().zip([NotPaid, NotCovered]) {
+    for (from_slot, expected) in first_slots.into_iter().zip([NotPaidInPeriod, NotCovered]) {
         let range = Range {
             from_slot: Some(from_slot),
             ..Range::default()
@@ -282,9 +282,7 @@ async fn a_later_date_and_statement_do_not_prove_a_paid_row_unpaid() {
     }
 }
 
-/// An open bug: `journal/bugs/kb9-unpaid-with-later-date.md`.
 #[tokio::test]
-#[should_panic = "a paid row is proved unpaid"]
 async fn a_date_beyond_the_horizon_does_not_prove_a_paid_row_unpaid() {
     let window_ms = delmora_types::Parameters::new(0).get_deduplication_window_ms();
     let mock = MockNetwork::start_in_past(4, 10 * window_ms).await;
@@ -320,5 +318,5 @@ async fn a_date_beyond_the_horizon_does_not_prove_a_paid_row_unpaid() {
     };
     assert_eq!(get_status(None, 8 * window_ms).await, Paid);
     let status = get_status(Some(from_slot), window_ms).await;
-    assert_ne!(status, NotPaid, "a paid row is proved unpaid");
+    assert_eq!(status, NotPaidInPeriod);
 }

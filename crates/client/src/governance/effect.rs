@@ -86,6 +86,26 @@ pub(super) fn list_configurations(verifier: &ProofVerifier) -> Vec<Configuration
     configurations
 }
 
+/// Returns a lower bound of the number of changes that brought the consecutive `configurations`.
+///
+/// A suspension and a new address need no change. One change can bring two configurations, of which
+/// the second has only its validator set (G4).
+pub(super) fn count_proved_changes(configurations: &[Configuration]) -> u64 {
+    let (mut set_count, mut other_count) = (0, 0);
+    for (previous, next) in configurations.iter().zip(&configurations[1..]) {
+        let has_member_change = next.get_members().iter().any(|member| {
+            previous.find_member(member.id).is_none_or(|known| {
+                known.public_key != member.public_key
+                    || (known.is_suspended && !member.is_suspended)
+            })
+        });
+        other_count +=
+            u64::from(has_member_change || previous.get_parameters() != next.get_parameters());
+        set_count += u64::from(previous.get_coin_public_key() != next.get_coin_public_key());
+    }
+    set_count.max(other_count)
+}
+
 /// Returns since when `operations` are in force without interruption, or `None` if they are not.
 pub(super) fn find_activations(
     configurations: &[Configuration],

@@ -6,6 +6,7 @@ use delmora_types::clock::get_unix_time_ms;
 use tokio::time::{Instant, sleep};
 
 use super::POLL_INTERVAL;
+use super::effect::{count_proved_changes, list_configurations};
 use crate::Error;
 use crate::failover::EndpointIndex;
 use crate::pool::Pool;
@@ -31,14 +32,16 @@ pub(super) async fn fetch_statuses(
     ))
 }
 
-/// Returns at least one status that reflects the highest slot that a listed validator proves.
+/// Returns at least one status that reflects the highest slot and all changes that a listed validator proves.
 pub(super) async fn fetch_current_statuses(
     pool: &Pool,
 ) -> Result<Vec<(EndpointIndex, ChangeStatus)>, Error> {
     let started_at = Instant::now();
     loop {
         let tip = find_tip(pool, get_unix_time_ms()).await?;
-        let statuses = fetch_statuses(pool, tip.slot).await?;
+        let mut statuses = fetch_statuses(pool, tip.slot).await?;
+        let change_count = count_proved_changes(&list_configurations(&pool.verifier));
+        statuses.retain(|(_, status)| status.next_change_number > change_count);
         if !statuses.is_empty() {
             return Ok(statuses);
         }
@@ -61,24 +64,26 @@ pub(super) fn find_median(statuses: &[(EndpointIndex, ChangeStatus)]) -> &Change
     sorted[(sorted.len() - 1) / 2]
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// An open bug: `journal/bugs/kb99-stale-change-status.md`.
-    #[test]
-    #[should_panic = "the false change number is used"]
-    fn one_of_two_validators_cannot_lower_the_change_number() {
-        let build_status = |next_change_number| ChangeStatus {
-            finalized_slot: Slot(100),
-            next_change_number,
-            next_validator_index: 4,
-            latest_configuration_number: 0,
-            scheduled: Vec::new(),
-            key_generation: None,
-        };
-        let statuses = [(0, build_status(1)), (1, build_status(2))];
-        let number = find_median(&statuses).next_change_number;
-        assert_eq!(number, 2, "the false change number is used");
+/// Fails unless an honest validator is among those that state `number`: f + 1 of `statuses`, or all.
+pub(super) fn confirm_change_number(
+    pool: &Pool,
+    statuses: &[(EndpointIndex, ChangeStatus)],
+    number: u64,
+) -> Result<(), Error> {
+    let describe_dissent = |(endpoint, status): &(EndpointIndex, ChangeStatus)| {
+        let stated = status.next_change_number;
+        (stated != number).then(|| {
+            pool.describe_failure(*endpoint, format_args!("next_change_number is {stated}"))
+        })
+    };
+    let dissents = Vec::from_iter(statuses.iter().filter_map(describe_dissent));
+    let max_faults = pool.verifier.get_configuration().get_max_faults();
+    if dissents.is_empty() || statuses.len() - dissents.len() > max_faults {
+        return Ok(());
     }
+    Err(Error::RecordRefused(format!(
+        "change number {number} is not confirmed ({}); retry, or list {} validators",
+        dissents.join("; "),
+        2 * max_faults + 1
+    )))
 }

@@ -402,7 +402,20 @@ impl Validator {
     fn look_up_keys(&self, body: &[u8], behavior: Behavior) -> Vec<TransferResult> {
         let look_up_claim = |claim: AbsenceClaim| {
             let result = self.find_result(claim, behavior);
-            result.unwrap_or(TransferResult::new(claim.key, TransferStatus::Unknown))
+            let is_open = |transfer: &Transfer| {
+                transfer.as_ref().get_key() == claim.key
+                    && transfer.as_ref().get_expires_at_ms() > get_unix_time_ms()
+            };
+            result.unwrap_or_else(|| {
+                let is_pending = claim.expires_at_ms == AbsenceClaim::UNKNOWN_EXPIRY
+                    && self.submitted_transfers.lock().iter().any(is_open);
+                let status = if is_pending {
+                    TransferStatus::Pending
+                } else {
+                    TransferStatus::Unknown
+                };
+                TransferResult::new(claim.key, status)
+            })
         };
         let claims =
             LookupRequest::decode_claims(body, true).expect("the client sends whole claims");

@@ -98,3 +98,25 @@ async fn a_transfer_that_the_certificate_may_not_submit_is_unauthorized() {
         "{result:?}"
     );
 }
+
+/// A limit: `journal/bugs/kb91-slow-links.md`.
+#[tokio::test]
+#[should_panic = "the late answer is missed"]
+async fn a_lookup_waits_for_the_only_current_validator_however_late_it_answers() {
+    let network = MockNetwork::start(4).await;
+    let transfers = [create_transfer(&network)];
+    network.finalize_transfers(&transfers).await;
+    network.set_behavior(0, Behavior::CutOff(Slot(0)));
+    network.set_behavior(1, Behavior::Silent);
+    let client = start_client_with(&network, |config| config.endpoints.truncate(2));
+    let answer_late = async {
+        tokio::time::sleep(Duration::from_secs(50)).await;
+        network.set_behavior(1, Behavior::Honest);
+        std::future::pending().await
+    };
+    let lookup = tokio::select! {
+        lookup = client.look_up_transfer(&transfers[0]) => lookup.unwrap(),
+        lookup = answer_late => lookup,
+    };
+    assert_ne!(lookup, Lookup::Unknown, "the late answer is missed");
+}

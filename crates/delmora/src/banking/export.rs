@@ -1,6 +1,9 @@
 //! What `delmora blocks` and `delmora statement` share.
 
+use std::fs::File;
 use std::io::{self, ErrorKind, Write, stdout};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -48,6 +51,14 @@ pub fn wait_for_stop(range: Range) -> impl Future<Output = io::Result<()>> {
     }
 }
 
+/// Returns whether `output` is a file or a pipe, as opposed to a terminal or `/dev/null`.
+fn can_save_output(output: BorrowedFd<'_>) -> bool {
+    (output
+        .try_clone_to_owned()
+        .and_then(|descriptor| File::from(descriptor).metadata()))
+    .is_ok_and(|metadata| !metadata.file_type().is_char_device())
+}
+
 impl ExportArguments {
     /// Runs `export` on the chosen output. A file has `json_kind` or `csv_kind`.
     pub fn run_export(
@@ -56,7 +67,8 @@ impl ExportArguments {
         export: impl AsyncFnOnce(Range, ExportFormat, &mut dyn Write) -> Result<Coverage>,
     ) -> Result<()> {
         let range = Range {
-            waits_for_anchors: self.output.is_some() && !self.follow,
+            waits_for_anchors: !self.follow
+                && (self.output.is_some() || can_save_output(stdout().as_fd())),
             ..self.range.into_range(self.follow)
         };
         let has_csv_extension = (self.output.as_ref().and_then(|path| path.extension()))

@@ -215,7 +215,7 @@ fn print_statement_report(
         .count();
     ensure!(
         unproved_count == 0,
-        "{unproved_count} of {} rows are not proved unpaid; the proof needs the statement of a party from four deduplication windows before a row's deadline, or from the first slot, until after it",
+        "{unproved_count} of {} rows are not proved unpaid; the proof needs the statement of a party from the first slot until after a row's deadline; a later start proves at most not_paid_in_period",
         report.rows.len()
     );
     Ok(())

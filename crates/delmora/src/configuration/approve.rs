@@ -37,7 +37,7 @@ pub(super) fn print_proposal(
     path: &Path,
     offline: &OfflineArguments,
 ) -> Result<(Proposal, Configuration)> {
-    let verifier = offline.load_verifier()?;
+    let verifier = offline.load_current_verifier()?;
     let proposal = Proposal::load(path, verifier.get_genesis().get_network_id())?;
     (verifier.add_proofs(&proposal.configuration_proofs))
         .with_context(|| format!("{}: configuration_proofs", path.display()))?;
@@ -102,7 +102,7 @@ mod tests {
         arguments: Arguments,
     }
 
-    /// An open bug: `journal/bugs/kb64-stale-approval-text.md`.
+    /// A limit of offline machines: `journal/bugs/kb64-stale-approval-text.md`.
     #[test]
     #[should_panic = "the change is described against an outdated configuration"]
     fn a_proposal_without_its_latest_configuration_proof_is_refused() {

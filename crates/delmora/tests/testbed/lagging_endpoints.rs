@@ -110,3 +110,41 @@ fn one_lying_validator_of_two_does_not_block_a_suspension() {
         assert_prints(path, &submit, &format!("(configuration {})", 2 * round + 2));
     }
 }
+
+#[test]
+fn one_of_two_validators_cannot_lower_the_change_number() {
+    let (network, _validators, directory) = start_network();
+    let (path, runtime) = (directory.path(), Runtime::new().unwrap());
+    let healthy = network.hosts[0].api_address.as_str();
+    let execute_change = |name, operations, number| {
+        write_client_config(path, "member", &[(0, healthy)]);
+        run_successfully(path, &approve_change(path, name, operations, 0..3));
+        let overrides = [("next_change_number", number), ("finalized_slot", u64::MAX)];
+        let liar = start_stale_endpoint(&runtime, healthy, &overrides);
+        write_client_config(path, "member", &[(3, &liar), (0, healthy)]);
+    };
+    let propose = "configuration propose --suspend-member 0 --config member.toml";
+    execute_change("size", "--max-block-bytes 1000000", 1);
+    assert_prints(path, propose, "wrote change-2.json");
+    // No proof distinguishes this change from the member's own suspension.
+    execute_change("suspension", "--suspend-member 1", 2);
+    assert_fails_with(path, propose, "change number 2 is not confirmed");
+}
+
+#[test]
+fn an_approver_with_a_config_sees_the_configuration_that_a_proposal_omits() {
+    let (network, _validators, directory) = start_network();
+    let path = directory.path();
+    let endpoints = [(0, network.hosts[0].api_address.as_str())];
+    write_client_config(path, "member", &endpoints);
+    approve_change(path, "size", "--max-block-bytes 1000000", 0..0);
+    assert_prints(path, SUSPEND, "(configuration 1)");
+    // This config has its own state directory.
+    std::fs::copy(path.join("member-key.json"), path.join("approver-key.json")).unwrap();
+    write_client_config(path, "approver", &endpoints);
+    assert_prints(
+        path,
+        "configuration show size.json --config approver.toml",
+        "configuration 1",
+    );
+}

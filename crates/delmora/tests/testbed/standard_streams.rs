@@ -32,6 +32,10 @@ fn a_failing_output_stream_gives_the_documented_exit_status() {
     let submit = "transfer submit --to 1 --amount 5 --currency EUR";
     run_successfully(directory, &format!("{submit} --receipts receipts.jsonl"));
     run_successfully(directory, "blocks --output export.jsonl");
+    // A pipe may be saved, so its export also waits for the anchor.
+    let export = run_successfully(directory, "blocks");
+    let trailer = export.lines().last().unwrap();
+    assert!(trailer.contains("\"type\":\"anchor\""), "{trailer}");
 
     // Each command with its exit status on a closed pipe and on a full disk.
     for (arguments, expected_statuses) in [
