@@ -9,7 +9,10 @@ A submission reads the record again when it ends as a duplicate, since a concurr
 
 **Option that failed.** Naming only the two dates of the command needs no record, but then a second renewal never exits with 0.
 
-**What remains.** A renewal to the very date of a separate payment with equal id and content has that payment's bytes. No evidence can tell them apart.
+**Limit: no fix is possible.** A renewal to the very date of a separate payment with equal id and content has that payment's bytes. Compare two histories in which January's row expired. In one, another machine renewed it to 1 February. In the other, it paid February's rent, dated 1 February.
+The ledger, this machine's files and the command are identical, but the right answers are "paid" and "unpaid". Answering "unpaid" in both makes the user pay a renewed row again.
+A signed field with the first date would distinguish them, but it changes the body that every stored receipt and the validators of 0.3.1 hash, and the ledger would still skip one of the two as a repeat.
+`a_separate_payment_with_the_date_of_a_renewal_does_not_confirm_it` is expected to fail.
 
 Tests: `a_later_use_is_found_at_any_age_and_is_not_taken_for_the_row`, and the model test. The tester's script passes.
 Cost: 24 bytes for each renewed row, and a writable `state_directory` for renewals. Rows that an earlier release or another machine renewed are `paid_after_date` under their first date.

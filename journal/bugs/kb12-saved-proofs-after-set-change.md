@@ -20,4 +20,12 @@ Receipts are saved at once as before, and their anchors follow in a line without
 
 The tester's script passes. It took the leaving validator from the files' last lines, which now have no `f + 1` signatures, so it takes it from the receipt's line.
 
-**Remains.** Files from `--follow`, standard output or Python's `write_receipts`, which has no client, have no anchors. They need `verify --config`, or the remedy of KB59.
+**Standard output and Python.** `blocks` and `statement` also wait if standard output is a file or a pipe; `a_failing_output_stream_gives_the_documented_exit_status` checks the trailer. Python's `Client.write_receipts` appends anchors: `test_a_receipt_from_write_receipts_stays_valid_after_its_signers_have_left`.
+
+**Remains.** These files have no anchors, and need `verify --config`, or the remedy of KB59:
+
+| Writer | Why |
+|---|---|
+| The function `delmora.write_receipts` | It has no connection, and a fresh receipt's anchor does not exist yet. That case of the test is expected to fail |
+| `statement --follow` | Each line's proof is written 64 slots before its anchor exists. Waiting delays every transfer by 16 s, and readers of 0.3.1 refuse a statement with added lines |
+| `blocks --follow` | Only the trailer needs an anchor, so waiting is possible. It was rejected: a supervisor that kills the command within 16 s of SIGINT would leave a file without a trailer, which never verifies |

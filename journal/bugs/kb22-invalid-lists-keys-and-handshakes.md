@@ -7,6 +7,7 @@ Known from the documents' caveats; a model tester showed all four parts on real 
 | A list in DER, or one before a truncated list, revoked nothing | The file was parsed whole or not at all | Each list is parsed alone. Bytes that may be an unreadable list make the file invalid | `a_list_revokes_whatever_precedes_or_follows_it` |
 | A file with only an unknown issuer's list withdrew all revocations | Any valid file replaced all entries | Entries are withdrawn only by a verified list of their issuer and distribution point, in a valid file | `only_a_verified_list_of_the_same_partition_withdraws_a_revocation` |
 | A member key of mode 0644 was used | The commands only warned | `MemberKey::load` refuses it, like every other key | `a_member_key_that_every_user_can_read_is_refused` |
+| Python's `load_config_file` still used such a key | It never read the mode | It raises `PermissionError`, by the same rule | `test_a_member_key_that_every_user_can_read_is_refused` |
 | Clients without a certificate delayed members' handshakes from 10 to 300 ms | One FIFO queue | Addresses take turns on the thread | `a_handshake_does_not_wait_for_the_backlog_of_another_address` |
 
 Each test fails without its fix. Three of the four scripts pass.

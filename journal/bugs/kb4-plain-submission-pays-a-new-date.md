@@ -13,3 +13,6 @@ The ledger remembers an id for one window, and a plain submission signs the dead
 Within the window, the second date is now a `Duplicate` instead of a false confirmation (KB40). The default id, a UUIDv7 without an expiry, has only one deadline. `check_transfers` and `renew_transfers` make the search.
 
 `a_plain_submission_under_a_new_date_does_not_pay_an_id_again` shows the bug, and is expected to fail. The tester's script still shows it.
+
+**Why it stays open.** A plain submission receives only signed bytes. The bytes of a mistaken new date equal those of a recurring payment under one reference, which the protocol defines as a new payment, and which `--reuse-ids` sends through this same call.
+Whatever the search finds, refusing one refuses the other. So a fix is possible only by withdrawing that rule, which breaks programs that rely on it, and then only up to the horizon (KB5).

@@ -15,4 +15,8 @@ The same kind of misread, from the testers' leads, is refused as well: `"12"34`,
 
 **Cost.** If only the rows end with a delimiter and two or more columns follow `currency`, the header needs that delimiter too.
 
-**Remains.** A row that both omits its empty last field and has an unquoted `12,50` is a valid row with other values. Only `--control-sum` shows it.
+**A row without its empty last field.** `A,1,EUR,12,50` has the header's number of fields, and paid 12.00 with the remittance `50`. It is now refused if both readings are rows: both fields are unquoted, the second fits the currency's decimals or is a group of thousands, and each later column accepts its right neighbor's value.
+Lookups skip this rule, so paid files can be checked, and so does a file with `--control-sum`, which decides between the readings. An intended `12` with the remittance `50` has the same bytes, and needs quotes, decimals or that option.
+Tests: `an_unquoted_decimal_comma_is_refused_in_a_row_without_its_last_field`, `a_number_after_an_amount_is_accepted_if_the_row_has_one_reading`.
+
+**Limit.** An unquoted comma in an account, in a row that also omits its empty last field, gives text in two text columns. Every ordinary row with accounts has that form, so no rule can refuse it.

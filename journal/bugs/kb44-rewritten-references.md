@@ -14,4 +14,8 @@ The rules also cover the text of rows without ids. The error names the UUID of t
 
 **Cost.** References such as `OUT-27` and `SET-1`, which are months in Portuguese, need their UUID or JSON Lines.
 
-**Remains.** The list follows spreadsheets' known conversions and was not run against Excel. It has the months of seven languages, and no currency that is written in letters, such as `100 kr`.
+**Currencies in letters.** A number with an ISO code or a locale's symbol, such as `100 kr`, `CHF 100` or `R$5`, is refused too: `a_reference_that_is_an_amount_with_a_currency_in_letters_is_refused`.
+
+**Limit.** The list follows spreadsheets' known conversions, was not run against Excel, and has the months of seven languages. No list is complete while ordinary files work: a spreadsheet's currency symbol is a setting of its machine, so any prefix can be one.
+`R100` is an amount in South Africa and an invoice number elsewhere, and the file does not name its locale. `a_reference_that_is_an_amount_in_only_one_locale_is_refused` is expected to fail.
+A second payment needs both forms to pass, so saving that reference as `R 100.00` is refused.

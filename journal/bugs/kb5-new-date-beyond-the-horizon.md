@@ -11,3 +11,7 @@ The record only adds probes, so a failure to write it is a warning. It also tell
 
 Tests: `a_file_that_this_machine_paid_is_refused_under_a_new_date_beyond_the_horizon`; `an_id_that_another_machine_paid_is_refused_beyond_the_horizon` is expected to fail. The tester's script passes.
 Cost: 24 bytes and an fsync for each file and date. A recurring file with exactly the same ids now needs `--reuse-ids` at any interval.
+
+**Why the rest stays open.** Another machine's payment is recorded only in the chain, and a validator's history is searched by window. A client that skips one window misses a payment in it, so a complete search grows with the chain's age.
+After one year that is 61 statuses from each of `f + 1` validators, or 122 certified claims, for every new row: at 15,000 rows a second and 100 validators, 31 million queries a second (calculated). Every payment would also stop while any cold store segment is unavailable.
+So no client can fix it at the required load. A validator could, with one permanent index of all ids, of at least 7.5 TB a year for the ids alone (calculated). Protocol version 1 remembered every id, and the window replaced that.

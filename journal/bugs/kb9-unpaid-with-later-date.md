@@ -4,10 +4,10 @@
 
 **Cause.** The statement had to cover only the validity of the claimed date.
 
-**Fix.** It has to start at the row's horizon, where `transfer submit` also ends its search for earlier uses, or at the first slot. For a UUIDv7 it also has to cover the id's own time.
+**First fix.** The statement had to start at the row's horizon, and cover a UUIDv7's own time. A claimant who moved the date by more than three windows still got `not_paid`.
 
-**Test.** `a_later_date_and_statement_do_not_prove_a_paid_row_unpaid`. The tester's script passes with `--member` added, which KB49 requires.
+**Fix.** Nothing in an id binds it to a date, so `not_paid` and exit status 0 need a statement from the start of the chain. One that only reaches the horizon gives `not_paid_in_period`, with the period, and exit status 1.
 
-**Cost.** A proof needs twelve days of the statement instead of three, with the default window.
+**Tests.** `a_later_date_and_statement_do_not_prove_a_paid_row_unpaid`, `a_date_beyond_the_horizon_does_not_prove_a_paid_row_unpaid`.
 
-**Remains.** A claimant who moves the date by more than three windows still gets `not_paid`, for the period that the output names. Nothing in a reference binds it to a date, so only a statement from the first slot excludes that, and requiring one would make every proof grow with the chain.
+**Cost.** An unconditional proof grows with the member's history, and a network that began with protocol version 1 has none. An auditor who knows when the debt arose can accept `not_paid_in_period` from twelve days of the statement.

@@ -6,10 +6,16 @@
 
 **Fix.** `governance/statuses.rs` asks every listed validator, and drops statuses below the highest proved slot. Each remaining validator gets the record for its own status. Success needs the proof of a slot that is stamped after the call: its `configuration_hash` names the last scheduled configuration, and the proved history must contain that one.
 
-**Rejected.** Signing every stated count at once: a liar would collect suspensions that become valid after later changes. A count above the lower median is signed only after a window and 3 s without a proof.
+**False change numbers.** No proof covers the number, and one of two validators could lower the median. `propose` then wrote a change that could not be executed, and a suspension was a window late.
 
-**Tests.** `lagging_endpoints.rs` in `crates/delmora/tests/testbed`.
+- Proved configurations give a lower bound (`count_proved_changes`), and a status below it is dropped. The bound misses cancellations, and changes that look like a member's own suspension or a validator's own move.
+- `propose` fails, and names the dissenting validators, unless all remaining ones or `f + 1` state its number.
+- A suspension is signed at once for each stated count. That was first rejected, since a liar collects records for later counts. But validators now resume a member only with a new key, which voids those records. Validators of 0.3.1 lack that rule, so under them a liar could suspend a member again that kept its key.
 
-**Remains.** No proof covers the change number. Liars that are half of the current listed validators can make `show` and `propose` use a false one, which yields a proposal that cannot be executed, and can delay a suspension by that window.
+**Rejected.** The highest number: approvals of a number that is too high become valid later.
+
+**Tests.** `lagging_endpoints.rs` in `crates/delmora/tests/testbed`. No test measures a suspension's delay.
+
+**Limit.** `show` prints the median, which can be false above the bound. One liar stops `propose` until it is unlisted, or `f + 1` others are listed.
 
 **Cost.** A hung listed validator adds 2 s to each poll. Repeating a finished command fails in a halt, or if this machine's clock is ahead by more than `--timeout`.

@@ -14,7 +14,7 @@ use delmora_types::{Hash, MemberKey, SecretKey, SignatureSet, Slot, ValidatorInd
 use futures_util::future::join_all;
 use http::StatusCode;
 use serde::Serialize;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 pub use self::effect::Activation;
 use self::effect::{find_activations, is_reflected, list_configurations};
@@ -32,8 +32,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const REFUSED_POLL_COUNT: u32 = 2;
 /// The same if all validators that answer may be faulty.
 const UNCONFIRMED_REFUSED_POLL_COUNT: u32 = 10;
-/// The time beyond `window` slots in which an accepted record gets its proof.
-const PROOF_MARGIN: Duration = Duration::from_secs(3);
 
 /// A validator's answer to a record: `Err` has the description of its refusal.
 type Admission = Result<(), String>;
@@ -156,20 +154,12 @@ impl Client {
 
     /// Suspends the member that owns `key`, and returns the proved configuration that did so.
     pub async fn suspend_member(&self, key: &MemberKey) -> Result<Vec<Activation>, Error> {
-        let (network_id, parameters) = (
-            self.get_genesis().get_network_id(),
-            self.get_genesis().get_parameters(),
-        );
-        let proof_due_at = Instant::now()
-            + Duration::from_millis(parameters.window * parameters.slot_interval_ms)
-            + PROOF_MARGIN;
-        // A record with too high a count becomes valid after a later change. So a count above the
-        // median is signed only once the median has brought no proof.
-        let build_record = |status: &ChangeStatus, median: &ChangeStatus| {
+        let network_id = self.get_genesis().get_network_id();
+        // A faulty validator can obtain a record for a later count. That one never becomes valid,
+        // because the member is resumed only with a new key.
+        let build_record = |status: &ChangeStatus| {
             let change_count = status.next_change_number.saturating_sub(1);
-            (status.next_change_number <= median.next_change_number
-                || Instant::now() >= proof_due_at)
-                .then(|| GovernanceRecord::sign_suspension(&network_id, key, change_count))
+            GovernanceRecord::sign_suspension(&network_id, key, change_count)
         };
         self.apply_operation(Operation::SuspendMember { id: key.id }, build_record)
             .await
@@ -201,16 +191,15 @@ impl Client {
             last_slot,
         };
         let record = action.sign(&configuration.get_network_id(), validator.index, secret_key);
-        self.apply_operation(operation, |_, _| Some(record.clone()))
-            .await
+        self.apply_operation(operation, |_| record.clone()).await
     }
 
     /// Sends a record to each validator whose status lacks the effect of `operation`, until a proof
-    /// shows that effect. `build_record` receives that status and the median one.
+    /// shows that effect. `build_record` receives that status.
     async fn apply_operation(
         &self,
         operation: Operation,
-        build_record: impl Fn(&ChangeStatus, &ChangeStatus) -> Option<GovernanceRecord>,
+        build_record: impl Fn(&ChangeStatus) -> GovernanceRecord,
     ) -> Result<Vec<Activation>, Error> {
         let submit_records = async {
             let mut refused_count = 0;
@@ -218,8 +207,7 @@ impl Client {
                 let statuses = fetch_current_statuses(&self.pool).await?;
                 let build_missing_record = |status: &ChangeStatus| {
                     let scheduled = status.apply_amendments(self.get_configuration());
-                    (!is_reflected(&operation, &scheduled))
-                        .then(|| build_record(status, find_median(&statuses)))?
+                    (!is_reflected(&operation, &scheduled)).then(|| build_record(status))
                 };
                 (self.post_records(&statuses, build_missing_record, &mut refused_count)).await?;
                 sleep(POLL_INTERVAL).await;

@@ -1,6 +1,7 @@
 //! `delmora configuration` with listed validators that lag, or state a false change number.
 
 use std::collections::HashMap;
+use std::path::Path;
 use std::sync::Arc;
 
 use serde_json::Value;
@@ -61,6 +62,14 @@ fn start_stale_endpoint(runtime: &Runtime, validator: &str, overrides: &[(&str, 
     address
 }
 
+/// Replaces `member-key.json`, and returns the command that resumes member 0 with the new key.
+fn approve_resumption(path: &Path, name: &str) -> String {
+    std::fs::remove_file(path.join("member-key.json")).unwrap();
+    run_successfully(path, &format!("keygen member --id 0 --exchange-dir {name}"));
+    let operations = format!("--set-member-key {name}/members/0.json --resume-member 0");
+    approve_change(path, name, &operations, 0..3)
+}
+
 #[test]
 fn one_current_validator_suffices_and_a_stale_suspension_is_no_success() {
     let (network, _validators, directory) = start_network();
@@ -70,7 +79,7 @@ fn one_current_validator_suffices_and_a_stale_suspension_is_no_success() {
     assert_prints(path, SUSPEND, "(configuration 1)");
     network.hosts[0].wait_for_slot(10);
     let stale = start_stale_endpoint(&runtime, healthy, &[]);
-    let submit = approve_change(path, "resume", "--resume-member 0", 0..3);
+    let submit = approve_resumption(path, "resume");
     assert_prints(path, &submit, "(configuration 2)");
 
     // This config has its own state directory, so it knows only what the stale validators prove.
@@ -105,7 +114,7 @@ fn one_lying_validator_of_two_does_not_block_a_suspension() {
         write_client_config(path, "member", &[(3, &liar), (0, healthy)]);
         assert_prints(path, SUSPEND, &format!("(configuration {})", 2 * round + 1));
         write_client_config(path, "member", &[(0, healthy)]);
-        let submit = approve_change(path, &format!("resume-{round}"), "--resume-member 0", 0..3);
+        let submit = approve_resumption(path, &format!("resume-{round}"));
         write_client_config(path, "member", &[(3, &liar), (0, healthy)]);
         assert_prints(path, &submit, &format!("(configuration {})", 2 * round + 2));
     }
