@@ -56,7 +56,7 @@ def test_every_known_issue_names_a_test_that_is_expected_to_fail():
         name
         for glob, pattern in [
             ("crates/**/*.rs", r"#\[should_panic.*\]\s+(?:async )?fn (\w+)"),
-            ("clients/python/tests/*.py", r"@pytest.mark.xfail.*\sdef (\w+)"),
+            ("clients/python/tests/*.py", r"(?s)pytest\.mark\.xfail.*?\sdef (\w+)"),
         ]
         for path in ROOT.glob(glob)
         for name in re.findall(pattern, path.read_text())

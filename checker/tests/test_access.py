@@ -123,7 +123,7 @@ class TlsValidator:
                 encode_key(sent) + bytes(8) + encode_key(foreign) + bytes(8),
                 {"auditor"},
             ),
-            (f"/v1/slots/{self.slot}/proof", None, {"client", "auditor"}),
+            (f"/v1/slots/{self.slot}/proof", None, {"client", "auditor", "prometheus"}),
             (f"/v1/members/7/statement{slots}", None, {"client", "auditor"}),
             (f"/v1/members/8/statement{slots}", None, {"auditor"}),
             (f"/v1/blocks/{self.slot}", None, {"auditor"}),

@@ -22,17 +22,6 @@ pub(crate) fn start_attesters(
     CheckScope::ALL.into_iter().map(start_thread).collect()
 }
 
-fn needs_history(reader: &LedgerReader, assertion: &Assertion) -> bool {
-    let Assertion::Absences(claims) = assertion else {
-        return true;
-    };
-    let state = reader.get_state();
-    let queries = claims
-        .iter()
-        .filter_map(|claim| state.find_history_query(claim));
-    !reader.can_answer_from_live_tables(&Vec::from_iter(queries))
-}
-
 fn start_attester(
     threads: &mut Threads,
     scope: CheckScope,
@@ -47,7 +36,7 @@ fn start_attester(
     threads.spawn_thread(name, move || {
         let mut throttle = LogThrottle::default();
         for assertion in receiver {
-            if scope == CheckScope::LiveIndex && needs_history(&reader, &assertion) {
+            if scope == CheckScope::LiveIndex && reader.needs_history(&assertion) {
                 inbox.send_input(Input::AssertionDeferred(assertion));
                 continue;
             }

@@ -73,16 +73,8 @@ impl Simulation {
         scope: CheckScope,
         assertion: &Assertion,
     ) -> Verdict {
-        let needs_history = match (assertion, self.get_ledger_reader(node)) {
-            (Assertion::Absences(claims), Some(reader)) => {
-                let state = reader.get_state();
-                let queries = claims
-                    .iter()
-                    .filter_map(|claim| state.find_history_query(claim));
-                !reader.can_answer_from_live_tables(&Vec::from_iter(queries))
-            }
-            _ => true,
-        };
+        let needs_history =
+            (self.get_ledger_reader(node)).is_none_or(|reader| reader.needs_history(assertion));
         if needs_history && scope == CheckScope::LiveIndex {
             self.push_input(node, Input::AssertionDeferred(assertion.clone()));
             return Ok(());

@@ -38,7 +38,7 @@ fn collect_endpoints() -> (Router<Arc<State>>, OpenApi) {
         (Member, routes!(submit::submit_transfers)),
         (MemberOrAuditor, routes!(lookup::get_transfer)),
         (MemberOrAuditor, routes!(lookup::look_up_transfers)),
-        (MemberOrAuditor, routes!(lookup::get_slot_proof)),
+        (AnyRole, routes!(lookup::get_slot_proof)),
         (MemberOrAuditor, routes!(statement::stream_statement)),
         (Auditor, routes!(blocks::get_block)),
         (Auditor, routes!(blocks::stream_blocks)),

@@ -147,18 +147,21 @@ fn small_requests_in_a_halt_are_refused_within_the_memory_limit() {
         let (response, _) = sender.ready().await?.send_request(request.unwrap(), true)?;
         response.await.map(|_| refused_count)
     };
+    let mut repeat_count = 0;
     let complete_connection = |_| {
         let closure_count = devnet.get_memory_closure_count();
         runtime.block_on(send_requests()).unwrap_or_else(|error| {
             // The HTTP/2 tables of the open connections exceed the client's share, and this one can
             // be among the largest. The closures free a fifth of the share, so a repeat must succeed.
             assert!(devnet.get_memory_closure_count() > closure_count, "{error}");
+            repeat_count += 1;
             runtime.block_on(send_requests()).unwrap()
         })
     };
     let refused_counts = Vec::from_iter((0..100).map(complete_connection));
     let refused_count: usize = refused_counts.iter().map(|count| count.load(Relaxed)).sum();
     assert!(refused_count > 200_000);
+    assert!(repeat_count <= 20, "{repeat_count} connections were closed");
     devnet.assert_healthy("400,000 requests");
     // The same requests at once. Their refusals exceed the client's share, which closes connections.
     runtime.block_on(join_all((0..100).map(|_| send_requests())));

@@ -21,6 +21,18 @@ impl LedgerReader {
         }
     }
 
+    /// Returns whether the check of `assertion` reads more than the live tables of the index.
+    pub fn needs_history(&self, assertion: &Assertion) -> bool {
+        let Assertion::Absences(claims) = assertion else {
+            return true;
+        };
+        let state = self.get_state();
+        let queries = claims
+            .iter()
+            .filter_map(|claim| state.find_history_query(claim));
+        !self.can_answer_from_live_tables(&Vec::from_iter(queries))
+    }
+
     fn check_absences(&self, claims: &[AbsenceClaim]) -> Result<bool> {
         // The state is read first, so that the lookup reflects every block before the deadlines.
         let state = self.get_state();
