@@ -75,6 +75,9 @@ class Devnet:
 
     def kill_validators(self, *indexes: int) -> None:
         self.send_signal(signal.SIGKILL, *indexes)
+        self.wait_for_exit(*indexes)
+
+    def wait_for_exit(self, *indexes: int) -> None:
         wait_until(lambda: all(has_exited(self.validators[i]["pid"]) for i in indexes), "validators exit")
 
     def restart_validators(self, *indexes: int) -> None:
