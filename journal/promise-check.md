@@ -212,3 +212,22 @@ The schedule ran once on `0097d4d`: 96 one-core and four two-core validator mach
 Of 1,029 slots, 70 were decided in backup views and 54 in sampled coin views. After the power loss, each of the last 24 blocks was on all 100 active disks. The model that changed the core started the scripts.
 
 It missed speed targets that were not its subject: the region caught up at 7.5 times real time, the longest stall with a quorum was 3.6 s, and repeats took 8.2% of the bytes from the halt to the last restart.
+
+## The fourth check
+
+A model that wrote none of the product's code committed the schedules as [one command](../docs/checker.md#the-schedule-for-one-machine). The checker's rules are unchanged.
+`overload` follows the first check's table, so its validators and the 3 s of its first kill may differ from earlier runs. These are all the runs, on a shared 32-core machine with slots of 250 ms and no network delays.
+
+| Commit | Schedule | Validators | Slots | Transfers applied | `pending` answers | The checker's violations | Fewest disks with one of the last 24 blocks |
+|---|---|---|---|---|---|---|---|
+| `38712f4` | `full` | 10 | 1,291 | 191,546 | 2,294 | 0 | 10 |
+| `c95f097` | `full` | 100 | 1,335 | 189,208 | 2,915 | 0 | 100 |
+| `38712f4` | `overload` | 8 | 498 | 198,576 | 2,967 | 0 | 8 |
+| `c95f097` | `overload` | 8 | 501 | 193,045 | 3,124 | 0 | 8 |
+| `c95f097` | `overload` | 8 | 500 | 197,214 | 2,907 | 0 | 8 |
+
+- In both `full` runs no transfer of the regular load was unfinished or expired. That of 100 validators took 384 s, and about 8 cores on average.
+- No slot reached a coin view, and a kill of all does not test fsync.
+- `full` hardly tests refusals: the checker got 6 and 1 `overloaded` answers, against 825 in the first `overload` run.
+- Before the fix of KB1, some overload runs had no violation either. Three runs therefore support that fix, and its simulator test shows it.
+- The testbed reported one P6 in the last run, which was [false](bugs/kb29-testbed-reports.md).
