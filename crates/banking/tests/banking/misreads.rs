@@ -380,3 +380,12 @@ fn a_reference_that_is_an_amount_in_only_one_locale_is_refused() {
     let result = parse_amounts(&format_reference_file("R100"));
     assert!(result.is_err(), "the reference is accepted");
 }
+
+/// A limit: `journal/bugs/kb42-shifted-csv-columns.md`.
+#[test]
+#[should_panic = "the shifted row is accepted"]
+fn an_unquoted_comma_in_an_account_is_refused_in_a_row_without_its_last_field() {
+    let header = "id,creditor_member,currency,amount,creditor_account,remittance";
+    let result = parse_amounts(&format!("{header}\nA,1,EUR,12.00,Smith, John\n"));
+    assert!(result.is_err(), "the shifted row is accepted");
+}

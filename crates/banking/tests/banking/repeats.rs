@@ -437,6 +437,17 @@ async fn a_false_pending_status_does_not_keep_an_expired_row_open() {
 
 #[tokio::test]
 async fn a_pending_renewal_from_another_machine_keeps_its_row_open() {
+    require_pending_renewal(true).await;
+}
+
+/// A limit: `journal/bugs/kb47-pending-renewal-is-expired.md`.
+#[tokio::test]
+#[should_panic = "the pending renewal is not reported"]
+async fn a_pending_renewal_at_an_unlisted_validator_keeps_its_row_open() {
+    require_pending_renewal(false).await;
+}
+
+async fn require_pending_renewal(is_holder_listed: bool) {
     let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
     let text = format!("{HEADER}B,1,5,EUR");
     fixture.options.previous_date_ms = Some(fixture.get_date_ms(60));
@@ -457,8 +468,15 @@ async fn a_pending_renewal_from_another_machine_keeps_its_row_open() {
     fixture.options.previous_date_ms = None;
     // The validator that holds the renewal is asked last.
     fixture.network.client_config.endpoints.reverse();
+    if !is_holder_listed {
+        fixture.network.client_config.endpoints.truncate(2);
+    }
     let summary = fixture.look_up_text(&text, 60).await;
-    assert_eq!(summary.counts, BTreeMap::from([(Pending, 1)]));
+    assert_eq!(
+        summary.counts,
+        BTreeMap::from([(Pending, 1)]),
+        "the pending renewal is not reported"
+    );
 }
 
 #[tokio::test]

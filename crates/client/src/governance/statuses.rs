@@ -87,3 +87,25 @@ pub(super) fn confirm_change_number(
         2 * max_faults + 1
     )))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A limit: `journal/bugs/kb99-stale-change-status.md`.
+    #[test]
+    #[should_panic = "the false change number is shown"]
+    fn one_of_two_validators_cannot_lower_the_shown_change_number() {
+        let build_status = |next_change_number| ChangeStatus {
+            finalized_slot: Slot(100),
+            next_change_number,
+            next_validator_index: 4,
+            latest_configuration_number: 0,
+            scheduled: Vec::new(),
+            key_generation: None,
+        };
+        let statuses = [(0, build_status(1)), (1, build_status(2))];
+        let number = find_median(&statuses).next_change_number;
+        assert_eq!(number, 2, "the false change number is shown");
+    }
+}
