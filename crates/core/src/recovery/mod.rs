@@ -4,6 +4,8 @@
 mod fetcher;
 mod proof_chain;
 mod rejoin;
+mod reply_delays;
+mod send_times;
 mod server;
 mod state_exchange;
 mod status;

@@ -241,9 +241,8 @@ fn an_origin_keeps_an_early_transfer_until_a_block_applies_it() -> Verdict {
     Ok(())
 }
 
-/// An open bug: `journal/bugs/kb16-backlog-on-narrow-links.md`. The load is a fifth of the link rate.
+/// See `journal/bugs/kb16-backlog-on-narrow-links.md`. The load is a fifth of the link rate.
 #[test]
-#[should_panic(expected = "the backlog does not clear")]
 fn the_backlog_of_a_halt_clears_on_narrow_links() {
     let report = run_benchmark(&parse_options("retry-storm --link-mbit-s 13")).unwrap();
     assert!(
