@@ -20,8 +20,28 @@ Seeds 1 and 2, 16 validators. The first two columns of the second row are from t
 In the first row the p99 is 2.2 and 1.6 s, against a target of 1.5 s. With 45 s of load it is 2.1 s, and nothing is unfinished. Both rows are cases of `check-targets`.
 
 **Still open: a flood that is sent only to leaders.** It stays within every pool's credit, and a leader cannot tell that no other validator has those batches. Adding `leader-only-origin` to the first row gives a p99 of 8.2 s, and of 11.8 s with 45 s of load.
-Every transfer of a bank with an honest home is finalized, within 17 s; 747 and 218 of the other banks' transfers are still open 10 s after the load. It is a known miss. A fix needs evidence that voters hold a batch before it is proposed, such as availability votes, which is a change of the protocol.
+Every transfer of a bank with an honest home is finalized, within 17 s; 747 and 218 of the other banks' transfers are still open 10 s after the load. It is a known miss.
 Limiting the origins whose batches a validator had to fetch was rejected: faulty relays could then limit honest origins, as a member could in [KB67](kb67-conflicts-cut-capacity.md).
+
+The stall comes from duplicate replies. Voters repeat their requests while the leader is still sending the first replies. The leader answers each repeat, and every other peer that was asked passes the batch on when it gets it. Replies reach 20 to 30 MB a second for each validator, against 4 MB of offers, and the longest uplink queue 4 s. One leader is slow at a time, so the rule of [KB16](kb16-backlog-on-narrow-links.md), which needs `f + 1` slow peers, does not help.
+
+An attempt added four rules to that one:
+
+1. A server sends a peer each batch once in 4 s, or again after a link reset.
+2. A fetched batch is passed on only to requesters of the own region.
+3. A repeat waits 4 ms longer for each missing batch of its proposal, at most 1 s.
+4. It waits twice the reply delay also below 300 ms.
+
+With seeds 1, 2, 4 and 5 (rule 1 with 2 s; seed 1 also with 4 s), nothing was unfinished and the maximum latency was 5.5 to 5.9 s. Without any one of the first three rules, some seed exceeded 10 s. It is not merged, because it lost three targets of `check-targets` and a test:
+
+| Case | Figure | Limit |
+|---|---|---|
+| `laggards` | At the tip in 1,464 ms, probably from rule 3 | 1,000 |
+| `retry-storm` with `selective-demand,false-co-holder,late-leader` | 5.15% repeats | 5 |
+| `repeat-flooder,silent-relay,abstainer,premature-timeouts` | p99 of 1,752, 1,200 and 1,372 ms with seeds 1, 2 and 5; without the rules 1,210, 1,589 and 1,507 | 1,500 |
+| `peer_over_its_reply_budget_is_refused_and_still_catches_up` | No request is refused, probably from rule 1 | |
+
+Not tried: exempting certified slots from rule 3, and charging a suppressed reply to the peer's budget.
 
 Cost: in `saturation` the small banks' p99 rises from 4.0 to 7.4 s.
 `leader-only-origin,silent-relay,abstainer,premature-timeouts` at 100 validators became a known miss, with a p99 of 1,563 ms instead of 1,494. Another seed has 2,185 instead of 2,180, so that is probably noise.
