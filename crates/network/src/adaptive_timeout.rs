@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 /// The timeout is halved after this multiple of its duration without an expiry.
 const DECAY_FACTOR: u32 = 10;
+/// A timeout that follows a measured round trip is at least this multiple of it.
+pub(crate) const TIMEOUT_ROUND_TRIP_COUNT: u32 = 4;
 
 /// Doubles at each expiry, and returns to its minimum while there is none.
 pub(crate) struct AdaptiveTimeout {
@@ -32,6 +34,14 @@ impl AdaptiveTimeout {
         self.duration
     }
 
+    /// Reverts the doublings that a path with `round_trip` does not need.
+    pub fn record_round_trip(&mut self, round_trip: Duration) {
+        let min_duration = self.min_duration.max(TIMEOUT_ROUND_TRIP_COUNT * round_trip);
+        while self.duration / 2 >= min_duration {
+            self.duration /= 2;
+        }
+    }
+
     pub fn record_expiry(&mut self, now: Instant) {
         self.duration = 2 * self.update_duration(now);
         self.changed_at = now;
@@ -41,6 +51,17 @@ impl AdaptiveTimeout {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_round_trip_reverts_only_the_doublings_that_it_does_not_need() {
+        for (round_trip_ms, expected_s) in [(0, 6), (1500, 6), (1501, 12), (8000, 48), (99_000, 96)]
+        {
+            let (mut timeout, now) = (AdaptiveTimeout::new(Duration::from_secs(6)), Instant::now());
+            (0..4).for_each(|_| timeout.record_expiry(now));
+            timeout.record_round_trip(Duration::from_millis(round_trip_ms));
+            assert_eq!(timeout.update_duration(now).as_secs(), expected_s);
+        }
+    }
 
     #[test]
     fn the_duration_doubles_at_each_expiry_and_decays_to_its_minimum() {

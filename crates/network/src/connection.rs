@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::adaptive_timeout::TIMEOUT_ROUND_TRIP_COUNT;
 use crate::framing::{Decoder, Encoder};
 use crate::greeting::Greeting;
 use crate::handle::SharedState;
@@ -19,8 +20,6 @@ use crate::{Event, Lane};
 /// The most that one link reads or writes before the other links have their turn. It also bounds
 /// the output that a blocked stream retains.
 pub(crate) const CHUNK_BYTES: usize = 128 << 10;
-/// The acknowledgement timeout is at least this many round trips.
-const TIMEOUT_ROUND_TRIP_COUNT: u32 = 4;
 
 pub(crate) struct Connection {
     link: LinkId,

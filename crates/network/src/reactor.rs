@@ -42,6 +42,9 @@ struct Link {
     has_timed_out: bool,
     /// The lower bound of the connection's acknowledgement timeout.
     timeout: AdaptiveTimeout,
+    /// The start of the round trip that ends with the peer's greeting. Unlike the transport's
+    /// estimate, it includes the delay behind a proxy.
+    round_trip_started_at: Option<Instant>,
 }
 
 pub(crate) struct Reactor {
@@ -100,6 +103,7 @@ impl Reactor {
                 needs_reset: false,
                 has_timed_out: false,
                 timeout: AdaptiveTimeout::new(ACKNOWLEDGEMENT_TIMEOUT),
+                round_trip_started_at: None,
             });
         }
         self.shared.counters.set_regions(&topology);
@@ -294,6 +298,11 @@ impl Reactor {
             &mut self.read_buffer,
             &mut self.events,
         )?;
+        if connection.peer_greeting.is_some()
+            && let Some(started_at) = link.round_trip_started_at.take()
+        {
+            link.timeout.record_round_trip(started_at.elapsed());
+        }
         let can_write = connection.send_messages(shared, &mut self.write_buffer)?;
         if connection.is_flushed() {
             let has_lost_messages =
@@ -331,6 +340,8 @@ impl Reactor {
         }
         link.has_timed_out = false;
         link.dialed_at = is_dialed.then(Instant::now);
+        // A dial's `started_at` can precede the end of a partition.
+        link.round_trip_started_at = link.dialed_at.or(Some(started_at));
         let greeting = self.shared.build_greeting(id.peer);
         let previous = link
             .connection

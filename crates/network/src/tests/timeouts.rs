@@ -123,3 +123,19 @@ fn a_handshake_above_the_handshake_timeout_connects() {
     let [mut left, mut right] = [0, 1].map(|index| cluster.start_validator(index));
     exchange_on_all_lanes(&mut left, &mut right, b"connected");
 }
+
+/// Keepalives and the receive timeout both count liveness checks, so speed has no effect.
+#[test]
+fn an_earlier_expiry_does_not_lengthen_the_timeout_on_a_fast_path() {
+    let cluster = Cluster::new();
+    let _validator = cluster.start_validator(0);
+    for _ in 0..2 {
+        let (mut session, mut socket) =
+            connect_silent_peer(&cluster, 1, Lane::Consensus, GREETING_WITH_KEEPALIVES);
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        while session.read_tls(&mut socket).is_ok_and(|count| count > 0) {}
+        let state = session.process_new_packets().unwrap();
+        let keepalive_bytes = state.plaintext_bytes_to_read() - GREETING_WITH_KEEPALIVES.len();
+        assert_eq!(keepalive_bytes / size_of::<u32>(), 3, "keepalives in 18 s");
+    }
+}
