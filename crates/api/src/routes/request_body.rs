@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use delmora_types::api::{MalformedTransfer, SubmitRequest};
 use http_body_util::BodyExt;
-use serde::de::{self, DeserializeOwned, SeqAccess};
+use serde::de::{self, DeserializeOwned, SeqAccess, Unexpected};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use tokio::time::timeout;
@@ -91,6 +91,9 @@ pub(super) fn decode_submission(
 
 /// Elements past this count are not stored, since `[0,0,...]` takes eight times its size to index.
 const MAX_JSON_ELEMENTS: usize = 100_000;
+/// Longer elements are not decoded, since an error quotes a string at up to six times its size.
+/// A valid transfer with every character escaped takes about half of this.
+const MAX_JSON_TRANSFER_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 struct JsonElements<'a> {
@@ -103,6 +106,11 @@ impl<'de> de::Visitor<'de> for JsonElements<'de> {
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("an array of transfers")
+    }
+
+    /// The default implementation quotes the whole string.
+    fn visit_str<E: de::Error>(self, _: &str) -> Result<Self, E> {
+        Err(E::invalid_type(Unexpected::Other("string"), &self))
     }
 
     fn visit_seq<A: SeqAccess<'de>>(mut self, mut sequence: A) -> Result<Self, A::Error> {
@@ -118,7 +126,7 @@ impl<'de> de::Visitor<'de> for JsonElements<'de> {
 
 fn split_json_submission(body: &[u8]) -> Result<JsonElements<'_>, ApiError> {
     fn visit_elements<'de, D: Deserializer<'de>>(input: D) -> Result<JsonElements<'de>, D::Error> {
-        input.deserialize_seq(JsonElements::default())
+        input.deserialize_any(JsonElements::default())
     }
     #[derive(Deserialize)]
     #[serde(expecting = "an object with the field `transfers`")]
@@ -131,6 +139,11 @@ fn split_json_submission(body: &[u8]) -> Result<JsonElements<'_>, ApiError> {
 
 /// Decodes a whole JSON body. An error names the field.
 pub(super) fn decode_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
+    // The decoder's error would quote the whole string.
+    if body.trim_ascii_start().starts_with(b"\"") {
+        let cause = "invalid type: string, expected an object";
+        return Err(ApiError::invalid_field("body", cause));
+    }
     let mut deserializer = serde_json::Deserializer::from_slice(body);
     let value = serde_path_to_error::deserialize(&mut deserializer)
         .map_err(|error| convert_decode_error("body", &error))?;
@@ -149,15 +162,28 @@ fn decode_json_transfer(element: &RawValue) -> Candidate {
         id: Option<&'a RawValue>,
     }
     fn decode_field<T: DeserializeOwned>(field: Option<&RawValue>) -> Option<T> {
-        serde_json::from_str(field?.get()).ok()
+        let text = Some(field?.get()).filter(|text| text.len() <= MAX_JSON_TRANSFER_BYTES)?;
+        serde_json::from_str(text).ok()
     }
-    let mut deserializer = serde_json::Deserializer::from_str(element.get());
-    serde_path_to_error::deserialize(&mut deserializer).map_err(|error| {
-        let key: RawKey = serde_json::from_str(element.get()).unwrap_or_default();
+    let text = element.get();
+    let result = if text.len() > MAX_JSON_TRANSFER_BYTES {
+        Err(format!(
+            "the transfer exceeds the limit of {MAX_JSON_TRANSFER_BYTES} bytes of JSON"
+        ))
+    } else {
+        serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_str(text))
+            .map_err(|error| truncate_message(error.to_string(), MAX_REASON_BYTES))
+    };
+    result.map_err(|reason| {
+        let key = if text.starts_with('"') {
+            RawKey::default()
+        } else {
+            serde_json::from_str(text).unwrap_or_default()
+        };
         MalformedTransfer {
             debtor_member: decode_field(key.debtor_member),
             id: decode_field(key.id),
-            reason: truncate_message(error.to_string(), MAX_REASON_BYTES),
+            reason,
         }
     })
 }

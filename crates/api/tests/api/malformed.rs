@@ -174,3 +174,32 @@ async fn exceeded_limits_are_named() {
         .body(r#"{"transfers": [0,0,0]}"#);
     expect_problem(request.send().await.unwrap(), 413, Some("transfers")).await;
 }
+
+/// The decoder's message would quote the whole string, at six times its size.
+#[tokio::test]
+async fn an_oversized_json_value_is_rejected_without_being_quoted() {
+    let fixture = Fixture::start().await;
+    let long_text = "\u{7f}".repeat(64 << 10);
+    let submit_json = |body: Value| fixture.build_post("/v1/transfers").json(&body).send();
+    let mut transfer = serde_json::to_value(&fixture.sign_transfers(0, [1])[0]).unwrap();
+    transfer["expires_at_ms"] = json!(long_text);
+    let body = json!({ "transfers": [transfer, long_text, { "debtor_member": long_text }] });
+    let SubmitResponse { results } = submit_json(body).await.unwrap().json().await.unwrap();
+    assert_eq!(get_statuses(&results), [Rejected; 3]);
+    assert!(results[0].id.is_some() && results[0].debtor_member.is_some());
+    for result in results {
+        let expected = "the transfer exceeds the limit of 65536 bytes of JSON";
+        assert_eq!(result.reason.as_deref(), Some(expected));
+    }
+    for (field, body) in [
+        ("transfers", json!({ "transfers": long_text })),
+        ("body", json!(long_text)),
+    ] {
+        let problem = expect_problem(submit_json(body).await.unwrap(), 400, Some(field)).await;
+        assert!(
+            problem.detail.contains("invalid type: string, expected"),
+            "{}",
+            problem.detail
+        );
+    }
+}
