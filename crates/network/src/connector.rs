@@ -187,15 +187,16 @@ impl Connector {
     }
 
     fn expire_handshakes(&mut self, now: Instant) {
-        let accept_timeout = self.accept_timeout.update_duration(now);
         let expired = (self.handshakes.iter())
-            .filter(|(_, handshake)| handshake.has_expired(now, accept_timeout))
+            .filter(|(_, handshake)| handshake.has_expired(now))
             .map(|(key, handshake)| (key, handshake.dialed_link));
-        let expired = Vec::from_iter(expired);
-        if expired.iter().any(|(_, link)| link.is_none()) {
-            self.accept_timeout.record_expiry(now);
-        }
-        for (key, link) in expired {
+        for (key, link) in Vec::from_iter(expired) {
+            // The expiry of a shorter timeout does not show that the current one is too short.
+            if link.is_none()
+                && self.handshakes[key].timeout >= self.accept_timeout.update_duration(now)
+            {
+                self.accept_timeout.record_expiry(now);
+            }
             if !link.is_some_and(|link| self.extend_attempt(link, key)) {
                 self.fail_handshake(key, &ErrorKind::TimedOut.into());
             }
@@ -242,8 +243,14 @@ impl Connector {
             return;
         };
         state.next_dial_at = Some(now + DIAL_INTERVAL);
-        let result = (self.transports.dial_address(address, link.lane))
-            .and_then(|stream| self.insert_handshake(Handshake::new(stream, address, Some(link))));
+        let result = (self.transports.dial_address(address, link.lane)).and_then(|stream| {
+            self.insert_handshake(Handshake::new(
+                stream,
+                address,
+                Some(link),
+                HANDSHAKE_TIMEOUT,
+            ))
+        });
         if let Err(error) = result {
             self.is_unreachable[link.peer.to_usize()] = true;
             self.log_warning(
@@ -310,7 +317,8 @@ impl Connector {
         address: SocketAddr,
     ) -> io::Result<()> {
         self.evict_excess_handshake();
-        self.insert_handshake(Handshake::new(stream, address, None))
+        let timeout = self.accept_timeout.update_duration(Instant::now());
+        self.insert_handshake(Handshake::new(stream, address, None, timeout))
     }
 
     /// At the limit, closes the oldest accepted handshake of the address that has the most, so

@@ -17,18 +17,26 @@ pub(crate) struct Handshake {
     /// The link that was dialed, or `None` for an accepted connection.
     pub dialed_link: Option<LinkId>,
     pub started_at: Instant,
+    /// Fixed at the start, so the expiry of another handshake does not extend it.
+    pub timeout: Duration,
     /// Replaces both timeouts of the one dial per link that waits for a slow path. Other dials
     /// continue beside it, so it does not delay the recovery from a partition.
     pub extended_timeout: Option<Duration>,
 }
 
 impl Handshake {
-    pub fn new(stream: Box<dyn Stream>, address: SocketAddr, dialed_link: Option<LinkId>) -> Self {
+    pub fn new(
+        stream: Box<dyn Stream>,
+        address: SocketAddr,
+        dialed_link: Option<LinkId>,
+        timeout: Duration,
+    ) -> Self {
         Self {
             stream,
             address,
             dialed_link,
             started_at: Instant::now(),
+            timeout,
             extended_timeout: None,
         }
     }
@@ -42,13 +50,12 @@ impl Handshake {
         self.extended_timeout.is_none() && self.is_connected()
     }
 
-    /// `accept_timeout` applies to an accepted connection.
-    pub fn has_expired(&self, now: Instant, accept_timeout: Duration) -> bool {
+    pub fn has_expired(&self, now: Instant) -> bool {
         let age = now - self.started_at;
         match (self.dialed_link, self.extended_timeout) {
-            (None, _) => age >= accept_timeout,
+            (None, _) => age >= self.timeout,
             (_, Some(timeout)) => age >= timeout,
-            _ => age >= HANDSHAKE_TIMEOUT || (age >= CONNECT_TIMEOUT && !self.is_connected()),
+            _ => age >= self.timeout || (age >= CONNECT_TIMEOUT && !self.is_connected()),
         }
     }
 

@@ -139,3 +139,23 @@ fn an_earlier_expiry_does_not_lengthen_the_timeout_on_a_fast_path() {
         assert_eq!(keepalive_bytes / size_of::<u32>(), 3, "keepalives in 18 s");
     }
 }
+
+#[test]
+fn idle_connections_do_not_extend_the_timeouts_of_pending_handshakes() {
+    let cluster = Cluster::new();
+    let _validator = cluster.start_validator(0);
+    let mut sockets = Vec::from_iter((0..8).map(|_| {
+        // Each connection expires in a separate timer period.
+        std::thread::sleep(Duration::from_millis(200));
+        let socket = connect_from(1, cluster.get_direct_address(0));
+        socket.set_nonblocking(true).unwrap();
+        socket
+    }));
+    wait_until("the idle connections are closed", || {
+        sockets.retain_mut(|socket| {
+            let result = socket.read_to_end(&mut Vec::new());
+            result.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+        });
+        sockets.is_empty()
+    });
+}
