@@ -67,6 +67,10 @@ impl Manifest {
 
     /// Returns to the earlier `tip`, and removes the tables that have later updates.
     pub fn rewind_to(&mut self, tip: IndexTip) -> Vec<Table> {
+        if tip.link.slot.0 == 0 {
+            // The history of another chain has no valid entry.
+            self.history = Default::default();
+        }
         // These entries are live again.
         let revived = Interval::new(tip.next_start_ms, self.tip.next_start_ms)
             .filter(|retention| self.history.overlaps(*retention))

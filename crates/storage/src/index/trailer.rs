@@ -1,4 +1,5 @@
 //! Versions 3 and 4 of the manifest and of the summary: each adds a trailer to the previous version.
+//! Version 5 adds one to the summary alone.
 //!
 //! An earlier release reads a later trailer as padding and does not write it. So a rollback opens
 //! these files, and the next upgrade detects that it has written them.
@@ -26,6 +27,18 @@ pub(super) fn encode_with_trailer(
     bytes.extend(encode_seeded(&(3_u8, trailer), xxh3_64(&bytes)));
     bytes.extend(encode_seeded(&4_u8, xxh3_64(&bytes)));
     bytes
+}
+
+/// Extends the result of [`encode_with_trailer`].
+pub(super) fn append_version_5_trailer(bytes: &mut Vec<u8>, trailer: &impl BorshSerialize) {
+    bytes.extend(encode_seeded(&(5_u8, trailer), xxh3_64(bytes)));
+}
+
+/// Inverse of [`append_version_5_trailer`].
+pub(super) fn decode_version_5_trailer<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+    let skip_value =
+        |offset: usize, _version| Some(offset + measure_checked(bytes.get(offset..)?)?);
+    Some(decode_trailer(bytes, (2..5).try_fold(0, skip_value)?, 5)?.0)
 }
 
 /// Decodes the trailer of `version` at `offset`. Also returns its end offset.

@@ -106,7 +106,7 @@ impl Shared {
                     .statements
                     .repair_period(&self.genesis, self.get_durable_slot());
             }
-            BackgroundTask::IndexHistory => self.index.run_history_step()?,
+            BackgroundTask::IndexHistory => self.index.run_history_step(self)?,
         }
         Ok(false)
     }

@@ -142,9 +142,9 @@ fn single_lost_object_is_covered_after_the_restore_of_a_backup() {
                 disks.local = original.local.create_snapshot();
                 let index = disks.open_index();
                 start_index(&chain, &index, max_replayed_count);
-                index.run_history_step().unwrap();
+                index.run_history_step(&chain).unwrap();
                 assert_eq!(count_uncovered_entries(&chain, &index), 0, "{name}");
-                index.run_history_step().unwrap();
+                index.run_history_step(&chain).unwrap();
             }
             check_coverage(&mut chain, &disks);
         }

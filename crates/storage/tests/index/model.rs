@@ -222,7 +222,7 @@ impl Chain {
     /// Runs each kind of background step once, and merges until they are on pace.
     pub fn run_steps(&self, index: &DiskIndex) -> Result<()> {
         while index.run_maintenance_step(index.get_tip().link.slot)? {}
-        index.run_history_step()?;
+        index.run_history_step(self)?;
         index.run_refill_step(self).map(drop)
     }
 

@@ -5,10 +5,8 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use delmora_storage::{
-    ColdStore, DiskFileSystem, DiskIndex, HistoryAnswer, HistoryQuery, IndexOptions,
-    MemoryFileSystem, OpenMode,
+    ColdStore, DiskFileSystem, DiskIndex, IndexOptions, MemoryFileSystem, OpenMode,
 };
-use delmora_types::IndexEntry;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::coverage::{count_uncovered_entries, start_index};
@@ -48,19 +46,6 @@ fn assert_undamaged(index: &DiskIndex) {
     );
 }
 
-/// Requires each entry, by a deadline that no earlier entry of its key can decide.
-fn assert_entries_found(chain: &Chain, index: &DiskIndex) {
-    for (&key, entries) in &chain.entries {
-        for entry in entries {
-            let deadline_ms =
-                Some(entry.retain_until_ms).filter(|time_ms| *time_ms != IndexEntry::PERMANENT);
-            let query = HistoryQuery { key, deadline_ms };
-            let answers = index.look_up_history(&[query], index.get_tip().link.slot);
-            assert_eq!(answers.unwrap(), [HistoryAnswer::Applied(*entry)]);
-        }
-    }
-}
-
 fn build_chain() -> Chain {
     let mut chain = Chain {
         last_permanent_slot: 10,
@@ -80,17 +65,17 @@ fn check_sample(directory: &Path, version: u32) {
     index.skip_to(build_tip(SLOT_COUNT));
     while load_missing_slots(&chain, &index, 50) {}
     chain.first_stored_slot = 200;
-    if version == 2 {
-        // The adopted history has every entry, but confirms no absence without the blocks.
+    if version < 5 {
+        // The summary identifies no chain, so the history is rebuilt from the blocks.
         (0..200).for_each(|_| chain.run_steps(&index).unwrap());
-        assert_entries_found(&chain, &index);
         assert!(chain.check_history(&index).unwrap() > 0);
         chain.first_stored_slot = 1;
     }
     chain.wait_until_complete(&index);
     assert_undamaged(&index);
 
-    let cold_store = ColdStore::from_memory(&load_files(&directory.join("cold")), 0);
+    let cold_disk = load_files(&directory.join("cold"));
+    let cold_store = ColdStore::from_memory(&cold_disk, 0);
     let local = DiskFileSystem::get_directory(&directory.join("index")).unwrap();
     let index = open_index(local, IndexOptions::SMALL, Some(cold_store)).unwrap();
     assert!(index.get_flushed_slot().0 > SLOT_COUNT - 10);
@@ -103,6 +88,15 @@ fn check_sample(directory: &Path, version: u32) {
     chain.first_stored_slot = 200;
     chain.catch_up(&index).unwrap();
     chain.check_complete(&index);
+    // The first start has rewritten the summary, so an empty disk needs no old block.
+    let disks = Disks {
+        cold: Some(cold_disk.create_snapshot()),
+        ..Disks::new(3, false)
+    };
+    let adopting_index = disks.open_index();
+    start_index(&chain, &adopting_index, 0);
+    chain.wait_until_complete(&adopting_index);
+    assert_undamaged(&adopting_index);
     // The scrub compares the parity.
     (0..500).for_each(|_| chain.run_steps(&index).unwrap());
     chain.push_mixed_slots(20);
@@ -130,6 +124,13 @@ fn version_4_sample_opens_and_grows() {
     let directory = tempfile::tempdir().unwrap();
     extract_sample("index-v4", directory.path());
     check_sample(directory.path(), 4);
+}
+
+#[test]
+fn version_5_sample_opens_and_grows() {
+    let directory = tempfile::tempdir().unwrap();
+    extract_sample("index-v5", directory.path());
+    check_sample(directory.path(), 5);
 }
 
 fn append_version_4_trailer(disk: &MemoryFileSystem, name: &str) {
@@ -191,5 +192,5 @@ fn new_sample_opens_and_grows() {
     save_files(&disks.local, &directory.path().join("index"));
     save_files(&disks.cold.unwrap(), &directory.path().join("cold"));
     export_sample("index", directory.path());
-    check_sample(directory.path(), 4);
+    check_sample(directory.path(), 5);
 }

@@ -2,7 +2,10 @@
 
 use std::fs;
 
-use delmora_storage::{IndexOptions, Ledger, MemoryFileSystem, StorageError};
+use delmora_storage::{
+    BackgroundTask, HistoryAnswer, HistoryQuery, IndexOptions, Ledger, MemoryFileSystem,
+    StorageError,
+};
 use delmora_types::{AbsenceClaim, Assertion, Outcome};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -223,4 +226,69 @@ fn index_of_a_fork_that_is_ahead_of_the_archive_is_discarded() {
     copy_index(&source, &target);
     let entries = read_entries(target.open_ledger().unwrap());
     assert!(entries == expected, "the index keeps entries of the fork");
+}
+
+/// Returns a machine of a chain with a short window, and one of its fork.
+fn create_forked_machines(has_cold_store: bool) -> [Machine; 2] {
+    [0, 1].map(|offset_ms| Machine {
+        chain: Box::leak(Box::new(ModelChain::generate_fork(
+            1, 300, 2_000, offset_ms,
+        ))),
+        ..Machine::new(MemoryFileSystem::new(offset_ms), has_cold_store)
+    })
+}
+
+/// Requires the history of a ledger that has executed all of `chain`.
+fn check_history(chain: &'static ModelChain, ledger: &Ledger) {
+    assert_eq!(ledger.get_reader().list_gaps(), []);
+    let control = Machine {
+        chain,
+        ..Machine::new(MemoryFileSystem::new(9), false)
+    };
+    let transfers = (chain.blocks.iter()).flat_map(|finalized| finalized.block.iter_transfers());
+    let queries = Vec::from_iter(transfers.map(|transfer| HistoryQuery {
+        key: transfer.get_key(),
+        deadline_ms: Some(transfer.get_expires_at_ms()),
+    }));
+    let [expected, answers] = [&control.fill_ledger(300), ledger]
+        .map(|ledger| ledger.get_reader().look_up_history(&queries).unwrap());
+    assert!(!expected.contains(&HistoryAnswer::Indeterminate));
+    for (answer, expected) in answers.iter().zip(&expected) {
+        assert_eq!(answer, expected);
+    }
+}
+
+#[test]
+fn empty_disk_does_not_adopt_the_history_of_a_fork() {
+    let [mut machine, fork] = create_forked_machines(true);
+    run_tasks(&fork.fill_ledger(200), 20);
+    machine.cold_disk = fork.cold_disk;
+    let mut ledger = machine.open_ledger().unwrap();
+    machine.chain.install_state(&mut ledger, 300).unwrap();
+    for _ in 0..1_000 {
+        use BackgroundTask::*;
+        // The fork's segments block the eviction.
+        for task in [
+            IndexHistory,
+            ArchiveAdopt,
+            ArchiveSync,
+            IndexMaintain,
+            IndexRefill,
+        ] {
+            while ledger.run_step(task).unwrap() {}
+        }
+        machine.chain.serve_gaps(&ledger.get_reader()).unwrap();
+    }
+    check_history(machine.chain, &ledger);
+}
+
+#[test]
+fn index_of_a_fork_is_discarded_with_its_history() {
+    let [machine, fork] = create_forked_machines(false);
+    run_tasks(&fork.fill_ledger(200), 20);
+    machine.fill_ledger(300);
+    copy_index(&fork, &machine);
+    let ledger = machine.open_ledger().unwrap();
+    run_tasks(&ledger, 200);
+    check_history(machine.chain, &ledger);
 }

@@ -1,19 +1,22 @@
 //! Moves history to the cold store, verifies it there, and adopts it after the loss of a disk.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use delmora_types::ChainLink;
 
 use super::{History, read_catalogs};
 use crate::checksum::encode_checked;
 use crate::file_system::OpenMode;
-use crate::index::DiskIndex;
 use crate::index::gap::Gap;
 use crate::index::interval::Interval;
 use crate::index::manifest::Manifest;
 use crate::index::page_writer::PageWriter;
 use crate::index::paged_file::{HISTORY_SUFFIX, TABLE_SUFFIX, format_file_name};
 use crate::index::table::select_random_page;
-use crate::index::trailer::{Versioned, decode_with_trailer, encode_with_trailer};
-use crate::{ColdStore, Result};
+use crate::index::trailer::{
+    append_version_5_trailer, decode_version_5_trailer, decode_with_trailer, encode_with_trailer,
+};
+use crate::index::{DiskIndex, KeyListSource};
+use crate::{ColdStore, Result, StorageError};
 
 const SUMMARY_NAME: &str = "v2-history.summary";
 const MAX_SUMMARY_BYTES: usize = 4 << 20;
@@ -26,18 +29,35 @@ struct Summary {
     /// `history` has every entry with a lower `retain_until_ms`.
     complete_below_ms: u64,
     history: History,
-    /// Its writer needed a recheck, so `history` may lack entries below `complete_below_ms`.
+    /// The tip of its writer, which identifies the chain of `history`. `None` before version 5.
     #[borsh(skip)]
-    is_unchecked: bool,
+    link: Option<ChainLink>,
 }
 
 impl Summary {
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let Versioned { body, version, .. } = decode_with_trailer::<Self, ()>(bytes)?;
         Some(Self {
-            is_unchecked: version == 2 || (version == 3 && !body.history.lost_ids.is_empty()),
-            ..body
+            link: decode_version_5_trailer(bytes).flatten(),
+            ..decode_with_trailer::<Self, ()>(bytes)?.body
         })
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = encode_with_trailer(self, &());
+        append_version_5_trailer(&mut bytes, &self.link);
+        bytes
+    }
+
+    /// Returns whether `source` has a block with `link`. That must not follow the tip of `manifest`,
+    /// which identifies the adopted history in the next summary.
+    fn is_in_chain(&self, manifest: &Manifest, source: &dyn KeyListSource) -> Result<bool> {
+        let Some(link) = self.link.filter(|link| link.slot <= manifest.tip.link.slot) else {
+            return Ok(false);
+        };
+        match source.read_key_list(link.slot) {
+            Err(StorageError::Corrupt { .. } | StorageError::NotFound { .. }) => Ok(false),
+            result => Ok(result?.0 == link),
+        }
     }
 
     /// Returns the gap that `manifest` needs when it takes the lost files of this summary. An index
@@ -46,21 +66,12 @@ impl Summary {
         let mut new_ids = self.history.lost_ids.clone();
         new_ids.retain(|id| !manifest.history.lost_ids.contains(id));
         // A live entry never depends on history.
-        let dead = Interval::new(self.get_missing_from_ms(), manifest.tip.next_start_ms - 1)?;
+        let dead = Interval::new(self.complete_below_ms, manifest.tip.next_start_ms - 1)?;
         Some(Gap {
             slots: Interval::FULL,
             positions: Interval::FULL,
             retention: (manifest.history.find_retention_of_files(&new_ids))?.intersect(dead)?,
         })
-    }
-
-    /// Returns the lowest `retain_until_ms` that a gap keeps after the adoption. It is never 0,
-    /// which marks a gap that can adopt.
-    fn get_missing_from_ms(&self) -> u64 {
-        match self.is_unchecked {
-            true => 1,
-            false => self.complete_below_ms,
-        }
     }
 }
 
@@ -86,7 +97,7 @@ fn get_complete_below_ms(manifest: &Manifest) -> u64 {
 
 impl DiskIndex {
     /// Does the background work that can wait for the cold store: adoption, uploads and scrubbing.
-    pub fn run_history_step(&self) -> Result<()> {
+    pub fn run_history_step(&self, source: &dyn KeyListSource) -> Result<()> {
         let mut state = self.uploads.lock();
         if let Some(store) = &self.context.cold_store {
             let summary = match &mut state.summary {
@@ -96,9 +107,11 @@ impl DiskIndex {
                     unread.insert(Summary::decode(&bytes).unwrap_or_default())
                 }
             };
-            self.adopt_history(summary);
+            // An unreadable block must not stop the uploads.
+            let adoption_result = self.adopt_history(summary, source);
             self.upload_history(store, summary)?;
             self.replace_damaged_object(store)?;
+            adoption_result?;
         }
         state.step_count += 1;
         match state.step_count.is_multiple_of(SCRUB_STEP_INTERVAL) {
@@ -108,7 +121,8 @@ impl DiskIndex {
     }
 
     /// Takes the history that skipped slots lack from `summary`, as far as that is complete.
-    fn adopt_history(&self, summary: &Summary) {
+    /// Until `source` shows that `summary` is of this chain, the gaps stay and are filled from blocks.
+    fn adopt_history(&self, summary: &Summary, source: &dyn KeyListSource) -> Result<()> {
         // The gap of a lost file starts later, and `summary` may list that very file.
         let is_covered = |manifest: &Manifest, gap: &Gap| {
             gap.retention.first == 0
@@ -117,8 +131,10 @@ impl DiskIndex {
                     .all(|id| summary.history.lost_ids.contains(id))
         };
         let manifest = self.get_manifest();
-        if !manifest.gaps.iter().any(|gap| is_covered(&manifest, gap)) {
-            return;
+        if !manifest.gaps.iter().any(|gap| is_covered(&manifest, gap))
+            || !summary.is_in_chain(&manifest, source)?
+        {
+            return Ok(());
         }
         self.lock_maintenance().change_manifest(|manifest| {
             let (covered, others): (Vec<Gap>, _) = manifest
@@ -127,7 +143,7 @@ impl DiskIndex {
                 .partition(|gap| is_covered(manifest, gap));
             manifest.gaps = others;
             manifest.add_gaps(covered.into_iter().filter_map(|gap| {
-                let [_, retention] = gap.retention.split_at(summary.get_missing_from_ms());
+                let [_, retention] = gap.retention.split_at(summary.complete_below_ms);
                 Some(Gap {
                     retention: retention?,
                     ..gap
@@ -142,11 +158,12 @@ impl DiskIndex {
             lost_ids.sort_unstable();
             lost_ids.dedup();
         });
-        let complete_below_ms = summary.get_missing_from_ms();
+        let complete_below_ms = summary.complete_below_ms;
         tracing::info!(
             complete_below_ms,
             "adopted the transfer history in the cold store"
         );
+        Ok(())
     }
 
     /// Moves the local history files to `store`, and then updates `summary` there.
@@ -159,7 +176,7 @@ impl DiskIndex {
             Summary {
                 complete_below_ms: get_complete_below_ms(&manifest),
                 history: manifest.history.clone(),
-                is_unchecked: false,
+                link: Some(manifest.tip.link),
             }
         };
         for name in directory.list_files()? {
@@ -168,10 +185,11 @@ impl DiskIndex {
                 directory.remove_file(&name)?;
             }
         }
-        let has_changed = encode_checked(&next_summary.history) != encode_checked(&summary.history);
+        let has_changed = summary.link.is_none()
+            || encode_checked(&next_summary.history) != encode_checked(&summary.history);
         if has_changed && next_summary.complete_below_ms >= summary.complete_below_ms {
             let file = directory.create_file(SUMMARY_NAME)?;
-            file.write_at(0, &encode_with_trailer(&next_summary, &()))?;
+            file.write_at(0, &next_summary.encode())?;
             store.upload_file(SUMMARY_NAME, &file)?;
             directory.remove_file(SUMMARY_NAME)?;
             *summary = next_summary;

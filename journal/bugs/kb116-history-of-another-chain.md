@@ -1,0 +1,9 @@
+# KB116: the index adopted the history of an abandoned chain
+
+- **Found by** a model tester: after all validators resumed from backups by override, an empty disk logged the adoption of the abandoned chain's summary.
+- **Cause:** the summary identified no chain. The discarding of an index of another chain also kept its history.
+- **Fix:** version 5 appends the writer's link to the summary. An adoption requires that block in the archive; otherwise the gaps are filled from blocks. A rewind to slot 0 clears the history.
+- **Rejected:** trusting a summary without a link, which keeps the bug for existing cold stores; a new object name, which a rollback would not read.
+- **Tests:** `empty_disk_does_not_adopt_the_history_of_a_fork`, `index_of_a_fork_is_discarded_with_its_history`.
+- **Cost:** an adoption waits for one block. A disk that is lost before the first start of this release rebuilds all history from blocks. A summary of another chain costs one block read in each history step during the rebuild.
+- **Limit:** history that an earlier release has adopted is not detected.
