@@ -3,8 +3,7 @@
 use std::fs;
 
 use delmora_storage::{
-    BackgroundTask, HistoryAnswer, HistoryQuery, IndexOptions, Ledger, MemoryFileSystem,
-    StorageError,
+    HistoryAnswer, HistoryQuery, IndexOptions, Ledger, MemoryFileSystem, StorageError,
 };
 use delmora_types::{AbsenceClaim, Assertion, Outcome};
 use rand::rngs::SmallRng;
@@ -262,21 +261,18 @@ fn check_history(chain: &'static ModelChain, ledger: &Ledger) {
 fn empty_disk_does_not_adopt_the_history_of_a_fork() {
     let [mut machine, fork] = create_forked_machines(true);
     run_tasks(&fork.fill_ledger(200), 20);
+    // The operator removes the fork's segments, which block the eviction.
+    let cold_root = fork.cold_disk.as_ref().unwrap().get_root();
+    for name in cold_root.list_files().unwrap() {
+        if name.ends_with(".segment") {
+            cold_root.remove_file(&name).unwrap();
+        }
+    }
     machine.cold_disk = fork.cold_disk;
     let mut ledger = machine.open_ledger().unwrap();
     machine.chain.install_state(&mut ledger, 300).unwrap();
-    for _ in 0..1_000 {
-        use BackgroundTask::*;
-        // The fork's segments block the eviction.
-        for task in [
-            IndexHistory,
-            ArchiveAdopt,
-            ArchiveSync,
-            IndexMaintain,
-            IndexRefill,
-        ] {
-            while ledger.run_step(task).unwrap() {}
-        }
+    for _ in 0..200 {
+        run_tasks(&ledger, 1);
         machine.chain.serve_gaps(&ledger.get_reader()).unwrap();
     }
     check_history(machine.chain, &ledger);
