@@ -20,3 +20,5 @@ Lookups skip this rule, so paid files can be checked, and so does a file with `-
 Tests: `an_unquoted_decimal_comma_is_refused_in_a_row_without_its_last_field`, `a_number_after_an_amount_is_accepted_if_the_row_has_one_reading`.
 
 **Limit.** An unquoted comma in an account, in a row that also omits its empty last field, gives text in two text columns. Every ordinary row with accounts has that form, so no rule can refuse it.
+
+**Regression.** A model tester found that the rule refused `KWD,12.500,1,12345678`, because it took the point for a thousands separator. With three decimals it no longer does: `an_amount_with_three_decimals_is_accepted_before_numeric_fields`.

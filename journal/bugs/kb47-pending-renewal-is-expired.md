@@ -16,3 +16,5 @@ Tests: `a_pending_renewal_from_another_machine_keeps_its_row_open`, `a_false_pen
 Only the signed body would distinguish them, and validators do not serve pending bodies. In both cases `expired` is true of its date, and a renewal from this machine pays nothing twice.
 
 Test: `a_recorded_renewal_is_pending_and_then_finalized_under_the_first_date`. The tester's script passes. Cost: a renewal that was recorded and never sent keeps its row `pending` until its deadline.
+
+A model tester showed the same limit with a listed validator that holds the renewal and is down during a halt.

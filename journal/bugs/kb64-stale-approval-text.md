@@ -16,3 +16,5 @@ No fix is possible on an offline machine. A member can suspend itself a second a
 The description names its configuration, and the manual has operators compare that online. `a_proposal_without_its_latest_configuration_proof_is_refused` is expected to fail.
 
 Test: `the_agreed_hash_covers_the_configuration_that_is_shown`, which fails with the old hash. Cost: 0.3.1 prints another hash for the same proposal.
+
+**Still open.** A model tester got outdated values without a warning through a partitioned validator. Left to try: requiring a slot that is stamped after the command's start, as for KB99.

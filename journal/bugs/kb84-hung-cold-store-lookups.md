@@ -29,3 +29,7 @@ The tester's script passes: three of three such transfers are `expired` while th
 ## Cost
 
 One more thread. Checks can take two fifths of a core instead of one fifth.
+
+## Still open
+
+A model tester hung the peers' cold store, and 24 concurrent old lookups made every fresh expiry `overloaded`: at the requester, both queues share 16 open requests. Left to try: a limit for each queue.

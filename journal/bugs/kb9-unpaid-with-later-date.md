@@ -11,3 +11,5 @@
 **Tests.** `a_later_date_and_statement_do_not_prove_a_paid_row_unpaid`, `a_date_beyond_the_horizon_does_not_prove_a_paid_row_unpaid`.
 
 **Cost.** An unconditional proof grows with the member's history, and a network that began with protocol version 1 has none. An auditor who knows when the debt arose can accept `not_paid_in_period` from twelve days of the statement.
+
+**Still open.** A model tester got `not_paid` for a paid row with an earlier date and a statement that ends before the payment. The printed period is true. Left to try: requiring that the statement ends near the verifier's clock.

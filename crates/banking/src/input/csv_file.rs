@@ -200,10 +200,14 @@ fn find_split_whole_amount(
         return None;
     }
     let is_group = |group: &str| group.len() == 3 && is_integer(group);
-    let mut groups = head.split(['.', ' ', '\'', '\u{a0}', '\u{202f}']);
+    let decimal_count = get_decimal_count(&currency.to_ascii_uppercase())?;
+    // In a currency with three decimals, `12.500` is no whole amount.
+    let is_separator = |character| {
+        " '\u{a0}\u{202f}".contains(character) || (character == '.' && decimal_count < 3)
+    };
+    let mut groups = head.split(is_separator);
     let is_whole = groups.next().is_some_and(is_integer) && groups.all(is_group);
-    let is_fraction = columns[index] == Some(Column::Amount)
-        && tail.len() <= get_decimal_count(&currency.to_ascii_uppercase())?;
+    let is_fraction = columns[index] == Some(Column::Amount) && tail.len() <= decimal_count;
     let accepts_next_field = |column_index: usize| {
         let next_field = record.get(column_index + 1).unwrap_or_default().trim();
         match columns[column_index] {

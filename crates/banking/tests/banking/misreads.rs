@@ -389,3 +389,10 @@ fn an_unquoted_comma_in_an_account_is_refused_in_a_row_without_its_last_field() 
     let result = parse_amounts(&format!("{header}\nA,1,EUR,12.00,Smith, John\n"));
     assert!(result.is_err(), "the shifted row is accepted");
 }
+
+#[test]
+fn an_amount_with_three_decimals_is_accepted_before_numeric_fields() {
+    let text = "id,currency,amount,creditor_member,creditor_account\n\
+        A,KWD,12.500,1,12345678\nB,KWD,0.250,1,12345678\n";
+    assert_eq!(parse_amounts(text), Ok(vec![12500, 250]));
+}
