@@ -145,11 +145,12 @@ async fn check_rows<'a>(
     };
     for ((row, _), status) in payable {
         let reason = format!("this run sent nothing, because of line {line}");
-        let status = match status {
-            PaymentStatus::Pending => RowStatus::Pending,
-            _ => RowStatus::NotSent,
-        };
-        writer.write_row(row, RowResult::new(status, reason))?;
+        match status {
+            PaymentStatus::Pending => {
+                writer.write_row(row, RowResult::new(RowStatus::Pending, reason))?
+            }
+            _ => writer.write_blocked_row(row, reason)?,
+        }
     }
     Ok(Vec::new())
 }

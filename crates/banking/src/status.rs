@@ -176,14 +176,7 @@ pub(crate) fn convert_result(
                 describe_date()
             ),
         ),
-        _ if is_dated => (
-            RowStatus::Indeterminate,
-            format!(
-                "the id paid {} at {time} under another date, {}, and nothing proves yet that this row does not take effect too; if the row is that payment, pass that date as --date or --previous-date; if it is a separate one, keep its id and date and submit it with --reuse-ids",
-                describe_content(applied),
-                describe_date()
-            ),
-        ),
+        _ if is_dated => (RowStatus::Indeterminate, result.reason),
         _ => (
             RowStatus::Indeterminate,
             describe_differences()

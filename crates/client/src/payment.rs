@@ -203,7 +203,7 @@ impl Findings {
         let applied = decision.use_index.map(|index| self.uses.swap_remove(index));
         let reason = match (decision.status, &applied) {
             (PaymentStatus::Indeterminate, Some((_, finality))) => format!(
-                "the id took effect under another deadline in slot {}, and nothing proves yet that this transfer does not take effect too",
+                "the id took effect under another deadline in slot {}, and too few validators state that this transfer did not",
                 finality.slot
             ),
             (PaymentStatus::Indeterminate, None) => self.reason,

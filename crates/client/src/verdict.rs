@@ -143,8 +143,10 @@ impl Evidence {
             matches!(body.state, BodyState::Absent | BodyState::Skipped)
                 || self.uses.iter().any(|id_use| id_use.excludes_body(body))
         };
-        // `Unknown` excludes nothing: those validators may lag, and any other may hold the body.
-        self.iter_bodies().all(is_excluded)
+        // Validators attest no absence for two windows after a use, so their statuses have to suffice.
+        ([&self.own].into_iter().chain(&self.previous))
+            .all(|body| body.state == BodyState::Unknown || is_excluded(body))
+            && self.renewals.iter().all(is_excluded)
     }
 }
 

@@ -103,7 +103,7 @@ class Findings:
         if status == PaymentStatus.CONFLICT:
             return build_conflict(applied, receipt)
         is_open = status == PaymentStatus.INDETERMINATE
-        detail = ", and nothing proves yet that this transfer does not take effect too" if is_open else ""
+        detail = ", and too few validators state that this transfer did not" if is_open else ""
         return build_other_use(Status.INDETERMINATE, applied, receipt, detail)
 
 

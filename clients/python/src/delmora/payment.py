@@ -92,8 +92,9 @@ def decide_status(evidence: Evidence) -> tuple[PaymentStatus, int | None]:
 
     if uses:
         deadline_ms, index = min((use.deadline_ms or 0, index) for index, use in enumerate(uses))
-        # UNKNOWN excludes nothing: those validators may lag, and any other may hold the body.
-        if not all(body.state == BodyState.ABSENT or any(use.excludes_body(body) for use in uses) for body in bodies):
+        # Validators attest no absence for two windows after a use, so their statuses have to suffice.
+        unpaid_states = (BodyState.ABSENT, BodyState.UNKNOWN)
+        if not all(body.state in unpaid_states or any(use.excludes_body(body) for use in uses) for body in bodies):
             return PaymentStatus.INDETERMINATE, index
         if not uses[index].has_same_content:
             return PaymentStatus.ID_IN_USE, index

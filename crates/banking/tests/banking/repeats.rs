@@ -143,14 +143,7 @@ async fn one_paid_row_of_a_large_file_with_a_new_date_stops_it_at_any_age_within
     for age in [1, 5, 11, 16, 21, 26, 31] {
         let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), age).await;
         let summary = fixture.submit_text(&text, 0).await.unwrap();
-        // Only the use at age 1 is retained through the new deadline.
-        let expected = if age == 1 {
-            PaidBeforeDate
-        } else {
-            Indeterminate
-        };
-        assert_counts(&summary, &[(expected, 1), (NotSent, 1001)], true);
-        assert!(summary.details[0].contains("--previous-date"), "{summary}");
+        assert_counts(&summary, &[(PaidBeforeDate, 1), (NotSent, 1001)], false);
         assert!(summary.details[0].starts_with("line 1003"), "{summary}");
         assert_eq!(fixture.count_sent_transfers(), 0);
     }
@@ -255,14 +248,14 @@ async fn a_file_that_this_machine_paid_is_refused_under_a_new_date_beyond_the_ho
         fixture.options.previous_date_ms = previous_age.map(|age| fixture.get_date_ms(age));
         assert_counts(
             &fixture.submit_text(&reordered, 0).await.unwrap(),
-            &[(Indeterminate, 2)],
-            true,
+            &[(PaidBeforeDate, 2)],
+            false,
         );
     }
     assert_counts(
         &fixture.look_up_text(&reordered, 0).await,
-        &[(Indeterminate, 2)],
-        true,
+        &[(PaidBeforeDate, 2)],
+        false,
     );
 
     // Without the record the file is a new one, whose submission is recorded in the same format.
@@ -381,7 +374,7 @@ async fn previous_date_signs_nothing_before_the_old_deadline_or_after_a_wrong_ol
         .submit_text(&format!("{HEADER}A,1,5,EUR"), 0)
         .await
         .unwrap();
-    assert_counts(&summary, &[(Indeterminate, 1)], true);
+    assert_counts(&summary, &[(PaidBeforeDate, 1)], false);
     assert_eq!(fixture.count_sent_transfers(), 0);
 }
 
@@ -545,7 +538,7 @@ async fn a_file_that_was_paid_after_the_next_date_does_not_confirm_the_next_file
     for (amount, expected) in [(5, PaidBeforeDate), (6, IdInUse)] {
         let text = format!("{HEADER}SWEEP,1,{amount},EUR\nB,1,7,EUR");
         let summary = fixture.submit_text(&text, 1).await.unwrap();
-        assert_counts(&summary, &[(expected, 1), (NotSent, 1)], true);
+        assert_counts(&summary, &[(expected, 1), (NotSent, 1)], false);
     }
     assert_counts(
         &fixture.look_up_text(&sweep, 1).await,
@@ -594,8 +587,8 @@ async fn a_sent_row_with_a_reused_id_is_open_although_no_listed_validator_holds_
     let mut fixture = Fixture::start(&text, 25).await;
     assert_counts(
         &fixture.look_up_text(&text, 0).await,
-        &[(Indeterminate, 1)],
-        true,
+        &[(PaidBeforeDate, 1)],
+        false,
     );
     fixture.options.reuses_ids = true;
     fixture.network.client_config.submit_timeout = Duration::from_millis(300);
@@ -657,7 +650,7 @@ async fn a_uuid_v7_that_was_paid_at_its_own_time_is_found_beyond_the_horizon() {
     let text = format!("{HEADER}{id},1,5,EUR");
     let fixture = Fixture::start(&text, 80).await;
     let summary = fixture.submit_text(&text, 0).await.unwrap();
-    assert_counts(&summary, &[(Indeterminate, 1)], true);
+    assert_counts(&summary, &[(PaidBeforeDate, 1)], false);
 }
 
 #[tokio::test]
@@ -703,8 +696,8 @@ async fn a_replayed_receipt_of_an_earlier_use_is_no_conflict() {
     let text = format!("{HEADER}RENT,1,950,EUR");
     assert_counts(
         &fixture.submit_text(&text, 0).await.unwrap(),
-        &[(Indeterminate, 1)],
-        true,
+        &[(IdInUse, 1)],
+        false,
     );
     fixture.options.reuses_ids = true;
     assert_counts(
@@ -763,7 +756,7 @@ async fn status_with_a_wrong_date_finds_the_payment_and_an_expired_row_names_its
 async fn a_row_with_only_an_expiry_is_checked_like_a_dated_one() {
     let text = format!("{HEADER}A,1,5,EUR");
     let fixture = Fixture::start(&text, 25).await;
-    for (added_ms, expected) in [(0, Indeterminate), (convert_age_to_ms(2), Rejected)] {
+    for (added_ms, expected) in [(0, PaidBeforeDate), (convert_age_to_ms(2), Rejected)] {
         let mut rows = fixture.parse_rows(&text, 0);
         let mut body = rows[0].unsigned.as_ref().to_body();
         body.expires_at_ms += added_ms;
@@ -775,11 +768,7 @@ async fn a_row_with_only_an_expiry_is_checked_like_a_dated_one() {
             &fixture.options,
             fixture.create_writer(),
         );
-        assert_counts(
-            &summary.await.unwrap(),
-            &[(expected, 1)],
-            expected == Indeterminate,
-        );
+        assert_counts(&summary.await.unwrap(), &[(expected, 1)], false);
     }
     assert_eq!(fixture.count_sent_transfers(), 0);
 }
