@@ -88,7 +88,8 @@ fn check_sample(directory: &Path, version: u32) {
     chain.first_stored_slot = 200;
     chain.catch_up(&index).unwrap();
     chain.check_complete(&index);
-    // The first start has rewritten the summary, so an empty disk needs no old block.
+    // The first history step rewrites the summary, so an empty disk needs no old block.
+    chain.run_steps(&index).unwrap();
     let disks = Disks {
         cold: Some(cold_disk.create_snapshot()),
         ..Disks::new(3, false)

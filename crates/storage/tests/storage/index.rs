@@ -272,7 +272,17 @@ fn empty_disk_does_not_adopt_the_history_of_a_fork() {
     let mut ledger = machine.open_ledger().unwrap();
     machine.chain.install_state(&mut ledger, 300).unwrap();
     for _ in 0..200 {
-        run_tasks(&ledger, 1);
+        use delmora_storage::BackgroundTask::*;
+        for task in [
+            IndexHistory,
+            ArchiveAdopt,
+            ArchiveSync,
+            ArchiveEvict,
+            IndexMaintain,
+            IndexRefill,
+        ] {
+            while ledger.run_step(task).unwrap() {}
+        }
         machine.chain.serve_gaps(&ledger.get_reader()).unwrap();
     }
     check_history(machine.chain, &ledger);
