@@ -9,3 +9,5 @@
 - **Tests.** `slow_lookups` in `delmora-api`.
 - **Cost.** Up to 4 MiB, charged to the clients' memory. A lookup lasts as long as its client waits.
 - **Result.** The tester's case passes at the first attempt, after 15.7 s.
+
+**Still open.** With WAL writes of 250 ms, a halt's backlog had not cleared after 85 and 101 s in two runs.

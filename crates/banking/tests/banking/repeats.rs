@@ -922,3 +922,12 @@ fn a_row_count_and_a_control_sum_reveal_a_truncated_file() {
             .starts_with("--control-sum")
     );
 }
+
+/// An open bug: `journal/bugs/kb118-unproved-paid-before-date.md`.
+#[tokio::test]
+#[should_panic = "the row is closed without a proof"]
+async fn a_row_with_a_forgotten_use_is_open_until_its_deadline() {
+    let text = format!("{HEADER}A,1,5,EUR");
+    let summary = Fixture::start(&text, 25).await.look_up_text(&text, 0).await;
+    assert!(summary.has_open_rows(), "the row is closed without a proof");
+}
