@@ -74,7 +74,9 @@ def test_each_row_is_paid_once(tmp_path: Path) -> None:
         devnet.kill_validators(*range(VALIDATOR_COUNT))
         devnet.restart_validators(*range(VALIDATOR_COUNT))
         assert run_submission(whole_file, old_date) == 1
-        assert run_submission(whole_file, format_current_date()) == 1
+        # A paid id stops the file. Its new body is open until its deadline, since another run may have sent it.
+        assert run_submission(whole_file, format_current_date()) == 3
+        assert count_applied_amounts(devnet) == Counter(range(1, ROW_COUNT // 3 + 1))
 
         new_date = format_current_date()
         renewals = [start_submission(whole_file, new_date, "--previous-date", old_date) for _ in range(2)]

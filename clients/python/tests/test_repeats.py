@@ -113,6 +113,7 @@ def test_only_an_expired_transfer_gets_a_new_date(short_window_devnet):
         reused = replace(paid, amount_minor=950, expires_at_ms=new_expiry_ms)
         [check] = client.check_transfers([reused])
         assert (check.status, check.other_use[0]) == (Status.INDETERMINATE, first.transfer)
+        assert "nothing proves yet" in check.reason
 
         kept, renewed = client.renew_transfers([paid, unsent], new_expiry_ms, keys)
         assert (kept.status, kept.transfer) == (Status.FINALIZED, first.transfer)
@@ -129,7 +130,7 @@ def test_only_an_expired_transfer_gets_a_new_date(short_window_devnet):
         assert verify_claim(genesis, replay, first.transfer.get_claim()).status == Status.FINALIZED
 
 
-def test_a_pending_id_keeps_an_expired_transfer_open_only_in_a_halt(devnet, start_proxy, monkeypatch):
+def test_an_expired_transfer_is_open_only_in_a_halt(devnet, start_proxy, monkeypatch):
     def state_pending(path):
         body = (1).to_bytes(4) + bytes([Status.PENDING.value]) + bytes(19)
         return httpx.Response(200, content=body) if path.startswith("/v1/lookups?receipts") else None
@@ -142,3 +143,6 @@ def test_a_pending_id_keeps_an_expired_transfer_open_only_in_a_halt(devnet, star
         monkeypatch.setattr("delmora.id_check.HALT_TIMEOUT_S", 0)
         monkeypatch.setattr(client, "get_finalized_slot", lambda: 1)
         assert client.check_transfers([expired])[0].status == Status.PENDING
+    with Client(devnet.genesis, devnet.urls) as client:
+        monkeypatch.setattr(client, "get_finalized_slot", lambda: 1)
+        assert client.check_transfers([expired])[0].status == Status.PENDING, "no listed validator holds the renewal"

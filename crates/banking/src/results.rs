@@ -158,8 +158,6 @@ pub struct ResultPaths {
 pub struct Summary {
     /// The number of rows in each state.
     pub counts: BTreeMap<RowStatus, u64>,
-    /// How many of the `not_sent` rows were payable, but another row's id stopped their file.
-    pub blocked_count: u64,
     /// Descriptions of the first rows that are not finalized, or of the only row.
     pub details: Vec<String>,
     /// The slots for [`crate::receipt_file::anchor_receipts`].
@@ -169,12 +167,9 @@ pub struct Summary {
 impl Summary {
     /// Returns whether a row may still be paid, so that the command has to be run again.
     pub fn has_open_rows(&self) -> bool {
-        self.counts.iter().any(|(status, count)| match status {
-            RowStatus::Pending | RowStatus::Unknown | RowStatus::Indeterminate => true,
-            // A reused id makes the whole input invalid, and running it again changes nothing.
-            RowStatus::NotSent => *count > self.blocked_count,
-            _ => false,
-        })
+        use RowStatus::*;
+        (self.counts.keys())
+            .any(|status| matches!(status, Pending | Unknown | Indeterminate | NotSent))
     }
 
     /// Returns the number of rows that no receipt proves.
@@ -244,7 +239,6 @@ fn create_results_file(path: Option<&Path>) -> Result<Option<OutputFile>> {
 /// Receives the results in any order and reports them in row order. Receipts are written as they arrive.
 pub struct ResultWriter {
     records: Vec<Record>,
-    blocked_count: u64,
     results_path: Option<PathBuf>,
     receipts: Option<ReceiptAppender>,
     progress: ProgressBar,
@@ -270,7 +264,6 @@ impl ResultWriter {
         create_results_file(paths.results.as_deref())?;
         Ok(Self {
             records: Vec::with_capacity(row_count),
-            blocked_count: 0,
             results_path: paths.results.clone(),
             receipts: paths.receipts.as_deref().map(open_receipts).transpose()?,
             progress: create_progress_bar(row_count as u64, "transfers"),
@@ -279,12 +272,6 @@ impl ResultWriter {
 
     pub(crate) fn write_row(&mut self, row: &Row, result: RowResult) -> Result<()> {
         self.write_result(row.line, &row.reference, row.get_key(), result)
-    }
-
-    /// Reports a payable `row` that is not sent because of another one.
-    pub(crate) fn write_blocked_row(&mut self, row: &Row, reason: String) -> Result<()> {
-        self.blocked_count += 1;
-        self.write_row(row, RowResult::new(RowStatus::NotSent, reason))
     }
 
     pub(crate) fn write_result(
@@ -363,7 +350,6 @@ impl ResultWriter {
         };
         Ok(Summary {
             counts,
-            blocked_count: self.blocked_count,
             details,
             unanchored_slots: unanchored_slots.unwrap_or_default(),
         })

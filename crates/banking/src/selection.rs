@@ -145,12 +145,11 @@ async fn check_rows<'a>(
     };
     for ((row, _), status) in payable {
         let reason = format!("this run sent nothing, because of line {line}");
-        match status {
-            PaymentStatus::Pending => {
-                writer.write_row(row, RowResult::new(RowStatus::Pending, reason))?
-            }
-            _ => writer.write_blocked_row(row, reason)?,
-        }
+        let status = match status {
+            PaymentStatus::Pending => RowStatus::Pending,
+            _ => RowStatus::NotSent,
+        };
+        writer.write_row(row, RowResult::new(status, reason))?;
     }
     Ok(Vec::new())
 }

@@ -144,6 +144,20 @@ pub(crate) fn convert_result(
         row.map(|row| describe_differences(row, applied))
             .unwrap_or_default()
     };
+    // Only after its deadline, and after the retention of the use, can a row have been renewed.
+    let first_deadline_ms =
+        (payment.previous_expiry_ms.or(payment.key.expires_at_ms)).and_then(|time_ms| {
+            applied
+                .get_key()
+                .get_deadline_ms(time_ms, parameters.get_deduplication_window_ms())
+        });
+    let excluded_ms = (finality.receipt).get_excluded_deadlines_ms(applied.get_key(), parameters);
+    let separate_advice = match first_deadline_ms {
+        Some(time_ms) if (*excluded_ms.end()..get_unix_time_ms()).contains(&time_ms) => {
+            "if it is a separate payment, keep its id and renew it with --reuse-ids, --date NEW and its first date as --previous-date"
+        }
+        _ => "if it is a separate payment, give it a new id or --batch-id",
+    };
     let (status, reason) = match result.status {
         PaymentStatus::Finalized if payment.renewal_expiries_ms.contains(&expiry_ms) => (
             RowStatus::Finalized,
@@ -157,7 +171,7 @@ pub(crate) fn convert_result(
         PaymentStatus::PaidBeforeDate => (
             RowStatus::PaidBeforeDate,
             format!(
-                "its id was paid at {time} under an earlier date, {}; pass that date as --previous-date to pay only the rows that expired, or give a new payment a new id or --batch-id, or pass --reuse-ids",
+                "its id was paid at {time} under an earlier date, {}; if the row is that payment, it is paid, and that date as --previous-date pays only the rows that expired; {separate_advice}",
                 describe_date()
             ),
         ),
@@ -171,12 +185,32 @@ pub(crate) fn convert_result(
         PaymentStatus::IdInUse => (
             RowStatus::IdInUse,
             format!(
-                "the id paid {} at {time} under another date, {}; give a new payment a new id, or pass --reuse-ids",
+                "the id paid {} at {time} under another date, {}; do not pay the row if it is an edit of that payment; {separate_advice}",
                 describe_content(applied),
                 describe_date()
             ),
         ),
-        _ if is_dated => (RowStatus::Indeterminate, result.reason),
+        _ if payment
+            .previous_expiry_ms
+            .is_some_and(|time_ms| time_ms < expiry_ms) =>
+        {
+            (
+                RowStatus::Indeterminate,
+                format!(
+                    "its id paid {} at {time} under a later date, {}; if that renewed this row, it is paid, and `delmora transfer status` confirms it with that date. Otherwise repeat this command after the row's new deadline, before which nothing proves that it does not take effect too",
+                    describe_content(applied),
+                    describe_date()
+                ),
+            )
+        }
+        _ if is_dated => (
+            RowStatus::Indeterminate,
+            format!(
+                "its id paid {} at {time} under another date, {}; if the row is that payment, it is paid: pass that date as --date or --previous-date. If it is a separate one, keep its id and date and submit it with --reuse-ids, because nothing proves before its deadline that no such run has sent it",
+                describe_content(applied),
+                describe_date()
+            ),
+        ),
         _ => (
             RowStatus::Indeterminate,
             describe_differences()
@@ -213,7 +247,7 @@ fn convert_unapplied(
         PaymentStatus::RenewalPending => {
             let reason = match payment.renewal_expiries_ms.iter().copied().max().map(TimeMs) {
                 Some(deadline) => format!("it expired under this date, but its renewal can take effect until {deadline}"),
-                None => "it expired under this date, but the chain is halted and a validator holds a transfer with its id".into(),
+                None => "it expired under this date, but the chain is halted or the listed validators lag, so a renewal from another machine may be pending".into(),
             };
             (RowStatus::Pending, reason)
         }

@@ -13,12 +13,13 @@ use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
     AbsenceClaim, MemberId, Parameters, SecretKey, Transfer, TransferBody, TransferRef,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::bulk_lookup::visit_lookups;
 use crate::lookup::{MergedLookup, look_up_keys};
 use crate::payment::Findings;
 use crate::pool::Pool;
+use crate::statement_absences::list_uses;
 use crate::unused_ids::{IdWindows, MAX_WINDOW_COUNT, confirm_unused_ids, run_searches};
 use crate::verdict::{BodyState, Evidence, decide_status};
 use crate::{
@@ -29,7 +30,7 @@ use crate::{
 const PROBED_WINDOW_COUNT: u64 = 3;
 /// A probe without a proof is repeated for this many slots, in which a block decides a pending transfer.
 const PROBE_RETRY_SLOTS: u32 = 8;
-/// The chain counts as halted if those slots are this late.
+/// The chain counts as halted if a slot is this late.
 const HALT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns the earliest block timestamp that [`Client::check_transfers`] covers for `deadline_ms`.
@@ -115,9 +116,8 @@ async fn visit_probes<E: From<Error>>(
     }
 }
 
-/// Withdraws the statuses that say nothing about the body with `key`, which was looked up after `start_ms`.
+/// Withdraws `Indeterminate` for a `key` whose deadline follows `start_ms`: before it, no history is read.
 fn discount_open_state(
-    payment: &Payment,
     key: LookupKey,
     merged: &mut MergedLookup,
     start_ms: u64,
@@ -125,23 +125,8 @@ fn discount_open_state(
 ) {
     let deadline_ms =
         (key.expires_at_ms).and_then(|_| AbsenceClaim::from(key).get_deadline_ms(parameters));
-    let Some(deadline_ms) = deadline_ms else {
-        return;
-    };
-    let is_open = deadline_ms >= start_ms;
-    let is_void = match merged.state {
-        // Before the deadline no history is read.
-        BodyState::Indeterminate => is_open,
-        // A body that was sent can be pending at any other validator. One whose chain has passed the
-        // deadline answers with an absence or a use.
-        BodyState::Unknown => {
-            payment.searched_expiries_ms.contains(&deadline_ms)
-                && (is_open || merged.uses.is_empty())
-        }
-        _ => false,
-    };
-    if is_void {
-        merged.state = BodyState::Unconfirmed;
+    if merged.state == BodyState::Indeterminate && deadline_ms >= Some(start_ms) {
+        merged.state = BodyState::Unknown;
     }
 }
 
@@ -157,13 +142,11 @@ async fn plan_probes(
     for (index, (payment, findings)) in payments.iter().zip(open_findings).enumerate() {
         let Some(findings) = findings else { continue };
         let key = payment.key.key;
-        // The proof of an absence ends a lookup, so one validator could hide a renewal in the
-        // current window, for which no such proof exists yet.
-        if findings.evidence.own.state == BodyState::Absent {
-            probes.push(LookupKey::from(key));
-            owner_indices.push(index);
+        let mut ends_ms = list_probe_expiries(payment, &findings.evidence, now_ms, &parameters);
+        if let Some(uses) = &findings.listed_uses {
+            let window_ms = parameters.get_deduplication_window_ms();
+            ends_ms.retain(|end_ms| !uses.proves_absence(*end_ms, window_ms));
         }
-        let ends_ms = list_probe_expiries(payment, &findings.evidence, now_ms, &parameters);
         ids.extend(ends_ms.chunks(MAX_WINDOW_COUNT).map(|ends_ms| IdWindows {
             key,
             ends_ms: ends_ms.to_vec(),
@@ -245,19 +228,14 @@ impl Client {
                 let (index, parameters) = (indices[position], pool.verifier.get_parameters());
                 let mut findings = (open_findings[index].take())
                     .unwrap_or_else(|| Findings::new(&payments[index], &parameters).into());
-                discount_open_state(
-                    &payments[index],
-                    keys[position],
-                    &mut merged,
-                    start_ms,
-                    &parameters,
-                );
+                discount_open_state(keys[position], &mut merged, start_ms, &parameters);
                 let compare = |applied: TransferRef<'_>| has_same_content(index, applied);
                 findings.add_body_lookup(body_index, merged, &parameters, compare);
                 let decision = decide_status(&findings.evidence);
                 let is_last = payments[index].get_body_key(body_index + 1).is_none();
+                let query = findings.build_statement_query(keys[position].key, start_ms);
                 if decision.status == PaymentStatus::Finalized
-                    || is_last && decision.use_index.is_some()
+                    || is_last && decision.use_index.is_some() && query.is_none()
                 {
                     return visit(index, findings.into_result());
                 }
@@ -268,18 +246,42 @@ impl Client {
             indices.retain(|index| open_findings[*index].is_some());
         }
 
-        let (probes, owner_indices) = plan_probes(pool, payments, &open_findings).await;
-        let (mut pending_probes, mut pending_indices) = (Vec::new(), Vec::new());
+        let (indices, queries): (Vec<_>, Vec<_>) = (open_findings.iter().enumerate())
+            .filter_map(|(index, findings)| {
+                let key = payments[index].key.key;
+                Some((
+                    index,
+                    findings.as_ref()?.build_statement_query(key, start_ms)?,
+                ))
+            })
+            .unzip();
+        for (index, uses) in indices.into_iter().zip(list_uses(self, &queries).await?) {
+            let findings = open_findings[index].as_mut().expect("it has a query");
+            let window_ms = (pool.verifier.get_parameters()).get_deduplication_window_ms();
+            findings.add_listed_uses(uses, window_ms);
+        }
+
+        // Another machine may have renewed an expired payment, at a validator that is unlisted or down.
+        // Nothing proves that it has not, so the chain must first have had the blocks to decide that body.
+        let expired_indices = Vec::from_iter((0..payments.len()).filter(|index| {
+            (open_findings[*index].as_ref())
+                .is_some_and(|findings| findings.evidence.own.state == BodyState::Absent)
+        }));
+        let is_halted = !expired_indices.is_empty() && !self.wait_for_retry_slots().await?;
+        let (mut probes, mut owner_indices) = plan_probes(pool, payments, &open_findings).await;
+        // The proof of an absence ends a lookup, so one validator could hide a renewal in the
+        // current window, for which no such proof exists yet.
+        probes.extend(
+            (expired_indices.iter()).map(|index| LookupKey::from(payments[*index].key.key)),
+        );
+        owner_indices.extend(expired_indices);
         visit_probes(pool, &probes, |probe_index, probe| {
             let (index, parameters) = (owner_indices[probe_index], pool.verifier.get_parameters());
             let findings = open_findings[index].as_mut().expect("its probes are open");
             // Even a use that is ignored leaves the rest of the window unproved.
             match probe.state {
-                state if probes[probe_index].expires_at_ms.is_none() => {
-                    if state == BodyState::Pending {
-                        pending_probes.push(probes[probe_index]);
-                        pending_indices.push(index);
-                    }
+                _ if probes[probe_index].expires_at_ms.is_none() => {
+                    findings.evidence.has_undecided_body = is_halted;
                 }
                 BodyState::Absent => {}
                 BodyState::Indeterminate => findings.add_uncleared_window(&probe.reason),
@@ -290,20 +292,6 @@ impl Client {
             Ok::<_, E>(())
         })
         .await?;
-        // The pending body of an expired payment's id may be another machine's renewal. The status has
-        // no proof, so it counts only until the chain has had the blocks to decide that body.
-        if !pending_probes.is_empty() {
-            let has_advanced = self.wait_for_retry_slots().await?;
-            visit_probes(pool, &pending_probes, |probe_index, probe| {
-                let index = pending_indices[probe_index];
-                let findings = open_findings[index].as_mut().expect("its probes are open");
-                findings.evidence.has_undecided_body = !has_advanced;
-                let compare = |applied: TransferRef<'_>| has_same_content(index, applied);
-                findings.add_uses(probe.uses, &pool.verifier.get_parameters(), compare);
-                Ok::<_, E>(())
-            })
-            .await?;
-        }
         for (index, findings) in open_findings.into_iter().enumerate() {
             findings.map_or(Ok(()), |findings| visit(index, findings.into_result()))?;
         }
@@ -314,14 +302,17 @@ impl Client {
     async fn wait_for_retry_slots(&self) -> Result<bool, Error> {
         let slot_interval =
             Duration::from_millis(self.pool.verifier.get_parameters().slot_interval_ms);
-        let last_slot = self.get_finalized_slot().await? + u64::from(PROBE_RETRY_SLOTS);
-        let wait = async {
-            while self.get_finalized_slot().await? < last_slot {
-                sleep(slot_interval).await;
+        let (mut highest_slot, mut advanced_at) =
+            (self.get_finalized_slot().await?, Instant::now());
+        let last_slot = highest_slot + u64::from(PROBE_RETRY_SLOTS);
+        while highest_slot < last_slot && advanced_at.elapsed() < slot_interval + HALT_TIMEOUT {
+            sleep(slot_interval).await;
+            let slot = self.get_finalized_slot().await?;
+            if slot > highest_slot {
+                (highest_slot, advanced_at) = (slot, Instant::now());
             }
-            Ok(true)
-        };
-        (timeout(PROBE_RETRY_SLOTS * slot_interval + HALT_TIMEOUT, wait).await).unwrap_or(Ok(false))
+        }
+        Ok(highest_slot >= last_slot)
     }
 
     /// Signs each of `bodies` again with the later `expires_at_ms`, but only if it provably expired

@@ -55,6 +55,7 @@ mod results;
 mod signing;
 mod slots;
 mod statement;
+mod statement_absences;
 mod submit_request;
 mod submitter;
 mod tip;

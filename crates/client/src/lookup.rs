@@ -70,7 +70,7 @@ impl From<LookupKey> for AbsenceClaim {
     }
 }
 
-/// The state of one transfer key. Only `Finalized` and `Expired` are proved.
+/// The state of one transfer key. Only `Finalized`, `Expired` and `OtherUse` are proved.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lookup {
     /// `transfer` took effect with this key and deadline, or with an `expires_at_ms` of 0.
@@ -83,17 +83,18 @@ pub enum Lookup {
     },
     /// A transfer with this key and `expires_at_ms` never took effect and never will.
     Expired,
-    /// The id took effect under an earlier or later deadline. A body with this `expires_at_ms` did
-    /// not: by a proof, or because f + 1 validators, or all of several listed ones, have no record.
+    /// The id took effect under an earlier or later deadline. It is proved that a body with this
+    /// `expires_at_ms` never does.
     OtherUse {
         /// The content that took effect.
         transfer: Transfer,
         /// Its verified proof.
         finality: Box<Finality>,
     },
-    /// A validator lacks the history, or the transfer's deadline, to tell whether it took effect.
+    /// A validator lacks the history, or the transfer's deadline, to tell whether it took effect. Or the
+    /// id took effect under another deadline, and nothing proves yet that this body never does.
     Indeterminate {
-        /// That validator's explanation.
+        /// The cause.
         reason: String,
     },
     /// A validator holds the transfer but has not finalized it.
@@ -117,7 +118,7 @@ impl MergedLookup {
     /// Keeps every proof, and the state that least suggests that the body is unpaid.
     fn add_answer(&mut self, answer: Self) {
         let get_precedence = |state| match state {
-            BodyState::Unknown | BodyState::Unconfirmed => 0,
+            BodyState::Unknown => 0,
             BodyState::Indeterminate => 1,
             BodyState::Pending => 2,
             BodyState::Absent | BodyState::Skipped => 3,
@@ -132,12 +133,6 @@ impl MergedLookup {
             }
         }
     }
-}
-
-/// Returns how many answers make a body [`BodyState::Unknown`]. That state never clears an id.
-fn count_required_answers(pool: &Pool) -> usize {
-    let max_faults = pool.verifier.get_configuration().get_max_faults();
-    (max_faults + 1).min(pool.connections.len().max(2))
 }
 
 /// Asks one validator, then up to f more about the keys that it did not prove, so that no faulty one can hide a transfer.
@@ -231,12 +226,6 @@ async fn ask_others(
             }
         }
     }
-    let answer_count = 1 + max_faults - missing_count;
-    if answer_count >= count_required_answers(pool) {
-        (lookups.iter_mut().map(|lookup| &mut lookup.state))
-            .filter(|state| **state == BodyState::Unconfirmed)
-            .for_each(|state| *state = BodyState::Unknown);
-    }
     lookups
 }
 
@@ -292,9 +281,9 @@ fn convert_result(
     let mut reason = String::new();
     let state = match result.status {
         _ if verdict == Some(Verdict::Expired) => BodyState::Absent,
-        _ if !uses.is_empty() => BodyState::Unconfirmed,
+        _ if !uses.is_empty() => BodyState::Unknown,
         TransferStatus::Pending => BodyState::Pending,
-        TransferStatus::Unknown | TransferStatus::Expired => BodyState::Unconfirmed,
+        TransferStatus::Unknown | TransferStatus::Expired => BodyState::Unknown,
         TransferStatus::Indeterminate => {
             let detail = format!("{:?}", result.reason.unwrap_or_default());
             reason = pool.describe_failure(endpoint, detail);

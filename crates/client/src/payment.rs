@@ -1,8 +1,9 @@
 //! A payment's id and dates, and the conversion of the validators' answers about it to [`Evidence`].
 
-use delmora_types::{AbsenceClaim, Parameters, Transfer, TransferRef};
+use delmora_types::{AbsenceClaim, Parameters, Transfer, TransferKey, TransferRef};
 
 use crate::lookup::MergedLookup;
+use crate::statement_absences::{ListedUses, StatementQuery};
 use crate::verdict::{BodyEvidence, BodyState, Evidence, IdUse, PaymentStatus, decide_status};
 use crate::{Finality, Lookup, LookupKey};
 
@@ -122,6 +123,8 @@ pub(crate) struct Findings {
     pub evidence: Evidence,
     /// The proofs of `evidence.uses`.
     uses: Vec<(Transfer, Box<Finality>)>,
+    /// The debtor's statement about the id, if it was read.
+    pub listed_uses: Option<ListedUses>,
     /// The last explanation of a missing proof.
     reason: String,
 }
@@ -134,7 +137,7 @@ impl Findings {
                     let key = payment.key.key;
                     AbsenceClaim { key, expires_at_ms }.get_deadline_ms(parameters)
                 }),
-            state: BodyState::Unconfirmed,
+            state: BodyState::Unknown,
         };
         let renewal_expiries_ms = payment.renewal_expiries_ms.iter().copied();
         Self {
@@ -149,6 +152,7 @@ impl Findings {
                 reuses_ids: payment.reuses_ids,
             },
             uses: Vec::new(),
+            listed_uses: None,
             reason: String::new(),
         }
     }
@@ -161,12 +165,7 @@ impl Findings {
         parameters: &Parameters,
         has_same_content: impl Fn(TransferRef<'_>) -> bool,
     ) {
-        let evidence = &mut self.evidence;
-        let body = (evidence.previous.iter_mut())
-            .chain([&mut evidence.own])
-            .chain(&mut evidence.renewals)
-            .nth(index)
-            .expect("index is that of a body");
+        let body = (self.evidence.iter_bodies_mut().nth(index)).expect("index is that of a body");
         body.state = merged.state;
         if body.state == BodyState::Indeterminate {
             self.reason = merged.reason;
@@ -193,6 +192,37 @@ impl Findings {
         }
     }
 
+    /// Returns the query for the open bodies whose deadlines precede `now_ms` and follow a use of `key`.
+    pub fn build_statement_query(&self, key: TransferKey, now_ms: u64) -> Option<StatementQuery> {
+        let build_query = |body: &BodyEvidence| {
+            let deadline_ms = body.deadline_ms.filter(|time_ms| *time_ms < now_ms)?;
+            let (use_slot, use_time_ms) = (self.uses.iter())
+                .map(|(_, finality)| (finality.slot, finality.receipt.header.timestamp_ms))
+                .filter(|(_, time_ms)| *time_ms < deadline_ms)
+                .max()?;
+            Some(StatementQuery {
+                key,
+                use_slot,
+                use_time_ms,
+                deadline_ms,
+            })
+        };
+        let queries = || self.evidence.iter_open_bodies().filter_map(build_query);
+        Some(StatementQuery {
+            deadline_ms: queries().map(|query| query.deadline_ms).max()?,
+            ..queries().min_by_key(|query| query.use_slot)?
+        })
+    }
+
+    pub fn add_listed_uses(&mut self, uses: ListedUses, window_ms: u64) {
+        for body in self.evidence.iter_bodies_mut() {
+            if (body.deadline_ms).is_some_and(|time_ms| uses.proves_absence(time_ms, window_ms)) {
+                body.state = BodyState::Absent;
+            }
+        }
+        self.listed_uses = Some(uses);
+    }
+
     pub fn add_uncleared_window(&mut self, cause: &str) {
         self.evidence.has_uncleared_window = true;
         self.reason = format!("cannot tell whether the id was used under another date: {cause}");
@@ -203,7 +233,7 @@ impl Findings {
         let applied = decision.use_index.map(|index| self.uses.swap_remove(index));
         let reason = match (decision.status, &applied) {
             (PaymentStatus::Indeterminate, Some((_, finality))) => format!(
-                "the id took effect under another deadline in slot {}, and too few validators state that this transfer did not",
+                "the id took effect under another deadline in slot {}, and nothing proves yet that this transfer does not take effect too",
                 finality.slot
             ),
             (PaymentStatus::Indeterminate, None) => self.reason,

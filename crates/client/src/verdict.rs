@@ -11,14 +11,12 @@ use serde::Deserialize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum BodyState {
-    /// An absence certificate proves that it expired.
+    /// An absence certificate or the debtor's statement proves that it expired.
     Absent,
     /// A block skipped it as a repeat of another body.
     Skipped,
-    /// f + 1 validators, or all of several listed ones, have no record of it.
+    /// No validator that answered has a record of it. Those may lag, and any other may hold it.
     Unknown,
-    /// Fewer validators answered, and none has a record of it.
-    Unconfirmed,
     /// A validator states that it holds the id.
     Pending,
     /// A validator states that it lacks the history.
@@ -72,7 +70,7 @@ pub(crate) struct Evidence {
     /// Whether a searched window may have a use that is not in `uses`.
     #[serde(default)]
     pub has_uncleared_window: bool,
-    /// Whether a validator states that it holds the id, and the chain produced too few blocks to decide that body.
+    /// Whether the chain produced too few blocks to decide a renewal that another machine may have sent.
     #[serde(default)]
     pub has_undecided_body: bool,
     /// Whether uses before the validity of the first date are ignored.
@@ -127,6 +125,13 @@ impl Evidence {
             .chain(&self.renewals)
     }
 
+    /// Iterates over the bodies in the order of `Payment::get_body_key`.
+    pub fn iter_bodies_mut(&mut self) -> impl Iterator<Item = &mut BodyEvidence> {
+        (self.previous.iter_mut())
+            .chain([&mut self.own])
+            .chain(&mut self.renewals)
+    }
+
     /// Returns whether `id_use` has a deadline of this payment.
     pub fn names_use(&self, id_use: &IdUse) -> bool {
         let Some(deadline_ms) = id_use.deadline_ms else {
@@ -137,16 +142,17 @@ impl Evidence {
             || (self.iter_bodies()).any(|body| body.deadline_ms == Some(deadline_ms))
     }
 
+    /// Iterates over the bodies that may have taken effect, or may still do so.
+    pub fn iter_open_bodies(&self) -> impl Iterator<Item = &BodyEvidence> {
+        self.iter_bodies().filter(|body| {
+            !matches!(body.state, BodyState::Absent | BodyState::Skipped)
+                && !self.uses.iter().any(|id_use| id_use.excludes_body(body))
+        })
+    }
+
     /// Returns whether no body of this payment took effect, and none that was sent still can.
     fn is_unpaid(&self) -> bool {
-        let is_excluded = |body: &BodyEvidence| {
-            matches!(body.state, BodyState::Absent | BodyState::Skipped)
-                || self.uses.iter().any(|id_use| id_use.excludes_body(body))
-        };
-        // Validators attest no absence for two windows after a use, so their statuses have to suffice.
-        ([&self.own].into_iter().chain(&self.previous))
-            .all(|body| body.state == BodyState::Unknown || is_excluded(body))
-            && self.renewals.iter().all(is_excluded)
+        !self.has_undecided_body && self.iter_open_bodies().next().is_none()
     }
 }
 

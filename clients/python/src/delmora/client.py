@@ -18,7 +18,6 @@ from .failover import POLL_TIMEOUT_S, Submission, resolve_items
 from .findings import MergedLookup, compute_claim_deadline_ms, convert_lookup
 from .genesis import Genesis
 from .history import store_proofs
-from .payment import BodyState
 from .pool import Pool, UnavailableError
 from .receipt_file import Proof, write_anchored_receipts
 from .response import Answer, Status
@@ -145,7 +144,7 @@ class Client:
         """The lookups of `id_check`, whose keys without an expiry are the ids of expired payments."""
         if not queries or len(queries[0]) > KEY_BYTES:
             return self._look_up_claims(queries)
-        # A pending transfer is on only one validator.
+        # The other validators may lag, and nothing proves the absence of a renewal.
         look_up_claims = partial(self._look_up_claims, asks_all=True)
         return id_check.look_up_renewals(self._genesis, look_up_claims, self.get_finalized_slot, queries)
 
@@ -227,10 +226,7 @@ class Client:
         genesis, lookups = self._genesis, [MergedLookup() for _ in queries]
 
         def conclude_item(item: int) -> MergedLookup | None:
-            lookup, required_count = lookups[item], min(genesis.max_faults + 1, max(len(self._pool.urls), 2))
-            if lookup.state == BodyState.UNCONFIRMED and len(lookup.endpoints) >= required_count:
-                lookup.state = BodyState.UNKNOWN
-            return lookup if lookup.endpoints else None
+            return lookups[item] if lookups[item].endpoints else None
 
         def evaluate_answer(item: int, endpoint: int, answer: Answer) -> MergedLookup | None:
             if lookups[item].add_answer(genesis, queries[item], endpoint, answer):

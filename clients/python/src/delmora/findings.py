@@ -16,7 +16,7 @@ STATE_PRECEDENCE = tuple(BodyState)
 UNPROVED_STATES = {
     Status.PENDING: BodyState.PENDING,
     Status.INDETERMINATE: BodyState.INDETERMINATE,
-    Status.UNKNOWN: BodyState.UNCONFIRMED,
+    Status.UNKNOWN: BodyState.UNKNOWN,
 }
 STATUSES_WITHOUT_USE = {
     PaymentStatus.EXPIRED: Status.EXPIRED,
@@ -36,7 +36,7 @@ def compute_claim_deadline_ms(genesis: Genesis, claim: bytes) -> int | None:
 class MergedLookup:
     """What validators prove and state about one claim, which is a key with an optional expiry."""
 
-    state: BodyState = BodyState.UNCONFIRMED
+    state: BodyState = BodyState.UNKNOWN
     # The uses of the id, in distinct slots.
     uses: list[Use] = field(default_factory=list)
     # A validator's explanation of INDETERMINATE.
@@ -49,7 +49,7 @@ class MergedLookup:
         result = verify_claim(genesis, answer, claim)
         state = UNPROVED_STATES.get(answer.status)
         if answer.receipt and answer.transfer:
-            state, slot = BodyState.UNCONFIRMED, answer.receipt.header.slot
+            state, slot = BodyState.UNKNOWN, answer.receipt.header.slot
             if all(receipt.header.slot != slot for _, receipt in self.uses):
                 self.uses.append((answer.transfer, answer.receipt))
         if result and result.status == Status.EXPIRED:
@@ -103,7 +103,7 @@ class Findings:
         if status == PaymentStatus.CONFLICT:
             return build_conflict(applied, receipt)
         is_open = status == PaymentStatus.INDETERMINATE
-        detail = ", and too few validators state that this transfer did not" if is_open else ""
+        detail = ", and nothing proves yet that this transfer does not take effect too" if is_open else ""
         return build_other_use(Status.INDETERMINATE, applied, receipt, detail)
 
 

@@ -19,7 +19,7 @@ from .verdict import KEY_BYTES, Result
 PROBED_WINDOW_COUNT = 3
 # A probe without a proof is repeated for this many slots, in which a block decides a pending transfer.
 PROBE_RETRY_SLOTS = 8
-# The chain counts as halted if those slots are this late.
+# The chain counts as halted if a slot is this late.
 HALT_TIMEOUT_S = 5
 LookUpClaims = Callable[[list[bytes]], list[MergedLookup]]
 
@@ -50,23 +50,26 @@ def look_up_probes(genesis: Genesis, look_up_claims: LookUpClaims, claims: list[
     return lookups
 
 
+def wait_for_retry_slots(genesis: Genesis, get_finalized_slot: Callable[[], int]) -> bool:
+    """Wait for PROBE_RETRY_SLOTS further proved slots. Return False if the chain is halted."""
+    slot_interval_s, highest_slot, advanced_at = genesis.slot_interval_ms / 1000, get_finalized_slot(), time.monotonic()
+    last_slot = highest_slot + PROBE_RETRY_SLOTS
+    while highest_slot < last_slot and time.monotonic() - advanced_at < slot_interval_s + HALT_TIMEOUT_S:
+        time.sleep(slot_interval_s)
+        if (slot := get_finalized_slot()) > highest_slot:
+            highest_slot, advanced_at = slot, time.monotonic()
+    return highest_slot >= last_slot
+
+
 def look_up_renewals(
     genesis: Genesis, look_up_claims: LookUpClaims, get_finalized_slot: Callable[[], int], keys: list[bytes]
 ) -> list[MergedLookup]:
-    """Look up the ids of expired payments. PENDING has no proof, so it counts only while the chain is halted."""
-    lookups = look_up_claims(keys)
-    indices = [index for index, lookup in enumerate(lookups) if lookup.state == BodyState.PENDING]
-    if not indices:
-        return lookups
-    slot_interval_s, last_slot = genesis.slot_interval_ms / 1000, get_finalized_slot() + PROBE_RETRY_SLOTS
-    deadline = time.monotonic() + PROBE_RETRY_SLOTS * slot_interval_s + HALT_TIMEOUT_S
-    while not (has_advanced := get_finalized_slot() >= last_slot) and time.monotonic() < deadline:
-        time.sleep(slot_interval_s)
-    for index, lookup in zip(indices, look_up_claims([keys[index] for index in indices]), strict=True):
-        lookups[index].uses += lookup.uses
-        if has_advanced:
-            lookups[index].state = BodyState.UNCONFIRMED
-    return lookups
+    """Look up the ids of expired payments, once the chain has had the blocks to decide another machine's renewal.
+
+    That may be at a validator that is unlisted or down, so in a halt each id is PENDING. A stated PENDING has no proof.
+    """
+    state = BodyState.UNKNOWN if wait_for_retry_slots(genesis, get_finalized_slot) else BodyState.PENDING
+    return [replace(lookup, state=state) for lookup in look_up_claims(keys)]
 
 
 def collect_findings(
@@ -86,7 +89,7 @@ def collect_findings(
             # Before the deadline no history is read, so this status must not stop a payment.
             deadline_ms = findings.evidence.list_bodies()[index].deadline_ms or 0
             if lookup.state == BodyState.INDETERMINATE and deadline_ms > get_time_ms():
-                lookup.state = BodyState.UNCONFIRMED
+                lookup.state = BodyState.UNKNOWN
             findings.add_body_lookup(index, lookup)
         open_findings = [item for item in open_findings if decide_status(item.evidence)[0] != PaymentStatus.FINALIZED]
 

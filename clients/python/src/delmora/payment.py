@@ -13,9 +13,7 @@ PERMANENT_MS = 2**64 - 1
 class BodyState(StrEnum):
     """What the validators show about the body with one deadline, in ascending precedence."""
 
-    # Too few validators answered, and none has a record of it.
-    UNCONFIRMED = auto()
-    # f + 1 validators, or all of several listed ones, have no record of it.
+    # No validator that answered has a record of it. Those may lag, and any other may hold it.
     UNKNOWN = auto()
     # A validator states that it lacks the history.
     INDETERMINATE = auto()
@@ -45,7 +43,7 @@ class PaymentStatus(StrEnum):
 class BodyEvidence:
     # None in a lookup without a date.
     deadline_ms: int | None
-    state: BodyState = BodyState.UNCONFIRMED
+    state: BodyState = BodyState.UNKNOWN
 
 
 @dataclass(slots=True)
@@ -71,7 +69,7 @@ class Evidence:
     uses: list[IdUse] = field(default_factory=list)
     # Whether a searched window may have a use that is not in `uses`.
     has_uncleared_window: bool = False
-    # Whether a validator states that it holds the id, and the chain produced too few blocks to decide that body.
+    # Whether the chain produced too few blocks to decide a renewal that another machine may have sent.
     has_undecided_body: bool = False
 
     def list_bodies(self) -> list[BodyEvidence]:
@@ -92,9 +90,9 @@ def decide_status(evidence: Evidence) -> tuple[PaymentStatus, int | None]:
 
     if uses:
         deadline_ms, index = min((use.deadline_ms or 0, index) for index, use in enumerate(uses))
-        # Validators attest no absence for two windows after a use, so their statuses have to suffice.
-        unpaid_states = (BodyState.ABSENT, BodyState.UNKNOWN)
-        if not all(body.state in unpaid_states or any(use.excludes_body(body) for use in uses) for body in bodies):
+        if evidence.has_undecided_body or not all(
+            body.state == BodyState.ABSENT or any(use.excludes_body(body) for use in uses) for body in bodies
+        ):
             return PaymentStatus.INDETERMINATE, index
         if not uses[index].has_same_content:
             return PaymentStatus.ID_IN_USE, index

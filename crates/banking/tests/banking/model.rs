@@ -2,6 +2,7 @@
 //! share one id. The windows pass in real time, and no assertion depends on a command's speed.
 
 use std::collections::HashMap;
+use std::mem::replace;
 use std::time::Duration;
 
 use delmora_banking::input::Row;
@@ -174,8 +175,41 @@ impl Model {
         }
     }
 
+    /// Sends a new payment after the id's retention, and looks it up from a machine without records
+    /// while the chain is halted or every listed validator lags.
+    async fn look_up_reused_id(&mut self, step: usize) {
+        self.mock.set_halted(false);
+        tokio::time::sleep(Duration::from_millis(WINDOW_MS)).await;
+        let (date_ms, slot) = (
+            Self::generate_date_ms().await,
+            self.mock.get_finalized_slot(),
+        );
+        self.payments.push(Payment {
+            dates_ms: vec![date_ms],
+            reuses_ids: true,
+        });
+        let (index, is_halted) = (self.payments.len() - 1, self.random.random_bool(0.5));
+        self.mock.set_halted(is_halted);
+        self.submit_payment(step, index, 0, 5).await;
+        for listed_index in (0..LISTED_COUNT).filter(|_| !is_halted) {
+            self.mock.set_behavior(listed_index, Behavior::CutOff(slot));
+        }
+        let other_directory = tempfile::tempdir().unwrap();
+        let own_path = replace(
+            &mut self.network.state_directory,
+            other_directory.path().into(),
+        );
+        let rows = self.parse_rows(5, date_ms);
+        if let Ok(summary) = look_up_rows(&self.network, &rows, self.create_writer()).await {
+            self.record_answer(step, index, Some(5), summary);
+        }
+        self.network.state_directory = own_path;
+        self.mock.set_halted(false);
+        self.change_behaviors();
+    }
+
     async fn run_step(&mut self, step: usize) {
-        let action = self.random.random_range(0..20);
+        let action = self.random.random_range(0..21);
         let amount_minor = if self.random.random_bool(0.15) { 6 } else { 5 };
         if self.payments.is_empty() || action < 2 {
             self.payments.push(Payment {
@@ -226,6 +260,7 @@ impl Model {
             }
             13..15 => self.mock.set_halted(self.random.random_bool(0.4)),
             15 => self.change_behaviors(),
+            20 => self.look_up_reused_id(step).await,
             _ => {
                 let duration_ms = self.random.random_range(0..WINDOW_MS);
                 tokio::time::sleep(Duration::from_millis(duration_ms)).await;
@@ -237,6 +272,8 @@ impl Model {
     async fn list_final_transfers(&self) -> Vec<(u64, u64)> {
         self.mock.set_halted(false);
         tokio::time::sleep(Duration::from_millis(WINDOW_MS)).await;
+        // The slots' start times pass every deadline.
+        self.mock.set_lag_ms(0).await;
         let mut applied = Vec::new();
         for slot in 1..=self.mock.get_finalized_slot().0 {
             let block = self.mock.wait_for_block(Slot(slot)).await;
@@ -287,6 +324,7 @@ async fn check_seed(seed: u64) -> (usize, usize) {
         let summary = look_up_rows(&model.network, &rows, model.create_writer())
             .await
             .unwrap();
+        assert!(!summary.has_open_rows(), "seed {seed}: {summary}");
         assert_eq!(
             summary.count_unfinalized() == 0,
             paid.len() == 1,

@@ -435,25 +435,21 @@ async fn a_batch_id_that_is_reused_with_a_later_date_does_not_succeed() {
         ResultPaths::default(),
     );
     submit_text(&network, text, &paths).await.unwrap();
-    let options = InputOptions {
-        date_ms: Some(*DATE_MS + 86_400_000),
-        ..get_batch_options("january")
-    };
-    let rows = TransferFile::parse(text.as_bytes(), network.verifier.get_genesis(), &options)
-        .unwrap()
-        .rows;
-    let summary = look_up_rows(
-        &network,
-        &rows,
-        ResultWriter::create(&network, &paths, 1).unwrap(),
-    )
-    .await
-    .unwrap();
-    assert_eq!(
-        summary.counts,
-        BTreeMap::from([(RowStatus::PaidBeforeDate, 1)])
-    );
-    assert_eq!(summary.count_unfinalized(), 1);
+    // The payment is retained through the deadline of a date one hour later, but not one day later.
+    for (added_ms, expected) in [
+        (3_600_000, RowStatus::PaidBeforeDate),
+        (86_400_000, RowStatus::Indeterminate),
+    ] {
+        let options = InputOptions {
+            date_ms: Some(*DATE_MS + added_ms),
+            ..get_batch_options("january")
+        };
+        let file = TransferFile::parse(text.as_bytes(), network.verifier.get_genesis(), &options);
+        let writer = ResultWriter::create(&network, &paths, 1).unwrap();
+        let summary = (look_up_rows(&network, &file.unwrap().rows, writer).await).unwrap();
+        assert_eq!(summary.counts, BTreeMap::from([(expected, 1)]));
+        assert_eq!(summary.count_unfinalized(), 1);
+    }
 }
 
 #[tokio::test]

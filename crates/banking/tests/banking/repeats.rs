@@ -143,7 +143,14 @@ async fn one_paid_row_of_a_large_file_with_a_new_date_stops_it_at_any_age_within
     for age in [1, 5, 11, 16, 21, 26, 31] {
         let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), age).await;
         let summary = fixture.submit_text(&text, 0).await.unwrap();
-        assert_counts(&summary, &[(PaidBeforeDate, 1), (NotSent, 1001)], false);
+        // Only the use at age 1 is retained through the new deadline.
+        let expected = if age == 1 {
+            PaidBeforeDate
+        } else {
+            Indeterminate
+        };
+        assert_counts(&summary, &[(expected, 1), (NotSent, 1001)], true);
+        assert!(summary.details[0].contains("--previous-date"), "{summary}");
         assert!(summary.details[0].starts_with("line 1003"), "{summary}");
         assert_eq!(fixture.count_sent_transfers(), 0);
     }
@@ -248,14 +255,14 @@ async fn a_file_that_this_machine_paid_is_refused_under_a_new_date_beyond_the_ho
         fixture.options.previous_date_ms = previous_age.map(|age| fixture.get_date_ms(age));
         assert_counts(
             &fixture.submit_text(&reordered, 0).await.unwrap(),
-            &[(PaidBeforeDate, 2)],
-            false,
+            &[(Indeterminate, 2)],
+            true,
         );
     }
     assert_counts(
         &fixture.look_up_text(&reordered, 0).await,
-        &[(PaidBeforeDate, 2)],
-        false,
+        &[(Indeterminate, 2)],
+        true,
     );
 
     // Without the record the file is a new one, whose submission is recorded in the same format.
@@ -374,7 +381,7 @@ async fn previous_date_signs_nothing_before_the_old_deadline_or_after_a_wrong_ol
         .submit_text(&format!("{HEADER}A,1,5,EUR"), 0)
         .await
         .unwrap();
-    assert_counts(&summary, &[(PaidBeforeDate, 1)], false);
+    assert_counts(&summary, &[(Indeterminate, 1)], true);
     assert_eq!(fixture.count_sent_transfers(), 0);
 }
 
@@ -405,7 +412,14 @@ async fn a_later_use_is_found_at_any_age_and_is_not_taken_for_the_row() {
         for reuses_ids in [false, true] {
             fixture.options.reuses_ids = reuses_ids;
             let summary = fixture.submit_text(&text, 0).await.unwrap();
-            assert_counts(&summary, &[(PaidAfterDate, 1)], false);
+            // The new deadline is open, and beyond the retention of each use.
+            assert_counts(&summary, &[(Indeterminate, 1)], true);
+            let advice = format!("a later date, {date}; if that renewed this row, it is paid");
+            assert!(summary.details[0].contains(&advice), "{summary}");
+            if age > 20 {
+                let summary = fixture.submit_text(&text, age - 6).await.unwrap();
+                assert_counts(&summary, &[(PaidAfterDate, 1)], false);
+            }
         }
         assert_eq!(fixture.count_sent_transfers(), 0);
     }
@@ -437,21 +451,29 @@ async fn a_false_pending_status_does_not_keep_an_expired_row_open() {
 
 #[tokio::test]
 async fn a_pending_renewal_from_another_machine_keeps_its_row_open() {
-    require_pending_renewal(true).await;
+    require_pending_renewal(true, true).await;
+}
+
+#[tokio::test]
+async fn a_pending_renewal_at_an_unlisted_validator_keeps_its_row_open() {
+    require_pending_renewal(false, true).await;
 }
 
 /// A limit: `journal/bugs/kb47-pending-renewal-is-expired.md`.
 #[tokio::test]
 #[should_panic = "the pending renewal is not reported"]
-async fn a_pending_renewal_at_an_unlisted_validator_keeps_its_row_open() {
-    require_pending_renewal(false).await;
+async fn a_renewal_that_stays_pending_while_the_chain_advances_keeps_its_row_open() {
+    require_pending_renewal(false, false).await;
 }
 
-async fn require_pending_renewal(is_holder_listed: bool) {
+async fn require_pending_renewal(is_holder_listed: bool, is_halted: bool) {
     let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
     let text = format!("{HEADER}B,1,5,EUR");
     fixture.options.previous_date_ms = Some(fixture.get_date_ms(60));
-    fixture.mock.set_halted(true);
+    fixture.mock.set_halted(is_halted);
+    if !is_halted {
+        (0..4).for_each(|index| fixture.mock.set_behavior(index, Behavior::Withholding));
+    }
     let renewal = fixture.submit_text(&text, 1);
     let wait_for_submission = async {
         while fixture.count_sent_transfers() == 0 {
@@ -459,7 +481,7 @@ async fn require_pending_renewal(is_holder_listed: bool) {
         }
     };
     tokio::select! {
-        result = renewal => panic!("the renewal ended in a halt: {result:?}"),
+        result = renewal => panic!("the renewal ended: {result:?}"),
         () = wait_for_submission => {}
     }
 
@@ -538,7 +560,7 @@ async fn a_file_that_was_paid_after_the_next_date_does_not_confirm_the_next_file
     for (amount, expected) in [(5, PaidBeforeDate), (6, IdInUse)] {
         let text = format!("{HEADER}SWEEP,1,{amount},EUR\nB,1,7,EUR");
         let summary = fixture.submit_text(&text, 1).await.unwrap();
-        assert_counts(&summary, &[(expected, 1), (NotSent, 1)], false);
+        assert_counts(&summary, &[(expected, 1), (NotSent, 1)], true);
     }
     assert_counts(
         &fixture.look_up_text(&sweep, 1).await,
@@ -587,8 +609,8 @@ async fn a_sent_row_with_a_reused_id_is_open_although_no_listed_validator_holds_
     let mut fixture = Fixture::start(&text, 25).await;
     assert_counts(
         &fixture.look_up_text(&text, 0).await,
-        &[(PaidBeforeDate, 1)],
-        false,
+        &[(Indeterminate, 1)],
+        true,
     );
     fixture.options.reuses_ids = true;
     fixture.network.client_config.submit_timeout = Duration::from_millis(300);
@@ -650,7 +672,7 @@ async fn a_uuid_v7_that_was_paid_at_its_own_time_is_found_beyond_the_horizon() {
     let text = format!("{HEADER}{id},1,5,EUR");
     let fixture = Fixture::start(&text, 80).await;
     let summary = fixture.submit_text(&text, 0).await.unwrap();
-    assert_counts(&summary, &[(PaidBeforeDate, 1)], false);
+    assert_counts(&summary, &[(Indeterminate, 1)], true);
 }
 
 #[tokio::test]
@@ -696,8 +718,8 @@ async fn a_replayed_receipt_of_an_earlier_use_is_no_conflict() {
     let text = format!("{HEADER}RENT,1,950,EUR");
     assert_counts(
         &fixture.submit_text(&text, 0).await.unwrap(),
-        &[(IdInUse, 1)],
-        false,
+        &[(Indeterminate, 1)],
+        true,
     );
     fixture.options.reuses_ids = true;
     assert_counts(
@@ -756,7 +778,7 @@ async fn status_with_a_wrong_date_finds_the_payment_and_an_expired_row_names_its
 async fn a_row_with_only_an_expiry_is_checked_like_a_dated_one() {
     let text = format!("{HEADER}A,1,5,EUR");
     let fixture = Fixture::start(&text, 25).await;
-    for (added_ms, expected) in [(0, PaidBeforeDate), (convert_age_to_ms(2), Rejected)] {
+    for (added_ms, expected) in [(0, Indeterminate), (convert_age_to_ms(2), Rejected)] {
         let mut rows = fixture.parse_rows(&text, 0);
         let mut body = rows[0].unsigned.as_ref().to_body();
         body.expires_at_ms += added_ms;
@@ -768,7 +790,11 @@ async fn a_row_with_only_an_expiry_is_checked_like_a_dated_one() {
             &fixture.options,
             fixture.create_writer(),
         );
-        assert_counts(&summary.await.unwrap(), &[(expected, 1)], false);
+        assert_counts(
+            &summary.await.unwrap(),
+            &[(expected, 1)],
+            expected == Indeterminate,
+        );
     }
     assert_eq!(fixture.count_sent_transfers(), 0);
 }
@@ -923,11 +949,69 @@ fn a_row_count_and_a_control_sum_reveal_a_truncated_file() {
     );
 }
 
-/// An open bug: `journal/bugs/kb118-unproved-paid-before-date.md`.
 #[tokio::test]
-#[should_panic = "the row is closed without a proof"]
 async fn a_row_with_a_forgotten_use_is_open_until_its_deadline() {
     let text = format!("{HEADER}A,1,5,EUR");
-    let summary = Fixture::start(&text, 25).await.look_up_text(&text, 0).await;
-    assert!(summary.has_open_rows(), "the row is closed without a proof");
+    let fixture = Fixture::start(&text, 25).await;
+    let summary = fixture.submit_text(&text, 0).await.unwrap();
+    assert_counts(&summary, &[(Indeterminate, 1)], true);
+    let date = TimeMs(fixture.get_date_ms(25));
+    let advice = format!("under another date, {date}; if the row is that payment, it is paid");
+    assert!(summary.details[0].contains(&advice), "{summary}");
+    assert_eq!(fixture.count_sent_transfers(), 0);
+}
+
+/// The deadline at age 19 is in the second window after the use, for which no validator attests an absence.
+#[tokio::test]
+async fn an_expired_row_with_a_forgotten_use_is_proved_unpaid_and_can_be_renewed() {
+    let text = format!("{HEADER}A,1,5,EUR");
+    for (use_age, age) in [(25, 19), (25, 15), (45, 15)] {
+        let mut fixture = Fixture::start(&text, use_age).await;
+        fixture.wait_for_later_time().await;
+        let summary = fixture.look_up_text(&text, age).await;
+        assert_counts(&summary, &[(PaidBeforeDate, 1)], false);
+        assert!(!summary.details[0].contains("new id"), "{summary}");
+
+        fixture.options.reuses_ids = true;
+        assert_counts(
+            &fixture.submit_text(&text, age).await.unwrap(),
+            &[(Expired, 1)],
+            false,
+        );
+        fixture.options.previous_date_ms = Some(fixture.get_date_ms(age));
+        for expected in [Finalized, AlreadyFinalized] {
+            assert_counts(
+                &fixture.submit_text(&text, 0).await.unwrap(),
+                &[(expected, 1)],
+                false,
+            );
+        }
+        fixture.options.previous_date_ms = None;
+        assert_counts(
+            &fixture.look_up_text(&text, age).await,
+            &[(Finalized, 1)],
+            false,
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_paid_row_with_a_reused_id_is_open_while_the_listed_validators_lag() {
+    let text = format!("{HEADER}A,1,5,EUR");
+    let mut fixture = Fixture::start(&text, 25).await;
+    let slot = fixture.mock.get_finalized_slot();
+    fixture.options.reuses_ids = true;
+    assert_counts(
+        &fixture.submit_text(&text, 0).await.unwrap(),
+        &[(Finalized, 1)],
+        false,
+    );
+    let other_directory = tempfile::tempdir().unwrap();
+    fixture.network.state_directory = other_directory.path().into();
+    (0..4).for_each(|index| fixture.mock.set_behavior(index, Behavior::CutOff(slot)));
+    assert_counts(
+        &fixture.look_up_text(&text, 0).await,
+        &[(Indeterminate, 1)],
+        true,
+    );
 }

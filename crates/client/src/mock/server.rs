@@ -385,17 +385,24 @@ impl Validator {
             Behavior::HiddenLaterUses if claim.expires_at_ms == AbsenceClaim::UNKNOWN_EXPIRY => {
                 None
             }
-            _ => (self
-                .chain
-                .find_applied_result(claim, behavior != Behavior::HiddenLaterUses))
-            .or_else(|| {
-                let window_ms = genesis.get_parameters().get_deduplication_window_ms();
-                let deadline_ms = claim.key.get_deadline_ms(claim.expires_at_ms, window_ms)?;
-                (deadline_ms < now_ms).then(|| {
-                    self.chain
-                        .attest_absence(claim, genesis.get_max_faults() + 1)
-                })
-            }),
+            _ => {
+                let parameters = genesis.get_parameters();
+                let applied =
+                    (self.chain).find_applied_result(claim, behavior != Behavior::HiddenLaterUses);
+                let is_absent = (claim.get_deadline_ms(parameters))
+                    .is_some_and(|time_ms| time_ms < now_ms)
+                    && (applied.iter().flat_map(|result| &result.receipt))
+                        .all(|receipt| !receipt.precedes_deadline(claim, parameters));
+                let expired = is_absent
+                    .then(|| (self.chain).attest_absence(claim, genesis.get_max_faults() + 1));
+                match applied {
+                    Some(applied) => Some(TransferResult {
+                        absence: expired.and_then(|result| result.absence),
+                        ..applied
+                    }),
+                    None => expired,
+                }
+            }
         }
     }
 

@@ -76,16 +76,18 @@ async fn the_receipt_of_an_earlier_use_decides_no_lookup() {
             ..paid
         },
     );
+    // The body takes effect below, so no answer before that may close it.
+    let is_open_beside_use = |lookup: &Lookup| matches!(lookup, Lookup::Indeterminate { reason } if reason.contains("under another deadline"));
     assert_eq!(client.look_up_transfer(&body).await, Ok(Lookup::Unknown));
     let lookups = client.check_transfers(&[&body]).await.unwrap();
     assert!(
-        matches!(lookups[..], [Lookup::OtherUse { .. }]),
+        matches!(&lookups[..], [lookup] if is_open_beside_use(lookup)),
         "{lookups:?}"
     );
 
     network.set_behavior(0, Behavior::FirstUses);
     let lookup = client.look_up_transfer(&body).await;
-    assert!(matches!(lookup, Ok(Lookup::OtherUse { .. })), "{lookup:?}");
+    assert!(lookup.as_ref().is_ok_and(is_open_beside_use), "{lookup:?}");
     let expected = sign_body(&network, &body);
     network
         .finalize_transfers(std::slice::from_ref(&expected))

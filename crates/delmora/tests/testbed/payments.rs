@@ -76,8 +76,8 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
     }
     assert_output(
         &format!("transfer submit paid.csv --date {}", Timestamp::now()),
-        1,
-        "paid_before_date: 2",
+        3,
+        "indeterminate: 2",
     );
     assert_output(
         &format!("reconcile --compare paid.csv --date {date}"),
@@ -116,8 +116,8 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
     let renewal = format!("transfer submit extended.csv --date {end} --previous-date {date}");
     assert_output(
         &format!("transfer submit extended.csv --date {end}"),
-        1,
-        "paid_before_date: 2\nnot_sent: 1",
+        3,
+        "indeterminate: 2\nnot_sent: 1",
     );
     assert_output(&renewal, 0, "finalized: 1\nalready_finalized: 2");
     assert_output(&renewal, 0, "already_finalized: 3");
