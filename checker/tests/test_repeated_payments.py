@@ -74,7 +74,7 @@ def test_each_row_is_paid_once(tmp_path: Path) -> None:
         devnet.kill_validators(*range(VALIDATOR_COUNT))
         devnet.restart_validators(*range(VALIDATOR_COUNT))
         assert run_submission(whole_file, old_date) == 1
-        # A paid id stops the file. Its new body is open until its deadline, since another run may have sent it.
+        # A paid id stops the file. Another run may have sent its new body, so that row is open.
         assert run_submission(whole_file, format_current_date()) == 3
         assert count_applied_amounts(devnet) == Counter(range(1, ROW_COUNT // 3 + 1))
 
