@@ -12,4 +12,7 @@
 
 **Cost.** An unconditional proof grows with the member's history, and a network that began with protocol version 1 has none. An auditor who knows when the debt arose can accept `not_paid_in_period` from twelve days of the statement.
 
-**Still open.** A model tester got `not_paid` for a paid row with an earlier date and a statement that ends before the payment. The printed period is true. Left to try: requiring that the statement ends near the verifier's clock.
+**An earlier date.** A model tester then got `not_paid` for a paid row with an earlier date and a statement that ends before the payment. Nothing bounds a row's date from above either, so `not_paid` now needs the chain through a block that is stamped after the command began.
+With `--config`, `verify` reads the rest of the member's statement from validators, and reports a later payment as `paid`. Offline, the best status is `not_paid_in_period`.
+Requiring only that the file ends near the verifier's clock was rejected: a payment within that tolerance is missed, and an export takes 16 s to anchor and longer to deliver.
+Test: `an_earlier_date_and_statement_do_not_prove_a_paid_row_unpaid`. Cost: exit status 0 needs a network, and a certificate that reads the member's statement.

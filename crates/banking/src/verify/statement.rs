@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use delmora_client::{ProofVerifier, compute_horizon_ms};
-use delmora_types::api::{StatementFrame, StatementVerifier};
+use delmora_types::api::{StatementFrame, StatementPart, StatementVerifier};
 use delmora_types::{MemberId, Slot, TransferKey};
 use serde::Serialize;
 use uuid::Uuid;
@@ -16,9 +16,10 @@ use super::source::iter_export_lines;
 use crate::carried_proofs::parse_line;
 use crate::export::Coverage;
 use crate::input::Row;
+use crate::network::Network;
 use crate::output::{escape_cell, read_prefix};
-use crate::range::{TimeMs, TimeRange};
-use crate::statement::{STATEMENT_OUTPUT, StatementLine};
+use crate::range::{Range, TimeMs, TimeRange};
+use crate::statement::{STATEMENT_OUTPUT, StatementLine, StatementReader};
 
 /// What a statement proves about one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -26,14 +27,31 @@ use crate::statement::{STATEMENT_OUTPUT, StatementLine};
 pub enum PaymentStatus {
     /// The statement lists a transfer with the row's debtor and id.
     Paid,
-    /// It lists none, and covers the whole chain through the row's deadline.
+    /// It lists none, and covers the whole chain through the row's deadline and a current slot. See
+    /// [`StatementReport::extend_to_current_slot`].
     NotPaid,
-    /// It lists none, and covers the time from the row's horizon through its deadline. The row may have been paid earlier.
+    /// It lists none, and covers the time from the row's horizon through its deadline. The row may have been paid earlier or later.
     NotPaidInPeriod,
     /// The same for the part of that time since an upgrade, before which there are no statements.
     NotPaidSinceUpgrade,
     /// It lists none, but lacks a part of that time or belongs to neither party.
     NotCovered,
+}
+
+impl PaymentStatus {
+    fn is_unpaid(self) -> bool {
+        !matches!(self, Self::Paid | Self::NotCovered)
+    }
+}
+
+/// Sets the slot of each key of `paid_slots` that `part` lists.
+fn record_paid_slots(part: &StatementPart, paid_slots: &mut HashMap<TransferKey, Option<Slot>>) {
+    for slot in part.iter_slots() {
+        for body in &slot.transfers {
+            let key = body.to_unsigned_transfer().as_ref().get_key();
+            (paid_slots.entry(key)).and_modify(|paid_slot| *paid_slot = Some(slot.slot));
+        }
+    }
 }
 
 /// What a saved statement proves.
@@ -48,6 +66,44 @@ pub struct StatementReport {
 }
 
 impl StatementReport {
+    /// Reads the rest of the statement, through a block that is stamped after the call, for the rows that
+    /// it lacks. The claimant chooses a row's date and the statement's end, so it may have been paid since.
+    pub async fn extend_to_current_slot(&mut self, network: &Network) -> Result<()> {
+        let unpaid_rows = self.rows.iter().filter(|row| row.1.is_unpaid());
+        let mut paid_slots: HashMap<_, _> =
+            unpaid_rows.map(|row| (row.0.get_key(), None)).collect();
+        let Some(member) = self.coverage.member.filter(|_| !paid_slots.is_empty()) else {
+            return Ok(());
+        };
+        let client = network.start_client()?;
+        let range = Range {
+            from_slot: Some(client.get_configuration().get_last_version_1_slot().next()),
+            from_time: Some(self.times.end),
+            to_slot: Some(client.wait_for_current_slot().await?),
+            ..Range::default()
+        };
+        let (mut reader, mut end) = (
+            StatementReader::open(&client, member, range).await?,
+            self.times.end,
+        );
+        while let Some(part) = reader.read_part().await? {
+            record_paid_slots(&part, &mut paid_slots);
+            end = end.max(TimeMs(part.get_next_start_ms()));
+        }
+        self.times.end = end;
+        let has_first_slot =
+            self.times.start.0 <= client.get_genesis().get_parameters().genesis_time_ms;
+        for (row, status, slot) in self.rows.iter_mut().filter(|row| row.1.is_unpaid()) {
+            *slot = paid_slots[&row.get_key()];
+            if slot.is_some() {
+                *status = PaymentStatus::Paid;
+            } else if has_first_slot {
+                *status = PaymentStatus::NotPaid;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether `times` reaches both bounds of the time range that the file states, if any.
     pub fn covers_time_range(&self) -> bool {
         let TimeRange { from_ms, to_ms } = self.coverage.time_range.unwrap_or_default();
@@ -70,14 +126,8 @@ impl StatementReport {
         ])?;
         for (row, status, slot) in &self.rows {
             let TransferKey { debtor_member, id } = row.get_key();
-            let is_unpaid = matches!(
-                status,
-                PaymentStatus::NotPaid
-                    | PaymentStatus::NotPaidInPeriod
-                    | PaymentStatus::NotPaidSinceUpgrade
-            );
-            let [start, end] =
-                [self.times.start, self.times.end].map(|time| is_unpaid.then(|| time.to_string()));
+            let [start, end] = [self.times.start, self.times.end]
+                .map(|time| status.is_unpaid().then(|| time.to_string()));
             writer.serialize((
                 row.line,
                 debtor_member,
@@ -162,12 +212,9 @@ pub fn verify_statement(
         times.end = TimeMs(part.get_next_start_ms());
         for slot in part.iter_slots() {
             coverage.applied_count += slot.transfers.len() as u64;
-            for body in slot.transfers.iter().filter(|_| !rows.is_empty()) {
-                let key = body.to_unsigned_transfer().as_ref().get_key();
-                paid_slots
-                    .entry(key)
-                    .and_modify(|paid_slot| *paid_slot = Some(slot.slot));
-            }
+        }
+        if !rows.is_empty() {
+            record_paid_slots(&part, &mut paid_slots);
         }
     }
     ensure!(
@@ -186,9 +233,8 @@ pub fn verify_statement(
         let paid_slot = paid_slots[&row.get_key()];
         let status = match (paid_slot, deadline_ms) {
             (Some(_), _) => PaymentStatus::Paid,
-            // The claimant chooses the date, so the row may have been paid under any earlier one.
             (None, Some(_)) if times.start.0 <= configuration.get_parameters().genesis_time_ms => {
-                PaymentStatus::NotPaid
+                PaymentStatus::NotPaidInPeriod
             }
             (None, Some(deadline_ms)) => {
                 let horizon_ms = compute_horizon_ms(deadline_ms, configuration.get_parameters());

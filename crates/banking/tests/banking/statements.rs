@@ -109,13 +109,13 @@ async fn a_row_is_proved_unpaid_only_if_the_statement_covers_its_validity() {
         row.unsigned = body.with_signature(Signature([0; 64])).unwrap();
     }
     for (range, expected) in [
-        (Range::default(), NotPaid),
+        (Range::default(), NotPaidInPeriod),
         (
             Range {
                 to_time: Some(TimeMs(expires_at_ms + 1)),
                 ..Range::default()
             },
-            NotPaid,
+            NotPaidInPeriod,
         ),
         (
             Range {
@@ -247,7 +247,7 @@ async fn an_unpaid_row_names_the_period_of_its_proof() {
     );
     let mut csv = Vec::new();
     report.unwrap().write_csv(&mut csv).unwrap();
-    assert!(csv.ends_with(format!(",not_paid,,X,{},{end}\n", TimeMs(0)).as_bytes()));
+    assert!(csv.ends_with(format!(",not_paid_in_period,,X,{},{end}\n", TimeMs(0)).as_bytes()));
 }
 
 #[tokio::test]
@@ -319,4 +319,33 @@ async fn a_date_beyond_the_horizon_does_not_prove_a_paid_row_unpaid() {
     assert_eq!(get_status(None, 8 * window_ms).await, Paid);
     let status = get_status(Some(from_slot), window_ms).await;
     assert_eq!(status, NotPaidInPeriod);
+}
+
+#[tokio::test]
+async fn an_earlier_date_and_statement_do_not_prove_a_paid_row_unpaid() {
+    let (mock, network, slots) = start_chain().await;
+    let end = get_time(&mock, slots[1]).await;
+    let paid_slot = finalize_rows(&mock, &["L,0,1,5,EUR,"]).await.link.slot;
+    let expiry_ms = end.0 - 1;
+    let text = format!(
+        "id,creditor_member,amount,currency,expires_at_ms\nL,1,5,EUR,{expiry_ms}\nX,1,5,EUR,{expiry_ms}\n"
+    );
+    let rows = parse_text(&mock.keys.genesis, &text).rows;
+    let ranges = [(Some(end), None), (None, Some(slots[2] + 20))].map(|(to_time, to_slot)| Range {
+        to_time,
+        to_slot,
+        ..Range::default()
+    });
+    for range in ranges {
+        let statement = export_text(&network, range, ExportFormat::JsonLines).await;
+        let mut report = verify_text(&mock, &statement, &rows).unwrap();
+        let list_statuses =
+            |report: &StatementReport| Vec::from_iter(report.rows.iter().map(|row| (row.1, row.2)));
+        assert_eq!(list_statuses(&report), [(NotPaidInPeriod, None); 2]);
+        report.extend_to_current_slot(&network).await.unwrap();
+        assert_eq!(
+            list_statuses(&report),
+            [(Paid, Some(paid_slot)), (NotPaid, None)]
+        );
+    }
 }

@@ -41,7 +41,7 @@ pub struct Arguments {
     /// The validators' cold store, for blocks that have left their data directories: once, or once for each directory. S3 settings come from AWS_* variables.
     #[arg(long, value_name = "URL", requires = "paths", conflicts_with_all = ["receipts", "unpaid"])]
     cold_store: Vec<url::Url>,
-    /// Requires that the statement proves that no row of this transfer file was paid from its horizon through its deadline.
+    /// Requires that the statement proves that no row of this transfer file was paid. With --config, validators prove the time since its end.
     #[arg(
         long,
         value_name = "FILE",
@@ -187,7 +187,8 @@ fn print_statement_report(
         Ok(TransferFile::read(&path, &verifier.get_configuration(), &options)?.rows)
     };
     let name = path.display();
-    let report = verify_statement(verifier, path, load_rows).with_context(|| name.to_string())?;
+    let mut report =
+        verify_statement(verifier, path, load_rows).with_context(|| name.to_string())?;
     files
         .confirm_ended_sets()
         .with_context(|| name.to_string())?;
@@ -207,6 +208,16 @@ fn print_statement_report(
         return Ok(());
     }
     print_diagnostic!("{description}");
+    if files.offline.genesis.is_none() {
+        let extend_report = async {
+            report
+                .extend_to_current_slot(&files.offline.network.load_network()?)
+                .await
+        };
+        if let Err(error) = run_until_interrupt(extend_report, "interrupted") {
+            print_diagnostic!("cannot read the statement from {end} on: {error:#}");
+        }
+    }
     report.write_csv(std::io::stdout())?;
     let unproved_count = report
         .rows
@@ -215,7 +226,7 @@ fn print_statement_report(
         .count();
     ensure!(
         unproved_count == 0,
-        "{unproved_count} of {} rows are not proved unpaid; the proof needs the statement of a party from the first slot until after a row's deadline; a later start proves at most not_paid_in_period",
+        "{unproved_count} of {} rows are not proved unpaid; the proof needs the statement of a party from the first slot until after a row's deadline, and --config, whose validators prove the time since; otherwise it is at most not_paid_in_period",
         report.rows.len()
     );
     Ok(())
