@@ -29,6 +29,18 @@ pub use self::row::{Row, TransferFile};
 
 const MAX_FILE_BYTES: u64 = 2 << 30;
 
+/// Rows are invalid, and one names a member that the configuration lacks. A later one may have it.
+#[derive(Debug)]
+pub struct UnknownMemberError(String);
+
+impl std::fmt::Display for UnknownMemberError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for UnknownMemberError {}
+
 impl TransferFile {
     /// Reads `path`: JSON Lines if it starts with `{`, otherwise CSV.
     pub fn read(

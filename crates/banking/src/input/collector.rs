@@ -13,7 +13,7 @@ use super::identity::{
     is_scientific_notation, parse_id,
 };
 use super::spreadsheet::is_convertible;
-use super::{Column, InputOptions, Row, TransferFile};
+use super::{Column, InputOptions, Row, TransferFile, UnknownMemberError};
 use crate::amount::{DecimalSeparator, parse_amount};
 use crate::output::unescape_cell;
 use crate::range::TimeMs;
@@ -76,6 +76,7 @@ pub(super) struct RowCollector<'a> {
     has_ids: Option<bool>,
     errors: Vec<String>,
     error_count: usize,
+    has_unknown_member: bool,
 }
 
 impl<'a> RowCollector<'a> {
@@ -100,7 +101,11 @@ impl<'a> RowCollector<'a> {
             let separator = run_pass(Some(BTreeSet::new()), None).1.infer_separator();
             (result, collector) = run_pass(None, separator);
         }
-        result.and_then(|()| collector.finish())
+        let has_unknown_member = collector.has_unknown_member;
+        (result.and_then(|()| collector.finish())).map_err(|error| match has_unknown_member {
+            true => UnknownMemberError(format!("{error:#}")).into(),
+            false => error,
+        })
     }
 
     /// Without evidence in the amounts, only CSV with another delimiter may have decimal commas.
@@ -128,6 +133,7 @@ impl<'a> RowCollector<'a> {
             has_ids: None,
             errors: Vec::new(),
             error_count: 0,
+            has_unknown_member: false,
         }
     }
 
@@ -247,15 +253,16 @@ impl<'a> RowCollector<'a> {
         })
     }
 
-    fn parse_member(&self, text: &str) -> Result<MemberId, String> {
+    fn parse_member(&mut self, text: &str) -> Result<MemberId, String> {
         self.check_member(MemberId(parse_integer(text)?))
     }
 
-    fn check_member(&self, member: MemberId) -> Result<MemberId, String> {
-        self.configuration
-            .find_member_index(member)
-            .map(|_| member)
-            .ok_or_else(|| format!("member {member} does not exist"))
+    fn check_member(&mut self, member: MemberId) -> Result<MemberId, String> {
+        if self.configuration.find_member_index(member).is_none() {
+            self.has_unknown_member = true;
+            return Err(format!("member {member} does not exist"));
+        }
+        Ok(member)
     }
 
     fn parse_amount_minor(&mut self, fields: &Fields<'_>, currency: &str) -> Result<u64, String> {

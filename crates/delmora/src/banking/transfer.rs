@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use delmora_banking::input::{
-    Column, InputOptions, Row, TransferFile, check_totals, compute_expiry_ms, parse_id,
+    Column, InputOptions, Row, TransferFile, UnknownMemberError, check_totals, compute_expiry_ms,
+    parse_id,
 };
 use delmora_banking::network::Network;
 use delmora_banking::range::TimeMs;
@@ -194,7 +195,9 @@ pub fn run_command(command: Command) -> Result<()> {
             Command::Status(arguments) => run_status(*arguments).await.map(Some),
         }
     };
-    let summary = run_until_interrupt(work, OutcomeOpen("interrupted".into()))?;
+    // An interrupt, or a runtime that cannot start, says nothing about any row.
+    let summary = run_until_interrupt(async { Ok(work.await) }, "interrupted")
+        .map_err(|error| anyhow!(OutcomeOpen(format!("{error:#}"))))??;
     let Some((summary, network)) = summary else {
         return Ok(());
     };
@@ -215,13 +218,13 @@ pub fn run_command(command: Command) -> Result<()> {
     Ok(())
 }
 
-/// Marks `error` as [`OutcomeOpen`] if this machine failed to read or write a file: an earlier run may
-/// have sent the rows. With `is_named_input`, a path that does not exist is invalid input instead.
-fn mark_file_failure(error: anyhow::Error, is_named_input: bool) -> anyhow::Error {
+/// Marks `error` as [`OutcomeOpen`] if this machine failed to read a file: an earlier run may have sent
+/// the rows. A path that does not exist is invalid input instead.
+fn mark_input_failure(error: anyhow::Error) -> anyhow::Error {
     let is_failure = error
         .chain()
         .any(|cause| match cause.downcast_ref::<io::Error>() {
-            Some(cause) => !is_named_input || cause.kind() != ErrorKind::NotFound,
+            Some(cause) => cause.kind() != ErrorKind::NotFound,
             None => matches!(
                 cause.downcast_ref(),
                 Some(delmora_types::Error::File { .. })
@@ -233,12 +236,33 @@ fn mark_file_failure(error: anyhow::Error, is_named_input: bool) -> anyhow::Erro
     }
 }
 
-fn mark_input_failure(error: anyhow::Error) -> anyhow::Error {
-    mark_file_failure(error, true)
+/// Marks `error` as [`OutcomeOpen`] if it names a member that a later configuration may have added.
+fn mark_unknown_member(network: &Network, error: anyhow::Error) -> anyhow::Error {
+    if !error.is::<UnknownMemberError>() {
+        return error;
+    }
+    let configuration = network.get_configuration();
+    let check = async {
+        anyhow::Ok(
+            (network
+                .start_client()?
+                .is_configuration_current(&configuration))
+            .await?,
+        )
+    };
+    let cause = match tokio::runtime::Handle::current().block_on(check) {
+        Ok(true) => return error,
+        Ok(false) => "a change follows it".into(),
+        Err(cause) => format!("{cause:#}"),
+    };
+    error.context(OutcomeOpen(format!(
+        "nothing was sent, because configuration {} lacks a member and may be outdated ({cause})",
+        configuration.get_number()
+    )))
 }
 
 fn create_writer(network: &Network, paths: &ResultPaths, row_count: usize) -> Result<ResultWriter> {
-    ResultWriter::create(network, paths, row_count).map_err(|error| mark_file_failure(error, false))
+    ResultWriter::create(network, paths, row_count).with_context(OutcomeOpen::before_sending)
 }
 
 /// A validated submission whose result files are open.
@@ -298,14 +322,16 @@ fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> 
         previous_date_ms: previous_date.map(|date| date.0),
         ..common.input.into_options(&network)
     };
-    let (file, retry_hint) = match &path {
-        Some(path) => (
-            TransferFile::read(path, &network.get_configuration(), &options)
-                .map_err(mark_input_failure)?,
-            REPEAT_HINT.to_owned(),
-        ),
-        None => single.build_file(&network.get_configuration(), &options)?,
+    let input = match &path {
+        Some(path) => TransferFile::read(path, &network.get_configuration(), &options)
+            .map(|file| (file, REPEAT_HINT.to_owned()))
+            .map_err(mark_input_failure),
+        None => single.build_file(&network.get_configuration(), &options),
     };
+    let (file, retry_hint) = input.map_err(|error| match dry_run {
+        true => error,
+        false => mark_unknown_member(&network, error),
+    })?;
     submit::collect_secret_keys(&network, &file.rows)?;
     let description = format!(
         "transfers: {}, total: {}",
@@ -404,7 +430,8 @@ fn prepare_query(arguments: StatusArguments) -> Result<(Network, Query, ResultWr
             Some(rows) => check_totals(&rows, &options).map(|()| rows),
             None => Ok(TransferFile::read(&path, &network.get_configuration(), &options)?.rows),
         };
-        let rows = read_rows().map_err(mark_input_failure)?;
+        let rows = read_rows()
+            .map_err(|error| mark_unknown_member(&network, mark_input_failure(error)))?;
         let writer = create_writer(&network, &result_paths, rows.len())?;
         print_horizon(&rows, &network.get_configuration());
         return Ok((network, Query::Rows(rows), writer));

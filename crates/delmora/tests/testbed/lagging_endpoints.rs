@@ -157,3 +157,26 @@ fn an_approver_with_a_config_sees_the_configuration_that_a_proposal_omits() {
         "configuration 1",
     );
 }
+
+#[test]
+fn an_unknown_member_is_invalid_input_only_in_a_current_configuration() {
+    let (network, _validators, directory) = start_network();
+    let (path, runtime) = (directory.path(), Runtime::new().unwrap());
+    let healthy = network.hosts[0].api_address.as_str();
+    network.hosts[0].wait_for_slot(10);
+    let stale = start_stale_endpoint(&runtime, healthy, &[]);
+    let rows = "id,creditor_member,amount,currency\nA,77,5,EUR\n";
+    std::fs::write(path.join("payments.csv"), rows).unwrap();
+    for (address, timeout_s, expected) in [(stale.as_str(), 2, 3), (healthy, 60, 1)] {
+        write_client_config(path, "member", &[(0, address)]);
+        for command in ["submit", "status"] {
+            let arguments = format!(
+                "transfer {command} payments.csv --date 2020-01-06 --config member.toml --timeout {timeout_s}"
+            );
+            let output = build_command(path, &arguments).output().unwrap();
+            assert_eq!(output.status.code(), Some(expected), "{output:?}");
+            let message = String::from_utf8_lossy(&output.stderr);
+            assert!(message.contains("member 77 does not exist"), "{message}");
+        }
+    }
+}

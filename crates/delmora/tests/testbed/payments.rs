@@ -105,6 +105,8 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
     .unwrap();
     let verify = format!("verify statement.jsonl --member 0 --date {date} --unpaid");
     assert_output(&format!("{verify} unpaid.csv"), 0, ",not_paid,,C");
+    let offline = format!("{verify} unpaid.csv --genesis devnet/genesis.json");
+    assert_output(&offline, 1, ",not_paid_in_period,,C");
     assert_output(
         &format!("{verify} extended.csv"),
         1,
@@ -153,6 +155,7 @@ fn a_local_failure_or_an_interrupt_leaves_the_outcome_open_and_sends_nothing() {
 
     let rows = "id,creditor_member,amount,currency\nA,1,5,EUR\n";
     fs::write(directory.join("payments.csv"), rows).unwrap();
+    fs::write(directory.join("saved.csv"), "\u{feff}line;debtor_member\n").unwrap();
     let date = Timestamp::now();
     let get_exit_status = |arguments: &str| {
         let mut command = build_command(directory, &format!("transfer {arguments} --date {date}"));
@@ -164,6 +167,10 @@ fn a_local_failure_or_an_interrupt_leaves_the_outcome_open_and_sends_nothing() {
             assert_eq!(get_exit_status(&arguments), Some(3), "{arguments}");
         }
         assert_eq!(get_exit_status(&format!("{command} missing.csv")), Some(1));
+        for option in ["--output", "--receipts"] {
+            let arguments = format!("{command} payments.csv {option} saved.csv");
+            assert_eq!(get_exit_status(&arguments), Some(3), "{arguments}");
+        }
     }
 
     // Opening the pipe for writing waits until the command reads its input, which then never ends.
