@@ -54,13 +54,14 @@ pub(crate) async fn select_payable_rows<'a>(
         .get_configuration()
         .get_parameters()
         .get_deduplication_window_ms();
-    let deadlines_ms =
-        (payable_rows.iter()).filter_map(|row| row.unsigned.as_ref().get_deadline_ms(window_ms));
+    let deadlines_ms = (payable_rows.iter()).filter_map(|row| {
+        Some((
+            row.get_key(),
+            row.unsigned.as_ref().get_deadline_ms(window_ms)?,
+        ))
+    });
     // This record only extends the search, so a bank without a writable directory can still pay.
-    if let Some(Err(error)) = deadlines_ms
-        .min()
-        .map(|deadline_ms| dates.append_deadline(deadline_ms))
-    {
+    if let Err(error) = dates.append_deadlines(deadlines_ms) {
         print_diagnostic!("warning: {error:#}");
     }
     Ok(payable_rows)
@@ -107,7 +108,7 @@ async fn check_rows<'a>(
         } else {
             due_rows.push(row);
             payments.push(Payment {
-                searched_expiries_ms: dates.deadlines_ms.clone(),
+                searched_expiries_ms: dates.list_deadlines(row.get_key()),
                 ..build_payment(row, options, renewals, parameters)?
             });
         }

@@ -50,7 +50,7 @@ async fn visit_results<'a>(
 ) -> Result<()> {
     let dates = DateRecord::open(network, payments.iter().map(|payment| payment.key.key))?;
     for payment in &mut payments {
-        payment.searched_expiries_ms = dates.deadlines_ms.clone();
+        payment.searched_expiries_ms = dates.list_deadlines(payment.key.key);
     }
     let client = connect_client(network).await?;
     let configuration = client.get_configuration();

@@ -273,13 +273,53 @@ async fn a_file_that_this_machine_paid_is_refused_under_a_new_date_beyond_the_ho
         &[(Finalized, 2)],
         false,
     );
-    assert_eq!(
-        std::fs::read(&path).unwrap(),
-        build_entry(&fixture.parse_rows(&text, 0)[0])
-    );
+    for row in fixture.parse_rows(&text, 0) {
+        let digest = Hash::compute(&[&key(&row)]).0;
+        let bytes = std::fs::read(path.with_file_name(format!("{:02x}.v1", digest[0]))).unwrap();
+        let expiry = row.unsigned.as_ref().get_expires_at_ms().to_be_bytes();
+        assert_eq!(bytes, [&digest[..16], &expiry].concat());
+    }
 }
 
-/// A known issue: beyond the horizon, only the record of the same set of ids reveals a payment.
+#[tokio::test]
+async fn an_id_that_this_machine_paid_is_refused_in_another_file_beyond_the_horizon() {
+    let window_ms = 1600;
+    let mock = MockNetwork::start_with_window(4, window_ms).await;
+    let state_directory = tempfile::tempdir().unwrap();
+    let mut fixture = Fixture {
+        network: Network {
+            state_directory: state_directory.path().into(),
+            ..connect_network(&mock)
+        },
+        mock,
+        now_ms: get_unix_time_ms(),
+        options: SubmitOptions::default(),
+        state_directory,
+    };
+    // A stalled machine lets the short deadline pass, so the row may need a renewal.
+    let (text, first_date_ms) = (format!("{HEADER}A,1,5,EUR\nB,1,7,EUR"), fixture.now_ms);
+    while fixture
+        .submit_text(&text, 0)
+        .await
+        .unwrap()
+        .count_unfinalized()
+        > 0
+    {
+        fixture.now_ms = get_unix_time_ms();
+        fixture.options.previous_date_ms = Some(first_date_ms);
+    }
+    tokio::time::sleep(Duration::from_millis(5 * window_ms)).await;
+    (fixture.now_ms, fixture.options.previous_date_ms) = (get_unix_time_ms(), None);
+    let sent_count = fixture.count_sent_transfers();
+    let summary = fixture
+        .submit_text(&format!("{HEADER}B,1,7,EUR\nC,1,9,EUR"), 0)
+        .await
+        .unwrap();
+    assert_eq!(summary.count_unfinalized(), 2, "{summary}");
+    assert_eq!(fixture.count_sent_transfers(), sent_count);
+}
+
+/// A known issue: beyond the horizon, only this machine's record reveals a payment.
 #[tokio::test]
 #[should_panic = "the id is paid again"]
 async fn an_id_that_another_machine_paid_is_refused_beyond_the_horizon() {
