@@ -19,3 +19,5 @@ The model test (`crates/banking/tests/banking/model.rs`) runs 24 seeds of 30 ste
 It compares every exit status of 0 or 1 with the final chain. Its windows pass in real time on mock validators, so a seed fixes the operations but not their timing.
 
 **Cost.** A paid row whose `expires_at_ms` is changed now exits with 1. Callers of the libraries have one more result to handle. No request was added.
+
+**Regression.** `reconcile --compare --incoming --date` applied the member's date to rows that other debtors had signed, and listed each as missing and extra. Only a column dates those now: `the_date_option_of_a_comparison_does_not_apply_to_incoming_rows`.

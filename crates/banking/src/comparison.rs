@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::io::Write;
 
 use anyhow::Result;
-use delmora_client::Payment;
+use delmora_client::{LookupKey, Payment};
 use delmora_types::{MemberId, Parameters, Slot, TransferKey, TransferRef};
 use uuid::Uuid;
 
@@ -91,8 +91,19 @@ impl<'a> Comparison<'a> {
             .filter(|column| *column == Column::AmountMinor || file.columns.contains(column))
             .collect();
         let mut renewals = RenewalRecord::open(network)?;
+        let has_dates = [Column::Date, Column::ExpiresAtMs]
+            .iter()
+            .any(|column| file.columns.contains(column));
+        // `--date` is the date of the member's own file. Other debtors have signed theirs.
+        let mut build_payment = |row: &Row| match includes_incoming
+            && !has_dates
+            && row.get_key().debtor_member != member
+        {
+            true => Ok(LookupKey::from(row.get_key()).into()),
+            false => renewals.build_payment(row),
+        };
         let unmatched_rows = (file.rows.iter())
-            .map(|row| Ok((row.get_key(), (row, renewals.build_payment(row)?))))
+            .map(|row| Ok((row.get_key(), (row, build_payment(row)?))))
             .collect::<Result<_>>()?;
         Ok(Self {
             member,

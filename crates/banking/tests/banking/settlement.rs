@@ -177,6 +177,24 @@ async fn a_comparison_finds_missing_extra_and_different_transfers() {
 }
 
 #[tokio::test]
+async fn the_date_option_of_a_comparison_does_not_apply_to_incoming_rows() {
+    let (mock, network) = start_network().await;
+    finalize_rows(&mock, &["A,0,1,5,EUR,", "D,1,0,5,EUR,"]).await;
+    let options = InputOptions {
+        date_ms: Some(*DATE_MS - 1),
+        ..get_default_options()
+    };
+    let text = format!("{HEADER}A,0,1,5,EUR,\nD,1,0,5,EUR,\n");
+    let file = TransferFile::parse(text.as_bytes(), &mock.keys.genesis, &options).unwrap();
+    let mut csv = Vec::new();
+    let comparison = Comparison::new(&network, &file, MemberId(0), true, &mut csv).unwrap();
+    let result = reconcile_range(&network, Range::default(), Some(comparison)).await;
+    let counts = result.unwrap().comparison.unwrap();
+    assert_eq!((counts.matched, counts.missing, counts.extra), (1, 1, 1));
+    assert!(str::from_utf8(&csv).unwrap().contains("missing,2,"));
+}
+
+#[tokio::test]
 async fn a_csv_export_lists_applied_transfers_without_formulas() {
     let (mock, network) = start_network().await;
     finalize_rows(&mock, &["A,0,1,5,EUR,=SUM(A1)", "A,0,1,6,EUR,"]).await;
