@@ -19,6 +19,10 @@ The same kind of misread, from the testers' leads, is refused as well: `"12"34`,
 Lookups skip this rule, so paid files can be checked, and so does a file with `--control-sum`, which decides between the readings. An intended `12` with the remittance `50` has the same bytes, and needs quotes, decimals or that option.
 Tests: `an_unquoted_decimal_comma_is_refused_in_a_row_without_its_last_field`, `a_number_after_an_amount_is_accepted_if_the_row_has_one_reading`.
 
-**Limit.** An unquoted comma in an account, in a row that also omits its empty last field, gives text in two text columns. Every ordinary row with accounts has that form, so no rule can refuse it.
+The advice was to write the decimals, which JPY and `amount_minor` lack. It now names an edit for each reading: `the_advice_for_a_split_amount_can_be_followed_without_decimals`.
+
+**A comma in a text.** `Smith, John` in an account shifts such a row too. It is refused if both fields are unquoted, both readings are rows, and not every comma of the row has a space after it: `an_unquoted_comma_and_space_in_an_account_is_refused_in_a_row_without_its_last_field`.
+
+**Limit.** Without the space, `Smith,John` is text in two text columns. Every ordinary row with accounts has that form, so no rule can refuse it.
 
 **Regression.** A model tester found that the rule refused `KWD,12.500,1,12345678`, because it took the point for a thousands separator. With three decimals it no longer does: `an_amount_with_three_decimals_is_accepted_before_numeric_fields`.

@@ -16,6 +16,8 @@ The rules also cover the text of rows without ids. The error names the UUID of t
 
 **Currencies in letters.** A number with an ISO code or a locale's symbol, such as `100 kr`, `CHF 100` or `R$5`, is refused too: `a_reference_that_is_an_amount_with_a_currency_in_letters_is_refused`.
 
+That refused the ordinary references `48213aed` and `FR 1234`. Hexadecimal text is accepted again, and the franc needs its point. No id changes.
+
 **Limit.** The list follows spreadsheets' known conversions, was not run against Excel, and has the months of seven languages. No list is complete while ordinary files work: a spreadsheet's currency symbol is a setting of its machine, so any prefix can be one.
 `R100` is an amount in South Africa and an invoice number elsewhere, and the file does not name its locale. `a_reference_that_is_an_amount_in_only_one_locale_is_refused` is expected to fail.
-A second payment needs both forms to pass, so saving that reference as `R 100.00` is refused.
+A second payment needs both forms to pass, so the forms in which a spreadsheet saves such an amount, such as `R 100.00`, `R100,00` and `R1 000`, are refused. A cell that is saved without its format, as `100`, is not.

@@ -7,7 +7,7 @@ use delmora_types::currency::get_decimal_count;
 use super::Column;
 use super::collector::{RowCollector, TEXT_COLUMNS};
 use super::identity::is_integer;
-use super::truncation::TruncationDetector;
+use super::truncation::may_be_truncated;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How many lines are searched for the header.
@@ -45,7 +45,7 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
     // A lookup pays nothing, and a control sum detects any amount that was cut at a comma.
     let checks_whole_amounts =
         !collector.options.is_lookup && collector.options.control_sum.is_none();
-    let (mut first_field_count, mut truncation) = (None, TruncationDetector::default());
+    let mut first_field_count = None;
     while reader.read_record(&mut record)? {
         if count_filled_fields(&record) == 0 {
             continue;
@@ -65,13 +65,6 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
             header.len()
         });
         let last_value = get_field(Some(named_count - 1)).unwrap_or_default();
-        let is_value_short = last_column.is_some_and(|column| {
-            truncation.observe_value(
-                column,
-                last_value,
-                get_field(currency_index).unwrap_or_default(),
-            )
-        });
         let result = if is_multiline && source.matches('"').count() % 2 == 1 {
             Err("a quotation mark is not closed".into())
         } else if is_multiline
@@ -120,15 +113,24 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
             })
         {
             Err(format!(
-                "amount: {amount} may be one amount or two fields; quote it, or write the amount with its decimals"
+                "amount: {amount} may be one amount or two fields; if it is one, write it without a comma and keep all {named_count} fields; otherwise put the first field in quotation marks"
             ))
-        } else if is_value_short
-            && record.len() == named_count
-            && !source.ends_with(['\n', '"'])
-            && (last_column == Some(Column::Date) || collector.options.control_sum.is_none())
+        } else if delimiter == b','
+            && !collector.options.is_lookup
+            && let Some(text) = find_split_text(source, &record, &columns[..named_count])
         {
             Err(format!(
-                "the file may be truncated: it ends without a newline in {last_value:?}, which has fewer digits than expected; if it is complete, add a final newline"
+                "{text:?} may be one value or two fields; if it is one, quote it and keep all {named_count} fields; otherwise remove the space after the comma"
+            ))
+        } else if record.len() == named_count
+            && !source.ends_with(['\n', '"'])
+            && last_column.is_some_and(|column| {
+                let currency = get_field(currency_index).unwrap_or_default();
+                may_be_truncated(collector, column, last_value, currency)
+            })
+        {
+            Err(format!(
+                "the file may be truncated: it ends without a newline in {last_value:?}, which more digits could follow; if it is complete, add a final newline"
             ))
         } else {
             collector.add_fields(
@@ -208,7 +210,35 @@ fn find_split_whole_amount(
     let mut groups = head.split(is_separator);
     let is_whole = groups.next().is_some_and(is_integer) && groups.all(is_group);
     let is_fraction = columns[index] == Some(Column::Amount) && tail.len() <= decimal_count;
-    let accepts_next_field = |column_index: usize| {
+    let is_split = is_whole
+        && (is_fraction || (head.len() <= 3 && is_group(tail)))
+        && can_join_fields(record, columns, index);
+    is_split.then(|| format!("{head},{tail}"))
+}
+
+/// Returns a text such as `Smith, John` in two unquoted text fields, if the record is also a row with
+/// that text and without its empty last field. A space after every comma is only padding.
+fn find_split_text(
+    source: &str,
+    record: &StringRecord,
+    columns: &[Option<Column>],
+) -> Option<String> {
+    let has_space = |field: &str| field.starts_with(' ') && !field.trim().is_empty();
+    let is_split = |index: &usize| {
+        has_space(&record[index + 1])
+            && columns[*index].is_some_and(|column| TEXT_COLUMNS.contains(&column))
+            && !record[*index].trim().is_empty()
+            && !(record.iter().skip(1)).all(|field| has_space(field) || field.trim().is_empty())
+            && !is_pair_quoted(source, record, *index)
+            && can_join_fields(record, columns, *index)
+    };
+    let index = (0..columns.len() - 1).find(is_split)?;
+    Some(format!("{},{}", &record[index], &record[index + 1]))
+}
+
+/// Returns whether each column after `index` accepts the value of its right neighbor.
+fn can_join_fields(record: &StringRecord, columns: &[Option<Column>], index: usize) -> bool {
+    (index + 1..columns.len()).all(|column_index| {
         let next_field = record.get(column_index + 1).unwrap_or_default().trim();
         match columns[column_index] {
             None => true,
@@ -218,11 +248,7 @@ fn find_split_whole_amount(
                 TEXT_COLUMNS.contains(&column) || record[column_index].trim().is_empty()
             }
         }
-    };
-    let is_split = is_whole
-        && (is_fraction || (head.len() <= 3 && is_group(tail)))
-        && (index + 1..columns.len()).all(accepts_next_field);
-    is_split.then(|| format!("{head},{tail}"))
+    })
 }
 
 /// Returns whether the field `index` or the next one is quoted in `source`, which has no misquoted field.

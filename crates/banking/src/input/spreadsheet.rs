@@ -12,7 +12,7 @@ const CELL_PREFIXES: [char; 5] = ['=', '+', '-', '@', '\''];
 const NUMBER_AFFIXES: &str = "+-%() $¢£¥€₹₩₽₺₪₫฿₱₴₦";
 /// The currency symbols in letters that locales write after a number, and those that they write before it.
 const CURRENCY_SUFFIXES: &str = "kr zł kč ft lei kn km din tl лв р руб грн ден 円 元 원";
-const CURRENCY_PREFIXES: &str = "kr fr sfr rs rp rm r s/";
+const CURRENCY_PREFIXES: &str = "kr fr. sfr rs rp rm r s/";
 /// The month names and irregular abbreviations of English, German, French, Spanish, Italian,
 /// Portuguese and Dutch. A spreadsheet also accepts a prefix of at least three letters.
 const MONTH_NAMES: &str = "january february march april may june july august september october \
@@ -47,23 +47,28 @@ fn is_formatted_number(text: &str) -> bool {
 }
 
 /// Recognizes amounts whose currency has letters, such as `100 kr`, `chf 100` and `r$5`. Letters that
-/// directly precede the digits, as in `r100`, are the usual form of a reference and do not count.
+/// directly precede an integer, as in `r100`, and hexadecimal text are usual references and do not count.
+/// The forms in which a spreadsheet saves those, such as `r1,000`, do.
 fn is_currency_amount(text: &str) -> bool {
     let number = text.trim_matches(|character: char| !character.is_ascii_digit());
     let is_currency = |affix: &str, symbols: &str| {
         let name = affix.trim().trim_end_matches('.');
-        symbols.split(' ').any(|symbol| symbol == name)
+        (symbols.split(' ')).any(|symbol| [name, affix.trim()].contains(&symbol))
             || get_decimal_count(&name.to_ascii_uppercase()).is_some()
             || (name.len() <= 3 && name.ends_with('$'))
     };
     let has_currency = match text.split_once(number) {
         Some(("", suffix)) => is_currency(suffix, CURRENCY_SUFFIXES),
         Some((prefix, "")) => {
-            prefix.ends_with([' ', '$']) && is_currency(prefix, CURRENCY_PREFIXES)
+            (prefix.ends_with([' ', '$']) || !is_integer(number))
+                && is_currency(prefix, CURRENCY_PREFIXES)
         }
         _ => false,
     };
-    has_currency && !number.is_empty() && is_formatted_number(number)
+    has_currency
+        && !text.bytes().all(|byte| byte.is_ascii_hexdigit())
+        && !number.is_empty()
+        && is_formatted_number(number)
 }
 
 /// Recognizes dates and times that contain a word, such as `1jan`, `okt-27` and `12 am`.

@@ -96,7 +96,7 @@ fn text_after_a_closing_quotation_mark_is_refused() {
 }
 
 #[test]
-fn a_cut_in_the_last_amount_is_refused_only_with_evidence() {
+fn a_last_amount_that_more_digits_could_follow_needs_a_newline() {
     let complete =
         "id,creditor_member,currency,amount\nA,1,EUR,980.00\nB,1,JPY,7\nC,1,EUR,12500.75";
     assert_eq!(parse_amounts(complete), Ok(vec![98_000, 7, 1_250_075]));
@@ -106,22 +106,59 @@ fn a_cut_in_the_last_amount_is_refused_only_with_evidence() {
     }
     for rows in [
         "A,1,EUR,980.00\nB,1,EUR,125\n",
-        "A,1,EUR,980.5\nB,1,EUR,125",
-        "A,1,EUR,980.55\nB,1,JPY,125",
         "A,1,EUR,980.55\nB,1,EUR,\"125\"",
-        "A,1,EUR,125",
+        "A,1,EUR,125.00",
     ] {
         parse_amounts(&format!("id,creditor_member,currency,amount\n{rows}")).unwrap();
     }
 }
 
-/// An open bug: `journal/bugs/kb11-cut-amount-and-future-date.md`.
 #[test]
-#[should_panic = "the truncated amount is accepted"]
 fn a_cut_in_the_amount_of_a_single_row_is_refused() {
-    let complete = "id,creditor_member,currency,amount\nA,1,EUR,12500.00\n";
-    let result = parse_amounts(complete.strip_suffix("00.00\n").unwrap());
-    assert!(result.is_err(), "the truncated amount is accepted");
+    for row in [
+        "amount\nA,1,EUR,125",
+        "amount\nA,1,JPY,125",
+        "amount_minor\nA,1,EUR,125",
+    ] {
+        let text = format!("id,creditor_member,currency,{row}");
+        assert_refused(&text, "add a final newline");
+        parse_amounts(&format!("{text}\n")).unwrap();
+        parse_rows(&text, &get_lookup_options()).unwrap();
+    }
+}
+
+#[test]
+fn a_cut_in_a_last_member_is_refused_if_it_names_another() {
+    let locations = [("us-east-1", "127.0.0.1:1".to_owned())];
+    let parameters = delmora_types::Parameters::new(0);
+    let network = delmora_types::dealer::deal_network(1, parameters, &locations, 13).unwrap();
+    for (ending, is_valid) in [("1", false), ("1\n", true), ("12", true), ("2", true)] {
+        let text = format!("id,currency,amount,creditor_member\nA,EUR,5.00,{ending}");
+        let result = TransferFile::parse(text.as_bytes(), &network.genesis, &get_default_options());
+        assert_eq!(result.is_ok(), is_valid, "{ending:?}");
+    }
+}
+
+/// A limit: `journal/bugs/kb11-cut-amount-and-future-date.md`.
+#[test]
+#[should_panic = "the truncated file is accepted"]
+fn a_cut_at_the_end_of_a_line_is_refused() {
+    let complete = "id,creditor_member,currency,amount\nA,1,EUR,5.00\nB,1,EUR,7.00\n";
+    let result = parse_amounts(complete.strip_suffix("B,1,EUR,7.00\n").unwrap());
+    assert!(result.is_err(), "the truncated file is accepted");
+}
+
+#[test]
+fn the_advice_for_a_split_amount_can_be_followed_without_decimals() {
+    for (name, currency) in [("amount", "JPY"), ("amount_minor", "EUR")] {
+        let format_file = |values| {
+            format!("id,creditor_member,currency,{name},remittance\nA,1,{currency},{values}\n")
+        };
+        let advice = "write it without a comma and keep all 5 fields; otherwise put the first field in quotation marks";
+        assert_refused(&format_file("1,250"), advice);
+        assert_eq!(parse_amounts(&format_file("1250,")), Ok(vec![1250]));
+        assert_eq!(parse_amounts(&format_file("\"1\",250")), Ok(vec![1]));
+    }
 }
 
 #[test]
@@ -296,6 +333,10 @@ fn ordinary_references_stay_valid() {
         "KR-100",
         "EUR2027",
         "FT 123",
+        "FR 1234",
+        "48213aed",
+        "48213CAD",
+        "R100",
         "kr",
         "inf",
         "0194c1a07e5b4c3e9f103d2a5b6c7d8e",
@@ -363,6 +404,11 @@ fn a_reference_that_is_an_amount_with_a_currency_in_letters_is_refused() {
         "CHF 100",
         "Fr. 100",
         "R$5",
+        "100EUR",
+        "48213 AED",
+        "R1 000",
+        "R100,00",
+        "RM1,250.00",
     ] {
         let text = format_reference_file(reference);
         assert_refused(
@@ -381,12 +427,28 @@ fn a_reference_that_is_an_amount_in_only_one_locale_is_refused() {
     assert!(result.is_err(), "the reference is accepted");
 }
 
+const ACCOUNT_HEADER: &str = "id,creditor_member,currency,amount,creditor_account,remittance";
+
+#[test]
+fn an_unquoted_comma_and_space_in_an_account_is_refused_in_a_row_without_its_last_field() {
+    let text = format!("{ACCOUNT_HEADER}\nA,1,EUR,12.00,Smith, John\n");
+    assert_refused(&text, "\"Smith, John\" may be one value or two fields");
+    parse_rows(&text, &get_lookup_options()).unwrap();
+    for row in [
+        "A,1,EUR,12.00,\"Smith, John\",",
+        "A,1,EUR,12.00,Smith,\" John\"",
+        "A,1,EUR,12.00,, rent",
+        "A, 1, EUR, 12.00, FR76, rent",
+    ] {
+        parse_amounts(&format!("{ACCOUNT_HEADER}\n{row}\n")).unwrap();
+    }
+}
+
 /// A limit: `journal/bugs/kb42-shifted-csv-columns.md`.
 #[test]
 #[should_panic = "the shifted row is accepted"]
 fn an_unquoted_comma_in_an_account_is_refused_in_a_row_without_its_last_field() {
-    let header = "id,creditor_member,currency,amount,creditor_account,remittance";
-    let result = parse_amounts(&format!("{header}\nA,1,EUR,12.00,Smith, John\n"));
+    let result = parse_amounts(&format!("{ACCOUNT_HEADER}\nA,1,EUR,12.00,Smith,John\n"));
     assert!(result.is_err(), "the shifted row is accepted");
 }
 
