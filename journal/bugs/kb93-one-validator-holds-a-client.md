@@ -1,10 +1,10 @@
-# KB93 and KB19: one validator held or slowed a client
+# KB93: one validator held or slowed a client
 
 **Found** by a model tester, on real processes.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| Headers or bodies that arrived byte by byte held a Python call beyond `timeout_s`, and no other validator was asked | httpx has a timeout for each read only | `sockets.py` charges all waits of a request to one budget, which bytes refill at 100 kB/s. A failure also moves later calls |
+| Headers ([KB19](kb19-slow-headers-hold-a-python-call.md)) or bodies that arrived byte by byte held a Python call beyond `timeout_s`, and no other validator was asked | httpx has a timeout for each read only | `sockets.py` charges all waits of a request to one budget, which bytes refill at 100 kB/s. A failure also moves later calls |
 | One forged stream made both clients fetch configuration proofs after every item | They recorded a block's `configuration_hash` before its chain proof | They record it after the proof |
 | 100 open streams stopped a Python client | httpx's default limit on connections | No limit |
 | A large Python call took twice `timeout_s` | Chunks started after the first had timed out | None starts after a failure |
