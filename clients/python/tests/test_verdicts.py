@@ -73,3 +73,11 @@ def test_three_lagging_validators_do_not_hide_the_tip(devnet, start_proxy):
         with Client(devnet.genesis, devnet.urls[1:2]) as honest_client:
             list(honest_client.follow_blocks(3, 4))
         assert client.get_finalized_slot() >= 4
+
+
+def test_every_endpoint_is_asked_for_configurations_before_an_old_receipt(devnet, start_proxy, monkeypatch):
+    transfer, paths = devnet.sign_transfer(), []
+    monkeypatch.setattr("delmora.failover.get_time_ms", lambda: get_time_ms() + 120_000)
+    with Client(devnet.genesis, [devnet.urls[1], start_proxy(bytes, intercept_path=paths.append)]) as client:
+        assert client.submit_transfers([transfer])[0].status == Status.FINALIZED
+    assert any(path.startswith("/v1/configuration/proofs") for path in paths)

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use delmora_types::Configuration;
-use delmora_types::api::ConfigurationProofPage;
+use delmora_types::api::{ConfigurationProofPage, TransferResult};
+use delmora_types::clock::get_unix_time_ms;
 use futures_util::future::join_all;
 use tokio::time::Instant;
 
@@ -15,6 +16,14 @@ use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::pool::Pool;
 
 const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Returns whether `result` has a proof whose signers may have retired over [`SYNCHRONIZATION_INTERVAL`]
+/// ago. A quorum certifies a receipt's timestamp, whereas an absence has none.
+pub(crate) fn may_be_from_ended_set(result: &TransferResult) -> bool {
+    let start_ms = get_unix_time_ms().saturating_sub(SYNCHRONIZATION_INTERVAL.as_millis() as u64);
+    result.absence.is_some()
+        || (result.receipt.iter()).any(|receipt| receipt.header.timestamp_ms < start_ms)
+}
 
 impl Pool {
     /// Returns one page, or all pages through the trusted configuration.
@@ -125,7 +134,7 @@ impl Pool {
         results.iter().any(Result::is_ok)
     }
 
-    /// Call it before an absence is verified. It asks all endpoints at most once in [`SYNCHRONIZATION_INTERVAL`].
+    /// Call it before a result that [`may_be_from_ended_set`] is verified. It asks all endpoints at most once in [`SYNCHRONIZATION_INTERVAL`].
     pub async fn synchronize_configuration(&self) {
         let mut synchronized_at = self.verifier.synchronized_at.lock().await;
         if synchronized_at.is_none_or(|time| time.elapsed() >= SYNCHRONIZATION_INTERVAL) {

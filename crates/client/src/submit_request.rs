@@ -4,6 +4,7 @@ use delmora_types::Transfer;
 use delmora_types::api::{SealSchedule, SubmitRequest, TransferResult, TransferStatus, Verdict};
 use http::StatusCode;
 
+use crate::configuration::may_be_from_ended_set;
 use crate::connection::parse_retry_after;
 use crate::error::RequestError;
 use crate::failover::timing::POLL_TIMEOUT;
@@ -116,7 +117,7 @@ async fn verify_results(
             })
             .collect()
     };
-    if results.iter().any(|result| result.absence.is_some()) {
+    if results.iter().any(may_be_from_ended_set) {
         pool.synchronize_configuration().await;
     }
     let verdicts = pool.verify_response(endpoint, || verify(results)).await?;

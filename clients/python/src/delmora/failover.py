@@ -11,8 +11,9 @@ import httpx
 
 from .backoff import MOVE_BACKOFF
 from .codec import JSON_ERRORS
+from .deadline import get_time_ms
 from .follower import fetch_chain_proof
-from .pool import SILENCE_TIMEOUT_S, VALIDATOR_ERRORS, FailureLog, OverloadedError, Pool
+from .pool import SILENCE_TIMEOUT_S, SYNCHRONIZATION_INTERVAL_S, VALIDATOR_ERRORS, FailureLog, OverloadedError, Pool
 from .response import Answer, Status, decode_answers
 from .sockets import WaitBudget
 
@@ -31,6 +32,12 @@ SLOW_TIMEOUT_COUNT = 2
 # A lookup that is too slow is split into this many parts, unless it has fewer than MIN_SPLIT_COUNT items.
 PART_COUNT = 4
 MIN_SPLIT_COUNT = 8
+
+
+def may_be_from_ended_set(answer: Answer) -> bool:
+    """A quorum certifies a receipt's timestamp, whereas an absence has none."""
+    start_ms = get_time_ms() - 1000 * SYNCHRONIZATION_INTERVAL_S
+    return bool(answer.absence or answer.receipt and answer.receipt.header.timestamp_ms < start_ms)
 
 
 def is_chain_advancing(pool: Pool, endpoint: int) -> bool:
@@ -147,7 +154,7 @@ def resolve_part(
                 budget = WaitBudget(failures.get_timeout_s(), failures.get_remaining_s())
                 response, retry_after_s = pool.fetch_response(endpoint, path, body, budget)
             answers = decode_answers(response, len(unresolved), pool.genesis.configuration_proofs)
-            if any(answer.absence for answer in answers):
+            if any(map(may_be_from_ended_set, answers)):
                 pool.synchronize_configuration()
             if any(answer.status == Status.REJECTED for answer in answers):
                 pool.update_configuration(endpoint)

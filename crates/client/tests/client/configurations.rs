@@ -41,3 +41,14 @@ async fn every_endpoint_is_asked_for_configurations_before_the_first_absence() {
             .all(|(count, previous)| *count > previous)
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_endpoint_is_asked_for_configurations_before_an_old_receipt() {
+    let network = MockNetwork::start_in_past(VALIDATOR_COUNT, 120_000).await;
+    let transfer = create_transfer(&network);
+    network
+        .finalize_transfers(std::slice::from_ref(&transfer))
+        .await;
+    expect_finality(start_client(&network).submit_transfer(transfer).await);
+    assert!(!list_request_counts(&network).contains(&0));
+}
