@@ -21,7 +21,7 @@ Tests: `an_unquoted_decimal_comma_is_refused_in_a_row_without_its_last_field`, `
 
 The advice was to write the decimals, which JPY and `amount_minor` lack. It now names an edit for each reading: `the_advice_for_a_split_amount_can_be_followed_without_decimals`.
 
-**A comma in a text.** `Smith, John` in an account shifts such a row too. It is refused if both fields are unquoted, both readings are rows, and not every comma of the row has a space after it: `an_unquoted_comma_and_space_in_an_account_is_refused_in_a_row_without_its_last_field`.
+**A comma in a text.** `Smith, John` in an account shifts such a row too. It is refused if both fields are unquoted, both readings are rows, and no field outside the text columns starts with a space: `an_unquoted_comma_and_space_in_an_account_is_refused_in_a_row_without_its_last_field`.
 
 **Limit.** Without the space, `Smith,John` is text in two text columns. Every ordinary row with accounts has that form, so no rule can refuse it.
 

@@ -217,18 +217,22 @@ fn find_split_whole_amount(
 }
 
 /// Returns a text such as `Smith, John` in two unquoted text fields, if the record is also a row with
-/// that text and without its empty last field. A space after every comma is only padding.
+/// that text and without its empty last field. If other fields start with a space too, it is padding.
 fn find_split_text(
     source: &str,
     record: &StringRecord,
     columns: &[Option<Column>],
 ) -> Option<String> {
     let has_space = |field: &str| field.starts_with(' ') && !field.trim().is_empty();
+    let is_text =
+        |column: &Option<Column>| column.is_some_and(|column| TEXT_COLUMNS.contains(&column));
+    let is_padded =
+        || (columns.iter().zip(record)).any(|(column, field)| !is_text(column) && has_space(field));
     let is_split = |index: &usize| {
         has_space(&record[index + 1])
-            && columns[*index].is_some_and(|column| TEXT_COLUMNS.contains(&column))
+            && is_text(&columns[*index])
             && !record[*index].trim().is_empty()
-            && !(record.iter().skip(1)).all(|field| has_space(field) || field.trim().is_empty())
+            && !is_padded()
             && !is_pair_quoted(source, record, *index)
             && can_join_fields(record, columns, *index)
     };

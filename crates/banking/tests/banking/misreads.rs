@@ -439,6 +439,7 @@ fn an_unquoted_comma_and_space_in_an_account_is_refused_in_a_row_without_its_las
         "A,1,EUR,12.00,Smith,\" John\"",
         "A,1,EUR,12.00,, rent",
         "A, 1, EUR, 12.00, FR76, rent",
+        "A,\"1\", EUR, 12.00, FR76, rent",
     ] {
         parse_amounts(&format!("{ACCOUNT_HEADER}\n{row}\n")).unwrap();
     }
