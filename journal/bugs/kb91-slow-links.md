@@ -12,8 +12,10 @@
 
 **Tests.** `slow_links.rs` in `crates/client/tests/failover`, `an_address_that_drops_packets_does_not_hide_the_next`, and Python's `test_timeout_grows_for_a_distant_validator` and `test_congestion_admits_one_large_request_at_a_time`.
 
-**Limit.** Timeouts grow to 64 s, and within the call's own timeout. They grow only if no validator answers in time, so a read can miss a validator that needs over 2 s while another answers.
-Until it answers, a slow validator equals a hung one, and a client must finish although one hangs. So every timeout misses some answer, and a longer one only moves the bound while each hung validator delays every such read by it.
-A missed answer makes a lookup `unknown` or a tip older, and neither claims a proof; KB13 has the one case in which it matters for safety. `a_lookup_waits_for_the_only_current_validator_however_late_it_answers` is expected to fail.
+**A slow validator beside a lagging one.** Timeouts grow only if no validator answers in time, so a lookup missed a validator that needs over 2 s while another answered. With a lagging one, an expired row and the search for earlier uses then never got their proofs.
+A current validator always has an answer for a deadline that has passed. If none of those that answered has one, both clients now ask the others again with the call's whole timeout: `a_lookup_of_a_past_deadline_waits_for_the_only_current_validator`, in both languages.
 
-**Cost.** After an outage in which every validator timed out, one read can wait a third of its timeout for a hung validator.
+**Limit.** Before its deadline, `unknown` is the true answer for every new transfer, and a slow validator equals a hung one. Waiting would let one hung validator delay every payment by the whole timeout.
+Such a lookup claims no proof, and a repeated submission finds the receipt. `a_lookup_waits_for_the_only_current_validator_however_late_it_answers` is expected to fail.
+
+**Cost.** After an outage in which every validator timed out, one read can wait a third of its timeout for a hung validator. In a halt with a hung listed validator, each lookup of a deadline that has passed since the halt began waits for its whole timeout.

@@ -53,6 +53,18 @@ def test_timeout_grows_for_a_distant_validator(devnet, start_proxy):
         assert client.submit_transfers([devnet.sign_transfer()])[0].status == Status.FINALIZED
 
 
+def test_lookup_of_a_past_deadline_waits_for_the_only_current_validator(devnet, start_proxy):
+    def delay_lookup(path):
+        if path.startswith("/v1/lookups"):
+            time.sleep(SILENCE_TIMEOUT_S + 1)
+
+    unknown = (1).to_bytes(4) + bytes([Status.UNKNOWN.value]) + bytes(19)
+    with Client(
+        devnet.genesis, [start_proxy(lambda _: unknown), start_proxy(bytes, intercept_path=delay_lookup)]
+    ) as client:
+        assert client.look_up_transfers(0, [devnet.sign_transfer().id], expires_at_ms=1)[0].status == Status.EXPIRED
+
+
 def test_lookup_that_always_times_out_is_split(devnet, start_proxy, monkeypatch):
     def refuse_large_response(body):
         if int.from_bytes(body[:4]) == len(transfers):

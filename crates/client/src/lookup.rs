@@ -17,7 +17,7 @@ use self::parts::Parts;
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
-use crate::failover::timing::get_lookup_timeout;
+use crate::failover::timing::{REQUEST_TIMEOUT, get_lookup_timeout};
 use crate::pool::Pool;
 use crate::results::decode_results;
 use crate::signing::get_key;
@@ -138,7 +138,7 @@ impl MergedLookup {
 /// Asks one validator, then up to f more about the keys that it did not prove, so that no faulty one can hide a transfer.
 /// About a deadline that has passed it asks all others, since a validator that lags has no proof yet.
 /// With `asks_all` it does so about every key, since a pending transfer is on only one validator.
-/// It adds those that time out to `hung_endpoints`, and does not wait for them again.
+/// It adds those that time out to `hung_endpoints`, and does not wait for them again, unless they then answer.
 pub(crate) async fn look_up_keys(
     pool: &Pool,
     keys: &[LookupKey],
@@ -183,12 +183,14 @@ async fn ask_others(
     let open_keys: Vec<_> = open_indices.iter().map(|&index| keys[index]).collect();
     let max_faults = pool.verifier.get_configuration().get_max_faults();
     let mut missing_count = max_faults;
-    let ask_endpoint = async |endpoint| {
+    let ask_within = async |endpoint, timeout| {
         (
             endpoint,
             apply_timeout(timeout, request_lookups(pool, endpoint, &open_keys)).await,
         )
     };
+    let ask_endpoint = |endpoint| ask_within(endpoint, timeout);
+    let mut late_endpoints = Vec::new();
     let mut alternatives = (pool.list_alternatives(first).into_iter())
         .filter(|endpoint| !hung_endpoints.lock().contains(endpoint));
     let mut requests: FuturesUnordered<_> = alternatives
@@ -221,8 +223,31 @@ async fn ask_others(
                 pool.record_failure(endpoint, &error);
                 if matches!(error, RequestError::Timeout(_)) {
                     hung_endpoints.lock().push(endpoint);
+                    late_endpoints.push(endpoint);
                 }
                 requests.extend(alternatives.next().map(ask_endpoint));
+            }
+        }
+    }
+    // No current validator is without an answer for a deadline that has passed. So if those that
+    // answered are, the only current one may be among those that timed out.
+    let settled_ms = now_ms.saturating_sub(REQUEST_TIMEOUT.as_millis() as u64);
+    let has_only_lagging_answers = |(key, lookup): (&LookupKey, &MergedLookup)| {
+        let deadline_ms = AbsenceClaim::from(*key).get_deadline_ms(&parameters);
+        deadline_ms.is_some_and(|deadline_ms| deadline_ms < settled_ms)
+            && lookup.state == BodyState::Unknown
+            && lookup.uses.is_empty()
+    };
+    let mut late_requests: FuturesUnordered<_> = (late_endpoints.into_iter())
+        .map(|endpoint| ask_within(endpoint, pool.read_timeout))
+        .collect();
+    while keys.iter().zip(&lookups).any(has_only_lagging_answers)
+        && let Some((endpoint, result)) = late_requests.next().await
+    {
+        if let Ok(answers) = result {
+            hung_endpoints.lock().retain(|other| *other != endpoint);
+            for (&index, answer) in open_indices.iter().zip(answers) {
+                lookups[index].add_answer(answer);
             }
         }
     }

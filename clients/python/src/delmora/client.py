@@ -18,6 +18,7 @@ from .failover import POLL_TIMEOUT_S, Submission, resolve_items
 from .findings import MergedLookup, compute_claim_deadline_ms, convert_lookup
 from .genesis import Genesis
 from .history import store_proofs
+from .late_answers import add_late_answers
 from .pool import Pool, UnavailableError
 from .receipt_file import Proof, write_anchored_receipts
 from .response import Answer, Status
@@ -238,4 +239,6 @@ class Client:
             is_open = asks_all or is_provable or len(lookups[item].endpoints) <= genesis.max_faults
             return None if is_open else conclude_item(item)
 
-        return resolve_items(self._pool, path, queries, b"".join, evaluate_answer, conclude_item=conclude_item)
+        resolve_items(self._pool, path, queries, b"".join, evaluate_answer, conclude_item=conclude_item)
+        add_late_answers(self._pool, path, queries, lookups)
+        return lookups

@@ -99,6 +99,24 @@ async fn a_transfer_that_the_certificate_may_not_submit_is_unauthorized() {
     );
 }
 
+#[tokio::test]
+async fn a_lookup_of_a_past_deadline_waits_for_the_only_current_validator() {
+    let network = MockNetwork::start(4).await;
+    network.set_behavior(0, Behavior::CutOff(Slot(0)));
+    network.set_behavior(1, Behavior::Silent);
+    let client = start_client_with(&network, |config| config.endpoints.truncate(2));
+    let expired = TransferBody {
+        expires_at_ms: 1,
+        ..build_body()
+    };
+    let answer_late = async {
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        network.set_behavior(1, Behavior::Honest);
+    };
+    let (lookup, ()) = tokio::join!(client.look_up_transfer(&expired), answer_late);
+    assert_eq!(lookup, Ok(Lookup::Expired));
+}
+
 /// A limit: `journal/bugs/kb91-slow-links.md`.
 #[tokio::test]
 #[should_panic = "the late answer is missed"]
