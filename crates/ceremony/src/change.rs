@@ -12,7 +12,7 @@ use delmora_types::governance::{Change, ConfigurationProof, Operation};
 use delmora_types::{Configuration, Hash, PublicKey, SecretKey, Signature, SignatureSet};
 use serde::{Deserialize, Serialize};
 
-pub use self::description::{describe_change, describe_location};
+pub use self::description::{Baseline, describe_change, describe_location};
 use crate::entry::{MemberEntry, ValidatorEntry, check_location};
 use crate::signed::{Signed, compute_hash};
 use crate::{Error, Result};

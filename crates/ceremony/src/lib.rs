@@ -18,7 +18,7 @@ mod steps;
 #[cfg(test)]
 mod tests;
 
-pub use change::{Proposal, describe_change, describe_location};
+pub use change::{Baseline, Proposal, describe_change, describe_location};
 pub use entry::{CeremonyKey, check_address};
 pub use error::{Error, Result};
 pub use exchange::Exchange;

@@ -10,15 +10,17 @@ use std::time::Duration;
 
 use delmora_types::api::{ChangeStatus, RecordRequest, Status};
 use delmora_types::governance::{Change, GovernanceRecord, Operation, ValidatorAction};
-use delmora_types::{Hash, MemberKey, SecretKey, SignatureSet, Slot, ValidatorIndex};
+use delmora_types::{
+    Configuration, Hash, MemberKey, SecretKey, SignatureSet, Slot, ValidatorIndex,
+};
 use futures_util::future::join_all;
 use http::StatusCode;
 use serde::Serialize;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 pub use self::effect::Activation;
 use self::effect::{find_activations, is_reflected, list_configurations};
-use self::statuses::{confirm_change_number, fetch_current_statuses, fetch_statuses, find_median};
+use self::statuses::{fetch_confirmed_status, fetch_current_statuses, fetch_statuses, find_median};
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::timing::REQUEST_TIMEOUT;
@@ -45,6 +47,36 @@ impl Client {
         Ok(find_median(&fetch_current_statuses(&self.pool).await?).clone())
     }
 
+    /// Like [`Self::fetch_change_status`], but f + 1 of those validators, or all, must state its
+    /// change number and validator index. Otherwise the inner error names what each one states.
+    pub async fn fetch_confirmed_change_status(
+        &self,
+    ) -> Result<Result<ChangeStatus, String>, Error> {
+        fetch_confirmed_status(&self.pool).await
+    }
+
+    /// Returns the last configuration that is scheduled through a slot stamped after the call, or a
+    /// later one. It is proved, and may not be in force yet.
+    pub async fn fetch_scheduled_configuration(&self) -> Result<Configuration, Error> {
+        let started_at = Instant::now();
+        loop {
+            let (slot, hash) = self.fetch_current_hash().await?;
+            let statuses = fetch_statuses(&self.pool, slot).await?;
+            let configurations = list_configurations(&self.pool.verifier);
+            let latest = &configurations[configurations.len() - 1];
+            if configurations.iter().any(|known| known.get_hash() == hash) {
+                return Ok(latest.clone());
+            }
+            let mut stated =
+                (statuses.iter()).map(|(_, status)| status.apply_amendments(latest.clone()));
+            if let Some(scheduled) = stated.find(|scheduled| scheduled.get_hash() == hash) {
+                return Ok(scheduled);
+            }
+            self.pool.check_retry(started_at)?;
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
     /// Returns the validators that one which has finalized `slot` states to be unresponsive.
     pub async fn list_unresponsive_validators(
         &self,
@@ -62,7 +94,7 @@ impl Client {
     }
 
     /// Fails with [`Error::RecordRefused`] if the validators that do not lag find `change` invalid
-    /// apart from its approvals, or if one states another number and at most f state its own.
+    /// apart from its approvals.
     pub async fn check_change(&self, change: &Change) -> Result<(), Error> {
         let statuses = fetch_current_statuses(&self.pool).await?;
         let post = async |endpoint: EndpointIndex| {
@@ -74,8 +106,7 @@ impl Client {
         let admissions = self.pool.read_from_all(post).await?;
         (admissions.into_iter().reduce(Result::or))
             .unwrap_or(Ok(()))
-            .map_err(Error::RecordRefused)?;
-        confirm_change_number(&self.pool, &statuses, change.number)
+            .map_err(Error::RecordRefused)
     }
 
     /// Submits `change` to each validator that lacks it, until one states that its number is used.

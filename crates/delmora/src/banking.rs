@@ -19,10 +19,7 @@ use delmora_banking::input::InputOptions;
 use delmora_banking::network::{LOCAL_STATE_DIRECTORY, Network, get_default_state_directory};
 use delmora_banking::range::{Range, TimeMs};
 use delmora_client::ProofVerifier;
-use delmora_types::{Genesis, MemberId, Slot, print_diagnostic};
-
-/// The timeout of a read in a command that also works offline.
-const OPTIONAL_READ_TIMEOUT: Duration = Duration::from_secs(3);
+use delmora_types::{Genesis, MemberId, Slot};
 
 #[derive(Args)]
 #[command(next_help_heading = "Network")]
@@ -82,20 +79,9 @@ pub struct OfflineArguments {
 }
 
 impl OfflineArguments {
-    /// Like [`Self::load_verifier`], with the configurations that the validators of --config or --devnet prove now.
-    pub fn load_current_verifier(&self) -> Result<Arc<ProofVerifier>> {
-        let verifier = self.load_verifier()?;
-        if self.genesis.is_some() {
-            return Ok(verifier);
-        }
-        let current = self.network.load_network().and_then(|mut network| {
-            network.set_timeout(OPTIONAL_READ_TIMEOUT);
-            update_configuration(&network).map(|()| network.verifier)
-        });
-        Ok(current.unwrap_or_else(|error| {
-            print_diagnostic!("warning: the configuration may be outdated: {error:#}");
-            verifier
-        }))
+    /// Returns whether --genesis replaces the network.
+    pub fn is_offline(&self) -> bool {
+        self.genesis.is_some()
     }
 
     /// Returns the genesis with the stored configurations. It also works on a stopped devnet.

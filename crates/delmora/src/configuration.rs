@@ -1,6 +1,7 @@
 //! `delmora configuration`.
 
 mod approve;
+mod baseline;
 mod propose;
 mod rebuild;
 mod show;
@@ -17,7 +18,7 @@ pub enum Command {
         after_help = "Examples:\n  delmora configuration propose --add-member exchange/members/7.json\n  delmora configuration propose --remove-validator 3 --add-validator exchange/validators/KEY.json"
     )]
     Propose(Box<propose::Arguments>),
-    /// Signs a proposal with a validator's key. It uses no network.
+    /// Signs a proposal with a validator's key. With --genesis it uses no network.
     Approve(approve::Arguments),
     /// Submits a proposal with a quorum of approvals, and waits for the proof that it is in force.
     Submit(submit::SubmitArguments),

@@ -15,48 +15,80 @@ pub fn describe_location(region: &str, address: &str) -> String {
     )
 }
 
-fn describe_validator(index: ValidatorIndex, configuration: &Configuration) -> String {
-    match configuration.find_validator(index) {
-        Some(info) => format!(
-            "validator {index} (key {}, now {})",
-            info.public_key,
-            describe_location(&info.region, &info.address)
-        ),
-        None => format!("validator {index} (NOT in this configuration)"),
+/// The proved configuration that a change is compared with.
+#[derive(Clone, Debug)]
+pub enum Baseline {
+    /// A recent slot proves that no later configuration is scheduled.
+    Current(Configuration),
+    /// Later configurations may exist, so only the values that never change are printed.
+    Unconfirmed(Configuration),
+}
+
+impl Baseline {
+    /// Returns the configuration, whether it is current or not.
+    pub fn get_configuration(&self) -> &Configuration {
+        let (Self::Current(configuration) | Self::Unconfirmed(configuration)) = self;
+        configuration
+    }
+
+    /// Returns the result of `describe` for a current configuration, and otherwise no text.
+    fn describe_present(&self, describe: impl FnOnce(&Configuration) -> String) -> String {
+        match self {
+            Self::Current(configuration) => describe(configuration),
+            Self::Unconfirmed(_) => String::new(),
+        }
     }
 }
 
-fn describe_member(id: MemberId, configuration: &Configuration) -> String {
-    match configuration.find_member(id) {
+const ABSENCE_NOTE: &str = " (NOT in this configuration)";
+
+/// A validator's index never gets another key.
+fn describe_validator(index: ValidatorIndex, baseline: &Baseline) -> String {
+    let details = match baseline.get_configuration().find_validator(index) {
+        Some(info) => format!(
+            " (key {}{})",
+            info.public_key,
+            baseline.describe_present(|_| format!(
+                ", now {}",
+                describe_location(&info.region, &info.address)
+            ))
+        ),
+        None => baseline.describe_present(|_| ABSENCE_NOTE.to_owned()),
+    };
+    format!("validator {index}{details}")
+}
+
+fn describe_member(id: MemberId, baseline: &Baseline) -> String {
+    let details = baseline.describe_present(|configuration| match configuration.find_member(id) {
         Some(info) => {
             let state = if info.is_suspended {
                 "suspended"
             } else {
                 "active"
             };
-            format!("member {id} (now {state}, with key {})", info.public_key)
+            format!(" (now {state}, with key {})", info.public_key)
         }
-        None => format!("member {id} (NOT in this configuration)"),
-    }
+        None => ABSENCE_NOTE.to_owned(),
+    });
+    format!("member {id}{details}")
 }
 
-fn describe_operation(operation: &Operation, configuration: &Configuration) -> String {
-    let parameters = configuration.get_parameters();
+fn describe_operation(operation: &Operation, baseline: &Baseline) -> String {
     match operation {
         Operation::AddMember { id, public_key } => {
             format!("Add member {id} with key {public_key}.")
         }
         Operation::SuspendMember { id } => format!(
             "Suspend {}. It can receive transfers, but not send them.",
-            describe_member(*id, configuration)
+            describe_member(*id, baseline)
         ),
         Operation::ResumeMember { id } => format!(
             "Resume {}. Whoever holds its key can send again.",
-            describe_member(*id, configuration)
+            describe_member(*id, baseline)
         ),
         Operation::SetMemberKey { id, public_key } => format!(
             "Revoke the key of {} and give it the key {public_key}.",
-            describe_member(*id, configuration)
+            describe_member(*id, baseline)
         ),
         Operation::AddValidator {
             public_key,
@@ -67,7 +99,7 @@ fn describe_operation(operation: &Operation, configuration: &Configuration) -> S
             describe_location(region, address)
         ),
         Operation::RemoveValidator { index } => {
-            format!("Remove {}.", describe_validator(*index, configuration))
+            format!("Remove {}.", describe_validator(*index, baseline))
         }
         Operation::MoveValidator {
             index,
@@ -75,24 +107,37 @@ fn describe_operation(operation: &Operation, configuration: &Configuration) -> S
             address,
         } => format!(
             "Move {}. It will be {}.",
-            describe_validator(*index, configuration),
+            describe_validator(*index, baseline),
             describe_location(region, address)
         ),
         Operation::CancelValidatorChange => {
             "Cancel the change of the validator set that is in progress.".to_owned()
         }
         Operation::SetMaxBlockBytes { max_block_bytes } => format!(
-            "Set max_block_bytes to {max_block_bytes} (now {}).",
-            parameters.max_block_bytes
+            "Set max_block_bytes to {max_block_bytes}{}.",
+            baseline.describe_present(|configuration| format!(
+                " (now {})",
+                configuration.get_parameters().max_block_bytes
+            ))
         ),
         Operation::SetProtocolVersion {
             protocol_version,
             deduplication_window_ms,
-        } => format!(
-            "Switch to protocol version {protocol_version} (now {}), with deduplication_window_ms = {}. This cannot be undone, and validators whose release lacks that version stop following the chain.",
-            configuration.get_protocol_version(),
-            deduplication_window_ms.unwrap_or(parameters.get_deduplication_window_ms())
-        ),
+        } => {
+            let describe_window =
+                |window_ms| format!(", with deduplication_window_ms = {window_ms}");
+            let present_window = baseline.describe_present(|configuration| {
+                describe_window(configuration.get_parameters().get_deduplication_window_ms())
+            });
+            format!(
+                "Switch to protocol version {protocol_version}{}{}. This cannot be undone, and validators whose release lacks that version stop following the chain.",
+                baseline.describe_present(|configuration| format!(
+                    " (now {})",
+                    configuration.get_protocol_version()
+                )),
+                deduplication_window_ms.map_or(present_window, describe_window)
+            )
+        }
     }
 }
 
@@ -106,42 +151,48 @@ fn describe_expiry(expires_at_ms: Option<u64>) -> String {
     }
 }
 
-/// Returns every signed field of `proposal`, with the values that it replaces in `configuration`.
-pub fn describe_change(proposal: &Proposal, configuration: &Configuration) -> String {
-    let (change, network_id) = (&proposal.change, configuration.get_network_id());
+fn describe_new_set(operations: &[Operation], configuration: &Configuration) -> String {
+    let staying = (configuration.get_validators().iter())
+        .filter(|info| !operations.contains(&Operation::RemoveValidator { index: info.index }));
+    let added =
+        (operations.iter()).filter(|operation| matches!(operation, Operation::AddValidator { .. }));
+    let count = staying.count() + added.count();
+    format!(
+        " has {count} validators and tolerates {} faulty ones (now {} and {}). It",
+        Configuration::compute_max_faults(count),
+        configuration.get_validator_count(),
+        configuration.get_max_faults()
+    )
+}
+
+/// Returns every signed field of `proposal`, with the values that it replaces if `baseline` is current.
+pub fn describe_change(proposal: &Proposal, baseline: &Baseline) -> String {
+    let change = &proposal.change;
+    let comparison = match baseline {
+        Baseline::Current(configuration) => format!(
+            "compared with configuration {} (from slot {})",
+            configuration.get_number(),
+            configuration.get_first_slot()
+        ),
+        Baseline::Unconfirmed(_) => "WITHOUT the present values, which `delmora configuration show FILE --config CONFIG` gets from running validators".to_owned(),
+    };
     let mut lines = vec![format!(
-        "Change {} of network {network_id}, compared with configuration {} (from slot {}):",
-        change.number,
-        configuration.get_number(),
-        configuration.get_first_slot()
+        "Change {} of network {}, {comparison}:",
+        change.number, proposal.network_id
     )];
     for (operation, number) in change.operations.iter().zip(1..) {
         lines.push(format!(
             "  {number}. {}",
-            describe_operation(operation, configuration)
+            describe_operation(operation, baseline)
         ));
     }
-    if change
-        .operations
-        .iter()
-        .any(Operation::changes_validator_set)
-    {
-        let validators = configuration.get_validators().iter();
-        let staying = validators.filter(|info| {
-            !change
-                .operations
-                .contains(&Operation::RemoveValidator { index: info.index })
-        });
-        let added = change
-            .operations
-            .iter()
-            .filter(|operation| matches!(operation, Operation::AddValidator { .. }));
-        let count = staying.count() + added.count();
+    if (change.operations.iter()).any(Operation::changes_validator_set) {
         lines.push(format!(
-            "The new set has {count} validators and tolerates {} faulty ones (now {} and {}). It replaces any set that is approved and still lacks its coin key.",
-            Configuration::compute_max_faults(count),
-            configuration.get_validator_count(),
-            configuration.get_max_faults()
+            "The new set{} replaces any set that is approved and still lacks its coin key.",
+            baseline.describe_present(|configuration| describe_new_set(
+                &change.operations,
+                configuration
+            ))
         ));
     }
     lines.push(describe_expiry(change.expires_at_ms));

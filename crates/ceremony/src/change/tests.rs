@@ -104,10 +104,52 @@ fn text_of_the_configuration_is_escaped() {
         }],
     };
     let proposal = Proposal::new(network.genesis.get_network_id(), change, Vec::new());
-    let text = describe_change(&proposal, &network.genesis);
+    let text = describe_change(&proposal, &Baseline::Current((*network.genesis).clone()));
     assert!(
         text.contains(r#"at "host\").\n:1" in region "\u{435}u\u{202e}""#),
         "{text}"
+    );
+}
+
+#[test]
+fn an_unconfirmed_baseline_contributes_only_the_keys_of_validators() {
+    let index = ValidatorIndex(0);
+    let operations = vec![
+        Operation::SuspendMember { id: MemberId(0) },
+        Operation::ResumeMember { id: MemberId(1) },
+        Operation::RemoveValidator { index },
+        Operation::RemoveValidator {
+            index: ValidatorIndex(1),
+        },
+        Operation::SetMaxBlockBytes {
+            max_block_bytes: 1_000_000,
+        },
+        Operation::SetProtocolVersion {
+            protocol_version: 4,
+            deduplication_window_ms: None,
+        },
+    ];
+    let network = deal_network(1, Parameters::new(0), &[("eu", "host:1")], 1).unwrap();
+    let change = Change::new(&network.genesis, 1, operations, 0);
+    let proposal = Proposal::new(network.genesis.get_network_id(), change, Vec::new());
+    let text = describe_change(
+        &proposal,
+        &Baseline::Unconfirmed((*network.genesis).clone()),
+    );
+    let lines = Vec::from_iter(text.lines());
+    let key = network.genesis.get_validators()[0].public_key;
+    assert!(lines[0].contains("WITHOUT the present values"), "{text}");
+    assert_eq!(
+        lines[1..8],
+        [
+            "  1. Suspend member 0. It can receive transfers, but not send them.",
+            "  2. Resume member 1. Whoever holds its key can send again.",
+            &format!("  3. Remove validator 0 (key {key})."),
+            "  4. Remove validator 1.",
+            "  5. Set max_block_bytes to 1000000.",
+            "  6. Switch to protocol version 4. This cannot be undone, and validators whose release lacks that version stop following the chain.",
+            "The new set replaces any set that is approved and still lacks its coin key.",
+        ]
     );
 }
 

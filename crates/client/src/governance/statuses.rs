@@ -32,22 +32,38 @@ pub(super) async fn fetch_statuses(
     ))
 }
 
-/// Returns at least one status that reflects the highest slot and all changes that a listed validator proves.
-pub(super) async fn fetch_current_statuses(
+/// Returns the statuses that reflect `min_slot` and all changes that a listed validator proves.
+async fn fetch_plausible_statuses(
     pool: &Pool,
+    min_slot: Slot,
 ) -> Result<Vec<(EndpointIndex, ChangeStatus)>, Error> {
+    let mut statuses = fetch_statuses(pool, min_slot).await?;
+    let change_count = count_proved_changes(&list_configurations(&pool.verifier));
+    statuses.retain(|(_, status)| status.next_change_number > change_count);
+    Ok(statuses)
+}
+
+/// Returns the highest slot that a listed validator proves, and at least one plausible status.
+async fn fetch_tip_statuses(
+    pool: &Pool,
+) -> Result<(Slot, Vec<(EndpointIndex, ChangeStatus)>), Error> {
     let started_at = Instant::now();
     loop {
-        let tip = find_tip(pool, get_unix_time_ms()).await?;
-        let mut statuses = fetch_statuses(pool, tip.slot).await?;
-        let change_count = count_proved_changes(&list_configurations(&pool.verifier));
-        statuses.retain(|(_, status)| status.next_change_number > change_count);
+        let slot = find_tip(pool, get_unix_time_ms()).await?.slot;
+        let statuses = fetch_plausible_statuses(pool, slot).await?;
         if !statuses.is_empty() {
-            return Ok(statuses);
+            return Ok((slot, statuses));
         }
         pool.check_retry(started_at)?;
         sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Returns at least one status that reflects the highest slot and all changes that a listed validator proves.
+pub(super) async fn fetch_current_statuses(
+    pool: &Pool,
+) -> Result<Vec<(EndpointIndex, ChangeStatus)>, Error> {
+    Ok(fetch_tip_statuses(pool).await?.1)
 }
 
 /// Returns the lower median of `statuses`, which must not be empty. One faulty validator cannot
@@ -64,48 +80,50 @@ pub(super) fn find_median(statuses: &[(EndpointIndex, ChangeStatus)]) -> &Change
     sorted[(sorted.len() - 1) / 2]
 }
 
-/// Fails unless an honest validator is among those that state `number`: f + 1 of `statuses`, or all.
-pub(super) fn confirm_change_number(
-    pool: &Pool,
-    statuses: &[(EndpointIndex, ChangeStatus)],
-    number: u64,
-) -> Result<(), Error> {
-    let describe_dissent = |(endpoint, status): &(EndpointIndex, ChangeStatus)| {
-        let stated = status.next_change_number;
-        (stated != number).then(|| {
-            pool.describe_failure(*endpoint, format_args!("next_change_number is {stated}"))
-        })
-    };
-    let dissents = Vec::from_iter(statuses.iter().filter_map(describe_dissent));
-    let max_faults = pool.verifier.get_configuration().get_max_faults();
-    if dissents.is_empty() || statuses.len() - dissents.len() > max_faults {
-        return Ok(());
-    }
-    Err(Error::RecordRefused(format!(
-        "change number {number} is not confirmed ({}); retry, or list {} validators",
-        dissents.join("; "),
-        2 * max_faults + 1
-    )))
+fn get_counters(status: &ChangeStatus) -> (u64, u32) {
+    (status.next_change_number, status.next_validator_index)
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+/// Returns the median of the statuses whose counters `required_count` of `statuses` state.
+fn find_agreed_status(
+    statuses: &[(EndpointIndex, ChangeStatus)],
+    required_count: usize,
+) -> Option<ChangeStatus> {
+    let mut agreed = statuses.to_vec();
+    agreed.retain(|(_, status)| {
+        let equal =
+            (statuses.iter()).filter(|(_, other)| get_counters(other) == get_counters(status));
+        equal.count() >= required_count
+    });
+    (!agreed.is_empty()).then(|| find_median(&agreed).clone())
+}
 
-    /// A limit: `journal/bugs/kb99-stale-change-status.md`.
-    #[test]
-    #[should_panic = "the false change number is shown"]
-    fn one_of_two_validators_cannot_lower_the_shown_change_number() {
-        let build_status = |next_change_number| ChangeStatus {
-            finalized_slot: Slot(100),
-            next_change_number,
-            next_validator_index: 4,
-            latest_configuration_number: 0,
-            scheduled: Vec::new(),
-            key_generation: None,
-        };
-        let statuses = [(0, build_status(1)), (1, build_status(2))];
-        let number = find_median(&statuses).next_change_number;
-        assert_eq!(number, 2, "the false change number is shown");
+/// Implements [`crate::Client::fetch_confirmed_change_status`].
+pub(super) async fn fetch_confirmed_status(
+    pool: &Pool,
+) -> Result<Result<ChangeStatus, String>, Error> {
+    let (slot, mut statuses) = fetch_tip_statuses(pool).await?;
+    let max_faults = pool.verifier.get_configuration().get_max_faults();
+    if let Some(status) = find_agreed_status(&statuses, pool.connections.len().min(max_faults + 1))
+    {
+        return Ok(Ok(status));
     }
+    // An honest validator can finalize `slot`, or a change, slightly later than a faulty one.
+    sleep(POLL_INTERVAL).await;
+    let repeated = fetch_plausible_statuses(pool, slot).await?;
+    statuses.retain(|(endpoint, _)| repeated.iter().all(|(other, _)| other != endpoint));
+    statuses.extend(repeated);
+    let agreed = find_agreed_status(&statuses, statuses.len().min(max_faults + 1));
+    Ok(agreed.ok_or_else(|| {
+        let claims = statuses.iter().map(|(endpoint, status)| {
+            let (number, index) = get_counters(status);
+            let claim = format!("next_change_number is {number}, next_validator_index is {index}");
+            pool.describe_failure(*endpoint, claim)
+        });
+        format!(
+            "the next change number is not confirmed ({}); retry, or list {} validators",
+            Vec::from_iter(claims).join("; "),
+            2 * max_faults + 1
+        )
+    }))
 }

@@ -4,10 +4,11 @@ use std::io::{IsTerminal, Write, stderr, stdin};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use delmora_ceremony::{Proposal, describe_change};
+use delmora_ceremony::{Baseline, Proposal, describe_change};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Configuration, SecretKey, print_line};
+use delmora_types::{Configuration, SecretKey, print_diagnostic, print_line};
 
+use super::baseline::fetch_baseline;
 use crate::banking::OfflineArguments;
 
 pub(super) const HOUR_MS: u64 = 3_600_000;
@@ -37,13 +38,25 @@ pub(super) fn print_proposal(
     path: &Path,
     offline: &OfflineArguments,
 ) -> Result<(Proposal, Configuration)> {
-    let verifier = offline.load_current_verifier()?;
+    let verifier = offline.load_verifier()?;
     let proposal = Proposal::load(path, verifier.get_genesis().get_network_id())?;
     (verifier.add_proofs(&proposal.configuration_proofs))
         .with_context(|| format!("{}: configuration_proofs", path.display()))?;
-    let configuration = verifier.get_configuration();
-    print_line!("{}", describe_change(&proposal, &configuration));
-    Ok((proposal, configuration))
+    let network = (!offline.is_offline()).then(|| offline.network.load_network());
+    let baseline = match network.transpose() {
+        Ok(Some(mut network)) => {
+            network.verifier = verifier;
+            fetch_baseline(&network)
+        }
+        result => {
+            if let Err(error) = result {
+                print_diagnostic!("warning: {error:#}");
+            }
+            Baseline::Unconfirmed(verifier.get_configuration())
+        }
+    };
+    print_line!("{}", describe_change(&proposal, &baseline));
+    Ok((proposal, baseline.get_configuration().clone()))
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
@@ -88,40 +101,4 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     proposal.create_approval(&secret_key, &path)?;
     print_line!("validator {index} approved it in {}", path.display());
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use clap::Parser;
-
-    use super::*;
-
-    #[derive(Parser)]
-    struct Command {
-        #[command(flatten)]
-        arguments: Arguments,
-    }
-
-    /// A limit of offline machines: `journal/bugs/kb64-stale-approval-text.md`.
-    #[test]
-    #[should_panic = "the change is described against an outdated configuration"]
-    fn a_proposal_without_its_latest_configuration_proof_is_refused() {
-        let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../ceremony/samples/v3/change");
-        let directory = tempfile::tempdir().unwrap();
-        let [genesis, path] =
-            ["genesis.json", "change.json"].map(|name| directory.path().join(name));
-        std::fs::copy(samples.join("genesis.json"), &genesis).unwrap();
-        let network_id = (delmora_types::Genesis::load(genesis).unwrap()).get_network_id();
-        let mut proposal = Proposal::load(&samples.join("change-2.json"), network_id).unwrap();
-        assert!(proposal.configuration_proofs.pop().is_some());
-        proposal.save(&path).unwrap();
-
-        let devnet = directory.path().to_str().unwrap();
-        let words = ["approve", "unused", "--key-file=unused", "--devnet", devnet];
-        let offline = Command::try_parse_from(words).unwrap().arguments.offline;
-        assert!(
-            print_proposal(&path, &offline).is_err(),
-            "the change is described against an outdated configuration"
-        );
-    }
 }

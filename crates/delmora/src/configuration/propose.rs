@@ -10,6 +10,7 @@ use delmora_types::governance::{Change, Operation};
 use delmora_types::{MemberId, ValidatorIndex, print_line};
 
 use super::approve::{HOUR_MS, MAX_VALIDITY_HOURS};
+use super::baseline::fetch_baseline;
 use crate::banking::{NetworkArguments, run_until_interrupt};
 
 #[derive(clap::Args)]
@@ -140,7 +141,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let network = arguments.network.load_current_network()?;
     let build_proposal = async {
         let client = network.start_client()?;
-        let status = client.fetch_change_status().await?;
+        let status = (client.fetch_confirmed_change_status().await?).map_err(anyhow::Error::msg)?;
         let configuration = client.get_configuration();
         let expires_at_ms = get_unix_time_ms() + arguments.valid_hours * HOUR_MS;
         let number = status.next_change_number;
@@ -157,7 +158,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let path = (arguments.output)
         .unwrap_or_else(|| format!("change-{}.json", proposal.change.number).into());
     proposal.save(&path)?;
-    print_line!("{}", describe_change(&proposal, &configuration));
+    print_line!("{}", describe_change(&proposal, &fetch_baseline(&network)));
     print_added_indexes(&proposal, &status);
     print_line!(
         "wrote {}; it needs the approvals of {} of the {} validators",

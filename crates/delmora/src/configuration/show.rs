@@ -5,17 +5,17 @@ use std::path::PathBuf;
 use anyhow::Result;
 use delmora_ceremony::describe_location;
 use delmora_types::api::ChangeStatus;
-use delmora_types::{Configuration, print_line};
+use delmora_types::{Configuration, print_diagnostic, print_line};
 
 use super::approve::print_proposal;
 use crate::banking::{OfflineArguments, run_until_interrupt};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A proposal to verify and describe offline.
+    /// A proposal to verify and describe.
     #[arg(group = "offline")]
     proposal: Option<PathBuf>,
-    /// Prints {"configuration", "changes"} as JSON. Only the configuration is verified.
+    /// Prints {"configuration", "changes"} as JSON. Only the configuration is verified. "changes" is null if the validators contradict each other.
     #[arg(long, conflicts_with = "proposal")]
     json: bool,
     #[command(flatten)]
@@ -27,11 +27,17 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         return print_proposal(&path, &arguments.offline).map(drop);
     }
     let network = arguments.offline.network.load_current_network()?;
-    let fetch_status = async { Ok(network.start_client()?.fetch_change_status().await?) };
+    let fetch_status = async {
+        Ok(network
+            .start_client()?
+            .fetch_confirmed_change_status()
+            .await?)
+    };
     let (status, configuration) = (
         run_until_interrupt(fetch_status, "interrupted")?,
         network.get_configuration(),
     );
+    let status = (status.inspect_err(|dissent| print_diagnostic!("warning: {dissent}"))).ok();
     let text = match arguments.json {
         true => format!(
             "{:#}",
@@ -39,29 +45,32 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         ),
         false => {
             let mut lines = describe_configuration(&configuration);
-            lines.push(format!("next change: {}", status.next_change_number));
-            lines.push(format!(
-                "next validator_index: {}",
-                status.next_validator_index
-            ));
-            let participants = status
-                .key_generation
-                .iter()
-                .flat_map(|generation| &generation.participants);
-            for joining in participants
-                .filter(|participant| configuration.find_validator(participant.index).is_none())
-            {
-                lines.push(format!(
-                    "joining: validator_index {} for key {}",
-                    joining.index, joining.public_key
-                ));
-            }
-            lines.extend(describe_progress(&status));
+            lines
+                .extend((status.iter()).flat_map(|status| describe_status(status, &configuration)));
             lines.join("\n")
         }
     };
     print_line!("{text}");
     Ok(())
+}
+
+fn describe_status(status: &ChangeStatus, configuration: &Configuration) -> Vec<String> {
+    let mut lines = vec![
+        format!("next change: {}", status.next_change_number),
+        format!("next validator_index: {}", status.next_validator_index),
+    ];
+    let participants =
+        (status.key_generation.iter()).flat_map(|generation| &generation.participants);
+    for joining in
+        participants.filter(|participant| configuration.find_validator(participant.index).is_none())
+    {
+        lines.push(format!(
+            "joining: validator_index {} for key {}",
+            joining.index, joining.public_key
+        ));
+    }
+    lines.extend(describe_progress(status));
+    lines
 }
 
 fn describe_configuration(configuration: &Configuration) -> Vec<String> {

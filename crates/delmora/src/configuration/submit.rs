@@ -11,6 +11,7 @@ use delmora_types::api::ChangeStatus;
 use delmora_types::governance::{Change, Operation};
 use delmora_types::{CoinPublicKey, MemberId, SecretKey, Slot, print_diagnostic, print_line};
 
+use super::baseline::fetch_baseline;
 use super::show::describe_progress;
 use crate::banking::{NetworkArguments, run_until_interrupt};
 
@@ -62,7 +63,7 @@ pub fn run_submit(arguments: SubmitArguments) -> Result<()> {
     let network = arguments.network.load_current_network()?;
     let configuration = network.get_configuration();
     let proposal = Proposal::load(&arguments.proposal, configuration.get_network_id())?;
-    print_line!("{}", describe_change(&proposal, &configuration));
+    print_line!("{}", describe_change(&proposal, &fetch_baseline(&network)));
     print_activations(&network, async |client| {
         let status = client.fetch_change_status().await?;
         let mut sets = (proposal.configuration_proofs.iter())

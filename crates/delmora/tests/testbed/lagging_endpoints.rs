@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use serde_json::Value;
 use tokio::net::TcpListener;
@@ -12,6 +12,7 @@ use crate::operators::*;
 use crate::support::*;
 
 const CHANGES_PATH: &str = "/v1/configuration/changes";
+const RECORDS_PATH: &str = "/v1/configuration/records";
 const SUSPEND: &str = "configuration suspend --member 0 --config member.toml";
 
 fn fetch_json(address: &str, path: &str) -> Option<Value> {
@@ -24,6 +25,16 @@ fn fetch_json(address: &str, path: &str) -> Option<Value> {
 /// Starts an endpoint that keeps stating the present state of `validator`, with the fields of
 /// `overrides` in its change status. It accepts every record and forwards none.
 fn start_stale_endpoint(runtime: &Runtime, validator: &str, overrides: &[(&str, u64)]) -> String {
+    start_recording_endpoint(runtime, validator, overrides).0
+}
+
+/// Like [`start_stale_endpoint`], and also returns the path of each request.
+fn start_recording_endpoint(
+    runtime: &Runtime,
+    validator: &str,
+    overrides: &[(&str, u64)],
+) -> (String, mpsc::Receiver<String>) {
+    let (path_sender, path_receiver) = mpsc::channel();
     let paths = ["/v1/status", CHANGES_PATH, "/v1/configuration/proofs"];
     let mut bodies = HashMap::from(paths.map(|path| (path, fetch_json(validator, path).unwrap())));
     for (field, value) in overrides {
@@ -31,6 +42,7 @@ fn start_stale_endpoint(runtime: &Runtime, validator: &str, overrides: &[(&str, 
     }
     let validator = validator.to_owned();
     let find_body = Arc::new(move |request: http::request::Parts| {
+        let _ = path_sender.send(request.uri.path().to_owned());
         match request.uri.path() {
             _ if request.method == http::Method::POST => Some(Value::Null),
             path if path.starts_with("/v1/checkpoints/") => fetch_json(&validator, path),
@@ -59,7 +71,7 @@ fn start_stale_endpoint(runtime: &Runtime, validator: &str, overrides: &[(&str, 
             });
         }
     });
-    address
+    (address, path_receiver)
 }
 
 /// Replaces `member-key.json`, and returns the command that resumes member 0 with the new key.
@@ -137,7 +149,58 @@ fn one_of_two_validators_cannot_lower_the_change_number() {
     assert_prints(path, propose, "wrote change-2.json");
     // No proof distinguishes this change from the member's own suspension.
     execute_change("suspension", "--suspend-member 1", 2);
-    assert_fails_with(path, propose, "change number 2 is not confirmed");
+    assert_fails_with(path, propose, "change number is not confirmed");
+    let shown = run_successfully(path, "configuration show --config member.toml");
+    assert!(
+        shown.contains("configuration 2,") && !shown.contains("next change"),
+        "{shown}"
+    );
+    assert_prints(
+        path,
+        "configuration show --json --config member.toml",
+        "\"changes\": null",
+    );
+
+    // Two honest validators are f + 1, even where the median is a false number.
+    let [first_liar, second_liar] = [0, 1].map(|offset| {
+        let overrides = [
+            ("next_change_number", 8 + offset),
+            ("finalized_slot", u64::MAX),
+        ];
+        start_stale_endpoint(&runtime, healthy, &overrides)
+    });
+    let endpoints = [
+        (2, &*first_liar),
+        (3, &second_liar),
+        (0, healthy),
+        (1, &network.hosts[1].api_address),
+    ];
+    write_client_config(path, "member", &endpoints);
+    assert_prints(path, propose, "wrote change-3.json");
+}
+
+/// A window outlasts the command, so a record that waits for the median's proof is never sent.
+#[test]
+fn a_suspension_is_signed_at_once_for_each_stated_count() {
+    let (network, _validators, directory) = start_network_with(1000, 64);
+    network.hosts[0].wait_for_slot(2);
+    let (path, runtime) = (directory.path(), Runtime::new().unwrap());
+    let healthy = network.hosts[0].api_address.as_str();
+    let endpoints = [1, 2].map(|number| {
+        let overrides = [("next_change_number", number), ("finalized_slot", u64::MAX)];
+        start_recording_endpoint(&runtime, healthy, &overrides)
+    });
+    write_client_config(
+        path,
+        "member",
+        &[(2, &endpoints[0].0), (3, &endpoints[1].0)],
+    );
+    let _command = BackgroundProcess::spawn_command(&mut build_command(path, SUSPEND));
+    for (_, requests) in endpoints {
+        wait_until("the endpoint receives a record", || {
+            requests.try_iter().find(|path| path == RECORDS_PATH)
+        });
+    }
 }
 
 #[test]
@@ -156,4 +219,46 @@ fn an_approver_with_a_config_sees_the_configuration_that_a_proposal_omits() {
         "configuration show size.json --config approver.toml",
         "configuration 1",
     );
+}
+
+#[test]
+fn present_values_are_printed_only_with_a_current_slot() {
+    let (network, _validators, directory) = start_network();
+    let (path, runtime) = (directory.path(), Runtime::new().unwrap());
+    let healthy = network.hosts[0].api_address.as_str();
+    write_client_config(path, "member", &[(0, healthy)]);
+    approve_change(path, "change", "--suspend-member 0", 0..0);
+    network.hosts[0].wait_for_slot(10);
+    let stale = start_stale_endpoint(&runtime, healthy, &[]);
+    assert_prints(path, SUSPEND, "(configuration 1)");
+    std::fs::copy(path.join("member-key.json"), path.join("stale-key.json")).unwrap();
+    write_client_config(path, "stale", &[(3, &stale)]);
+    for arguments in [
+        "show change.json --genesis genesis.json",
+        "show change.json --config stale.toml --timeout 2",
+        "propose --suspend-member 0 --config stale.toml --timeout 2",
+    ] {
+        assert_prints(
+            path,
+            &format!("configuration {arguments}"),
+            "Suspend member 0. It",
+        );
+    }
+    let show = "configuration show change.json --config member.toml";
+    assert_prints(path, show, "Suspend member 0 (now suspended");
+}
+
+/// The suspension gets its proof only after a minute.
+#[test]
+fn present_values_include_a_configuration_that_is_only_scheduled() {
+    let (network, _validators, directory) = start_network_with(1000, 64);
+    let path = directory.path();
+    approve_change(path, "change", "--suspend-member 0", 0..0);
+    let _command = BackgroundProcess::spawn_command(&mut build_command(path, SUSPEND));
+    network.hosts[0].wait_for_text(CHANGES_PATH, "\"latest_configuration_number\":1");
+    let shown = wait_until("the present values are printed", || {
+        let shown = run_successfully(path, "configuration show change.json --config member.toml");
+        shown.contains("(now ").then_some(shown)
+    });
+    assert!(shown.contains("Suspend member 0 (now suspended"), "{shown}");
 }

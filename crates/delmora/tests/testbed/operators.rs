@@ -59,9 +59,16 @@ pub fn wait_for_version_reports(address: &str, count: usize) {
 
 /// Returns four ready validators, and a directory with their keys and the config of member 0.
 pub fn start_network() -> (LocalNetwork, Vec<BackgroundProcess>, TempDir) {
+    start_network_with(100, 8)
+}
+
+pub fn start_network_with(
+    slot_interval_ms: u64,
+    window: u64,
+) -> (LocalNetwork, Vec<BackgroundProcess>, TempDir) {
     let parameters = Parameters {
-        slot_interval_ms: 100,
-        window: 8,
+        slot_interval_ms,
+        window,
         ..Parameters::new(get_unix_time_ms())
     };
     let network = LocalNetwork::create(4, parameters, false);
