@@ -114,12 +114,9 @@ impl ClientTrust {
     pub fn load(config: &TlsConfig) -> Result<Arc<Self>, BindError> {
         let files = read_client_files(config);
         let authorities = Arc::new(files.0.parse_sections(Authorities::new)?);
-        let (revocations, result) = load_revocations(files.1.as_ref(), &authorities);
+        let (verifier, result) =
+            build_verifier(files.1.as_ref(), authorities, &Revocations::default());
         result?;
-        let verifier = Arc::new(ClientVerifier {
-            authorities,
-            revocations,
-        });
         Ok(Arc::new(Self {
             files,
             verifier,
@@ -138,12 +135,8 @@ impl ClientTrust {
             Ok(authorities) => (Arc::new(authorities), None),
             Err(error) => (self.verifier.authorities.clone(), Some(error)),
         };
-        let (mut revocations, result) = load_revocations(files.1.as_ref(), &authorities);
-        revocations.keep_previous(&self.verifier.revocations, result.is_ok());
-        let verifier = Arc::new(ClientVerifier {
-            authorities,
-            revocations,
-        });
+        let (verifier, result) =
+            build_verifier(files.1.as_ref(), authorities, &self.verifier.revocations);
         Arc::new(Self {
             files,
             verifier,
@@ -159,14 +152,19 @@ fn read_client_files(config: &TlsConfig) -> (PemFile, Option<PemFile>) {
     )
 }
 
-/// Returns the entries of the valid lists in `file`, and the error of the first invalid one.
-fn load_revocations(
+/// Returns a verifier with the entries of the valid lists in `file` and the `previous` ones that
+/// these do not withdraw, and the first error of `file`.
+fn build_verifier(
     file: Option<&PemFile>,
-    authorities: &Authorities,
-) -> (Revocations, Result<(), BindError>) {
+    authorities: Arc<Authorities>,
+    previous: &Revocations,
+) -> (Arc<ClientVerifier>, Result<(), BindError>) {
     let (mut revocations, certificates) = (Revocations::default(), authorities.list_certificates());
     let result = file.map_or(Ok(()), |file| {
         file.parse_content(|content| revocations.add_file(content, &certificates))
     });
-    (revocations, result)
+    revocations.keep_previous(previous, result.is_ok());
+    let (verifier, ancestry) = ClientVerifier::new(authorities, revocations);
+    let ancestry = file.map_or(Ok(()), |file| file.parse_content(|_| ancestry));
+    (Arc::new(verifier), result.and(ancestry))
 }

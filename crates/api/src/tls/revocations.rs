@@ -6,7 +6,10 @@ use delmora_types::pem::{is_section, split_first_part};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::{PemObject, SectionKind};
 use x509_parser::certificate::X509Certificate;
-use x509_parser::oid_registry::{OID_X509_EXT_ISSUER, OID_X509_EXT_ISSUER_DISTRIBUTION_POINT};
+use x509_parser::num_bigint::BigUint;
+use x509_parser::oid_registry::{
+    OID_X509_EXT_DELTA_CRL_INDICATOR, OID_X509_EXT_ISSUER, OID_X509_EXT_ISSUER_DISTRIBUTION_POINT,
+};
 use x509_parser::revocation_list::CertificateRevocationList;
 use x509_parser::x509::ReasonCode;
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
@@ -14,8 +17,16 @@ use x509_parser::{parse_x509_certificate, parse_x509_crl};
 use super::certificate::{AnyError, is_signed_by};
 use super::name::CanonicalName;
 
-/// Revoked serial numbers by the encoded distribution point of their lists.
-type Partitions = HashMap<Vec<u8>, HashSet<Vec<u8>>>;
+/// The lists of one issuer that replace each other.
+#[derive(Default)]
+struct Partition {
+    serials: HashSet<Vec<u8>>,
+    /// The highest `thisUpdate`, in Unix seconds, and list number.
+    version: (i64, Option<BigUint>),
+}
+
+/// Partitions by their encoded distribution point, and whether their lists are delta lists.
+type Partitions = HashMap<(Vec<u8>, bool), Partition>;
 
 /// Revoked serial numbers by the issuer's name.
 ///
@@ -26,6 +37,8 @@ pub(super) struct Revocations {
     by_issuer: HashMap<CanonicalName, Partitions>,
     /// The issuers whose signatures were checked.
     verified_issuers: HashSet<CanonicalName>,
+    /// The file's certificates, which show the ancestors of listed authorities and are not trusted.
+    pub certificates: Vec<CertificateDer<'static>>,
 }
 
 impl Revocations {
@@ -34,19 +47,43 @@ impl Revocations {
         (self
             .by_issuer
             .get(&CanonicalName::new(certificate.issuer())))
-        .is_some_and(|partitions| partitions.values().any(|serials| serials.contains(&serial)))
+        .is_some_and(|partitions| {
+            partitions
+                .values()
+                .any(|partition| partition.serials.contains(&serial))
+        })
+    }
+
+    /// Yields the issuer of each list, and whether it has revoked anything.
+    pub fn iter_issuers(&self) -> impl Iterator<Item = (&CanonicalName, bool)> {
+        self.by_issuer.iter().map(|(issuer, partitions)| {
+            (
+                issuer,
+                partitions
+                    .values()
+                    .any(|partition| !partition.serials.is_empty()),
+            )
+        })
     }
 
     /// Adds the entries of `previous`, except those whose list was replaced: in a valid file, by a
-    /// verified list of the same issuer and distribution point.
+    /// verified list of the same partition that is not older.
     pub fn keep_previous(&mut self, previous: &Self, is_file_valid: bool) {
         for (issuer, previous_partitions) in &previous.by_issuer {
             let may_replace = is_file_valid && self.verified_issuers.contains(issuer);
-            let partitions = self.by_issuer.entry(issuer.clone()).or_default();
-            for (point, serials) in previous_partitions {
-                if !(may_replace && partitions.contains_key(point)) {
-                    let kept = partitions.entry(point.clone()).or_default();
-                    kept.extend(serials.iter().cloned());
+            for (key, old) in previous_partitions
+                .iter()
+                .filter(|(_, old)| !old.serials.is_empty())
+            {
+                let partitions = self.by_issuer.entry(issuer.clone()).or_default();
+                if !(may_replace
+                    && partitions
+                        .get(key)
+                        .is_some_and(|new| new.version >= old.version))
+                {
+                    let kept = partitions.entry(key.clone()).or_default();
+                    kept.serials.extend(old.serials.iter().cloned());
+                    kept.version = kept.version.clone().max(old.version.clone());
                 }
             }
         }
@@ -60,7 +97,7 @@ impl Revocations {
     ) -> Result<(), AnyError> {
         let (mut result, mut list_count) = (Ok(()), 0);
         while !content.is_empty() {
-            if let Some(list) = take_list(&mut content).transpose() {
+            if let Some(list) = take_list(&mut content, &mut self.certificates).transpose() {
                 list_count += 1;
                 let added = list.and_then(|list| self.add_list(&list, authorities));
                 result = result.and(added.map_err(|cause| format!("list {list_count}: {cause}")));
@@ -82,11 +119,18 @@ impl Revocations {
         if check_signature(&list, &name, authorities)? {
             self.verified_issuers.insert(name.clone());
         }
-        let point = (list.extensions().iter())
-            .find(|extension| extension.oid == OID_X509_EXT_ISSUER_DISTRIBUTION_POINT)
+        let find_extension = |oid| {
+            list.extensions()
+                .iter()
+                .find(|extension| extension.oid == oid)
+        };
+        let point = find_extension(OID_X509_EXT_ISSUER_DISTRIBUTION_POINT)
             .map_or(Vec::new(), |extension| extension.value.to_vec());
+        let is_delta = find_extension(OID_X509_EXT_DELTA_CRL_INDICATOR).is_some();
         let partitions = self.by_issuer.entry(name).or_default();
-        let serials = partitions.entry(point).or_default();
+        let Partition { serials, version } = partitions.entry((point, is_delta)).or_default();
+        *version =
+            (list.last_update().timestamp(), list.crl_number().cloned()).max(version.clone());
         for entry in list.iter_revoked_certificates() {
             if (entry.extensions().iter()).any(|extension| extension.oid == OID_X509_EXT_ISSUER) {
                 return Err(format!("\"{issuer}\" lists certificates of another issuer").into());
@@ -100,9 +144,13 @@ impl Revocations {
     }
 }
 
-/// Removes the first item from `content`, and returns its DER if it is a list. Only text and PEM
-/// sections of other known types are skipped, since anything else can be an unreadable list.
-fn take_list(content: &mut &[u8]) -> Result<Option<Vec<u8>>, AnyError> {
+/// Removes the first item from `content`, and returns its DER if it is a list. A certificate in PEM
+/// is added to `certificates`. Only text and PEM sections of other known types are skipped, since
+/// anything else can be an unreadable list.
+fn take_list(
+    content: &mut &[u8],
+    certificates: &mut Vec<CertificateDer<'static>>,
+) -> Result<Option<Vec<u8>>, AnyError> {
     let start = content.trim_ascii_start();
     if let Ok((rest, _)) = parse_x509_crl(start) {
         *content = rest;
@@ -112,6 +160,10 @@ fn take_list(content: &mut &[u8]) -> Result<Option<Vec<u8>>, AnyError> {
     *content = rest;
     if is_section(part) {
         let (kind, der) = <(SectionKind, Vec<u8>)>::from_pem_slice(part)?;
+        if kind == SectionKind::Certificate {
+            certificates.push(der.into());
+            return Ok(None);
+        }
         return Ok((kind == SectionKind::Crl).then_some(der));
     }
     // DER and UTF-16 contain such bytes in any list.

@@ -14,6 +14,7 @@ use rustls::{
 use x509_parser::certificate::X509Certificate;
 use x509_parser::parse_x509_certificate;
 
+use super::ancestors::check_ancestors;
 use super::certificate::{AnyError, PROVIDER, ValidityPeriod, is_signed_by};
 use super::name::CanonicalName;
 use super::revocations::Revocations;
@@ -86,9 +87,43 @@ impl Authorities {
 pub(super) struct ClientVerifier {
     pub authorities: Arc<Authorities>,
     pub revocations: Revocations,
+    /// The authorities without a listed issuer of which an ancestor is revoked, or may be.
+    revoked_indexes: Vec<usize>,
 }
 
 impl ClientVerifier {
+    /// Also returns an error if a list may revoke an authority whose certificate is missing.
+    pub fn new(
+        authorities: Arc<Authorities>,
+        revocations: Revocations,
+    ) -> (Self, Result<(), AnyError>) {
+        let encoded = [
+            authorities.list_certificates(),
+            revocations.certificates.clone(),
+        ]
+        .concat();
+        // Every listed certificate parses, so it keeps its index.
+        let parsed = Vec::from_iter(
+            encoded
+                .iter()
+                .filter_map(|certificate| Some(parse_x509_certificate(certificate).ok()?.1)),
+        );
+        let (mut revoked_indexes, mut error) = (Vec::new(), None);
+        for (index, authority) in authorities.authorities.iter().enumerate() {
+            if authority.issuer_indexes.is_empty() {
+                let status = check_ancestors(&parsed[index], &parsed, &revocations);
+                revoked_indexes.extend(status.is_revoked.then_some(index));
+                error = error.or(status.error);
+            }
+        }
+        let verifier = Self {
+            authorities,
+            revocations,
+            revoked_indexes,
+        };
+        (verifier, error.map_or(Ok(()), |error| Err(error.into())))
+    }
+
     /// Requires that the authority `index`, and its listed issuers up to a root, are valid and not
     /// revoked. A client can omit those from its chain. `descendants` ends a cycle of issuers.
     fn check_authority(
@@ -103,6 +138,9 @@ impl ClientVerifier {
         let authority = &self.authorities.authorities[index];
         authority.validity.check_time(now)?;
         self.check_revocation(&authority.certificate)?;
+        if self.revoked_indexes.contains(&index) {
+            return Err(CertificateError::Revoked.into());
+        }
         let descendants = [descendants, &[index]].concat();
         (authority.issuer_indexes.iter())
             .map(|issuer_index| self.check_authority(*issuer_index, &descendants, now))

@@ -149,7 +149,15 @@ impl Authority {
 
     /// Returns a revocation list in PEM, for the distribution point `partition` if any.
     pub fn sign_list(&self, credentials: &[&Credential], partition: Option<&str>) -> String {
-        let now = SystemTime::now();
+        self.sign_list_at(SystemTime::now(), credentials, partition)
+    }
+
+    pub fn sign_list_at(
+        &self,
+        now: SystemTime,
+        credentials: &[&Credential],
+        partition: Option<&str>,
+    ) -> String {
         let build_entry = |credential: &&Credential| RevokedCertParams {
             serial_number: credential.serial_number.into(),
             revocation_time: now.into(),

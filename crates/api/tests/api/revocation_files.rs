@@ -1,12 +1,14 @@
 //! Revocation fails closed, whatever the encoding of the lists and the chain that a client presents.
 
 use std::process::Command;
+use std::time::SystemTime;
 
 use rcgen::DnValue;
 use rustls::pki_types::CertificateRevocationListDer;
 use rustls::pki_types::pem::PemObject;
 
-use crate::authority::{Authority, Credential, replace_file};
+use crate::authority::{Authority, Credential, YEAR, replace_file};
+use crate::fixture::get_bind_error;
 use crate::revocation::Server;
 
 fn convert_to_der(list: &str) -> Vec<u8> {
@@ -151,19 +153,91 @@ async fn decisions_agree_with_openssl() {
     }
 }
 
-/// An open bug: `journal/bugs/kb63-revocation-fails-open.md`.
+/// The hierarchy is root, policy, issuing. `client_ca_file` and the client omit the policy authority.
 #[tokio::test]
-#[should_panic = "the client of a revoked authority is served"]
 async fn the_revocation_of_an_unlisted_parent_authority_ends_access() {
     let root = Authority::new();
     let (policy, policy_certificate) = root.create_intermediate();
     let (issuing, _) = policy.create_intermediate();
-    let pem = root.issuer.pem() + &issuing.issuer.pem();
-    replace_file(&root.config.client_ca_file, &pem);
+    let [client, root_client, probe] =
+        [&issuing, &root, &root].map(|issuer| issuer.issue_credential(&[]));
+    let server = Server::start(&root).await;
+    server.install_authorities(&[&root, &issuing]);
+    server.wait_until_served(&client, true).await;
+
+    // The root's list is still empty.
+    (server.fixture.wait_for_metric("tls_reload_failing", 1)).await;
+    let error = get_bind_error("127.0.0.1:0", Some(root.config.clone())).await;
+    assert!(error.contains("whose certificate is missing"), "{error}");
     root.revoke_credentials(&[&policy_certificate]);
+    server.wait_until_served(&client, false).await;
+    assert!(server.is_served(&root_client).await);
+
+    // With the certificate, only its own entry ends the access.
+    let install_list = |revoked: &[&Credential]| {
+        server.install_lists(&[
+            root.sign_list(revoked, None),
+            policy_certificate.pem.clone(),
+        ]);
+    };
+    install_list(&[&probe]);
+    server.wait_until_served(&client, true).await;
+    (server.fixture.wait_for_metric("tls_reload_failing", 0)).await;
+    install_list(&[&policy_certificate]);
+    server.wait_until_served(&client, false).await;
+}
+
+#[tokio::test]
+async fn an_authority_is_trusted_without_its_root() {
+    let (own, root) = (Authority::new(), Authority::new());
+    let [(issuing, _), (sibling, _)] = [(); 2].map(|()| root.create_intermediate());
+    let [client, revoked, root_client, own_revoked] =
+        [&issuing, &sibling, &root, &own].map(|issuer| issuer.issue_credential(&[]));
+    replace_file(
+        &own.config.client_ca_file,
+        &(issuing.issuer.pem() + &sibling.issuer.pem()),
+    );
+    let lists = sibling.sign_list(&[&revoked], None) + &root.sign_list(&[&root_client], None);
+    install_file(&own, &[lists.as_bytes()]);
+    let server = Server::start(&own).await;
+    assert!(server.is_served(&client).await && !server.is_served(&revoked).await);
+
+    // The root's certificate shows that another hierarchy is not above it.
+    let own_list = own.sign_list(&[&own_revoked], None);
+    server.install_lists(&[lists, own_list, root.issuer.pem()]);
+    server.install_authorities(&[&issuing, &sibling, &own]);
+    server
+        .wait_until_served(&own.issue_credential(&[]), true)
+        .await;
+    server.wait_until_served(&own_revoked, false).await;
+    assert!(server.is_served(&client).await);
+    assert!(!server.is_served(&root.issue_credential(&[])).await);
+}
+
+#[tokio::test]
+async fn an_older_list_withdraws_no_revocation() {
+    let authority = Authority::new();
+    let [revoked, probe] = [(); 2].map(|()| authority.issue_credential(&[]));
+    authority.revoke_credentials(&[&revoked]);
+    let server = Server::start(&authority).await;
+    server.install_lists(&[authority.sign_list_at(SystemTime::now() - YEAR / 2, &[&probe], None)]);
+    server.wait_until_served(&probe, false).await;
+    assert!(!server.is_served(&revoked).await);
+}
+
+/// The same list is genuine after a key rollover: `journal/bugs/kb22-invalid-lists-keys-and-handshakes.md`.
+#[tokio::test]
+#[should_panic = "a forged list has revoked the client"]
+async fn a_forged_list_of_an_unlisted_issuer_revokes_nothing() {
+    let root = Authority::new();
+    let (unlisted, certificate) = root.create_intermediate();
+    let mut client = unlisted.issue_credential(&[]);
+    client.pem += &certificate.pem;
+    let forged = unlisted.create_with_same_name().sign_list(&[&client], None);
+    install_file(&root, &[forged.as_bytes()]);
     let server = Server::start(&root).await;
     assert!(
-        !server.is_served(&issuing.issue_credential(&[])).await,
-        "the client of a revoked authority is served"
+        server.is_served(&client).await,
+        "a forged list has revoked the client"
     );
 }
