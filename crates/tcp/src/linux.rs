@@ -109,9 +109,17 @@ pub fn tune_for_any_peer(socket: &impl AsFd) {
     // BBR keeps its window through idle periods and random loss, where CUBIC does not.
     select_congestion_control(socket, "bbr", &BBR_FAILURE_COUNT);
     let _ = setsockopt(socket, MaxAckDelayUs, &8_000);
-    // Without this limit, the lowest that Linux accepts, the backoff keeps a connection silent
-    // after a partition for up to the partition's duration.
-    let _ = setsockopt(socket, MaxRetransmissionTimeoutMs, &1_000);
+    limit_retransmission_timeout(socket);
+}
+
+/// Limits the backoff of a connected `socket`, which otherwise stays silent after a partition for
+/// up to the partition's duration. Call it again when the round trip may have changed.
+pub fn limit_retransmission_timeout(socket: &impl AsFd) {
+    // Below the round trip, the limit makes every packet time out, and then the connection. Linux
+    // accepts 1 to 120 s.
+    let round_trip_ms = get_round_trip(socket).unwrap_or_default().as_millis() as usize;
+    let limit_ms = (2 * round_trip_ms).clamp(1_000, 120_000);
+    let _ = setsockopt(socket, MaxRetransmissionTimeoutMs, &limit_ms);
 }
 
 /// Retransmits the last packet of a burst after 20 ms instead of 200. The peer must
@@ -211,6 +219,33 @@ mod tests {
         assert_eq!(
             getsockopt(&socket, MinRetransmissionTimeoutUs).ok(),
             default_us.map(|_| 20_000)
+        );
+    }
+
+    /// The kernel takes the time until a deferred connection's first byte for its round trip.
+    #[test]
+    fn the_backoff_limit_exceeds_the_round_trip() {
+        sockopt_impl!(
+            DeferAccept,
+            SetOnly,
+            libc::IPPROTO_TCP,
+            libc::TCP_DEFER_ACCEPT,
+            usize
+        );
+        const ROUND_TRIP: Duration = Duration::from_millis(1500);
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        setsockopt(&listener, DeferAccept, &120).unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        std::thread::sleep(ROUND_TRIP);
+        client.write_all(&[0]).unwrap();
+        let (socket, _) = listener.accept().unwrap();
+        assert!(get_round_trip(&socket).unwrap() >= ROUND_TRIP);
+        tune_for_any_peer(&socket);
+        // A kernel before 6.15 has no such limit.
+        let limit_ms = getsockopt(&socket, MaxRetransmissionTimeoutMs).ok();
+        assert!(
+            limit_ms.is_none_or(|limit_ms| limit_ms >= 3000),
+            "{limit_ms:?}"
         );
     }
 

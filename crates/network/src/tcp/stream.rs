@@ -192,6 +192,7 @@ impl Stream for TlsStream {
 
     /// The timeout also applies while the peer's TCP window is zero.
     fn set_acknowledgement_timeout(&mut self, timeout: Duration) -> io::Result<()> {
+        delmora_tcp::limit_retransmission_timeout(&self.socket);
         SockRef::from(&self.socket).set_tcp_user_timeout(Some(timeout))
     }
 
