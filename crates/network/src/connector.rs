@@ -66,7 +66,10 @@ impl Transports {
 
 #[derive(Clone, Default)]
 struct DialState {
+    /// Whether the link leads to a peer of the topology.
+    is_expected: bool,
     is_dialed: bool,
+    is_up: bool,
     /// `None` while the link is up or is not dialed.
     next_dial_at: Option<Instant>,
     /// Keys of the pending handshakes that dial this link.
@@ -87,7 +90,8 @@ pub(crate) struct Connector {
     /// The number of pending accepted handshakes per source address.
     accepted_counts: HashMap<IpAddr, usize>,
     max_accepted_count: usize,
-    /// Anyone can raise it, so only `max_accepted_count` bounds the accepted handshakes.
+    /// Applies while a link is down. Anyone can raise it then, so only `max_accepted_count` bounds
+    /// the accepted handshakes.
     accept_timeout: AdaptiveTimeout,
     handshake_limit: HandshakeLimit,
     period_accept_count: usize,
@@ -139,11 +143,10 @@ impl Connector {
                 .set_address(peer.identity.index, &peer.identity.address);
         }
         for (link, state) in LinkId::iter_all(index_count).zip(&mut self.dial_states) {
-            state.is_dialed = link.peer != topology.own_index
-                && topology
-                    .find_peer(link.peer)
-                    .is_some_and(|peer| peer.is_dialed);
-            state.next_dial_at = (state.is_dialed && !is_up(link))
+            let peer = (topology.find_peer(link.peer)).filter(|_| link.peer != topology.own_index);
+            (state.is_expected, state.is_up) = (peer.is_some(), is_up(link));
+            state.is_dialed = peer.is_some_and(|peer| peer.is_dialed);
+            state.next_dial_at = (state.is_dialed && !state.is_up)
                 .then(|| state.next_dial_at.unwrap_or_else(Instant::now));
         }
         self.timer_deadline = Some(Instant::now());
@@ -186,6 +189,10 @@ impl Connector {
         }
     }
 
+    fn has_missing_link(&self) -> bool {
+        (self.dial_states.iter()).any(|state| state.is_expected && !state.is_up)
+    }
+
     fn expire_handshakes(&mut self, now: Instant) {
         let expired = (self.handshakes.iter())
             .filter(|(_, handshake)| handshake.has_expired(now))
@@ -193,6 +200,7 @@ impl Connector {
         for (key, link) in Vec::from_iter(expired) {
             // The expiry of a shorter timeout does not show that the current one is too short.
             if link.is_none()
+                && self.has_missing_link()
                 && self.handshakes[key].timeout >= self.accept_timeout.update_duration(now)
             {
                 self.accept_timeout.record_expiry(now);
@@ -221,6 +229,7 @@ impl Connector {
     /// Starts dialing `link` within one `TIMER_PERIOD` of `start_time`.
     pub fn start_dialing(&mut self, link: LinkId, start_time: Instant) {
         let state = &mut self.dial_states[link.to_index()];
+        state.is_up = false;
         state.next_dial_at = state.is_dialed.then_some(start_time);
         self.arm_timer();
     }
@@ -317,7 +326,11 @@ impl Connector {
         address: SocketAddr,
     ) -> io::Result<()> {
         self.evict_excess_handshake();
-        let timeout = self.accept_timeout.update_duration(Instant::now());
+        // A link that the peer has lost also times out here, so a slow peer is only delayed.
+        let timeout = match self.has_missing_link() {
+            true => self.accept_timeout.update_duration(Instant::now()),
+            false => HANDSHAKE_TIMEOUT,
+        };
         self.insert_handshake(Handshake::new(stream, address, None, timeout))
     }
 
@@ -409,7 +422,7 @@ impl Connector {
         self.is_unreachable[link.peer.to_usize()] = false;
         authenticated_link?;
         let state = &mut self.dial_states[link.to_index()];
-        (state.next_dial_at, state.expired_timeout) = (None, None);
+        (state.is_up, state.next_dial_at, state.expired_timeout) = (true, None, None);
         let Handshake {
             stream,
             dialed_link,

@@ -3,13 +3,14 @@
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use delmora_types::ValidatorIndex;
 
 use super::harness::*;
 use super::packet_relay::PacketRelay;
 use super::rejection::connect_from;
+use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::tls::TlsContext;
 use crate::{Event, Lane, Topology, Transport};
 
@@ -158,4 +159,43 @@ fn idle_connections_do_not_extend_the_timeouts_of_pending_handshakes() {
         });
         sockets.is_empty()
     });
+}
+
+/// Opens an idle connection to validator 0, and returns the time until it is closed.
+fn measure_idle_lifetime(cluster: &Cluster) -> Duration {
+    let started_at = Instant::now();
+    let mut socket = connect_from(1, cluster.get_direct_address(0));
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let _ = socket.read_to_end(&mut Vec::new());
+    started_at.elapsed()
+}
+
+fn assert_timeout_is_not_doubled(cluster: &Cluster) {
+    let lifetime = measure_idle_lifetime(cluster);
+    assert!(
+        lifetime < 2 * HANDSHAKE_TIMEOUT,
+        "an idle connection stayed open for {lifetime:?}"
+    );
+}
+
+#[test]
+fn the_accept_timeout_is_not_extended_while_all_links_are_up() {
+    let cluster = Cluster::new();
+    let mut first = cluster.start_validator(0);
+    measure_idle_lifetime(&cluster);
+    let mut peers = [1, 2, 3].map(|index| cluster.start_validator(index));
+    for peer in &mut peers {
+        exchange_on_all_lanes(&mut first, peer, b"connected");
+    }
+    assert_timeout_is_not_doubled(&cluster);
+}
+
+/// A limit: `journal/bugs/kb115-accept-timeout-growth.md`.
+#[test]
+#[should_panic = "an idle connection stayed open"]
+fn the_accept_timeout_is_not_extended_while_a_link_is_down() {
+    let cluster = Cluster::new();
+    let _validator = cluster.start_validator(0);
+    measure_idle_lifetime(&cluster);
+    assert_timeout_is_not_doubled(&cluster);
 }
