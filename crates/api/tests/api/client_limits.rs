@@ -123,21 +123,30 @@ async fn stalled_streams_are_refused_for_that_client_only_and_released_on_discon
 
 #[tokio::test]
 async fn the_kernels_queues_are_small_and_charged() {
+    check_kernel_queues("").await;
+    check_kernel_queues(&format!("Accept: {BINARY_CONTENT_TYPE}\r\n")).await;
+}
+
+async fn check_kernel_queues(accept_line: &str) {
     const SOCKET_COUNT: u64 = 8;
     let fixture = Fixture::start().await;
     let mut sockets = Vec::new();
     for _ in 0..SOCKET_COUNT {
         let mut socket = open_socket(&fixture, BUSY_ADDRESS).await;
-        // A JSON encoding would be charged too.
-        let request = b"GET /v1/blocks HTTP/1.1\r\nHost: localhost\r\nAccept: application/vnd.delmora.v1\r\n\r\n";
-        socket.write_all(request).await.unwrap();
+        let request = format!("GET /v1/blocks HTTP/1.1\r\nHost: localhost\r\n{accept_line}\r\n");
+        socket.write_all(request.as_bytes()).await.unwrap();
         socket.peek(&mut [0]).await.unwrap();
         sockets.push(socket);
     }
     fixture.get_path("/livez").await;
     let get_socket_bytes = || fixture.get_metric("memory_bytes").unwrap() / SOCKET_COUNT;
-    let idle_bytes = get_socket_bytes();
+    let mut idle_bytes = get_socket_bytes();
     fixture.finalize_block(&fixture.sign_large_transfers(0..400));
+    if accept_line.is_empty() {
+        // All readers share one JSON encoding, which is charged once.
+        let response = fixture.get_path("/v1/blocks?to=1").await;
+        idle_bytes += response.bytes().await.unwrap().len() as u64 / SOCKET_COUNT;
+    }
     wait_until(|| get_socket_bytes() > idle_bytes + (32 << 10)).await;
     let queue_bytes = get_socket_bytes() - idle_bytes;
     assert!(queue_bytes < 256 << 10, "{queue_bytes} bytes");

@@ -14,6 +14,7 @@ use nix::sys::signal::Signal;
 use rlimit::Resource;
 use serde_json::Value;
 use tempfile::TempDir;
+use tokio::runtime::Builder;
 
 use crate::support::*;
 
@@ -94,8 +95,22 @@ impl Devnet {
     }
 }
 
+/// On one thread, the client writes each body together with its head.
 #[test]
 fn small_requests_in_a_halt_are_refused_within_the_memory_limit() {
+    let closure_count = send_small_requests_in_a_halt(Builder::new_current_thread());
+    assert_eq!(closure_count, 0, "connections were closed");
+}
+
+/// With several threads, many requests are refused before their body arrives. HTTP/2 remembers
+/// those streams, so the client can exceed its share and lose connections.
+#[test]
+fn small_requests_with_late_bodies_stay_within_the_memory_limit() {
+    send_small_requests_in_a_halt(Builder::new_multi_thread());
+}
+
+/// Returns how many connections the validator has closed while they were used one at a time.
+fn send_small_requests_in_a_halt(mut runtime_builder: Builder) -> u64 {
     let devnet = Devnet::start();
     let directory = devnet.directory.path().join("devnet");
     let network = delmora_client::Devnet::load(directory).unwrap();
@@ -106,7 +121,7 @@ fn small_requests_in_a_halt_are_refused_within_the_memory_limit() {
             .for_each(|pid| send_signal(*pid, signal))
     };
     signal_peers(Signal::SIGSTOP);
-    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let runtime = runtime_builder.enable_all().build().unwrap();
     let sign_transfer = |_| {
         let body = TransferBody {
             id: uuid::Uuid::now_v7().into_bytes(),
@@ -162,6 +177,7 @@ fn small_requests_in_a_halt_are_refused_within_the_memory_limit() {
     let refused_count: usize = refused_counts.iter().map(|count| count.load(Relaxed)).sum();
     assert!(refused_count > 200_000);
     assert!(repeat_count <= 20, "{repeat_count} connections were closed");
+    let closure_count = devnet.get_memory_closure_count();
     devnet.assert_healthy("400,000 requests");
     // The same requests at once. Their refusals exceed the client's share, which closes connections.
     runtime.block_on(join_all((0..100).map(|_| send_requests())));
@@ -170,6 +186,7 @@ fn small_requests_in_a_halt_are_refused_within_the_memory_limit() {
     devnet.run_load("--rate 10");
     devnet.assert_healthy("their responses");
     devnet.stop();
+    closure_count
 }
 
 #[test]

@@ -2,6 +2,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use delmora_storage::{DiskFileSystem, Wal, WalOptions};
 use nix::sys::signal::Signal;
 
 use crate::support::*;
@@ -25,6 +26,33 @@ pub fn deploy_network(directory: &Path, flags: &str) {
     run_successfully(directory, &deploy);
 }
 
+/// The names and sizes of a WAL's files, and its records.
+type WalContent = (Vec<(String, u64)>, Vec<(u64, Vec<u8>)>);
+
+/// Omits the random salt that each file has in its name and its checksums.
+fn read_wal(path: &Path) -> WalContent {
+    let entries = std::fs::read_dir(path).unwrap().map(Result::unwrap);
+    let mut files = Vec::from_iter(entries.map(|entry| {
+        let name = entry.file_name().into_string().unwrap();
+        (
+            name.rsplit_once('-').unwrap().0.to_owned(),
+            entry.metadata().unwrap().len(),
+        )
+    }));
+    files.sort();
+    let options = WalOptions {
+        owner_id: u64::from_str_radix(files[0].0.split('-').nth(1).unwrap(), 16).unwrap(),
+        ..WalOptions::default()
+    };
+    let (directory, mut records) = (DiskFileSystem::get_directory(path).unwrap(), Vec::new());
+    Wal::open(directory, options, |slot, payload| {
+        records.push((slot, payload.to_vec()))
+    })
+    .unwrap();
+    assert!(!records.is_empty());
+    (files, records)
+}
+
 #[test]
 fn equal_arguments_yield_identical_directories() {
     let directory = create_test_directory();
@@ -36,9 +64,21 @@ fn equal_arguments_yield_identical_directories() {
     for (name, seed) in [("first", 1), ("second", 1), ("third", 2)] {
         run_successfully(directory.path(), &build_arguments(name, seed));
     }
+    let take_wal = |name: &str, index: usize| {
+        let path = directory
+            .path()
+            .join(format!("{name}/validator-{index}/data/wal"));
+        let content = read_wal(&path);
+        std::fs::remove_dir_all(path).unwrap();
+        content
+    };
+    for index in 0..3 {
+        let [first, second, _] = ["first", "second", "third"].map(|name| take_wal(name, index));
+        assert_eq!(first, second);
+    }
     let is_equal_to_first = |name| {
         Command::new("diff")
-            .args(["-rq", "--exclude=*.wal", "first", name])
+            .args(["-rq", "first", name])
             .current_dir(directory.path())
             .output()
             .unwrap()
