@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use delmora_banking::network::Network;
@@ -9,12 +10,17 @@ use delmora_ceremony::{Proposal, check_address, describe_change};
 use delmora_client::{Activation, Client};
 use delmora_types::api::ChangeStatus;
 use delmora_types::governance::{Change, Operation};
-use delmora_types::{CoinPublicKey, MemberId, SecretKey, Slot, print_diagnostic, print_line};
+use delmora_types::{
+    CoinPublicKey, MemberId, SecretKey, Slot, ValidatorIndex, print_diagnostic, print_line,
+};
 
 use super::baseline::fetch_baseline;
 use super::show::describe_progress;
 use crate::banking::{NetworkArguments, run_until_interrupt};
 
+/// The polls cover two status periods of 100 validators.
+const MARGIN_POLL_COUNT: u32 = 9;
+const MARGIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_HINT: &str =
     "the change may still come into force; run the same command again to wait for it";
 
@@ -130,14 +136,31 @@ async fn check_cancellation(
     Ok(())
 }
 
+/// Returns the validators that every poll lists. A joining validator is listed until its first
+/// status in the new set arrives.
+async fn confirm_unresponsive(
+    mut list_unresponsive: impl AsyncFnMut() -> Result<Vec<ValidatorIndex>>,
+) -> Result<Vec<ValidatorIndex>> {
+    let mut confirmed = list_unresponsive().await?;
+    for _ in 1..MARGIN_POLL_COUNT {
+        if confirmed.is_empty() {
+            break;
+        }
+        tokio::time::sleep(MARGIN_POLL_INTERVAL).await;
+        let listed = list_unresponsive().await?;
+        confirmed.retain(|index| listed.contains(index));
+    }
+    Ok(confirmed)
+}
+
 /// A set takes over once a quorum of it runs, so it may start without any margin.
 async fn check_fault_margin(network: &Network, first_slot: Slot) -> Result<()> {
     let client = network.start_client()?;
-    // A validator's status reflects the new set within a slot.
-    let unresponsive = client
-        .list_unresponsive_validators(first_slot.next())
-        .await
-        .context("no validator told which of the new set respond")?;
+    let list_unresponsive = async || {
+        let indexes = client.list_unresponsive_validators(first_slot.next()).await;
+        indexes.context("no validator told which of the new set respond")
+    };
+    let unresponsive = confirm_unresponsive(list_unresponsive).await?;
     let margin = (network.get_configuration().get_max_faults()).saturating_sub(unresponsive.len());
     let indexes = Vec::from_iter(unresponsive.iter().map(|index| index.0));
     match (indexes.is_empty(), margin) {
@@ -216,4 +239,20 @@ fn print_activations(
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_validator_whose_first_status_is_late_counts_as_responsive() {
+        let [late, stopped] = [6, 7].map(ValidatorIndex);
+        let mut first_answer = Some(vec![late, stopped]);
+        let list_unresponsive = async || Ok(first_answer.take().unwrap_or(vec![stopped]));
+        assert_eq!(
+            confirm_unresponsive(list_unresponsive).await.unwrap(),
+            [stopped]
+        );
+    }
 }
