@@ -5,6 +5,9 @@
 - **Cause.** Each expiry doubled one shared timeout, which also applied to pending handshakes.
 - **Fix.** A handshake keeps the timeout with which it was accepted. Only an expiry of the current duration doubles the timeout, so concurrent connections double it once.
 - **Rejected.** A cap: before authentication, an idle host cannot be distinguished from a validator whose round trip exceeds the cap, so it restores KB70.
-- **Limit.** A host that keeps opening idle connections still raises the timeout, by at most the time that it has spent. The limit of `3n + 64` pending handshakes bounds their resources.
-- **Test.** `idle_connections_do_not_extend_the_timeouts_of_pending_handshakes`.
+- **Second fix.** The timeout is raised, and applies, only while a link to a peer is down. A link that only the peer has lost times out here too, so any finite delay still connects.
+- **Limit.** While a link is down, a host that keeps opening idle connections raises the timeout, by at most the time that it has spent. The limit of `3n + 64` pending handshakes bounds their resources.
+  Until its last handshake message, the missing peer looks like that host: a stranger can send a ClientHello, the source address may be translated, and a proxy hides the round trip.
+- **Also rejected.** One extended handshake at a time: the dialer's one long attempt might never get it. A timeout from this validator's own dials: some peers are only accepted.
+- **Tests.** `idle_connections_do_not_extend_the_timeouts_of_pending_handshakes` and `the_accept_timeout_is_not_extended_while_all_links_are_up`. `the_accept_timeout_is_not_extended_while_a_link_is_down` is expected to fail.
 - **Cost.** Handshakes that need over 10 s can take more attempts until the timeout has grown.

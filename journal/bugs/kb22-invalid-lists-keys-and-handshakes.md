@@ -13,7 +13,9 @@ Known from the documents' caveats; a model tester showed all four parts on real 
 Each test fails without its fix. Three of the four scripts pass.
 
 The script for the unknown issuer still reports its first half: a list with an unlisted intermediate authority's name and another key locks out the certificates that it names.
-That is kept. Checking it against the key that the client presents would fail open after that authority's key rollover, since the two cases are indistinguishable.
+That is kept, since no rule can do better. Take the same two files and the same client chain in two histories. In one, a forger has made the list's key. In the other, the authority has rolled over to that key and revoked
+a certificate of its old one, as RFC 5280 allows. The validator has no certificate of the new key in either, so a rule that ignores the forgery serves the revoked client.
+`a_forged_list_of_an_unlisted_issuer_revokes_nothing` is expected to fail.
 Whoever can write the list can also write `client_ca_file`, and listing the authority gets its lists checked. The script's second half, the withdrawal, no longer occurs.
 
 Cost: a readable member key needs `chmod`. Withdrawing an entry of an unlisted issuer or of a removed partition needs a restart. A flood from many addresses still gets one turn for each.

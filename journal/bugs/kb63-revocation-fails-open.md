@@ -11,7 +11,23 @@ A model tester found three ways in which a revoked client was still served, with
 Filing a list under the key that verifies it was rejected: the list of an unlisted intermediate authority has no such key.
 An authority with several listed certificates of its issuer needs one valid path, so that a reissued parent locks out nobody.
 
-What remains: a validator cannot know the serial number of an authority that is neither listed nor presented. `docs/access.md` says to list those between an intermediate and its root.
+## An ancestor that is not listed
+
+A list names a certificate by issuer and serial number, so a validator cannot recognize the revocation of an authority that is neither listed nor presented. It now fails closed (`ancestors.rs`).
+While the certificate of a listed authority's issuer is missing, a list of any authority that is not below that issuer is an error, and its first entry ends the access through the listed authority.
+The error comes with the empty list, so an operator meets it at a start and not at an unrelated revocation. Certificates in `client_crl_file` complete the path.
+
+| Option | Result |
+|---|---|
+| Require the whole path in `client_ca_file` | Rejected: an operator who lists one issuing authority of a company would have to let its root issue every role |
+| Take the path from the client | Rejected: anyone can certify the parent's key under a serial number that is not revoked |
+
+An older list of the same authority also withdrew later revocations, and so did a delta list without its base. A list now replaces only one of its kind that is not newer.
+
+Tests: `the_revocation_of_an_unlisted_parent_authority_ends_access`, `an_authority_is_trusted_without_its_root` and `an_older_list_withdraws_no_revocation`.
+Cost: such a configuration needs its missing certificates before it starts. Going back to an older list needs a restart.
+
+## The first three triggers
 
 Tests, in `crates/api/tests/api/revocation_files.rs`: `a_list_revokes_whatever_precedes_or_follows_it`, and `decisions_agree_with_openssl`, which compares 48 decisions with
 `openssl verify -crl_check_all`. Both fail on the old code. The tester's three scripts pass.

@@ -9,12 +9,20 @@ The hash that operators agree on now covers the amendments of the proposal's pro
 | Refuse a proposal with fewer proofs than its number implies | Rejected: a change can yield no configuration, and a self-suspension yields one without a change |
 | Sign the configuration's hash in the change | Rejected: it needs a new protocol version, and any member could void all approvals by suspending itself |
 
-The proposer can still truncate the proofs before the hash is agreed. With `--config` or a devnet, `approve` and `show FILE` therefore ask the validators first, and describe the change against the latest proved configuration. If none answers in 3 s they warn, since both also work offline.
-`an_approver_with_a_config_sees_the_configuration_that_a_proposal_omits` tests that.
+The proposer could still truncate the proofs before the hash was agreed, and a model tester got outdated values through a partitioned validator.
+An offline machine cannot tell: a member can suspend itself a second after an honest `propose`, so the same files are current in one history and outdated in another.
 
-No fix is possible on an offline machine. A member can suspend itself a second after an honest `propose`, so the same genesis and proposal, byte for byte, are current in one history and outdated in another. A recent proof in the proposal would only shorten that interval.
-The description names its configuration, and the manual has operators compare that online. `a_proposal_without_its_latest_configuration_proof_is_refused` is expected to fail.
+So a present value is printed only if it is proved. `fetch_scheduled_configuration` takes the proof of a slot that is stamped after the command's start, and the configuration with that slot's
+`configuration_hash`, which may be only scheduled. Without one, `Baseline::Unconfirmed` prints the signed fields and validators' keys, which never change. `propose`, `submit`, `show FILE` and `approve` share that path.
 
-Test: `the_agreed_hash_covers_the_configuration_that_is_shown`, which fails with the old hash. Cost: 0.3.1 prints another hash for the same proposal.
+| Option | Result |
+|---|---|
+| Refuse to approve without a current slot | Rejected: keys on offline machines are the documented procedure |
+| A recent slot proof in the proposal | Rejected: it only shortens the interval, and 0.3.1 refuses the new field |
 
-**Still open.** A model tester got outdated values without a warning through a partitioned validator. Left to try: requiring a slot that is stamped after the command's start, as for KB99.
+Tests: `the_agreed_hash_covers_the_configuration_that_is_shown`, `an_unconfirmed_baseline_contributes_only_the_keys_of_validators`, and `present_values_*` in `lagging_endpoints.rs`.
+They replace the expected failure `a_proposal_without_its_latest_configuration_proof_is_refused`, which required a refusal that no offline machine can decide.
+The tester's script also resumes a member without a new key, which validators now refuse. A copy without that operation passes.
+
+Cost: 0.3.1 prints another hash for the same proposal. An offline approver sees no present values. The other commands wait for one more slot, or 10 s in a halt.
+A value can still change after it was printed, and a clock that is behind accepts a slot that is as much older.

@@ -17,3 +17,11 @@ The other tests named with it:
 `small_requests_in_a_halt_are_refused_within_the_memory_limit` also failed on a loaded machine, with a reset connection. A request that is refused before its body arrives leaves a charged entry in its connection's HTTP/2 table,
 and scheduling decides how many do. With enough of them the client exceeds its share, and the validator closes its largest connections, as documented. The test now repeats a connection once,
 and only if the validator has counted such a closure. It counts only the refusals of the 100 complete connections, and keeps its limits.
+
+A model tester judged that change, and two others, weaker than the tests of 0.3.1.
+
+| Test | Why it had changed | Now |
+|---|---|---|
+| `small_requests_in_a_halt_are_refused_within_the_memory_limit` | The old assertion held by chance: with a client on several threads, 0.3.1 and this release each closed 7 to 15 connections in three runs, though not the one in use. With one thread both closed none | It uses one thread and allows no closure at all. `small_requests_with_late_bodies_stay_within_the_memory_limit` keeps the other client |
+| `the_kernels_queues_are_small_and_charged` | The shared JSON encoding is now charged, so it asked for the binary format | It checks both formats with the old bounds, and subtracts the encoding's length |
+| `equal_arguments_yield_identical_directories` | A deployment now has a WAL, whose files have random salts | It compares the WAL's names without salts, sizes and records, and excludes no other file |

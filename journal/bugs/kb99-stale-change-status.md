@@ -9,13 +9,14 @@
 **False change numbers.** No proof covers the number, and one of two validators could lower the median. `propose` then wrote a change that could not be executed, and a suspension was a window late.
 
 - Proved configurations give a lower bound (`count_proved_changes`), and a status below it is dropped. The bound misses cancellations, and changes that look like a member's own suspension or a validator's own move.
-- `propose` fails, and names the dissenting validators, unless all remaining ones or `f + 1` state its number.
+- `propose` and `show` take the number and validator index that all remaining validators or `f + 1` state, and no median. Otherwise they ask again after 500 ms, since an honest validator may be a slot behind.
+  Then `propose` fails, `show` omits the changes, and both name what each validator states.
 - A suspension is signed at once for each stated count. That was first rejected, since a liar collects records for later counts. But validators now resume a member only with a new key, which voids those records. Validators of 0.3.1 lack that rule, so under them a liar could suspend a member again that kept its key.
 
 **Rejected.** The highest number: approvals of a number that is too high become valid later.
 
-**Tests.** `lagging_endpoints.rs` in `crates/delmora/tests/testbed`. No test measures a suspension's delay.
+**Tests.** `lagging_endpoints.rs` in `crates/delmora/tests/testbed`. `a_suspension_is_signed_at_once_for_each_stated_count` uses a window that outlasts the command, so it needs no limit on time.
 
-**Limit.** `show` prints the median, which can be false above the bound. One liar stops `propose` until it is unlisted, or `f + 1` others are listed.
+**Limit.** One liar stops `propose` until it is unlisted, or `f + 1` others are listed: with one status for each of two numbers, either can be the true one. If only liars are current, their number is used.
 
 **Cost.** A hung listed validator adds 2 s to each poll. Repeating a finished command fails in a halt, or if this machine's clock is ahead by more than `--timeout`.
