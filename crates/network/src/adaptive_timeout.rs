@@ -12,6 +12,7 @@ pub(crate) struct AdaptiveTimeout {
     min_duration: Duration,
     duration: Duration,
     changed_at: Instant,
+    is_decay_paused: bool,
 }
 
 impl AdaptiveTimeout {
@@ -20,12 +21,23 @@ impl AdaptiveTimeout {
             min_duration,
             duration: min_duration,
             changed_at: Instant::now(),
+            is_decay_paused: false,
+        }
+    }
+
+    /// Pause it while a link is down: the interval between attempts grows with the path's delay, so
+    /// a decay could revert each doubling before the next attempt.
+    pub fn set_decay_paused(&mut self, is_paused: bool, now: Instant) {
+        self.update_duration(now);
+        if std::mem::replace(&mut self.is_decay_paused, is_paused) {
+            self.changed_at = now;
         }
     }
 
     /// Applies the decay up to `now`, and returns the current duration.
     pub fn update_duration(&mut self, now: Instant) -> Duration {
-        while self.duration > self.min_duration
+        while !self.is_decay_paused
+            && self.duration > self.min_duration
             && now >= self.changed_at + DECAY_FACTOR * self.duration
         {
             self.changed_at += DECAY_FACTOR * self.duration;
@@ -60,6 +72,26 @@ mod tests {
             (0..4).for_each(|_| timeout.record_expiry(now));
             timeout.record_round_trip(Duration::from_millis(round_trip_ms));
             assert_eq!(timeout.update_duration(now).as_secs(), expected_s);
+        }
+    }
+
+    #[test]
+    fn the_time_while_the_decay_is_paused_does_not_count() {
+        let (mut timeout, start) = (
+            AdaptiveTimeout::new(Duration::from_secs(10)),
+            Instant::now(),
+        );
+        let get_time = |elapsed_s| start + Duration::from_secs(elapsed_s);
+        timeout.set_decay_paused(true, start);
+        for elapsed_s in [0, 1000, 2000] {
+            timeout.record_expiry(get_time(elapsed_s));
+        }
+        timeout.set_decay_paused(false, get_time(9000));
+        for (elapsed_s, expected_s) in [(9799, 80), (9800, 40)] {
+            assert_eq!(
+                timeout.update_duration(get_time(elapsed_s)).as_secs(),
+                expected_s
+            );
         }
     }
 

@@ -93,6 +93,7 @@ pub(crate) struct Connector {
     /// Applies while a link is down. Anyone can raise it then, so only `max_accepted_count` bounds
     /// the accepted handshakes.
     accept_timeout: AdaptiveTimeout,
+    has_missing_link: bool,
     handshake_limit: HandshakeLimit,
     period_accept_count: usize,
     has_accept_backlog: bool,
@@ -118,6 +119,7 @@ impl Connector {
             handshakes: Slab::new(),
             max_accepted_count: 0,
             accept_timeout: AdaptiveTimeout::new(HANDSHAKE_TIMEOUT),
+            has_missing_link: false,
             handshake_limit: HandshakeLimit::new(0),
             dial_states: Vec::new(),
             is_unreachable: Vec::new(),
@@ -149,6 +151,7 @@ impl Connector {
             state.next_dial_at = (state.is_dialed && !state.is_up)
                 .then(|| state.next_dial_at.unwrap_or_else(Instant::now));
         }
+        self.update_missing_link();
         self.timer_deadline = Some(Instant::now());
     }
 
@@ -189,8 +192,11 @@ impl Connector {
         }
     }
 
-    fn has_missing_link(&self) -> bool {
-        (self.dial_states.iter()).any(|state| state.is_expected && !state.is_up)
+    /// Call it after each change of a link's `is_expected` or `is_up`.
+    fn update_missing_link(&mut self) {
+        self.has_missing_link =
+            (self.dial_states.iter()).any(|state| state.is_expected && !state.is_up);
+        (self.accept_timeout).set_decay_paused(self.has_missing_link, Instant::now());
     }
 
     fn expire_handshakes(&mut self, now: Instant) {
@@ -200,7 +206,7 @@ impl Connector {
         for (key, link) in Vec::from_iter(expired) {
             // The expiry of a shorter timeout does not show that the current one is too short.
             if link.is_none()
-                && self.has_missing_link()
+                && self.has_missing_link
                 && self.handshakes[key].timeout >= self.accept_timeout.update_duration(now)
             {
                 self.accept_timeout.record_expiry(now);
@@ -231,6 +237,7 @@ impl Connector {
         let state = &mut self.dial_states[link.to_index()];
         state.is_up = false;
         state.next_dial_at = state.is_dialed.then_some(start_time);
+        self.update_missing_link();
         self.arm_timer();
     }
 
@@ -327,8 +334,10 @@ impl Connector {
     ) -> io::Result<()> {
         self.evict_excess_handshake();
         // A link that the peer has lost also times out here, so a slow peer is only delayed.
-        let timeout = match self.has_missing_link() {
-            true => self.accept_timeout.update_duration(Instant::now()),
+        let timeout = match self.has_missing_link {
+            // The rest of the handshake takes one round trip.
+            true => (self.accept_timeout.update_duration(Instant::now()))
+                .max(2 * stream.get_round_trip()?),
             false => HANDSHAKE_TIMEOUT,
         };
         self.insert_handshake(Handshake::new(stream, address, None, timeout))
@@ -423,6 +432,7 @@ impl Connector {
         authenticated_link?;
         let state = &mut self.dial_states[link.to_index()];
         (state.is_up, state.next_dial_at, state.expired_timeout) = (true, None, None);
+        self.update_missing_link();
         let Handshake {
             stream,
             dialed_link,

@@ -339,6 +339,7 @@ impl Reactor {
             return;
         }
         link.has_timed_out = false;
+        link.timeout.set_decay_paused(false, Instant::now());
         link.dialed_at = is_dialed.then(Instant::now);
         // A dial's `started_at` can precede the end of a partition.
         link.round_trip_started_at = link.dialed_at.or(Some(started_at));
@@ -367,6 +368,7 @@ impl Reactor {
             return;
         };
         link.dialed_at = None;
+        link.timeout.set_decay_paused(true, Instant::now());
         link.has_timed_out = is_path_failure(error);
         if id.lane == Lane::Consensus {
             self.shared
