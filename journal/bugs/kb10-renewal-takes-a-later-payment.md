@@ -11,6 +11,7 @@ A submission reads the record again when it ends as a duplicate, since a concurr
 
 **Limit: no fix is possible.** A renewal to the very date of a separate payment with equal id and content has that payment's bytes. Compare two histories in which January's row expired. In one, another machine renewed it to 1 February. In the other, it paid February's rent, dated 1 February.
 The ledger, this machine's files and the command are identical, but the right answers are "paid" and "unpaid". Answering "unpaid" in both makes the user pay a renewed row again.
+The record of sent ids (KB5) does not decide it on one machine either: a run without `--previous-date` may have been February's rent or January's expired row, which such a run pays too.
 A signed field with the first date would distinguish them, but it changes the body that every stored receipt and the validators of 0.3.1 hash, and the ledger would still skip one of the two as a repeat.
 `a_separate_payment_with_the_date_of_a_renewal_does_not_confirm_it` is expected to fail.
 

@@ -4,7 +4,9 @@
 
 **Cause.** Any validator's answer counted as the current configuration, although only a current block proves that no change follows.
 
-**Fix.** If the input names an unknown member, `transfer submit` and `status` ask for the proof of a block that is stamped after the call (`Client::is_configuration_current`). They exit with 1 only if it commits to the configuration that they used, and otherwise with 3.
+**Fix.** If the input names an unknown member, `transfer submit` and `status` ask for the proof of a block that is stamped after the call (`Client::fetch_current_hash`). They exit with 1 only if it commits to the configuration that they used, and otherwise with 3.
+
+That method, which the operators' commands use too, accepted the proof of any slot, so one faulty validator could pass an old configuration off as current. It now requires the requested slot: `the_proof_of_an_earlier_slot_is_not_taken_for_a_current_one`.
 
 **Rejected.** That check before every command: no transfer could be sent in a halt.
 

@@ -16,3 +16,4 @@ Within the window, the second date is now a `Duplicate` instead of a false confi
 
 **Why it stays open.** A plain submission receives only signed bytes. The bytes of a mistaken new date equal those of a recurring payment under one reference, which the protocol defines as a new payment, and which `--reuse-ids` sends through this same call.
 Whatever the search finds, refusing one refuses the other. So a fix is possible only by withdrawing that rule, which breaks programs that rely on it, and then only up to the horizon (KB5).
+The commands' record of sent ids (KB5) cannot serve either: it would refuse the same recurring payments, and a library client need not have a directory.

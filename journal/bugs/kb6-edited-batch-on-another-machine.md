@@ -19,3 +19,4 @@ That is about 300,000 transfers of the statement a second. A statement of days, 
 
 **Why the rest stays open.** An original that is signed on another machine, and not yet in a block, changes no answer that this machine can request: its ids derive from content that the edited file lacks. The ledger cannot refuse it either, since a body does not name its batch. No fix is possible for that case.
 For the same reason, a paid original can be found only by hashing every transfer of the debtor's statement. From the first slot, that is 4.4 hours for each new batch and year at 150 transfers a second (calculated from the rate above). That is possible, but unusable.
+Waiting eight blocks before the search, as for an expired row (KB47), only moves the race: two machines that start together both wait, find nothing and send.

@@ -287,28 +287,6 @@ impl Client {
         tip::wait_for_current_slot(&self.pool).await
     }
 
-    /// Returns whether no change follows `configuration`, by a block that is stamped after the call.
-    /// [`Self::fetch_configuration`] cannot tell, since the validators that answer it may all lag.
-    pub async fn is_configuration_current(
-        &self,
-        configuration: &Configuration,
-    ) -> Result<bool, Error> {
-        let slot = self.wait_for_current_slot().await?;
-        let request_proof = async |endpoint| {
-            let proof = slots::request_slot_proof(&self.pool, endpoint, slot).await?;
-            match proof.header.slot == slot {
-                true => Ok(proof),
-                false => Err(RequestError::Invalid(format!(
-                    "expected the proof of slot {slot}"
-                ))),
-            }
-        };
-        let (_, proof) = (self.pool.read_with_failover(REQUEST_TIMEOUT, request_proof)).await?;
-        Ok((proof.get_commitment()).is_none_or(|commitment| {
-            commitment.summary.configuration_hash == configuration.get_hash()
-        }))
-    }
-
     /// Returns the certified block of a finalized slot. For outcomes, use [`Self::follow_blocks`].
     pub async fn get_certified_block(&self, slot: Slot) -> Result<CertifiedBlock, Error> {
         Ok(self

@@ -269,7 +269,7 @@ impl Client {
 
     /// Returns a slot that is stamped after the call, and the proved hash of the last configuration
     /// that was scheduled through it.
-    async fn fetch_current_hash(&self) -> Result<(Slot, Hash), Error> {
+    pub async fn fetch_current_hash(&self) -> Result<(Slot, Hash), Error> {
         let slot = self.wait_for_current_slot().await?;
         let request_proof = |endpoint| request_slot_proof(&self.pool, endpoint, slot);
         let proofs = (self.pool.read_concurrently(usize::MAX, 1, request_proof)).await?;

@@ -34,7 +34,7 @@ pub(crate) async fn request_block(
     })
 }
 
-/// Requests the proof of `slot`, and verifies the one that `endpoint` returns.
+/// Requests the proof of `slot`, and verifies it.
 pub(crate) async fn request_slot_proof(
     pool: &Pool,
     endpoint: EndpointIndex,
@@ -43,7 +43,14 @@ pub(crate) async fn request_slot_proof(
     let bytes = pool.connections[endpoint]
         .get_binary(&format!("/v1/slots/{slot}/proof"))
         .await?;
-    let mut proof = Arc::new(borsh::from_slice(&bytes).map_err(RequestError::from_invalid)?);
+    let mut proof: Arc<SlotProof> =
+        Arc::new(borsh::from_slice(&bytes).map_err(RequestError::from_invalid)?);
+    if proof.header.slot != slot {
+        return Err(RequestError::Invalid(format!(
+            "expected the proof of slot {slot}, found slot {}",
+            proof.header.slot
+        )));
+    }
     pool.verify_response(endpoint, || pool.verifier.accept_slot_proof(&mut proof))
         .await?;
     Ok(proof)

@@ -46,6 +46,8 @@ pub enum Behavior {
     FalseConfigurations,
     /// Follows the API as if earlier responses had carried every slot proof.
     OmittedSlotProofs,
+    /// Answers each request for a slot's proof with that of slot 1.
+    FirstSlotProofs,
     /// Keeps its sockets open and answers nothing.
     Silent,
     /// Answers every request with 503.
@@ -180,7 +182,10 @@ impl Validator {
             }
             "/v1/lookups" => Ok(encode_results(self.look_up_keys(&body, behavior))),
             path if let Some(slot) = path.strip_prefix("/v1/slots/") => {
-                let slot = slot.trim_end_matches("/proof").parse().map(Slot);
+                let slot = match behavior {
+                    Behavior::FirstSlotProofs => Ok(Slot(1)),
+                    _ => slot.trim_end_matches("/proof").parse().map(Slot),
+                };
                 self.get_block(slot.expect("the client sends a slot"), behavior)
                     .and_then(|block| borsh::to_vec(&self.chain.keys.prove_slot(&block)).ok())
                     .ok_or(StatusCode::NOT_FOUND)

@@ -52,3 +52,17 @@ async fn every_endpoint_is_asked_for_configurations_before_an_old_receipt() {
     expect_finality(start_client(&network).submit_transfer(transfer).await);
     assert!(!list_request_counts(&network).contains(&0));
 }
+
+#[tokio::test]
+async fn the_proof_of_an_earlier_slot_is_not_taken_for_a_current_one() {
+    let network = MockNetwork::start(4).await;
+    network.wait_for_block(delmora_types::Slot(10)).await;
+    assert!(start_client(&network).fetch_current_hash().await.is_ok());
+    (0..4).for_each(|index| {
+        network.set_behavior(index, delmora_client::mock::Behavior::FirstSlotProofs)
+    });
+    let client = start_client_with(&network, |config| {
+        config.read_timeout = Duration::from_secs(1)
+    });
+    assert!(client.fetch_current_hash().await.is_err());
+}

@@ -242,17 +242,10 @@ fn mark_unknown_member(network: &Network, error: anyhow::Error) -> anyhow::Error
         return error;
     }
     let configuration = network.get_configuration();
-    let check = async {
-        anyhow::Ok(
-            (network
-                .start_client()?
-                .is_configuration_current(&configuration))
-            .await?,
-        )
-    };
+    let check = async { anyhow::Ok(network.start_client()?.fetch_current_hash().await?.1) };
     let cause = match tokio::runtime::Handle::current().block_on(check) {
-        Ok(true) => return error,
-        Ok(false) => "a change follows it".into(),
+        Ok(hash) if hash == configuration.get_hash() => return error,
+        Ok(_) => "a change follows it".into(),
         Err(cause) => format!("{cause:#}"),
     };
     error.context(OutcomeOpen(format!(
