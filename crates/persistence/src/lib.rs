@@ -8,6 +8,7 @@ mod first_start;
 mod group_commit;
 mod history;
 mod restart;
+mod undecided_filter;
 mod wal_payload;
 
 pub use finalizer::{BlockStore, Finalizer, LedgerProgress, LedgerTask};

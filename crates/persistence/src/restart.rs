@@ -1,20 +1,15 @@
 //! Rebuilds the core from the archive and the WAL.
 
 use std::io;
-use std::mem;
 use std::path::PathBuf;
 
 use delmora_core::{LogEntry, Now, Record, Replica, Restorer, Setup};
-use delmora_storage::{
-    DataDirectory, Ledger, LedgerReader, StorageError, Wal, WalError, WalOptions,
-};
-use delmora_types::{AbsenceClaim, Slot, Transfer};
+use delmora_storage::{DataDirectory, Ledger, StorageError, Wal, WalError, WalOptions};
+use delmora_types::{Slot, Transfer};
 
 use crate::GroupWriter;
+use crate::undecided_filter::UndecidedFilter;
 use crate::wal_payload::Payload;
-
-/// The index reads the entries of this many keys in parallel.
-const LOOKUP_GROUP_KEY_COUNT: usize = 4_096;
 
 /// Why a data directory cannot be recovered.
 #[derive(Debug, thiserror::Error)]
@@ -90,22 +85,6 @@ pub fn recover_wal(
     Ok((GroupWriter::new(wal, Some(stager)), is_damaged))
 }
 
-/// Returns the `transfers` that still need a block. A body that outlives its key's entry does, since
-/// a block extends or replaces the entry. While the index has a gap, all do; R7 skips the repeats.
-fn filter_undecided(reader: &LedgerReader, mut transfers: Vec<Transfer>) -> Vec<Transfer> {
-    let state = reader.get_state();
-    let keys = Vec::from_iter(transfers.iter().map(|transfer| transfer.as_ref().get_key()));
-    let mut entries = keys.chunks(LOOKUP_GROUP_KEY_COUNT).flat_map(|keys| {
-        (reader.look_up_transfers(keys)).unwrap_or_else(|_| vec![None; keys.len()])
-    });
-    transfers.retain(|transfer| {
-        let claim = AbsenceClaim::from(transfer.as_ref());
-        let deadline_ms = claim.get_deadline_ms(state.get_configuration().get_parameters());
-        (entries.next().flatten()).is_none_or(|entry| Some(entry.retain_until_ms) < deadline_ms)
-    });
-    transfers
-}
-
 /// Restores the core at the last slot of the newly opened `ledger`. `observe_entry` sees each WAL entry.
 pub fn recover_replica(
     setup: &Setup,
@@ -125,20 +104,19 @@ pub fn recover_replica(
     let mut restorer = Restorer::new(setup.clone(), &reader.get_state(), last_certificate, now);
     restorer.restore_proofs(reader.list_configuration_proofs(0, usize::MAX));
     // The WAL can be far larger than the memory, so decided transfers are dropped as it is read.
-    let (mut record_count, mut unchecked) = (0_u64, Vec::new());
+    let (mut record_count, mut filter) = (0_u64, UndecidedFilter::new(reader.clone()));
     let (wal, is_damaged) = recover_wal(directory, ledger, wal_options, |entry| {
         record_count += 1;
         observe_entry(&entry);
         match entry.record {
-            Record::Submitted(transfers) => unchecked.extend(transfers),
+            Record::Submitted(transfers) => filter.add_transfers(transfers, entry.retain_through),
             record => restorer.replay_record(record),
         }
-        if unchecked.len() >= LOOKUP_GROUP_KEY_COUNT {
-            let transfers = filter_undecided(&reader, mem::take(&mut unchecked));
-            restorer.replay_record(Record::Submitted(transfers));
+        if filter.is_group_full() {
+            restorer.replay_record(Record::Submitted(filter.take_undecided()));
         }
     })?;
-    restorer.replay_record(Record::Submitted(filter_undecided(&reader, unchecked)));
+    restorer.replay_record(Record::Submitted(filter.take_undecided()));
     let (replica, pending_transfers) = restorer.finish(is_damaged);
     tracing::info!(
         archived_slot = %reader.get_last_slot(),
@@ -159,7 +137,7 @@ mod tests {
     use std::sync::Arc;
 
     use delmora_core::Config;
-    use delmora_storage::LedgerOptions;
+    use delmora_storage::{BackgroundTask, IndexOptions, LedgerOptions};
     use delmora_types::dealer::deal_network;
     use delmora_types::{
         Batch, Block, CertifiedBlock, CommitCertificate, GenesisVerifier, Manifest, Parameters,
@@ -174,6 +152,15 @@ mod tests {
 
     #[test]
     fn restored_transfers_are_pending_unless_they_are_already_final() {
+        assert_only_undecided_transfers_are_restored(false);
+    }
+
+    #[test]
+    fn a_lost_index_table_restores_no_paid_transfer() {
+        assert_only_undecided_transfers_are_restored(true);
+    }
+
+    fn assert_only_undecided_transfers_are_restored(loses_index_table: bool) {
         let parameters = Parameters {
             deduplication_window_ms: Some(WINDOW_MS),
             ..Parameters::new(GENESIS_TIME_MS)
@@ -198,10 +185,21 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let public_key = &genesis.get_validators()[0].public_key;
         let directory = DataDirectory::open(root.path(), &network_id, public_key).unwrap();
-        let mut ledger = Ledger::open(&directory, genesis, LedgerOptions::default()).unwrap();
+        let open_ledger = || {
+            let index = IndexOptions {
+                flush_slot_count: 1,
+                ..IndexOptions::SMALL
+            };
+            let options = LedgerOptions {
+                index,
+                ..LedgerOptions::default()
+            };
+            Ledger::open_without_threads(&directory, genesis, options, None).unwrap()
+        };
+        let mut ledger = open_ledger();
         let (mut wal, _) = recover_wal(&directory, &ledger, WalOptions::default(), drop).unwrap();
         let entry = LogEntry {
-            retain_through: Slot(100),
+            retain_through: Slot(delmora_core::RETENTION_SLOTS),
             record: Record::Submitted(transfers.to_vec()),
         };
         wal.start_group(WalGroup::new(vec![entry], None, None));
@@ -220,6 +218,23 @@ mod tests {
         };
         let block = Block::new(manifest, vec![batch]).unwrap();
         (ledger.append_block(CertifiedBlock { block, certificate })).unwrap();
+        if loses_index_table {
+            ledger.sync_archive().unwrap();
+            while ledger.run_step(BackgroundTask::IndexMaintain).unwrap() {}
+            drop(ledger);
+            for entry in std::fs::read_dir(root.path().join("index")).unwrap() {
+                let path = entry.unwrap().path();
+                if path
+                    .extension()
+                    .is_some_and(|extension| extension == "table")
+                {
+                    std::fs::remove_file(path).unwrap();
+                }
+            }
+            ledger = open_ledger();
+            let keys = [transfers[0].as_ref().get_key()];
+            ledger.get_reader().look_up_transfers(&keys).unwrap_err();
+        }
 
         let setup = Setup {
             genesis: Arc::new(genesis.clone()),
