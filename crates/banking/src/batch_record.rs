@@ -17,7 +17,7 @@ use delmora_types::Hash;
 use crate::input::{Row, normalize_text};
 use crate::network::Network;
 use crate::range::TimeMs;
-use crate::results::OutcomeOpen;
+use crate::results::{InvalidInput, OutcomeOpen};
 use crate::submit::SubmitOptions;
 
 const ID_BYTES: usize = 16;
@@ -110,10 +110,10 @@ impl<'a> BatchRecord<'a> {
         if let Some(row) = rows.iter().find(|row| !self.contains_id(row))
             && missing_count > 0
         {
-            bail!(
+            bail!(InvalidInput(format!(
                 "line {} is new, and {missing_count} rows that were submitted under --batch-id {batch_id:?} are missing: {EDIT_REMEDY}",
                 row.line
-            );
+            )));
         }
         for row in rows.iter().filter(|_| !options.reuses_ids) {
             let (date_ms, previous_ms) = (row.date_ms.unwrap_or(0), options.previous_date_ms);
@@ -131,10 +131,10 @@ impl<'a> BatchRecord<'a> {
                 }
                 _ => continue,
             };
-            bail!(
+            bail!(InvalidInput(format!(
                 "line {} was submitted under --batch-id {batch_id:?} {recorded}. Nothing was sent; keep its date, or pass it as --previous-date to pay the rows that expired, or give a new payment a new --batch-id",
                 row.line
-            );
+            )));
         }
         Ok(())
     }

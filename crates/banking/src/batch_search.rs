@@ -9,7 +9,7 @@ use delmora_types::{MemberId, TransferBody};
 use crate::batch_record::EDIT_REMEDY;
 use crate::input::{Row, compute_expiry_ms, iter_content_ids};
 use crate::range::{Range, TimeMs};
-use crate::results::{OutcomeOpen, describe_content};
+use crate::results::{InvalidInput, OutcomeOpen, describe_content};
 use crate::statement::{StatementReader, list_unsigned_transfers};
 use crate::submit::SubmitOptions;
 
@@ -51,9 +51,9 @@ pub(crate) async fn check_paid_batch(
     for debtor in BTreeSet::from_iter(rows.iter().map(|row| row.get_key().debtor_member)) {
         let found = find_sent_transfer(client, debtor, range, is_missing).await;
         if let Some(description) = found.with_context(OutcomeOpen::before_sending)? {
-            bail!(
+            bail!(InvalidInput(format!(
                 "{description} under --batch-id {batch_id:?}, but the file has new rows and lacks that one: {EDIT_REMEDY}"
-            );
+            )));
         }
     }
     Ok(())
@@ -85,9 +85,9 @@ pub(crate) async fn check_unnamed_batch(client: &Client, rows: &[Row]) -> Result
     };
     (client.visit_lookups(&keys, visit_lookup).await).with_context(OutcomeOpen::before_sending)?;
     if let Some((line, slot)) = first_paid {
-        bail!(
+        bail!(InvalidInput(format!(
             "line {line} equals a row that slot {slot} paid without a --batch-id. Nothing was sent; look that file up with --batch-id '', or pass --reuse-ids if this is a new payment"
-        );
+        )));
     }
     Ok(())
 }

@@ -26,6 +26,7 @@ pub use self::identity::parse_id;
 pub(crate) use self::identity::{iter_content_ids, normalize_text};
 pub use self::options::InputOptions;
 pub use self::row::{Row, TransferFile};
+use crate::results::InvalidInput;
 
 const MAX_FILE_BYTES: u64 = 2 << 30;
 
@@ -40,9 +41,12 @@ impl TransferFile {
             let byte_count = path.metadata()?.len();
             ensure!(
                 byte_count <= MAX_FILE_BYTES,
-                "{byte_count} bytes exceed the limit of {MAX_FILE_BYTES}; split the file"
+                InvalidInput(format!(
+                    "{byte_count} bytes exceed the limit of {MAX_FILE_BYTES}; split the file"
+                ))
             );
             Self::parse(&std::fs::read(path)?, configuration, options)
+                .map_err(InvalidInput::mark_error)
         };
         read_file().with_context(|| path.display().to_string())
     }

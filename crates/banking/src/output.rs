@@ -10,13 +10,17 @@ use delmora_types::print_diagnostic;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tempfile::NamedTempFile;
 
+use crate::input::normalize_line_endings;
+
 pub(crate) const BUFFER_BYTES: usize = 256 << 10;
+/// It covers the longest [`OutputKind::prefix`] with quoted names in UTF-16.
+const MAX_HEADER_BYTES: usize = 1024;
 const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 
 /// A type of output. A file is replaced only by one of its own type.
 #[derive(Clone, Copy, Debug)]
 pub struct OutputKind {
-    /// The first bytes of every such file.
+    /// The first bytes of every such file, until a spreadsheet saves it.
     pub prefix: &'static str,
     /// The file holds proofs, so a replaced one is kept as `NAME.~1~`, `NAME.~2~` and so on.
     pub is_evidence: bool,
@@ -74,17 +78,24 @@ fn check_replaceable(path: &Path, kind: OutputKind) -> Result<()> {
         return Ok(());
     };
     ensure!(metadata.is_file(), "output {name} is not a regular file");
-    let prefix = match read_prefix(path, kind.prefix.len()) {
+    let prefix = match read_prefix(path, MAX_HEADER_BYTES) {
         Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::NotFound) => {
             return Ok(());
         }
         result => result?,
     };
     ensure!(
-        prefix.is_empty() || prefix == kind.prefix.as_bytes(),
+        prefix.is_empty()
+            || normalize_header(&prefix).starts_with(&normalize_header(kind.prefix.as_bytes())),
         "output {name} exists and is not an earlier output of this type; choose another path"
     );
     Ok(())
+}
+
+/// Removes what a spreadsheet changes in a CSV header: the encoding, quotes, separators and line ending.
+fn normalize_header(bytes: &[u8]) -> String {
+    let text = normalize_line_endings(encoding_rs::UTF_8.decode(bytes).0);
+    text.replace('"', "").replace([';', '\t'], ",")
 }
 
 /// Renames `path` to the first free `NAME.~N~`, which it reserves first, unless `path` is gone by then.

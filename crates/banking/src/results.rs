@@ -144,6 +144,23 @@ impl std::fmt::Display for OutcomeOpen {
     }
 }
 
+/// The error of a command whose arguments or rows are invalid, so that repeating it changes nothing.
+#[derive(Debug)]
+pub struct InvalidInput(pub String);
+
+impl InvalidInput {
+    /// Marks `error`, which must come from a check that does no I/O.
+    pub fn mark_error(error: anyhow::Error) -> anyhow::Error {
+        error.context(Self("invalid input".into()))
+    }
+}
+
+impl std::fmt::Display for InvalidInput {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
 /// The optional result files.
 #[derive(Clone, Debug, Default)]
 pub struct ResultPaths {
@@ -262,7 +279,7 @@ impl ResultWriter {
                 .and_then(|path| path.canonicalize().ok());
             ensure!(
                 results_path != Some(path.canonicalize()?),
-                "--output and --receipts name the same file"
+                InvalidInput("--output and --receipts name the same file".into())
             );
             Ok(appender)
         };

@@ -1,6 +1,6 @@
 //! `delmora transfer submit` and `delmora transfer status`.
 
-use std::io::{self, BufWriter, ErrorKind, stdout};
+use std::io::{BufWriter, stdout};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -12,7 +12,9 @@ use delmora_banking::input::{
 use delmora_banking::network::Network;
 use delmora_banking::range::TimeMs;
 use delmora_banking::receipt_file::{anchor_receipts, read_receipt_rows};
-use delmora_banking::results::{OutcomeOpen, ResultPaths, ResultWriter, RowStatus, Summary};
+use delmora_banking::results::{
+    InvalidInput, OutcomeOpen, ResultPaths, ResultWriter, RowStatus, Summary,
+};
 use delmora_banking::submit::SubmitOptions;
 use delmora_banking::{status, submit};
 use delmora_client::{LookupKey, compute_horizon_ms};
@@ -194,7 +196,8 @@ pub fn run_command(command: Command) -> Result<()> {
             Command::Status(arguments) => run_status(*arguments).await.map(Some),
         }
     };
-    let summary = run_until_interrupt(work, OutcomeOpen("interrupted".into()))?;
+    let summary = run_until_interrupt(work, OutcomeOpen("interrupted".into()))
+        .map_err(|error| mark_open_outcome(error, OutcomeOpen("the command failed".into())))?;
     let Some((summary, network)) = summary else {
         return Ok(());
     };
@@ -215,30 +218,12 @@ pub fn run_command(command: Command) -> Result<()> {
     Ok(())
 }
 
-/// Marks `error` as [`OutcomeOpen`] if this machine failed to read or write a file: an earlier run may
-/// have sent the rows. With `is_named_input`, a path that does not exist is invalid input instead.
-fn mark_file_failure(error: anyhow::Error, is_named_input: bool) -> anyhow::Error {
-    let is_failure = error
-        .chain()
-        .any(|cause| match cause.downcast_ref::<io::Error>() {
-            Some(cause) => !is_named_input || cause.kind() != ErrorKind::NotFound,
-            None => matches!(
-                cause.downcast_ref(),
-                Some(delmora_types::Error::File { .. })
-            ),
-        });
-    match is_failure {
-        true => error.context(OutcomeOpen::before_sending()),
-        false => error,
+/// Adds `context` to every `error` but [`InvalidInput`]: an earlier run may have sent the rows.
+fn mark_open_outcome(error: anyhow::Error, context: OutcomeOpen) -> anyhow::Error {
+    match error.is::<InvalidInput>() || error.is::<OutcomeOpen>() {
+        true => error,
+        false => error.context(context),
     }
-}
-
-fn mark_input_failure(error: anyhow::Error) -> anyhow::Error {
-    mark_file_failure(error, true)
-}
-
-fn create_writer(network: &Network, paths: &ResultPaths, row_count: usize) -> Result<ResultWriter> {
-    ResultWriter::create(network, paths, row_count).map_err(|error| mark_file_failure(error, false))
 }
 
 /// A validated submission whose result files are open.
@@ -251,7 +236,9 @@ struct Submission {
 
 async fn run_submit(arguments: SubmitArguments) -> Result<Option<(Summary, Network)>> {
     let has_file = arguments.file.is_some();
-    let Some(submission) = spawn_blocking(|| prepare_submission(arguments)).await?? else {
+    let submission = (spawn_blocking(|| prepare_submission(arguments)).await?)
+        .map_err(|error| mark_open_outcome(error, OutcomeOpen::before_sending()))?;
+    let Some(submission) = submission else {
         return Ok(None);
     };
     let Submission {
@@ -282,16 +269,18 @@ fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> 
     let has_new_id = path.is_none() && single.id.is_none();
     ensure!(
         !has_new_id || dry_run || common.network.config.is_none(),
-        "--config needs --id, because a repeated command would otherwise pay again; nothing was sent. Pass your own reference with --date, or --id {}",
-        uuid::Uuid::now_v7()
+        InvalidInput(format!(
+            "--config needs --id, because a repeated command would otherwise pay again; nothing was sent. Pass your own reference with --date, or --id {}",
+            uuid::Uuid::now_v7()
+        ))
     );
-    let mut network = common.network.load_network().map_err(mark_input_failure)?;
+    let mut network = common.network.load_network()?;
     if dry_run {
         network.set_timeout(Duration::ZERO);
     }
     match update_configuration(&network) {
         Err(error) if dry_run => print_diagnostic!("using the stored configuration: {error}"),
-        result => result.with_context(OutcomeOpen::before_sending)?,
+        result => result?,
     }
     let options = InputOptions {
         is_lookup: false,
@@ -300,11 +289,11 @@ fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> 
     };
     let (file, retry_hint) = match &path {
         Some(path) => (
-            TransferFile::read(path, &network.get_configuration(), &options)
-                .map_err(mark_input_failure)?,
+            TransferFile::read(path, &network.get_configuration(), &options)?,
             REPEAT_HINT.to_owned(),
         ),
-        None => single.build_file(&network.get_configuration(), &options)?,
+        None => (single.build_file(&network.get_configuration(), &options))
+            .map_err(InvalidInput::mark_error)?,
     };
     submit::collect_secret_keys(&network, &file.rows)?;
     let description = format!(
@@ -317,7 +306,7 @@ fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> 
         print_diagnostic!("{description}; nothing was sent");
         return Ok(None);
     }
-    let writer = create_writer(
+    let writer = ResultWriter::create(
         &network,
         &ResultPaths {
             results: common.output,
@@ -357,11 +346,6 @@ fn print_horizon(rows: &[Row], configuration: &Configuration) {
     }
 }
 
-/// The failure of a lookup says nothing about any row.
-fn build_lookup_failure() -> OutcomeOpen {
-    OutcomeOpen("the lookup failed".into())
-}
-
 /// What `status` looks up.
 enum Query {
     Rows(Vec<Row>),
@@ -382,7 +366,7 @@ async fn run_status(arguments: StatusArguments) -> Result<(Summary, Network)> {
             date_ms,
         } => status::look_up_key(&network, &reference, key, date_ms, writer).await,
     };
-    Ok((summary.with_context(build_lookup_failure)?, network))
+    Ok((summary?, network))
 }
 
 fn prepare_query(arguments: StatusArguments) -> Result<(Network, Query, ResultWriter)> {
@@ -392,8 +376,8 @@ fn prepare_query(arguments: StatusArguments) -> Result<(Network, Query, ResultWr
         expires_at_ms,
         common,
     } = arguments;
-    let network = common.network.load_network().map_err(mark_input_failure)?;
-    update_configuration(&network).with_context(build_lookup_failure)?;
+    let network = common.network.load_network()?;
+    update_configuration(&network)?;
     let options = common.input.into_options(&network);
     let result_paths = ResultPaths {
         results: common.output,
@@ -401,21 +385,23 @@ fn prepare_query(arguments: StatusArguments) -> Result<(Network, Query, ResultWr
     };
     if let Some(path) = path {
         let read_rows = || match read_receipt_rows(&path)? {
-            Some(rows) => check_totals(&rows, &options).map(|()| rows),
+            Some(rows) => check_totals(&rows, &options)
+                .map(|()| rows)
+                .map_err(InvalidInput::mark_error),
             None => Ok(TransferFile::read(&path, &network.get_configuration(), &options)?.rows),
         };
-        let rows = read_rows().map_err(mark_input_failure)?;
-        let writer = create_writer(&network, &result_paths, rows.len())?;
+        let rows = read_rows()?;
+        let writer = ResultWriter::create(&network, &result_paths, rows.len())?;
         print_horizon(&rows, &network.get_configuration());
         return Ok((network, Query::Rows(rows), writer));
     }
     let reference = id.as_deref().unwrap_or_default().trim();
     let key = TransferKey {
-        debtor_member: options
-            .member
-            .context("--member is required, because the config file has no key_file")?,
+        debtor_member: options.member.context(InvalidInput(
+            "--member is required, because the config file has no key_file".into(),
+        ))?,
         id: parse_id(reference, options.ignores_leading_zeros)
-            .map_err(|reason| anyhow!("--id: {reason}"))?,
+            .map_err(|reason| anyhow!(InvalidInput(format!("--id: {reason}"))))?,
     };
     let apply_date = |date_ms| {
         compute_expiry_ms(
@@ -428,7 +414,7 @@ fn prepare_query(arguments: StatusArguments) -> Result<(Network, Query, ResultWr
         key,
         expires_at_ms: options.date_ms.map(apply_date).or(expires_at_ms),
     };
-    let writer = create_writer(&network, &result_paths, 1)?;
+    let writer = ResultWriter::create(&network, &result_paths, 1)?;
     let query = Query::Key {
         reference: reference.into(),
         key,

@@ -153,6 +153,7 @@ fn a_local_failure_or_an_interrupt_leaves_the_outcome_open_and_sends_nothing() {
 
     let rows = "id,creditor_member,amount,currency\nA,1,5,EUR\n";
     fs::write(directory.join("payments.csv"), rows).unwrap();
+    fs::write(directory.join("invalid.csv"), rows.replace("EUR", "?")).unwrap();
     let date = Timestamp::now();
     let get_exit_status = |arguments: &str| {
         let mut command = build_command(directory, &format!("transfer {arguments} --date {date}"));
@@ -163,7 +164,17 @@ fn a_local_failure_or_an_interrupt_leaves_the_outcome_open_and_sends_nothing() {
             let arguments = format!("{command} payments.csv {option} unmounted/file");
             assert_eq!(get_exit_status(&arguments), Some(3), "{arguments}");
         }
-        assert_eq!(get_exit_status(&format!("{command} missing.csv")), Some(1));
+        for (arguments, expected) in [
+            ("missing.csv", 3),
+            ("payments.csv --devnet unmounted", 3),
+            ("payments.csv --output invalid.csv", 3),
+            ("payments.csv --receipts invalid.csv", 3),
+            ("invalid.csv", 1),
+            ("payments.csv --expected-rows 2", 1),
+        ] {
+            let arguments = format!("{command} {arguments}");
+            assert_eq!(get_exit_status(&arguments), Some(expected), "{arguments}");
+        }
     }
 
     // Opening the pipe for writing waits until the command reads its input, which then never ends.
