@@ -40,7 +40,8 @@ from delmora import (
     read_receipts,
     write_receipts,
 )
-from delmora.codec import is_signature_valid
+from delmora.codec import Reader, is_signature_valid
+from delmora.json_form import INCLUSION_RECEIPT, RECEIPT
 from delmora.receipt_file import format_transfer
 
 
@@ -172,8 +173,9 @@ def test_version_1_receipts_are_skipped_once_the_same_file_replaces_them(devnet,
         proofs = [result.get_proof() for result in client.submit_transfers(devnet.sign_transfer() for _ in range(2))]
     path = tmp_path / "receipts.jsonl"
     with path.open("w") as file:
-        for transfer, _ in proofs:
-            print(json.dumps({"version": 1, "transfer": format_transfer(transfer), "receipt": {}}), file=file)
+        for transfer, receipt in proofs:
+            inclusion = INCLUSION_RECEIPT.normalize_json(RECEIPT.read_json(Reader(receipt.encode())))
+            print(json.dumps({"version": 1, "transfer": format_transfer(transfer), "receipt": inclusion}), file=file)
         write_receipts(file, proofs[:1])
     with pytest.raises(VerificationError, match=r"line 2: .*delmora transfer status"):
         list(read_receipts(devnet.genesis, path))

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::json_fields::check_fields;
 
-pub(crate) const PROOF_FIELD: &str = "configuration_proofs";
 /// The limit on one line's proofs: about 4,000 changes at 100 validators.
 pub(crate) const MAX_CARRIED_BYTES: usize = 64 << 20;
 
@@ -56,29 +55,48 @@ impl LineEncoder {
     }
 }
 
-/// Verifies the proofs in `line`, if any, and adds them to `verifier`.
-pub(crate) fn add_carried_proofs(line: &[u8], verifier: &ProofVerifier) -> Result<()> {
-    if has_proof_field(line)? {
-        let field: ProofField = serde_json::from_slice(line)?;
+/// Requires that `line` has no field but those of `value` and the proofs, which it verifies and adds to `verifier`.
+pub(crate) fn accept_line(
+    line: &[u8],
+    value: &impl Serialize,
+    verifier: &ProofVerifier,
+) -> Result<()> {
+    let configuration_proofs = match has_proof_field(line)? {
+        true => serde_json::from_slice::<ProofField>(line)?.configuration_proofs,
+        false => Vec::new(),
+    };
+    let parsed = ExtendedLine {
+        value,
+        configuration_proofs,
+    };
+    check_fields(line, &parsed)?;
+    add_carried_proofs(&parsed.configuration_proofs, verifier)
+}
+
+pub(crate) fn add_carried_proofs(
+    proofs: &[ConfigurationProof],
+    verifier: &ProofVerifier,
+) -> Result<()> {
+    if !proofs.is_empty() {
         verifier
-            .add_proofs(&field.configuration_proofs)
+            .add_carried_proofs(proofs)
             .context("configuration_proofs")?;
     }
     Ok(())
 }
 
-/// Like [`add_carried_proofs`], and parses the rest of `line`, which may have no field that `T` lacks.
+/// Parses `line`, and calls [`accept_line`].
 pub(crate) fn parse_line<T: DeserializeOwned + Serialize>(
     line: &[u8],
     verifier: &ProofVerifier,
 ) -> Result<T> {
-    add_carried_proofs(line, verifier)?;
     let value = serde_json::from_slice(line)?;
-    check_fields(line, &value, &[PROOF_FIELD])?;
+    accept_line(line, &value, verifier)?;
     Ok(value)
 }
 
-/// The search is far cheaper than a second parse of every line.
+/// The search is far cheaper than a second parse of every line. It misses an escaped name, which
+/// [`check_fields`] then refuses.
 fn has_proof_field(line: &[u8]) -> Result<bool> {
     Ok(str::from_utf8(line)?.contains("\"configuration_proofs\""))
 }

@@ -24,21 +24,17 @@ impl<'de> Visitor<'de> for EntryVisitor {
 }
 
 /// Requires that the JSON object `source` has no repeated key, and no field that `parsed`, its
-/// verified content, lacks. The top-level fields in `exempt_names` are verified elsewhere.
-pub(crate) fn check_fields(
-    source: &[u8],
-    parsed: &impl Serialize,
-    exempt_names: &[&str],
-) -> Result<()> {
+/// verified content, lacks. Pass whole lines, so that no part is exempt.
+pub(crate) fn check_fields(source: &[u8], parsed: &impl Serialize) -> Result<()> {
     let expected = serde_json::to_vec(parsed)?;
     if expected == source.trim_ascii() {
         return Ok(());
     }
     let source: &RawValue = serde_json::from_slice(source)?;
-    compare_fields(source, &serde_json::from_slice(&expected)?, exempt_names)
+    compare_fields(source, &serde_json::from_slice(&expected)?)
 }
 
-fn compare_fields(source: &RawValue, expected: &Value, exempt_names: &[&str]) -> Result<()> {
+fn compare_fields(source: &RawValue, expected: &Value) -> Result<()> {
     match (source.get().as_bytes()[0], expected) {
         (b'{', Value::Object(fields)) => {
             let entries =
@@ -47,8 +43,7 @@ fn compare_fields(source: &RawValue, expected: &Value, exempt_names: &[&str]) ->
                 let is_repeated = entries[..index].iter().any(|(other, _)| other == name);
                 ensure!(!is_repeated, "the field {name:?} is repeated");
                 match fields.get(name) {
-                    Some(field) => compare_fields(value, field, &[])?,
-                    None if exempt_names.contains(&name.as_str()) => {}
+                    Some(field) => compare_fields(value, field)?,
                     // An optional field is not serialized if it is empty.
                     None if matches!(value.get(), "null" | "[]") => {}
                     None => bail!("the field {name:?} is not covered by any proof"),
@@ -58,7 +53,7 @@ fn compare_fields(source: &RawValue, expected: &Value, exempt_names: &[&str]) ->
         (b'[', Value::Array(items)) => {
             let sources: Vec<&RawValue> = serde_json::from_str(source.get())?;
             for (source, item) in sources.into_iter().zip(items) {
-                compare_fields(source, item, &[])?;
+                compare_fields(source, item)?;
             }
         }
         _ => {}

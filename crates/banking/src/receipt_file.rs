@@ -12,8 +12,7 @@ use anyhow::{Context, Result};
 use delmora_types::Slot;
 
 pub(crate) use self::appender::ReceiptAppender;
-use self::line::StoredLine;
-pub(crate) use self::line::{ReceiptParser, StoredReceipt};
+pub(crate) use self::line::{StoredLine, StoredReceipt};
 use self::reader::LINE_PREFIX;
 pub(crate) use self::reader::{iter_complete_lines, iter_lines};
 use crate::anchors::AnchorSource;
@@ -30,9 +29,9 @@ pub fn read_receipt_rows(path: &Path) -> Result<Option<Vec<Row>>> {
     let mut rows = Vec::new();
     for item in iter_complete_lines(&File::open(path)?) {
         let (line, text) = item?;
-        let parse_line = || serde_json::from_slice::<StoredLine>(&text)?.into_transfers();
-        let transfers = parse_line().with_context(|| format!("{}: line {line}", path.display()))?;
-        rows.extend(transfers.into_iter().map(|unsigned| Row {
+        let parse_line = || StoredLine::parse_line(&text)?.into_receipts();
+        let receipts = parse_line().with_context(|| format!("{}: line {line}", path.display()))?;
+        rows.extend(receipts.into_iter().map(|(unsigned, _)| Row {
             line,
             reference: "".into(),
             date_ms: None,

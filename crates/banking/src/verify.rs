@@ -18,7 +18,9 @@ use delmora_types::{
 };
 use url::Url;
 
-pub use self::live::{ValidatorCheck, compare_validators, confirm_chain_hashes};
+pub use self::live::{
+    ValidatorCheck, compare_validators, confirm_chain_hashes, confirm_outcomes_roots,
+};
 pub use self::proof_rebuild::rebuild_proofs;
 pub use self::receipts::{ReceiptReport, verify_receipts};
 use self::source::{Item, Source};

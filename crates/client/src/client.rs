@@ -324,6 +324,13 @@ impl Client {
         Ok(header.anchor)
     }
 
+    /// Returns the proved Merkle root of the outcomes of `slot`, with any role.
+    pub async fn fetch_outcomes_root(&self, slot: Slot) -> Result<Hash, Error> {
+        let request_root = |endpoint| slots::request_outcomes_root(&self.pool, endpoint, slot);
+        let (_, root) = (self.pool.read_with_failover(REQUEST_TIMEOUT, request_root)).await?;
+        Ok(root)
+    }
+
     /// Returns the certified header that anchors `slot`, which exists one window later. Unlike `f + 1`
     /// signatures, it still verifies after its validator set has ended.
     pub async fn fetch_anchor(&self, slot: Slot) -> Result<delmora_types::ChainProof, Error> {

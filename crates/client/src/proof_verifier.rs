@@ -1,6 +1,6 @@
 //! Offline verification against the genesis and the configurations that follow from it (G6).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -8,7 +8,8 @@ use delmora_types::api::{EvidenceVerifier, TransferResult, Verdict};
 use delmora_types::governance::{ConfigurationHistory, ConfigurationProof, TrustedConfiguration};
 use delmora_types::{
     AbsenceCertificate, AbsenceClaim, ChainProof, Configuration, Error, FinalizedBlock, Genesis,
-    Hash, Parameters, Receipt, Result, Slot, SlotCommitment, SlotProof, Transfer, Verifier,
+    GenesisVerifier, Hash, Parameters, Receipt, Result, Slot, SlotCommitment, SlotProof, Transfer,
+    Verifier,
 };
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::Notify;
@@ -36,6 +37,8 @@ pub struct ProofVerifier {
     absence_digest: Mutex<Option<Hash>>,
     /// See [`Self::take_unconfirmed_hashes`]. `None` unless this verifies saved files.
     unconfirmed_hashes: Option<Mutex<BTreeSet<(Slot, Hash)>>>,
+    /// Whether a set that has not ended attests each outcomes root of a protocol version 1 slot in the saved files.
+    attested_roots: Mutex<BTreeMap<(Slot, Hash), bool>>,
     /// When a client last asked all its endpoints for configurations. It stays locked while one does.
     pub(crate) synchronized_at: tokio::sync::Mutex<Option<tokio::time::Instant>>,
 }
@@ -53,6 +56,7 @@ impl ProofVerifier {
             slot_proof_verified: Notify::new(),
             absence_digest: Mutex::default(),
             unconfirmed_hashes: None,
+            attested_roots: Mutex::default(),
             synchronized_at: Default::default(),
         }
     }
@@ -84,7 +88,7 @@ impl ProofVerifier {
 
     /// Returns a verifier of saved files that knows what this one does. It also accepts the `f + 1`
     /// signatures of a set that has ended, so nothing is proved until the caller has confirmed
-    /// [`Self::take_unconfirmed_hashes`].
+    /// [`Self::take_unconfirmed_hashes`] and [`Self::take_unconfirmed_roots`].
     pub fn create_file_verifier(&self) -> Self {
         let proofs = self.proofs.lock();
         Self {
@@ -100,6 +104,13 @@ impl ProofVerifier {
     pub fn take_unconfirmed_hashes(&self) -> BTreeSet<(Slot, Hash)> {
         let hashes = self.unconfirmed_hashes.as_ref();
         hashes.map_or_else(BTreeSet::new, |hashes| std::mem::take(&mut hashes.lock()))
+    }
+
+    /// Like [`Self::take_unconfirmed_hashes`], for the outcomes roots of protocol version 1 slots. See
+    /// [`crate::Client::fetch_outcomes_root`].
+    pub fn take_unconfirmed_roots(&self) -> BTreeSet<(Slot, Hash)> {
+        let roots = std::mem::take(&mut *self.attested_roots.lock()).into_iter();
+        (roots.filter_map(|(root, is_confirmed)| (!is_confirmed).then_some(root))).collect()
     }
 
     /// Confirms the unconfirmed chain hashes that are among `anchored_hashes`, which a quorum has certified.
@@ -142,6 +153,39 @@ impl ProofVerifier {
             self.set_history(history);
         }
         Ok(())
+    }
+
+    /// Like [`Self::add_proofs`], and also verifies the skipped ones, since other readers of their file
+    /// trust them. Validators can send different headers and signatures for one configuration.
+    pub fn add_carried_proofs(&self, proofs: &[ConfigurationProof]) -> Result<()> {
+        self.add_proofs(proofs)?;
+        let known = self.proofs.lock();
+        let mut differing = proofs
+            .iter()
+            .filter(|proof| !known.contains(proof))
+            .peekable();
+        let mut previous = Configuration::clone(&self.genesis);
+        for known_proof in known.iter() {
+            if differing.peek().is_none() {
+                break;
+            }
+            let next = known_proof.build_configuration(&previous)?;
+            let is_match = |proof: &&ConfigurationProof| {
+                (proof.build_configuration(&previous))
+                    .is_ok_and(|built| built.get_hash() == next.get_hash())
+            };
+            if let Some(proof) = differing.next_if(is_match) {
+                proof.verify(&previous, &GenesisVerifier::new(&previous))?;
+            }
+            previous = next;
+        }
+        differing.next().map_or(Ok(()), |proof| {
+            let slot = proof.amendment.first_slot;
+            Err(Error::reject_field(
+                "amendment",
+                format!("it does not yield the known configuration of slot {slot}"),
+            ))
+        })
     }
 
     fn set_history(&self, history: Arc<ConfigurationHistory>) {
@@ -222,10 +266,22 @@ impl ProofVerifier {
     }
 
     fn verify_signatures(&self, proof: &SlotProof) -> Result<()> {
-        if let Err(error) = self.get_history().verify_slot_proof(proof) {
-            let chain_hash = (proof.get_commitment())
-                .map(|commitment| commitment.compute_chain_hash(proof.certificate.block_hash));
-            self.defer_confirmation(error, Some(proof.header.slot).zip(chain_hash))?;
+        let (slot, result) = (
+            proof.header.slot,
+            self.get_history().verify_slot_proof(proof),
+        );
+        match (proof.get_commitment(), result) {
+            (None, result @ (Ok(()) | Err(Error::EndedSet { .. })))
+                if self.unconfirmed_hashes.is_some() =>
+            {
+                let root = (slot, *proof.get_outcomes_root());
+                *self.attested_roots.lock().entry(root).or_default() |= result.is_ok();
+            }
+            (Some(commitment), Err(error)) => {
+                let chain_hash = commitment.compute_chain_hash(proof.certificate.block_hash);
+                self.defer_confirmation(error, Some((slot, chain_hash)))?;
+            }
+            (_, result) => result?,
         }
         self.record_commitment(proof.header.slot, proof.get_commitment());
         self.slot_proof_verified.notify_waiters();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use delmora_types::{CertifiedBlock, ChainProof, FinalizedBlock, Header, Slot, SlotProof};
+use delmora_types::{CertifiedBlock, ChainProof, FinalizedBlock, Hash, Header, Slot, SlotProof};
 use http::StatusCode;
 
 use crate::error::RequestError;
@@ -47,6 +47,21 @@ pub(crate) async fn request_slot_proof(
     pool.verify_response(endpoint, || pool.verifier.accept_slot_proof(&mut proof))
         .await?;
     Ok(proof)
+}
+
+/// Returns the verified root of the outcomes of `slot`.
+pub(crate) async fn request_outcomes_root(
+    pool: &Pool,
+    endpoint: EndpointIndex,
+    slot: Slot,
+) -> Result<Hash, RequestError> {
+    let proof = request_slot_proof(pool, endpoint, slot).await?;
+    match proof.header.slot {
+        found if found == slot => Ok(*proof.get_outcomes_root()),
+        found => Err(RequestError::Invalid(format!(
+            "expected slot {slot}, found {found}"
+        ))),
+    }
 }
 
 /// Returns a slot from `slot` on that `endpoint` proves to be finalized, or `None` if it has no proof in time.

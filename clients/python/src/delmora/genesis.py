@@ -21,6 +21,7 @@ class Genesis:
 
     def __init__(self, configuration: Configuration) -> None:
         self.network_id, self.configuration = configuration.hash, configuration
+        self.initial_configuration = configuration
         self.window: int = configuration.document["parameters"]["window"]
         self.genesis_time_ms: int = configuration.document["parameters"]["genesis_time_ms"]
         self.slot_interval_ms: int = configuration.document["parameters"]["slot_interval_ms"]

@@ -25,7 +25,7 @@ logger = logging.getLogger("delmora")
 
 def normalize_proof(proof: Json) -> Json:
     """Return `proof` as the Rust client writes it, so that no other text of a validator is stored."""
-    document: Json = CONFIGURATION_PROOF.read_json(Reader(CONFIGURATION_PROOF.encode_json(proof)))
+    document: Json = CONFIGURATION_PROOF.normalize_json(proof)
     return document
 
 
@@ -40,14 +40,34 @@ def decode_proof_page(body: bytes) -> tuple[list[Json], bool]:
     return proofs, has_more and bool(proofs)
 
 
-def append_proof(genesis: Genesis, proof: Json) -> None:
+def verify_proof(previous: Configuration, signers: ValidatorSet, proof: Json) -> Configuration:
+    """Return the configuration after `previous`, whose validators are `signers`."""
     header = Header.read(Reader(HEADER.encode_json(proof["header"])))
-    verify_commit(genesis.validator_sets[-1], header, CERTIFICATE.encode_json(proof["certificate"]))
+    verify_commit(signers, header, CERTIFICATE.encode_json(proof["certificate"]))
     commitment = COMMITMENT.encode_json(proof["commitment"])
     chain_hash, summary = compute_committed_hash(commitment, decode_hex(proof["block_hash"], 32))
     require(chain_hash == header.anchor, "the commitment does not yield the anchor")
-    configuration = genesis.configuration.apply_amendment(proof["amendment"])
+    configuration = previous.apply_amendment(proof["amendment"])
     require(configuration.hash == summary[CONFIGURATION_HASH], "the amendment does not yield the committed hash")
+    return configuration
+
+
+def add_carried_proofs(genesis: Genesis, proofs: list[Json]) -> None:
+    """Add the `proofs` of a file, and also verify the skipped ones. Their signatures may differ from the known ones."""
+    add_proofs(genesis, proofs, is_carried=True)
+    differing = [proof for proof in map(normalize_proof, reversed(proofs)) if proof not in genesis.configuration_proofs]
+    previous = genesis.initial_configuration
+    for known_proof in takewhile(lambda _: differing, genesis.configuration_proofs):
+        known = previous.apply_amendment(known_proof["amendment"])
+        if differing[-1]["amendment"]["first_slot"] == known.first_slot:
+            proved = verify_proof(previous, genesis.get_signers(previous.first_slot), differing.pop())
+            require(proved.hash == known.hash, f"a proof contradicts the known configuration {known.number}")
+        previous = known
+    require(not differing, "a proof is neither of a known configuration nor of a later one")
+
+
+def append_proof(genesis: Genesis, proof: Json) -> None:
+    configuration = verify_proof(genesis.configuration, genesis.validator_sets[-1], proof)
     check_trusted_hash(genesis, configuration)
     if (keys := configuration.validator_keys) != genesis.configuration.validator_keys:
         genesis.validator_sets.append(ValidatorSet(genesis.network_id, keys, configuration.first_slot))

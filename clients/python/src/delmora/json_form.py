@@ -15,11 +15,31 @@ class Layout(NamedTuple):
     read_json: Callable[[Reader], Any]
     encode_json: Callable[[Any], bytes]
 
+    def normalize_json(self, document: Any) -> Any:
+        """Return `document` with only the fields that its binary form has."""
+        return self.read_json(Reader(self.encode_json(document)))
+
 
 def require_type(value: Any, expected: type) -> Any:
     """Return `value`. A subclass is refused, since `True` is an `int`."""
     require(type(value) is expected, f"expected a JSON {expected.__name__}, found {type(value).__name__}")
     return value
+
+
+def check_fields(source: Any, parsed: Any) -> None:
+    """Refuse a field of `source`, at any depth, that its verified content `parsed` lacks."""
+    if source == parsed:
+        return
+    if isinstance(parsed, dict):
+        for name, value in require_type(source, dict).items():
+            if name in parsed:
+                check_fields(value, parsed[name])
+            else:
+                # An optional field is not written if it is empty.
+                require(value is None or value == [], f"the field {name!r} is not covered by any proof")
+    elif isinstance(parsed, list):
+        for item, parsed_item in zip(source, parsed, strict=True):
+            check_fields(item, parsed_item)
 
 
 def define_integer(size: int) -> Layout:
@@ -140,12 +160,12 @@ EXECUTION_PROOF = define_union(
     attestation=define_object(outcomes_root=HASH, signatures=SIGNATURES),
 )
 SLOT_PROOF = define_object(header=HEADER, certificate=CERTIFICATE, execution=EXECUTION_PROOF)
-RECEIPT_PATHS = define_object(
-    signature=define_hex(64),
-    transfer_path=PATH,
-    batch_path=PATH,
-    outcome=define_object(transfer_count=U32, skipped=define_list(define_object(index=U32, reason=OUTCOME)), path=PATH),
+INCLUSION_PATHS = define_object(signature=define_hex(64), transfer_path=PATH, batch_path=PATH)
+INCLUSION_RECEIPT = join_objects(INCLUSION_PATHS, define_object(header=HEADER, certificate=CERTIFICATE))
+OUTCOME_PROOF = define_object(
+    transfer_count=U32, skipped=define_list(define_object(index=U32, reason=OUTCOME)), path=PATH
 )
+RECEIPT_PATHS = join_objects(INCLUSION_PATHS, define_object(outcome=OUTCOME_PROOF))
 RECEIPT = join_objects(RECEIPT_PATHS, SLOT_PROOF)
 TEXT = Layout(lambda reader: reader.read_prefixed(1).decode(), encode_text)
 MEMBER = close_object(

@@ -5,26 +5,26 @@ from base64 import b64decode, b64encode
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import asdict, replace
-from functools import cache, partial
+from functools import cached_property
 from itertools import groupby, islice
 from os import PathLike
 from typing import TextIO
 from uuid import UUID
 
 from .bundle import Bundle
-from .certificate import verify_chain_proof
+from .certificate import Header, read_certificate, verify_certificate, verify_chain_proof
 from .codec import JSON_ERRORS, Reader, SignerError, VerificationError, decode_hex, decode_json, require
-from .execution import COMMITMENT_SIZE, ProofType
+from .execution import COMMITMENT_SIZE, ProofType, verify_slot_proof
 from .genesis import ENDED_SET, Genesis
-from .history import add_proofs, logger
-from .json_form import CHAIN_PROOF, RECEIPT, Json
-from .receipt import Leaf, Receipt, read_slot_proof
+from .history import add_carried_proofs, logger
+from .json_form import CHAIN_PROOF, CONFIGURATION_PROOF, INCLUSION_RECEIPT, RECEIPT, Json, check_fields, define_list
+from .merkle import BATCH_TAG, TRANSFER_TAG, apply_path, hash_batch_leaf, hash_transfer_leaf
+from .receipt import Leaf, Receipt, read_path, read_slot_proof
+from .receipt_lines import append_line, is_torn_line, iterate_lines
 from .receipt_table import encode_table, read_table
 from .transfer import EXPIRY, SignedTransfer, Transfer
 
 INCLUSION_VERSION, SINGLE_VERSION, SHARED_VERSION = 1, 2, 3
-LINE_PREFIX = b'{"version":'
-LINE_FIELDS = {SINGLE_VERSION: {"transfer", "receipt"}, SHARED_VERSION: {"transfer_count", "receipts", "anchors"}}
 # The receipts that are collected for one line, and the size of their encoding beyond which they are divided.
 MAX_COLLECTED_COUNT, MAX_SHARED_BYTES = 8192, 16 << 20
 MAX_ANCHORS_PER_LINE = 64
@@ -50,6 +50,7 @@ def format_transfer(transfer: SignedTransfer) -> Json:
 
 
 def parse_transfer(document: Json) -> SignedTransfer:
+    document = dict(document)
     signature, fields = decode_hex(document.pop("signature"), 64), document.pop("bundle", None)
     document |= {"id": UUID(document["id"]), "amount_minor": int(document["amount_minor"], 10)}
     body = Transfer(**document).encode()
@@ -103,7 +104,7 @@ def write_line(file: TextIO, line: Json, configuration_proofs: Sequence[Json], p
     """Write `line` with the configuration proofs after the `proof_count` that `file` has. Return their new count."""
     if new_proofs := configuration_proofs[proof_count:]:
         line["configuration_proofs"] = new_proofs
-    file.write(json.dumps(line, separators=(",", ":")) + "\n")
+    append_line(file, json.dumps(line, separators=(",", ":")) + "\n")
     return proof_count + len(new_proofs)
 
 
@@ -136,51 +137,88 @@ def write_anchored_receipts(
 
 
 def parse_line(document: Json) -> list[Proof]:
-    require(document["version"] in LINE_FIELDS, f"version {document['version']!r} is not supported")
-    unproved = document.keys() - {"version", "configuration_proofs", *LINE_FIELDS[document["version"]]}
-    require(not unproved, f"the fields {sorted(unproved)} are not covered by any proof")
-    if document["version"] == SINGLE_VERSION:
-        return [(parse_transfer(document["transfer"]), Receipt.decode(RECEIPT.encode_json(document["receipt"])))]
-    proofs = decode_receipts(b64decode(document["receipts"], validate=True))
-    require(document["transfer_count"] == len(proofs), f"transfer_count is not {len(proofs)}, the number of receipts")
+    """Return the unverified receipts of a line that prove an effect. Refuse every field that no proof covers."""
+    version, proofs = document["version"], []
+    carried_proofs = define_list(CONFIGURATION_PROOF).normalize_json(document.get("configuration_proofs", []))
+    parsed = {"version": version, "configuration_proofs": carried_proofs}
+    if version == SHARED_VERSION:
+        proofs = decode_receipts(b64decode(document["receipts"], validate=True))
+        count, anchors = len(proofs), define_list(CHAIN_PROOF).normalize_json(document.get("anchors", []))
+        require(document["transfer_count"] == count, f"transfer_count is not {count}, the number of receipts")
+        parsed |= {"transfer_count": count, "receipts": document["receipts"], "anchors": anchors}
+    else:
+        require(version in (INCLUSION_VERSION, SINGLE_VERSION), f"version {version!r} is not supported")
+        transfer, layout = (
+            parse_transfer(document["transfer"]),
+            RECEIPT if version == SINGLE_VERSION else INCLUSION_RECEIPT,
+        )
+        encoding = layout.encode_json(document["receipt"])
+        parsed |= {"transfer": format_transfer(transfer), "receipt": layout.read_json(Reader(encoding))}
+        if version == SINGLE_VERSION:
+            proofs = [(transfer, Receipt.decode(encoding))]
+    check_fields(document, parsed)
     return proofs
 
 
-def is_torn_line(line: bytes) -> bool:
-    """Return whether `line` is the part of a last line that a killed run, a full disk or a power loss leaves."""
-    text = line.rstrip(b"\0")
-    if text.endswith(b"\n") or not LINE_PREFIX.startswith(text[: len(LINE_PREFIX)]):
-        return False
-    with suppress(*JSON_ERRORS):
-        json.loads(text)
-        return False
-    return True
+def verify_inclusion(genesis: Genesis, transfer: SignedTransfer, receipt: Json) -> None:
+    """Verify the `receipt` of a version 1 line."""
+    reader = Reader(INCLUSION_RECEIPT.encode_json(receipt))
+    digest = apply_path(hash_transfer_leaf(transfer.body, reader.read_bytes(64)), read_path(reader), TRANSFER_TAG)
+    batches_root, header = apply_path(hash_batch_leaf(digest), read_path(reader), BATCH_TAG), Header.read(reader)
+    require(batches_root == header.batches_root, "the receipt is not for this transfer")
+    verify_certificate(genesis, header, read_certificate(reader))
 
 
 def get_undated_body(transfer: SignedTransfer) -> bytes:
     return transfer.body[: EXPIRY.start] + transfer.body[EXPIRY.stop :]
 
 
-def read_anchors(genesis: Genesis, path: str | PathLike[str]) -> dict[int, bytes]:
-    """Return the unverified anchors of a file by the slot that each proves."""
-    with open(path, "rb") as file:
-        lines = (decode_json(line) for line in file if b'"anchors"' in line and not is_torn_line(line))
-        anchors = [anchor for line in lines for anchor in line["anchors"]]
-    return {anchor["header"]["slot"] - genesis.window: CHAIN_PROOF.encode_json(anchor) for anchor in anchors}
+class ReplacementProofs:
+    """What a file holds in place of f + 1 signatures of a validator set that has ended. It is read on first use."""
+
+    def __init__(self, genesis: Genesis, path: str | PathLike[str]) -> None:
+        self.genesis, self.path = genesis, path
+
+    def iterate_documents(self, field: bytes) -> Iterator[Json]:
+        return (decode_json(line) for _, line in iterate_lines(self.path) if field in line and not is_torn_line(line))
+
+    @cached_property
+    def anchors(self) -> dict[int, bytes]:
+        """The unverified anchors by the slot that each proves."""
+        anchors = (anchor for line in self.iterate_documents(b'"anchors"') for anchor in line["anchors"])
+        return {item["header"]["slot"] - self.genesis.window: CHAIN_PROOF.encode_json(item) for item in anchors}
+
+    @cached_property
+    def attestations(self) -> dict[int, bytes]:
+        """The valid attestations by their slot of protocol version 1, which has no anchor."""
+        attestations = {}
+        for document in self.iterate_documents(b'"receipt'):
+            add_carried_proofs(self.genesis, document.get("configuration_proofs", []))
+            for _, receipt in parse_line(document):
+                if receipt.execution_proof[0] == ProofType.ATTESTATION and receipt.header.slot not in attestations:
+                    with suppress(SignerError):
+                        verify_slot_proof(self.genesis, receipt.header, receipt.certificate, receipt.execution_proof)
+                        attestations[receipt.header.slot] = receipt.execution_proof
+        return attestations
+
+    def find_execution_proof(self, receipt: Receipt) -> bytes | None:
+        if receipt.execution_proof[0] == ProofType.ATTESTATION:
+            return self.attestations.get(receipt.header.slot)
+        anchor, commitment = self.anchors.get(receipt.header.slot), receipt.execution_proof[1 : 1 + COMMITMENT_SIZE]
+        return anchor and ProofType.CHAIN.to_bytes() + commitment + bytes(4) + anchor
 
 
 def verify_saved_receipt(
-    genesis: Genesis, transfer: SignedTransfer, receipt: Receipt, load_anchors: Callable[[], dict[int, bytes]]
+    genesis: Genesis, transfer: SignedTransfer, receipt: Receipt, replacements: ReplacementProofs
 ) -> Receipt:
-    """Return `receipt`, with its slot's anchor in place of f + 1 signatures of a validator set that has ended."""
+    """Return `receipt`, with one of `replacements` if its signers belong to a validator set that has ended."""
     try:
         receipt.verify(genesis, transfer)
     except SignerError as error:
-        anchor = load_anchors().get(receipt.header.slot) if str(error) == ENDED_SET else None
-        if anchor is None or receipt.execution_proof[0] == ProofType.ATTESTATION:
+        execution_proof = replacements.find_execution_proof(receipt) if str(error) == ENDED_SET else None
+        if execution_proof is None:
             raise
-        commitment = receipt.execution_proof[1 : 1 + COMMITMENT_SIZE]
-        receipt = replace(receipt, execution_proof=ProofType.CHAIN.to_bytes() + commitment + bytes(4) + anchor)
+        receipt = replace(receipt, execution_proof=execution_proof)
         receipt.verify(genesis, transfer)
     return receipt
 
@@ -188,34 +226,29 @@ def verify_saved_receipt(
 def read_receipts(genesis: Genesis, path: str | PathLike[str]) -> Iterator[Proof]:
     """Yield each transfer and its receipt after verifying them offline, or raise VerificationError.
 
-    A line of version 1 is skipped. The error for one that no later line replaces follows the last receipt.
+    A line of version 1 is not yielded. The error for one that no later line replaces follows the last receipt.
     """
     unreplaced_lines: dict[bytes, int] = {}
-    load_anchors = cache(partial(read_anchors, genesis, path))
-    with open(path, "rb") as file:
-        for line_number, line in enumerate(file, 1):
-            if not line.strip():
-                continue
-            if is_torn_line(line):
-                logger.warning("%s: line %d is incomplete and was skipped", path, line_number)
-                continue
-            try:
-                document = decode_json(line)
-                add_proofs(genesis, document.get("configuration_proofs", ()), is_carried=True)
-                if document["version"] == INCLUSION_VERSION:
-                    unreplaced_lines.setdefault(get_undated_body(parse_transfer(document["transfer"])), line_number)
-                    continue
-                proofs = parse_line(document)
-                for anchor in document.get("anchors", ()):
-                    require(anchor["type"] == "anchor", "a checkpoint is no anchor")
-                    verify_chain_proof(genesis, Reader(CHAIN_PROOF.encode_json(anchor)))
-                proofs = [
-                    (item, verify_saved_receipt(genesis, item, receipt, load_anchors)) for item, receipt in proofs
-                ]
-            except JSON_ERRORS as error:
-                raise VerificationError(f"{path}: line {line_number}: {error!r}") from error
-            for transfer, receipt in proofs:
-                unreplaced_lines.pop(get_undated_body(transfer), None)
-                yield transfer, replace(receipt, configuration_proofs=genesis.configuration_proofs)
+    replacements = ReplacementProofs(genesis, path)
+    for line_number, line in iterate_lines(path):
+        if is_torn_line(line):
+            logger.warning("%s: line %d is incomplete and was skipped", path, line_number)
+            continue
+        try:
+            document = decode_json(line)
+            proofs = parse_line(document)
+            add_carried_proofs(genesis, document.get("configuration_proofs", []))
+            if document["version"] == INCLUSION_VERSION:
+                verify_inclusion(genesis, transfer := parse_transfer(document["transfer"]), document["receipt"])
+                unreplaced_lines.setdefault(get_undated_body(transfer), line_number)
+            for anchor in document.get("anchors", ()):
+                require(anchor["type"] == "anchor", "a checkpoint is no anchor")
+                verify_chain_proof(genesis, Reader(CHAIN_PROOF.encode_json(anchor)))
+            proofs = [(item, verify_saved_receipt(genesis, item, receipt, replacements)) for item, receipt in proofs]
+        except JSON_ERRORS as error:
+            raise VerificationError(f"{path}: line {line_number}: {error!r}") from error
+        for transfer, receipt in proofs:
+            unreplaced_lines.pop(get_undated_body(transfer), None)
+            yield transfer, replace(receipt, configuration_proofs=genesis.configuration_proofs)
     if unreplaced_lines:
         raise VerificationError(f"{path}: line {min(unreplaced_lines.values())}: {INCLUSION_ONLY}")

@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use delmora_client::ProofVerifier;
+use delmora_types::governance::ConfigurationHistory;
 use delmora_types::{ChainProof, Hash, Receipt, Slot, Transfer};
 
-use super::line::{INCLUSION_VERSION, NewLine, StoredLine};
+use super::line::{NewLine, StoredLine, StoredReceipt};
 use super::reader::{is_torn_line, iter_receipt_lines};
 use crate::carried_proofs::LineEncoder;
 use crate::output::sync_parent_directory;
@@ -53,15 +54,17 @@ impl ReceiptAppender {
             verifier.get_genesis().get_parameters().window,
         );
         let (mut stored_body_hashes, mut is_terminated) = (HashSet::new(), true);
+        let (mut torn_tail_bytes, history) = (0, verifier.get_history());
         for item in iter_receipt_lines(&file) {
             let (number, line) = item?;
             let describe_error = || format!("line {number} is not a receipt; choose another file");
             // A file that holds only zeros may be another program's.
             if is_torn_line(&line) && (number > 1 || line[0] != 0) {
-                file.set_len(file.metadata()?.len() - line.len() as u64)?;
+                torn_tail_bytes += line.len() as u64;
                 continue;
             }
-            let stored: StoredLine = serde_json::from_slice(&line).with_context(describe_error)?;
+            torn_tail_bytes = 0;
+            let stored = StoredLine::parse_line(&line).with_context(describe_error)?;
             proof_slots.extend(
                 (stored.configuration_proofs.iter()).map(|proof| proof.amendment.first_slot),
             );
@@ -69,16 +72,16 @@ impl ReceiptAppender {
                 (stored.anchors.iter())
                     .map(|anchor| anchor.get_signed_slot().saturating_sub(window)),
             );
-            let proves_effect = stored.version != INCLUSION_VERSION;
-            let transfers = stored.into_transfers().with_context(describe_error)?;
-            if proves_effect {
-                stored_body_hashes.extend(
-                    transfers
-                        .iter()
-                        .map(|item| item.as_ref().compute_body_hash()),
-                );
+            for (transfer, receipt) in stored.into_receipts().with_context(describe_error)? {
+                if matches!(receipt, StoredReceipt::Effect(receipt) if !needs_replacement(&receipt, &history))
+                {
+                    stored_body_hashes.insert(transfer.as_ref().compute_body_hash());
+                }
             }
             is_terminated = line.ends_with(b"\n");
+        }
+        if torn_tail_bytes > 0 {
+            file.set_len(file.metadata()?.len() - torn_tail_bytes)?;
         }
         if !is_terminated {
             file.write_all(b"\n")?;
@@ -99,7 +102,7 @@ impl ReceiptAppender {
 
     /// Adds `receipt`, which must be valid for `transfer`.
     pub fn append_receipt(&mut self, transfer: Transfer, receipt: Receipt) -> Result<()> {
-        let is_stored = (self.stored_body_hashes).contains(&transfer.as_ref().compute_body_hash());
+        let is_stored = !(self.stored_body_hashes).insert(transfer.as_ref().compute_body_hash());
         // A slot of protocol version 1 has no commitment that an anchor could confirm.
         if (is_stored || receipt.get_minority_signatures().is_some())
             && receipt.get_commitment().is_some()
@@ -154,9 +157,52 @@ impl ReceiptAppender {
     }
 }
 
+/// A slot of protocol version 1 has no anchor, so only a later set's signatures replace those of an ended set.
+fn needs_replacement(receipt: &Receipt, history: &ConfigurationHistory) -> bool {
+    receipt.get_commitment().is_none()
+        && (history.check_signers(receipt.get_minority_signatures())).is_err()
+}
+
 impl Drop for ReceiptAppender {
     /// Keeps the receipts of a run that fails. That run reports its own error.
     fn drop(&mut self) {
         let _ = self.write_collected();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use delmora_types::Genesis;
+
+    use super::*;
+
+    /// The sample's second line has an attestation of an ended set, and its third one of the latest set.
+    #[test]
+    fn a_receipt_of_an_ended_set_without_an_anchor_is_replaced_once() {
+        let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/attested-v1");
+        let genesis = Genesis::load(sample.join("genesis.json")).unwrap();
+        let verifier = Arc::new(ProofVerifier::open(genesis, &sample.join("state")).unwrap());
+        let text = fs::read_to_string(sample.join("receipts.jsonl")).unwrap();
+        let lines = Vec::from_iter(text.split_inclusive('\n'));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let (joined, torn) = (&lines[0][..50], &lines[2][..50]);
+        let head = [joined, lines[0], lines[1]].concat();
+        fs::write(&file, [&head, torn, torn].concat()).unwrap();
+        for _ in 0..2 {
+            let mut appender = ReceiptAppender::open(file.path(), verifier.clone()).unwrap();
+            let stored = StoredLine::parse_line(lines[2].as_bytes()).unwrap();
+            for (transfer, receipt) in stored.into_receipts().unwrap() {
+                let StoredReceipt::Effect(receipt) = receipt else {
+                    panic!("the third line has version 1");
+                };
+                appender.append_receipt(transfer, receipt).unwrap();
+            }
+            appender.sync_file().unwrap();
+            let text = fs::read_to_string(&file).unwrap();
+            let appended = StoredLine::parse_line(text.strip_prefix(&head).unwrap().as_bytes());
+            assert_eq!(appended.unwrap().into_receipts().unwrap().len(), 1);
+        }
     }
 }

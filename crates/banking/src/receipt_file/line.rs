@@ -6,17 +6,16 @@ use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
-    ChainProof, CommitCertificate, ExpandedReceipt, Header, InclusionProof, OutcomeProof, Receipt,
-    Sibling, Signature, SlotProof, Transfer, decode_receipts, encode_receipts,
+    ChainProof, CommitCertificate, ExecutionProof, ExpandedReceipt, Header, InclusionProof,
+    OutcomeProof, Receipt, Sibling, Signature, SlotProof, Transfer, decode_receipts,
+    encode_receipts,
 };
-use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 
 use crate::json_fields::check_fields;
 
 /// A line with one transfer, whose receipt proves only its inclusion.
-pub(super) const INCLUSION_VERSION: u32 = 1;
+const INCLUSION_VERSION: u32 = 1;
 /// A line with one transfer and its receipt.
 const SINGLE_VERSION: u32 = 2;
 /// A line with the output of [`encode_receipts`].
@@ -86,42 +85,43 @@ impl NewLine {
     }
 }
 
-/// A line that was read.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct StoredLine<R = IgnoredAny> {
-    pub version: u32,
-    transfer: Option<Box<RawValue>>,
-    receipt: Option<R>,
+/// A line that was read. Its proofs and anchors are unverified.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredLine {
+    version: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    transfer: Option<Transfer>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    receipt: Option<ReceiptFields>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     transfer_count: Option<usize>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     receipts: Option<String>,
-    #[serde(default)]
-    pub configuration_proofs: Vec<ConfigurationProof>,
     /// The certified headers that confirm the `f + 1` signatures of the file's receipts.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub anchors: Vec<ChainProof>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub configuration_proofs: Vec<ConfigurationProof>,
 }
 
-enum Content<R> {
-    Single(Transfer, R),
-    Shared(Vec<(Transfer, Receipt)>),
-}
+impl StoredLine {
+    /// Refuses a field, at any depth, that the result lacks.
+    pub fn parse_line(line: &[u8]) -> Result<Self> {
+        let stored = serde_json::from_str(str::from_utf8(line)?)?;
+        check_fields(line, &stored)?;
+        Ok(stored)
+    }
 
-impl<R> StoredLine<R> {
-    fn into_content(self) -> Result<Content<R>> {
+    pub fn into_receipts(self) -> Result<Vec<(Transfer, StoredReceipt)>> {
         match self.version {
             INCLUSION_VERSION | SINGLE_VERSION => {
                 ensure!(
                     self.transfer_count.is_none() && self.receipts.is_none(),
                     "only version {SHARED_VERSION} has the fields transfer_count and receipts"
                 );
-                let source = self.transfer.context("the line lacks the field transfer")?;
-                let transfer = serde_json::from_str(source.get()).context("transfer")?;
-                check_fields(source.get().as_bytes(), &transfer, &[])?;
-                Ok(Content::Single(
-                    transfer,
-                    self.receipt.context("the line lacks the field receipt")?,
-                ))
+                let transfer = self.transfer.context("the line lacks the field transfer")?;
+                let fields = self.receipt.context("the line lacks the field receipt")?;
+                Ok(vec![(transfer, fields.into_receipt(self.version)?)])
             }
             SHARED_VERSION => {
                 ensure!(
@@ -136,32 +136,60 @@ impl<R> StoredLine<R> {
                     self.transfer_count == Some(count),
                     "transfer_count is not {count}, the number of receipts"
                 );
-                Ok(Content::Shared(receipts))
+                Ok((receipts.into_iter())
+                    .map(|(transfer, receipt)| (transfer, StoredReceipt::Effect(receipt)))
+                    .collect())
             }
             version => bail!("version {version} is not supported"),
         }
     }
-
-    pub fn into_transfers(self) -> Result<Vec<Transfer>> {
-        Ok(match self.into_content()? {
-            Content::Single(transfer, _) => vec![transfer],
-            Content::Shared(receipts) => receipts.into_iter().map(|pair| pair.0).collect(),
-        })
-    }
 }
 
-/// A receipt of version 1 or 2, with the fields that a slot's receipts share left as text.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct ReceiptFields<'a> {
+/// A receipt of version 1 or 2.
+#[derive(Serialize, Deserialize)]
+struct ReceiptFields {
     signature: Signature,
     transfer_path: Vec<Sibling>,
     batch_path: Vec<Sibling>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     outcome: Option<OutcomeProof>,
-    #[serde(borrow)]
-    header: &'a RawValue,
-    certificate: &'a RawValue,
-    execution: Option<&'a RawValue>,
+    header: Header,
+    certificate: CommitCertificate,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    execution: Option<ExecutionProof>,
+}
+
+impl ReceiptFields {
+    fn into_receipt(self, version: u32) -> Result<StoredReceipt> {
+        let (header, certificate) = (self.header, self.certificate);
+        let proof = InclusionProof {
+            signature: self.signature,
+            transfer_path: self.transfer_path,
+            batch_path: self.batch_path,
+        };
+        Ok(match (version, self.outcome, self.execution) {
+            (INCLUSION_VERSION, None, None) => StoredReceipt::Inclusion {
+                proof,
+                header,
+                certificate,
+            },
+            (INCLUSION_VERSION, ..) => {
+                bail!("version {INCLUSION_VERSION} has neither of the fields outcome and execution")
+            }
+            (_, Some(outcome), Some(execution)) => {
+                StoredReceipt::Effect(Receipt::from(ExpandedReceipt {
+                    proof,
+                    outcome,
+                    slot_proof: Arc::new(SlotProof {
+                        header,
+                        certificate,
+                        execution,
+                    }),
+                }))
+            }
+            _ => bail!("the receipt lacks the field outcome or execution"),
+        })
+    }
 }
 
 pub(crate) enum StoredReceipt {
@@ -173,68 +201,4 @@ pub(crate) enum StoredReceipt {
     },
     /// Later versions.
     Effect(Receipt),
-}
-
-/// Parses lines. Most of a line is its slot's proof, which is parsed once for adjacent lines.
-#[derive(Default)]
-pub(crate) struct ReceiptParser {
-    previous: Option<([String; 3], Arc<SlotProof>)>,
-    /// The unverified anchors of the lines since the caller last took them.
-    pub anchors: Vec<ChainProof>,
-}
-
-impl ReceiptParser {
-    pub fn parse_line(&mut self, line: &[u8]) -> Result<Vec<(Transfer, StoredReceipt)>> {
-        let mut line: StoredLine<ReceiptFields<'_>> = serde_json::from_str(str::from_utf8(line)?)?;
-        self.anchors.append(&mut line.anchors);
-        let version = line.version;
-        Ok(match line.into_content()? {
-            Content::Single(transfer, fields) => {
-                vec![(transfer, self.parse_receipt(version, fields)?)]
-            }
-            Content::Shared(receipts) => (receipts.into_iter())
-                .map(|(transfer, receipt)| (transfer, StoredReceipt::Effect(receipt)))
-                .collect(),
-        })
-    }
-
-    fn parse_receipt(&mut self, version: u32, fields: ReceiptFields<'_>) -> Result<StoredReceipt> {
-        let proof = InclusionProof {
-            signature: fields.signature,
-            transfer_path: fields.transfer_path,
-            batch_path: fields.batch_path,
-        };
-        Ok(match (version, fields.outcome.zip(fields.execution)) {
-            (INCLUSION_VERSION, _) => StoredReceipt::Inclusion {
-                proof,
-                header: serde_json::from_str(fields.header.get())?,
-                certificate: serde_json::from_str(fields.certificate.get())?,
-            },
-            (_, Some((outcome, execution))) => {
-                StoredReceipt::Effect(Receipt::from(ExpandedReceipt {
-                    proof,
-                    outcome,
-                    slot_proof: self.parse_slot_proof(
-                        [fields.header, fields.certificate, execution].map(RawValue::get),
-                    )?,
-                }))
-            }
-            (_, None) => bail!("the receipt lacks the field outcome or execution"),
-        })
-    }
-
-    fn parse_slot_proof(&mut self, texts: [&str; 3]) -> Result<Arc<SlotProof>> {
-        if let Some((previous_texts, proof)) = &self.previous
-            && *previous_texts == texts
-        {
-            return Ok(proof.clone());
-        }
-        let proof = Arc::new(SlotProof {
-            header: serde_json::from_str(texts[0]).context("header")?,
-            certificate: serde_json::from_str(texts[1]).context("certificate")?,
-            execution: serde_json::from_str(texts[2]).context("execution")?,
-        });
-        self.previous = Some((texts.map(str::to_owned), proof.clone()));
-        Ok(proof)
-    }
 }

@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader, Read};
 
 use anyhow::{Result, ensure};
 use delmora_types::print_diagnostic;
+use memchr::memmem;
 use serde::de::IgnoredAny;
 
 use super::line::MAX_SHARED_BYTES;
@@ -37,12 +38,31 @@ pub(crate) fn iter_lines(
         .filter(|item| !matches!(item, Ok((_, line)) if line.trim_ascii().is_empty()))
 }
 
-/// Yields the lines of a receipts file. See [`iter_lines`].
+/// Yields the lines of a receipts file, like [`iter_lines`]. A writer that appended to a torn line
+/// joined two, which are yielded separately with one number.
 pub(super) fn iter_receipt_lines(file: &File) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
-    iter_lines(file, MAX_LINE_BYTES)
+    iter_lines(file, MAX_LINE_BYTES).flat_map(|item| match item {
+        Ok((number, line)) => {
+            Vec::from_iter((split_joined_lines(line).into_iter()).map(|line| Ok((number, line))))
+        }
+        Err(error) => vec![Err(error)],
+    })
 }
 
-/// Like [`iter_receipt_lines`], without a torn last line.
+/// [`LINE_PREFIX`] cannot occur inside a line: no nested object starts so, and strings escape quotes.
+fn split_joined_lines(mut line: Vec<u8>) -> Vec<Vec<u8>> {
+    let mut lines = Vec::new();
+    while let Some(offset) = memmem::rfind(&line, LINE_PREFIX)
+        && !line[..offset].trim_ascii().is_empty()
+    {
+        lines.push(line.split_off(offset));
+    }
+    lines.push(line);
+    lines.reverse();
+    lines
+}
+
+/// Like [`iter_receipt_lines`], without the torn ones.
 pub(crate) fn iter_complete_lines(file: &File) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
     iter_receipt_lines(file).filter(|item| match item {
         Ok((number, line)) if is_torn_line(line) => {
@@ -55,7 +75,7 @@ pub(crate) fn iter_complete_lines(file: &File) -> impl Iterator<Item = Result<(u
     })
 }
 
-/// Returns whether `line` is the part of a last line that a killed run or a full disk leaves. After
+/// Returns whether `line` is the part of a line that a killed run or a full disk leaves. After
 /// a power loss, zeros can follow it.
 pub(super) fn is_torn_line(line: &[u8]) -> bool {
     let length = line

@@ -101,3 +101,28 @@ pub async fn confirm_chain_hashes(
         .try_collect()
         .await
 }
+
+/// Requires that the current validators attest each of `outcomes_roots` (G7).
+pub async fn confirm_outcomes_roots(
+    network: &Network,
+    outcomes_roots: BTreeSet<(Slot, Hash)>,
+) -> Result<()> {
+    if outcomes_roots.is_empty() {
+        return Ok(());
+    }
+    let client = &network.start_client()?;
+    // Unlike an anchor, an attestation has only `f + 1` signatures, which must be of the latest set.
+    client.fetch_configuration().await?;
+    let confirm_root = |(slot, stated): (Slot, Hash)| async move {
+        let proved = client.fetch_outcomes_root(slot).await?;
+        ensure!(
+            proved == stated,
+            "the proof of slot {slot} is FALSE: it states the outcomes root {stated}, but the validators attest {proved}"
+        );
+        Ok(())
+    };
+    (stream::iter(outcomes_roots).map(confirm_root))
+        .buffer_unordered(CONCURRENT_REQUEST_COUNT)
+        .try_collect()
+        .await
+}

@@ -12,7 +12,7 @@ use delmora_types::{Fingerprints, Transfer};
 use crate::amount::Totals;
 use crate::carried_proofs::add_carried_proofs;
 use crate::export::{ExportFormat, write_csv_rows};
-use crate::receipt_file::{ReceiptParser, StoredReceipt, iter_complete_lines};
+use crate::receipt_file::{StoredLine, StoredReceipt, iter_complete_lines};
 use crate::results::{MAX_LISTED_ROW_COUNT, describe_content, describe_key};
 
 /// What a receipts file proves.
@@ -40,7 +40,7 @@ pub fn verify_receipts(
         .as_mut()
         .map(|listing| listing.write_all(ExportFormat::Csv.get_output_kind().prefix.as_bytes()))
         .transpose()?;
-    let (mut report, mut parser) = (ReceiptReport::default(), ReceiptParser::default());
+    let mut report = ReceiptReport::default();
     let (mut applied, mut included) = (HashSet::new(), HashSet::new());
     let mut verify_receipt = |(transfer, receipt): (Transfer, StoredReceipt)| {
         let Fingerprints { exact, undated } = Fingerprints::compute(transfer.as_ref());
@@ -88,16 +88,16 @@ pub fn verify_receipts(
     };
     let mut anchored_hashes = BTreeSet::new();
     let mut verify_line = |line: &[u8]| {
-        let receipts = parser.parse_line(line)?;
-        add_carried_proofs(line, verifier)?;
-        for anchor in parser.anchors.drain(..) {
+        let line = StoredLine::parse_line(line)?;
+        add_carried_proofs(&line.configuration_proofs, verifier)?;
+        for anchor in &line.anchors {
             ensure!(
                 anchor.get_minority_signatures().is_none(),
                 "anchors: a checkpoint is no anchor"
             );
-            anchored_hashes.insert(verifier.verify_chain_proof(&anchor).context("anchors")?);
+            anchored_hashes.insert(verifier.verify_chain_proof(anchor).context("anchors")?);
         }
-        receipts.into_iter().try_for_each(&mut verify_receipt)
+        (line.into_receipts()?.into_iter()).try_for_each(&mut verify_receipt)
     };
     for item in iter_complete_lines(&File::open(path)?) {
         let (number, line) = item?;

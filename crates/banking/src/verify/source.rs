@@ -11,9 +11,8 @@ use delmora_types::size_limits::MAX_JSON_LINE_BYTES;
 use delmora_types::{FinalizedBlock, Genesis, Slot};
 use url::Url;
 
-use crate::carried_proofs::{MAX_CARRIED_BYTES, PROOF_FIELD, add_carried_proofs};
+use crate::carried_proofs::{MAX_CARRIED_BYTES, accept_line};
 use crate::export::{BlockLine, OmittedBlock, Trailer};
-use crate::json_fields::check_fields;
 use crate::receipt_file::iter_lines;
 
 pub(super) fn build_cold_store_config(url: &Url) -> ColdStoreConfig {
@@ -117,7 +116,6 @@ fn parse_item(line: &[u8], verifier: &ProofVerifier) -> Result<Item> {
         line.starts_with(b"{"),
         "expected a JSON Lines export; CSV exports hold no proofs"
     );
-    add_carried_proofs(line, verifier)?;
     let block_error = match serde_json::from_slice(line) {
         Ok(block) => {
             let omitted_blocks = parse_omitted_blocks(line)?;
@@ -125,15 +123,13 @@ fn parse_item(line: &[u8], verifier: &ProofVerifier) -> Result<Item> {
                 block: &block,
                 omitted_blocks: &omitted_blocks,
             };
-            check_fields(line, &parsed, &[PROOF_FIELD])?;
+            accept_line(line, &parsed, verifier)?;
             return Ok(Item::Block(block, omitted_blocks));
         }
         Err(error) => error,
     };
     match serde_json::from_slice::<Trailer>(line) {
-        Ok(trailer) => {
-            check_fields(line, &trailer, &[PROOF_FIELD]).map(|()| Item::Trailer(trailer))
-        }
+        Ok(trailer) => accept_line(line, &trailer, verifier).map(|()| Item::Trailer(trailer)),
         Err(error) if line.starts_with(b"{\"export_version\"") => Err(error.into()),
         Err(_) => Err(block_error.into()),
     }

@@ -11,9 +11,11 @@ use delmora_banking::receipt_file::read_receipt_rows;
 use delmora_banking::reconcile::{Comparison, reconcile_member};
 use delmora_banking::statement::{CSV_STATEMENT_OUTPUT, export_statement};
 use delmora_banking::verify::{
-    AuditOptions, StatementReport, audit_chains, is_empty_export, verify_receipts, verify_statement,
+    AuditOptions, StatementReport, audit_chains, confirm_outcomes_roots, is_empty_export,
+    verify_receipts, verify_statement,
 };
-use delmora_types::{Signature, Slot, TransferBody};
+use delmora_types::governance::ConfigurationProof;
+use delmora_types::{FinalizedBlock, Signature, Slot, TransferBody};
 use tempfile::NamedTempFile;
 
 use super::*;
@@ -86,6 +88,112 @@ fn no_line_or_transfer_may_have_a_field_without_a_proof() {
 }
 
 #[test]
+fn no_object_at_any_depth_may_have_a_field_without_a_proof() {
+    for name in [
+        "v1/receipts.jsonl",
+        "v2/receipts.jsonl",
+        "v2/export.jsonl",
+        "upgraded-v3/statement-0.2.0.jsonl",
+        "upgraded-v3/statement-salted.jsonl",
+    ] {
+        let (text, verifier) = load_sample(name);
+        verify_text(&text, &verifier).unwrap();
+        for (offset, _) in text.match_indices('}') {
+            let forged = format!("{},\"paid\":1{}", &text[..offset], &text[offset..]);
+            assert!(
+                verify_text(&forged, &verifier).is_err(),
+                "{name} at {offset}"
+            );
+        }
+        let escaped = text.replacen("}\n", ",\"configuration_pr\\u006fofs\":[1]}\n", 1);
+        assert!(verify_text(&escaped, &verifier).is_err(), "{name}");
+    }
+}
+
+#[test]
+fn a_carried_proof_of_a_known_configuration_is_verified() {
+    let (text, verifier) = load_sample("v2/receipts.jsonl");
+    verify_receipts(&verifier, write_file(&text).path(), None).unwrap();
+    let proofs = verifier.list_proofs(0);
+    verifier.add_carried_proofs(&proofs).unwrap();
+
+    // The block of slot 1 has the index 0, so these follow the known proof's by one slot.
+    let (export, header_slot) = (load_sample("v2/export.jsonl").0, proofs[0].header.slot.0);
+    let window = verifier.get_genesis().get_parameters().window;
+    let [block, anchor]: [FinalizedBlock; 2] = [header_slot - window, header_slot]
+        .map(|index| serde_json::from_str(export.lines().nth(index as usize).unwrap()).unwrap());
+    let later = ConfigurationProof {
+        amendment: proofs[0].amendment.clone(),
+        block_hash: block.certificate.block_hash,
+        commitment: block.get_commitment().unwrap(),
+        header: *anchor.block.get_header(),
+        certificate: anchor.certificate,
+    };
+    verifier.add_carried_proofs(&[later]).unwrap();
+
+    let alterations: [fn(&mut ConfigurationProof); 4] = [
+        |proof| proof.amendment.max_block_bytes += 1,
+        |proof| proof.amendment.first_slot.0 -= 1,
+        |proof| proof.commitment.window_start_ms += 1,
+        |proof| proof.header.timestamp_ms += 1,
+    ];
+    for alter_proof in alterations {
+        for index in 0..proofs.len() {
+            let mut forged = proofs.clone();
+            alter_proof(&mut forged[index]);
+            let mut line: serde_json::Value =
+                serde_json::from_str(text.lines().last().unwrap()).unwrap();
+            line["configuration_proofs"] = serde_json::to_value(forged).unwrap();
+            verify_receipts(&verifier, write_file(line.to_string()).path(), None).unwrap_err();
+        }
+    }
+}
+
+#[test]
+fn a_line_that_was_appended_to_a_torn_one_is_read() {
+    let (text, verifier) = load_sample("receipts-v3/receipts.jsonl");
+    for (head, repeat_count) in [(&text[..5], 0), (&text[..500], 0), (text.trim_end(), 5)] {
+        let file = write_file(format!("{text}{head}{text}"));
+        let report = verify_receipts(&verifier, file.path(), None).unwrap();
+        assert_eq!(
+            (report.transfer_count, report.repeat_count),
+            (5, 5 + repeat_count)
+        );
+        assert_eq!(
+            read_receipt_rows(file.path()).unwrap().unwrap().len() as u64,
+            10 + repeat_count
+        );
+    }
+}
+
+#[test]
+fn an_attestation_of_an_ended_set_awaits_confirmation_unless_the_file_has_a_later_one() {
+    let (text, verifier) = load_sample("attested-v1/receipts.jsonl");
+    let state_path = get_sample_path("attested-v1/state");
+    let stored = ProofVerifier::open(verifier.get_genesis().clone(), &state_path).unwrap();
+    for (line_count, unconfirmed_count) in [(2, 1), (3, 0)] {
+        let file = write_file(String::from_iter(
+            text.split_inclusive('\n').take(line_count),
+        ));
+        verify_receipts(&stored, file.path(), None).unwrap_err();
+        let verifier = stored.create_file_verifier();
+        let report = verify_receipts(&verifier, file.path(), None).unwrap();
+        assert_eq!((report.transfer_count, report.inclusion_only_count), (1, 0));
+        assert_eq!(verifier.take_unconfirmed_roots().len(), unconfirmed_count);
+    }
+}
+
+#[tokio::test]
+async fn validators_confirm_only_the_true_outcomes_root() {
+    let (mock, network) = start_network().await;
+    let block = mock.wait_for_block(Slot(2)).await;
+    let confirm_root = |root| confirm_outcomes_roots(&network, [(Slot(2), root)].into());
+    confirm_root(block.compute_outcomes_root()).await.unwrap();
+    let error = confirm_root(block.link.chain_hash).await.unwrap_err();
+    assert!(error.to_string().contains("FALSE"), "{error}");
+}
+
+#[test]
 fn a_statement_reports_only_its_proved_period() {
     let (text, verifier) = load_sample("upgraded-v3/statement-0.3.0.jsonl");
     let verify_report = |text: &str| {
@@ -148,6 +256,23 @@ fn a_csv_statement_is_replaced_only_by_another() {
     let statement = write_file(format!("slot,timestamp,{names},statement_number\n"));
     assert!(OutputFile::create(statement.path(), export_kind).is_err());
     assert!(OutputFile::create(statement.path(), CSV_STATEMENT_OUTPUT).is_ok());
+}
+
+#[test]
+fn an_output_that_a_spreadsheet_saved_is_replaced() {
+    let header = CSV_STATEMENT_OUTPUT.prefix;
+    let quoted = format!("\"{}\"\n", header.trim_end().replace(',', "\",\""));
+    let tabbed = format!("\u{feff}{}", quoted.replace(',', "\t"));
+    for content in [
+        format!("\u{feff}{}", header.replace('\n', "\r\n")).into_bytes(),
+        header.replace(',', ";").into_bytes(),
+        quoted.into_bytes(),
+        Vec::from_iter(tabbed.encode_utf16().flat_map(u16::to_le_bytes)),
+    ] {
+        let file = write_file(content);
+        OutputFile::create(file.path(), CSV_STATEMENT_OUTPUT).unwrap();
+        assert!(OutputFile::create(file.path(), ExportFormat::Csv.get_output_kind()).is_err());
+    }
 }
 
 #[tokio::test]

@@ -11,7 +11,8 @@ use delmora_banking::input::TransferFile;
 use delmora_banking::output::OutputFile;
 use delmora_banking::verify::{
     AuditOptions, PaymentStatus, ValidatorCheck, audit_chains, compare_validators,
-    confirm_chain_hashes, is_empty_export, is_statement_file, verify_receipts, verify_statement,
+    confirm_chain_hashes, confirm_outcomes_roots, is_empty_export, is_statement_file,
+    verify_receipts, verify_statement,
 };
 use delmora_client::ProofVerifier;
 use delmora_types::{print_diagnostic, print_line};
@@ -82,7 +83,8 @@ impl FileVerifier {
     /// Call it before a result is reported.
     fn confirm_ended_sets(&self) -> Result<()> {
         let hashes = self.verifier.take_unconfirmed_hashes();
-        let Some((slot, _)) = hashes.first() else {
+        let roots = self.verifier.take_unconfirmed_roots();
+        let Some((slot, _)) = hashes.first().or(roots.first()) else {
             return Ok(());
         };
         let cause = format!(
@@ -90,11 +92,15 @@ impl FileVerifier {
         );
         ensure!(
             self.offline.genesis.is_none(),
-            "{cause}; pass --config instead of --genesis, so that validators confirm it. `delmora transfer status FILE --receipts FILE` adds the anchors with which such receipts verify offline"
+            "{cause}; pass --config instead of --genesis, so that validators confirm it. `delmora transfer status FILE --receipts FILE` adds the proofs with which such receipts verify offline"
         );
         let confirm_hashes = || {
             let network = self.offline.network.load_network()?;
-            run_until_interrupt(confirm_chain_hashes(&network, hashes), "interrupted")
+            let work = async {
+                confirm_chain_hashes(&network, hashes).await?;
+                confirm_outcomes_roots(&network, roots).await
+            };
+            run_until_interrupt(work, "interrupted")
         };
         confirm_hashes().with_context(|| format!("{cause}, and validators did not confirm it"))
     }
