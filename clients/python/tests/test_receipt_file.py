@@ -105,10 +105,10 @@ def test_a_carried_proof_may_have_a_later_header_than_the_known_one() -> None:
     block = blocks[proof["header"]["slot"] - genesis.window]
     commitment = {name: block[name] for name in ("parent_chain_hash", "window_start_ms")}
     later = {
-        "block_hash": block["certificate"]["block_hash"],
+        "block_hash": block["block_hash"],
         "commitment": commitment | {"summary": block["execution"]["summary"]},
-        "header": anchor["header"],
-        "certificate": anchor["certificate"],
+        "header": anchor,
+        "certificate": anchor | anchor["certificate"],
     }
     add_carried_proofs(genesis, [proof | later])
 
