@@ -29,3 +29,10 @@ The tester's script passes. It took the leaving validator from the files' last l
 | The function `delmora.write_receipts` | It has no connection, and a fresh receipt's anchor does not exist yet. That case of the test is expected to fail |
 | `statement --follow` | Each line's proof is written 64 slots before its anchor exists. Waiting delays every transfer by 16 s, and readers of 0.3.1 refuse a statement with added lines |
 | `blocks --follow` | Only the trailer needs an anchor, so waiting is possible. It was rejected: a supervisor that kills the command within 16 s of SIGINT would leave a file without a trailer, which never verifies |
+
+A followed file cannot be all of: valid at once after SIGINT, readable by release 0.3.1, and only appended to. The first two put the last line before its anchor exists. These ways around the third were considered, and not built:
+
+| Option | Why not |
+|---|---|
+| Write an anchored copy after SIGINT, and rename it over the file | A consumer that follows the path, like `tail -F`, reads every transfer again |
+| Overwrite the last line in place | A crash during the write destroys the only trailer. A statement also needs an anchor in its first line |

@@ -8,4 +8,4 @@
 
 **Test.** `assert_ended_set_is_confirmed`, which now also repairs a file in place. The tester's script passes, with `--id` added and the first run's anchors removed.
 
-**Remains.** A slot of protocol version 1 has no commitment for an anchor to confirm, so its receipts have to be fetched into a new file.
+A slot of protocol version 1 has no commitment for an anchor to confirm: see KB127.
