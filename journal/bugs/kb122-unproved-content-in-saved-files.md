@@ -13,5 +13,5 @@ The samples verify, and so do fresh receipts, statements and exports of releases
 **Cost.** Each line of a receipts file is encoded once more, and adjacent single receipts no longer share the parse of their slot's proof. It was not measured.
 
 **Remains.** `transfer.signature` in a receipts file is the submitted signature, and no proof covers it; `receipt.signature` is the proved one. They differ if a body is sent again in another bundle.
-Requiring a valid signature of the debtor was tried on validators of 0.2.0 and 0.3.1, and rejected: they confirm the repeat of a paid body whose signature has a flipped bit, and the client returns that signature for saving. So genuine files can hold any value there.
+Requiring a valid signature of the debtor was rejected: in one run each, validators of 0.2.0 and 0.3.1 confirmed the repeat of a paid body whose signature has a flipped bit, and the client returns that signature for saving. So genuine files can hold any value there.
 `test_an_altered_transfer_signature_is_refused` is expected to fail.
