@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use delmora_banking::input::{
-    Column, InputOptions, Row, TransferFile, check_totals, compute_expiry_ms, parse_id,
+    Column, InputOptions, Row, TransferFile, UnknownMemberError, check_totals, compute_expiry_ms,
+    parse_id,
 };
 use delmora_banking::network::Network;
 use delmora_banking::range::TimeMs;
@@ -226,6 +227,31 @@ fn mark_open_outcome(error: anyhow::Error, context: OutcomeOpen) -> anyhow::Erro
     }
 }
 
+/// Marks `error` as [`OutcomeOpen`] if it names a member that a later configuration may have added.
+fn mark_unknown_member(network: &Network, error: anyhow::Error) -> anyhow::Error {
+    if !error.is::<UnknownMemberError>() {
+        return error;
+    }
+    let configuration = network.get_configuration();
+    let check = async {
+        anyhow::Ok(
+            (network
+                .start_client()?
+                .is_configuration_current(&configuration))
+            .await?,
+        )
+    };
+    let cause = match tokio::runtime::Handle::current().block_on(check) {
+        Ok(true) => return error,
+        Ok(false) => "a change follows it".into(),
+        Err(cause) => format!("{cause:#}"),
+    };
+    error.context(OutcomeOpen(format!(
+        "nothing was sent, because configuration {} lacks a member and may be outdated ({cause})",
+        configuration.get_number()
+    )))
+}
+
 /// A validated submission whose result files are open.
 struct Submission {
     network: Network,
@@ -287,14 +313,17 @@ fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> 
         previous_date_ms: previous_date.map(|date| date.0),
         ..common.input.into_options(&network)
     };
-    let (file, retry_hint) = match &path {
-        Some(path) => (
-            TransferFile::read(path, &network.get_configuration(), &options)?,
-            REPEAT_HINT.to_owned(),
-        ),
-        None => (single.build_file(&network.get_configuration(), &options))
-            .map_err(InvalidInput::mark_error)?,
+    let input = match &path {
+        Some(path) => TransferFile::read(path, &network.get_configuration(), &options)
+            .map(|file| (file, REPEAT_HINT.to_owned())),
+        None => single
+            .build_file(&network.get_configuration(), &options)
+            .map_err(InvalidInput::mark_error),
     };
+    let (file, retry_hint) = input.map_err(|error| match dry_run {
+        true => error,
+        false => mark_unknown_member(&network, error),
+    })?;
     submit::collect_secret_keys(&network, &file.rows)?;
     let description = format!(
         "transfers: {}, total: {}",
@@ -390,7 +419,7 @@ fn prepare_query(arguments: StatusArguments) -> Result<(Network, Query, ResultWr
                 .map_err(InvalidInput::mark_error),
             None => Ok(TransferFile::read(&path, &network.get_configuration(), &options)?.rows),
         };
-        let rows = read_rows()?;
+        let rows = read_rows().map_err(|error| mark_unknown_member(&network, error))?;
         let writer = ResultWriter::create(&network, &result_paths, rows.len())?;
         print_horizon(&rows, &network.get_configuration());
         return Ok((network, Query::Rows(rows), writer));
