@@ -155,6 +155,7 @@ fn a_local_failure_or_an_interrupt_leaves_the_outcome_open_and_sends_nothing() {
 
     let rows = "id,creditor_member,amount,currency\nA,1,5,EUR\n";
     fs::write(directory.join("payments.csv"), rows).unwrap();
+    fs::write(directory.join("invalid.csv"), rows.replace("EUR", "?")).unwrap();
     fs::write(directory.join("saved.csv"), "\u{feff}line;debtor_member\n").unwrap();
     let date = Timestamp::now();
     let get_exit_status = |arguments: &str| {
@@ -166,10 +167,16 @@ fn a_local_failure_or_an_interrupt_leaves_the_outcome_open_and_sends_nothing() {
             let arguments = format!("{command} payments.csv {option} unmounted/file");
             assert_eq!(get_exit_status(&arguments), Some(3), "{arguments}");
         }
-        assert_eq!(get_exit_status(&format!("{command} missing.csv")), Some(1));
-        for option in ["--output", "--receipts"] {
-            let arguments = format!("{command} payments.csv {option} saved.csv");
-            assert_eq!(get_exit_status(&arguments), Some(3), "{arguments}");
+        for (arguments, expected) in [
+            ("missing.csv", 3),
+            ("payments.csv --devnet unmounted", 3),
+            ("payments.csv --output saved.csv", 3),
+            ("payments.csv --receipts saved.csv", 3),
+            ("invalid.csv", 1),
+            ("payments.csv --expected-rows 2", 1),
+        ] {
+            let arguments = format!("{command} {arguments}");
+            assert_eq!(get_exit_status(&arguments), Some(expected), "{arguments}");
         }
     }
 
