@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use delmora_core::{LogEntry, SyncId};
+use delmora_core::{LogEntry, Record, SyncId};
 use delmora_storage::{BatchStager, Wal, WalError};
 use delmora_types::Slot;
 
@@ -63,6 +63,8 @@ pub struct GroupWriter {
     unappended_payloads: VecDeque<(Slot, Payload)>,
     sync: Option<SyncId>,
     prune_through: Option<Slot>,
+    /// The last [`Record::Rejoin`] that this writer appended has an override in effect (R6.4).
+    is_loss_overridden: bool,
 }
 
 impl GroupWriter {
@@ -74,6 +76,7 @@ impl GroupWriter {
             unappended_payloads: VecDeque::new(),
             sync: None,
             prune_through: None,
+            is_loss_overridden: false,
         }
     }
 
@@ -95,9 +98,16 @@ impl GroupWriter {
             bytes.clear();
             payload.encode(&mut bytes);
             self.wal.append(retain_through.0, &bytes)?;
+            if let Payload::Record(Record::Rejoin(state)) = payload {
+                self.is_loss_overridden = state.is_floor_overridden && !state.is_state_lost;
+            }
             self.unappended_payloads.pop_front();
         }
         self.wal.sync()?;
+        if self.is_loss_overridden {
+            // The next start would count the same loss again, without a quorum to set a floor.
+            self.wal.remove_damage_marker()?;
+        }
         Ok(self.sync.take())
     }
 

@@ -41,7 +41,9 @@ pub struct Recovered {
 }
 
 /// Opens the WAL of `directory`, and passes its entries to `visit_entry` in order. Also returns
-/// whether a record or a staged batch is lost (R6.2). `directory` sets the `owner_id` of `options`.
+/// whether a record or a staged batch is lost (R6.2). A loss that precedes a [`Record::Rejoin`] with
+/// `is_state_lost` does not count: the floor or override that ends that state covers all earlier
+/// records. `directory` sets the `owner_id` of `options`.
 pub fn recover_wal(
     directory: &DataDirectory,
     ledger: &Ledger,
@@ -52,18 +54,27 @@ pub fn recover_wal(
     let path = wal_directory.get_path().to_owned();
     let (stager, archived_slot) = (ledger.create_stager(), ledger.get_reader().get_last_slot());
     let (mut lost_batch_count, mut result) = (0_u64, Ok(()));
-    let mut decode_record = |payload: &[u8]| match Payload::decode(payload) {
-        Ok(Payload::Record(record)) => Ok(Some(record)),
-        Ok(Payload::StagedBatch(_, slot)) if slot <= archived_slot => Ok(None),
-        Ok(Payload::StagedBatch(staged, slot)) => {
-            let batch = stager.read_batch(&staged)?;
-            lost_batch_count += u64::from(batch.is_none());
-            Ok(batch.map(|batch| Record::Batch(batch, slot)))
+    let mut records_after_logged_loss: Option<usize> = None;
+    let mut decode_record = |payload: &[u8]| {
+        records_after_logged_loss = records_after_logged_loss.map(|count| count + 1);
+        match Payload::decode(payload) {
+            Ok(Payload::Record(record)) => {
+                if matches!(record, Record::Rejoin(state) if state.is_state_lost) {
+                    (records_after_logged_loss, lost_batch_count) = (Some(0), 0);
+                }
+                Ok(Some(record))
+            }
+            Ok(Payload::StagedBatch(_, slot)) if slot <= archived_slot => Ok(None),
+            Ok(Payload::StagedBatch(staged, slot)) => {
+                let batch = stager.read_batch(&staged)?;
+                lost_batch_count += u64::from(batch.is_none());
+                Ok(batch.map(|batch| Record::Batch(batch, slot)))
+            }
+            Err(cause) => Err(RecoveryError::WalRecord {
+                path: path.clone(),
+                cause,
+            }),
         }
-        Err(cause) => Err(RecoveryError::WalRecord {
-            path: path.clone(),
-            cause,
-        }),
     };
     let visit_payload = |slot, payload: &[u8]| match decode_record(payload) {
         Ok(Some(record)) => visit_entry(LogEntry {
@@ -83,7 +94,9 @@ pub fn recover_wal(
             cause,
         })?;
     result?;
-    let is_damaged = recovery.is_damaged || lost_batch_count > 0;
+    let is_damage_logged =
+        records_after_logged_loss.is_some_and(|count| count < recovery.intact_suffix_count);
+    let is_damaged = (recovery.is_damaged && !is_damage_logged) || lost_batch_count > 0;
     if is_damaged {
         tracing::warn!(path = %path.display(), lost_batch_count, "the WAL is damaged, which counts as lost state");
     }

@@ -176,7 +176,7 @@ impl Disk {
             (reader.get_last_slot(), reader.get_durable_slot());
     }
 
-    /// Returns whether a restart would report WAL damage, which it does until a prune passes it.
+    /// Returns whether a restart would count WAL damage as lost state.
     pub fn is_wal_damaged(
         &self,
         scenario: &Scenario,

@@ -153,11 +153,18 @@ impl Rejoin {
     /// R6.2.
     pub fn mark_state_lost(&mut self, context: &Context, outbox: &mut Outbox) {
         if !self.state.is_state_lost {
-            outbox.count_event(Event::StateLost);
-            self.state.is_state_lost = true;
-            self.log_state(context, outbox);
-            outbox.require_sync();
+            self.log_state_loss(context, outbox);
         }
+    }
+
+    /// Logs the loss even if an earlier one is unresolved. Later starts ignore the WAL damage that
+    /// precedes this record.
+    pub fn log_state_loss(&mut self, context: &Context, outbox: &mut Outbox) {
+        if !mem::replace(&mut self.state.is_state_lost, true) {
+            outbox.count_event(Event::StateLost);
+        }
+        self.log_state(context, outbox);
+        outbox.require_sync();
     }
 
     /// Asks `peer` if it has not answered, or if its `status` shows that its answer would improve.

@@ -149,7 +149,7 @@ impl Restorer {
         if is_wal_damaged
             || !(has_rejoin_record || context.config.is_mutated(Mutation::TrustEmptyDirectory))
         {
-            replica.rejoin.mark_state_lost(context, &mut replica.outbox);
+            replica.rejoin.log_state_loss(context, &mut replica.outbox);
         }
         let finalized = context.chain.get_finalized();
         let certified = (finalized.0 + 1..)

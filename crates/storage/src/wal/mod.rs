@@ -16,7 +16,8 @@ use segment::{Segment, SegmentFile};
 
 use crate::{Directory, File, OpenMode, Result};
 
-/// An empty file that exists from the detection of damage until the damaged range is pruned.
+/// An empty file that states that any record may be missing, also the last. Operators, the node and
+/// the recovery create it. [`Wal::remove_damage_marker`] removes it, as does a prune of all older records.
 pub const DAMAGE_MARKER: &str = "damaged";
 /// Free files beyond this count are removed.
 const MAX_FREE_FILE_COUNT: usize = 8;
@@ -57,10 +58,12 @@ impl Default for WalOptions {
 /// What [`Wal::open`] found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WalRecovery {
-    /// R6.2: a record is invalid although a later fsync began, or a segment file is missing.
-    /// Every open reports it until [`Wal::prune`] has passed the damage, so the caller must append
-    /// its own record of the loss before it prunes.
+    /// R6.2: a record is invalid although a later fsync began, a segment file is missing, or
+    /// [`DAMAGE_MARKER`] exists. Every open reports it until [`Wal::prune`] has passed the damage, so
+    /// the caller must append its own record of the loss before it prunes.
     pub is_damaged: bool,
+    /// This many of the last delivered records follow all damage. It is 0 if [`DAMAGE_MARKER`] exists.
+    pub intact_suffix_count: usize,
 }
 
 /// The write-ahead log (V1). A power loss keeps every synced record and a prefix of the others.
@@ -81,7 +84,7 @@ pub struct Wal {
     record_count: u64,
     durable_count: u64,
     pruned_count: u64,
-    /// `record_count` at the open that reported damage, while the marker exists.
+    /// `record_count` at the open that reported damage, while [`DAMAGE_MARKER`] may exist.
     damaged_count: Option<u64>,
 }
 
@@ -95,7 +98,7 @@ impl Wal {
         visit_record: impl FnMut(u64, &[u8]),
     ) -> Result<(Self, WalRecovery), WalError> {
         let log = recovery::recover_log(&directory, options.owner_id, visit_record)?;
-        let is_damaged = log.is_damaged;
+        let is_damaged = log.recovery.is_damaged;
         let open_file = (log.segments.back())
             .filter(|last| !is_damaged && last.end_offset < options.segment_bytes)
             .map(|last| directory.open_file(&log.files[last.file_number].name, OpenMode::Write))
@@ -114,7 +117,7 @@ impl Wal {
             pruned_count: log.pruned_count,
             damaged_count: is_damaged.then_some(log.record_count),
         };
-        Ok((wal, WalRecovery { is_damaged }))
+        Ok((wal, log.recovery))
     }
 
     /// Buffers a record, without I/O. It is kept at least until `prune(retain_through)`. Segments
@@ -194,8 +197,21 @@ impl Wal {
             self.sync()?;
             self.pruned_count = prunable_count;
         }
-        self.remove_damage_marker()?;
+        if self.has_pruned_damage() {
+            self.remove_damage_marker()?;
+        }
         Ok(self.shrink_pool()?)
+    }
+
+    /// Durably removes the [`DAMAGE_MARKER`] of a damaged open, and does no I/O otherwise. The
+    /// caller's own record of the loss must be durable.
+    pub fn remove_damage_marker(&mut self) -> Result<()> {
+        if self.damaged_count.is_some() {
+            self.directory.remove_file(DAMAGE_MARKER)?;
+            self.directory.sync_entries()?;
+            self.damaged_count = None;
+        }
+        Ok(())
     }
 
     /// Returns the size of the records that wait for [`Wal::sync`].
@@ -268,19 +284,12 @@ impl Wal {
         Ok(())
     }
 
-    /// Removes the marker once no segment from before the damaged open is left, and a record
-    /// appended since then is durable.
-    fn remove_damage_marker(&mut self) -> Result<()> {
-        let Some(damaged_count) = self.damaged_count else {
-            return Ok(());
-        };
-        let is_after_damage = |oldest: &Segment| oldest.end_index > damaged_count;
-        if self.durable_count > damaged_count && self.segments.front().is_some_and(is_after_damage)
-        {
-            self.directory.remove_file(DAMAGE_MARKER)?;
-            self.damaged_count = None;
-            self.directory.sync_entries()?;
-        }
-        Ok(())
+    /// Returns whether no segment from before the damaged open is left, and a record appended
+    /// since then is durable.
+    fn has_pruned_damage(&self) -> bool {
+        self.damaged_count.is_some_and(|damaged_count| {
+            let is_after_damage = |oldest: &Segment| oldest.end_index > damaged_count;
+            self.durable_count > damaged_count && self.segments.front().is_some_and(is_after_damage)
+        })
     }
 }

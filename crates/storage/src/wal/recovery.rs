@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::record::{Record, scan_records};
 use super::segment::{Segment, SegmentFile};
-use super::{DAMAGE_MARKER, WalError};
+use super::{DAMAGE_MARKER, WalError, WalRecovery};
 use crate::{Directory, OpenMode};
 
 /// The state of the log after recovery.
@@ -13,7 +13,7 @@ pub(super) struct RecoveredLog {
     pub segments: VecDeque<Segment>,
     pub pruned_count: u64,
     pub record_count: u64,
-    pub is_damaged: bool,
+    pub recovery: WalRecovery,
 }
 
 struct ScannedFile {
@@ -64,12 +64,15 @@ pub(super) fn recover_log(
     let file_count = scanned_files.last_key_value().map_or(0, |(number, last)| {
         number + 1 + usize::from(last.file.length > 0)
     });
-    let is_damaged = has_marker
-        || has_bad_sector
-        || file_count != scanned_files.len()
-        || retained_count != record_count - pruned_count;
-    if is_damaged {
-        // The repairs below remove evidence, so the marker must be durable first.
+    let may_lack_any_record = has_marker || has_bad_sector || file_count != scanned_files.len();
+    let is_damaged = may_lack_any_record || retained_count != record_count - pruned_count;
+    let intact_suffix_count = match may_lack_any_record {
+        true => 0,
+        false => count_consecutive_suffix(&scanned_files, record_count),
+    };
+    if is_damaged && intact_suffix_count == 0 {
+        // The repairs below remove evidence, so the marker must be durable first. A gap that
+        // precedes a retained record needs none, because every later open detects it again.
         directory.create_file(DAMAGE_MARKER)?;
         directory.sync_entries()?;
     }
@@ -127,8 +130,25 @@ pub(super) fn recover_log(
         segments,
         pruned_count,
         record_count,
-        is_damaged,
+        recovery: WalRecovery {
+            is_damaged,
+            intact_suffix_count,
+        },
     })
+}
+
+/// Returns how many of the last records, in delivery order, have consecutive indexes that end at
+/// `record_count - 1`.
+fn count_consecutive_suffix(
+    scanned_files: &BTreeMap<usize, ScannedFile>,
+    record_count: u64,
+) -> usize {
+    let mut files: Vec<_> = scanned_files.values().collect();
+    files.sort_by_key(|scanned| scanned.records.first().map(|first| first.header.index));
+    let records = files.into_iter().flat_map(|scanned| &scanned.records);
+    (records.rev().zip((0..record_count).rev()))
+        .take_while(|(record, expected_index)| record.header.index == *expected_index)
+        .count()
 }
 
 /// Keeps the content of the file `name` under another name. A bad sector in one file makes the

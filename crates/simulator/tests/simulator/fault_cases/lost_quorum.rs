@@ -160,3 +160,48 @@ fn an_override_on_f_plus_1_validators_ends_a_full_coin_view() -> Verdict {
     simulation.wait_for_signing(all, 60_000)?;
     simulation.require_full_recovery()
 }
+
+/// Restores marked backups on validators 2 and 3 of four, and resumes the chain by an override on validator 2.
+fn override_after_two_restores() -> Verdict<Simulation> {
+    let mut simulation = start_network(Scenario::new(1, 4), 2_000)?;
+    let (restored, overriding) = (ValidatorSet::from(2..4), ValidatorIndex(2));
+    (restored.iter()).for_each(|validator| simulation.create_backup(validator));
+    lose_disks(&mut simulation, restored, DiskLoss::MarkedRollback)?;
+    simulation.run_for(5_000)?;
+    // Without an override, a restart preserves `is_state_lost`.
+    simulation.run_with_fault(Fault::Crash(restored, Crash::PowerLoss), 100)?;
+    assert_eq!(simulation.count_slots(5_000)?, 0);
+    assert!(simulation.get_report(overriding).unwrap().is_awaiting_floor);
+    let slot = simulation.get_tip();
+    simulation.override_signing_floor(overriding.into(), slot)?;
+    simulation.wait_for_signing(overriding.into(), 60_000)?;
+    // The flag remains set, and has no effect once the validator is past `slot`.
+    for _ in 0..6_000 {
+        if simulation.get_lowest_finalized(simulation.get_all()) > slot {
+            return Ok(simulation);
+        }
+        simulation.run_for(10)?;
+    }
+    panic!("the override did not resume the chain at slot {slot}");
+}
+
+#[test]
+fn an_override_of_a_restored_backup_survives_a_restart() -> Verdict {
+    for crash in [Crash::Kill, Crash::PowerLoss] {
+        let mut simulation = override_after_two_restores()?;
+        simulation.run_with_fault(Fault::Crash((2..3).into(), crash), 100)?;
+        simulation.wait_for_signing(simulation.get_all(), 60_000)?;
+        simulation.require_full_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_marked_backup_that_contains_an_override_counts_as_lost_state() -> Verdict {
+    let (mut simulation, overriding) = (override_after_two_restores()?, ValidatorIndex(2));
+    simulation.create_backup(overriding);
+    lose_disks(&mut simulation, overriding.into(), DiskLoss::MarkedRollback)?;
+    simulation.run_for(10_000)?;
+    assert!(simulation.get_report(overriding).unwrap().is_awaiting_floor);
+    Ok(())
+}
