@@ -20,6 +20,11 @@ Found by a model tester, on release 0.3.1.
 **What remains.** A block-level snapshot keeps birth times, and a backup from 0.3.1 has no `wal/origin`. The runbook has operators create `wal/damaged`. No rule can replace that step: `q` validators that are restored from snapshots
 while their peers' messages are delayed have the same disks and inputs as `q` that restart while their peers are down, and those must sign.
 
+**A wait for the remaining peers.** That argument covers only peers that stay silent. A later run showed the fork with an intact peer that answered 1 s late: three snapshots of four finalized a second chain at once, and the intact validator exited with `ConflictingChain`.
+A validator of a restarted quorum now waits for all peers, for a fifth of its tip's age and at most 5 s. It does not wait once `f + 1` peers that can sign have answered, so a single restart costs nothing.
+A restart of a quorum with a validator down costs that wait. `a_quorum_of_unmarked_snapshots_waits_for_a_late_intact_peer` fails without the rule, and the run with 1 s now halts without a fork.
+It does not help if the intact peers are down, or all belong to a later set that the snapshots do not know.
+
 **Rejected options.**
 
 - Trusting an empty directory shortly after the genesis time: a clock that resets to 1970 would fork.
@@ -29,6 +34,9 @@ while their peers' messages are delayed have the same disks and inputs as `q` th
 
 **Tests.** `fault_cases::lost_quorum` in the simulator, `copy_detection::tests` and `startup::a_copied_directory_is_lost_state_without_any_peer` in the node.
 The tester's five variants show no fork. That includes the restored backups, with the script unchanged and so without the marker.
-With one `bootstrap_peers` entry, the lost validators of three variants then signed on the real chain within 50 s.
+
+**The way back (P4).** The lost validators do not rejoin by themselves if no intact validator that they know still runs: they accept no link from an unknown key. After 90 s all four variants of the tester's script still showed
+`awaiting signing floor` with the advice to list `bootstrap_peers`. With one such entry they were ready on the real chain 32 to 34 s after the restart, and served its blocks from slot 1.
+In the variant with backups only one of the three got the entry, and the other two learned the set from it.
 
 **Cost.** One command before a first start. A moved directory costs a signing floor, 32 s by default, and more than `f` copies at once halt the chain unless `wal/origin` is deleted in them.

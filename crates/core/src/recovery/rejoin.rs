@@ -9,7 +9,7 @@ use delmora_types::{CommitCertificate, Slot, ValidatorIndex};
 use crate::context::Context;
 use crate::message::{Position, RejoinAnswer, Status, Watermark};
 use crate::outbox::Outbox;
-use crate::{Committee, Event, Message, Mutation, Record, RejoinState};
+use crate::{Committee, Event, Message, Mutation, Record, RejoinState, timing};
 
 /// The low bits of `wal_sequence` identify the process that signed it, and the rest count fsyncs.
 const PROCESS_TAG_BITS: u32 = 24;
@@ -24,6 +24,8 @@ struct Answer {
 pub(crate) struct Rejoin {
     pub state: RejoinState,
     nonce: [u8; 32],
+    /// The monotonic time at which this process started.
+    started_ms: u64,
     answers: BTreeMap<ValidatorIndex, Answer>,
     /// The position when the rejoin ended. Earlier processes signed none above it, unless state was lost.
     start_position: Position,
@@ -50,10 +52,11 @@ fn iter_live_committees(context: &Context) -> impl Iterator<Item = &Arc<Committe
 }
 
 impl Rejoin {
-    pub fn new(nonce: [u8; 32]) -> Self {
+    pub fn new(nonce: [u8; 32], started_ms: u64) -> Self {
         Self {
             state: RejoinState::default(),
             nonce,
+            started_ms,
             answers: BTreeMap::new(),
             start_position: Position::default(),
             restored_through: Slot(0),
@@ -326,7 +329,9 @@ impl Rejoin {
 
     /// R6.1.
     fn has_caught_up(&self, context: &Context) -> bool {
-        if context.chain.get_finalized() < self.restored_through {
+        if context.chain.get_finalized() < self.restored_through
+            || self.is_awaiting_all_peers(context)
+        {
             return false;
         }
         let is_ahead = |answer: &&Answer| answer.finalized > context.chain.get_finalized();
@@ -348,6 +353,19 @@ impl Rejoin {
                 && self.iter_answers(committee).filter(is_ahead).count()
                     <= committee.get_max_faults()
         })
+    }
+
+    /// R6.1: a quorum that starts from unmarked snapshots confirms its own stale chain, and only
+    /// the remaining peers can prove the rollback. `f + 1` active peers have already waited.
+    fn is_awaiting_all_peers(&self, context: &Context) -> bool {
+        let committee = &context.committee;
+        let is_unanswered = |peer| peer != context.own_index && !self.answers.contains_key(&peer);
+        let active_answers = (self.iter_answers(committee)).filter(|answer| answer.is_active);
+        let next_start_ms = context.chain.state.get_next_start_ms();
+        let tip_age_ms = context.now.wall_ms.saturating_sub(next_start_ms);
+        context.now.monotonic_ms < self.started_ms + timing::get_all_answers_timeout_ms(tip_age_ms)
+            && active_answers.count() <= committee.get_max_faults()
+            && committee.iter_validators().any(is_unanswered)
     }
 
     fn iter_answers(&self, committee: &Committee) -> impl Iterator<Item = &Answer> {

@@ -55,6 +55,33 @@ fn a_quorum_of_unmarked_snapshots_halts() {
     lose_current_quorum(Scenario::new(1, 4), DiskLoss::Rollback).unwrap();
 }
 
+/// The intact validator's links connect 3 s after the start of the three snapshots.
+#[test]
+fn a_quorum_of_unmarked_snapshots_waits_for_a_late_intact_peer() -> Verdict {
+    let (mut simulation, lost) = (
+        start_network(Scenario::new(1, 4), 2_000)?,
+        ValidatorSet::from(0..3),
+    );
+    (lost.iter()).for_each(|validator| simulation.create_backup(validator));
+    simulation.run_for(20_000)?;
+    let partition = simulation.start_fault(Fault::Partition(lost, LinkEffect::Disconnect))?;
+    lose_disks(&mut simulation, lost, DiskLoss::Rollback)?;
+    simulation.run_for(3_000)?;
+    simulation.end_fault(partition)?;
+    assert_eq!(simulation.count_slots(10_000)?, 0);
+    assert_awaiting_floor(&simulation, lost);
+    Ok(())
+}
+
+#[test]
+fn a_restarted_quorum_resumes_without_the_remaining_peer() -> Verdict {
+    let mut simulation = start_network(Scenario::new(1, 4), 2_000)?;
+    simulation.start_fault(Fault::Crash((3..4).into(), Crash::Kill))?;
+    simulation.run_with_fault(Fault::Crash((0..3).into(), Crash::Kill), 120_000)?;
+    assert!(simulation.count_slots(8_000)? > 0);
+    Ok(())
+}
+
 /// The lost validators are a quorum of the genesis, and `f` of the grown set.
 #[test]
 fn a_lost_quorum_of_an_ended_set_signs_nothing_and_then_follows_the_real_chain() -> Verdict {
