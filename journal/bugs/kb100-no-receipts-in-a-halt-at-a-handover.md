@@ -7,15 +7,14 @@ Found by a model tester, on release 0.3.1.
 **Cause.** Clients that know the new set need `f + 1` signers of it (G7), which is 3. The checkpoint of the last old slot kept its first 2 signatures, and its replacements need new blocks.
 
 **Fix.** That checkpoint gains signers, from the votes that travel with statuses in a halt, until `f + 1` of them are in the new set.
+With at most `f` running validators in both sets, no signatures meet that rule. So both clients, the API and the checker also accept a checkpoint from a quorum of its own set.
+That adds no trust, since a quorum can already forge the slots of its period with a certified header. `f + 1` of the ended set would be unsafe: that many retired keys could forge outcomes.
 
-**What remains.** If fewer than `f + 1` validators of the new set were in the old one and still run, those slots have no proof until the halt ends. No answer is false.
-A fix needs a rule by which both clients accept a checkpoint from a quorum of the ended set, and released clients refuse that.
+Validators gather the quorum only once the next slot is 5 s overdue. Clients of 0.3.1 refuse such a checkpoint, and would otherwise meet one in ordinary handovers.
 
-**Why validators alone cannot fix it.** A client verifies a checkpoint or an execution certificate with the set of its slot, and requires `f + 1` of the signers in the latest set.
-With at most `f` running validators in both, no signature set meets the two conditions. The only other proof is a certified header of the new set, which is what the halt lacks.
-Accepting `f + 1` of the ended set is unsafe, since that many retired keys could forge outcomes. Accepting a quorum of it adds no trust, since a quorum can already forge its own period.
-That rule was not implemented. It changes both clients, the API's choice of proofs and the core's threshold together.
+**What remains.** If a quorum of the ended set does not run either, nobody can sign such a proof.
 
-**Tests.** `the_last_old_slot_gets_a_checkpoint_for_the_new_set_in_a_halt`. The same schedule with a disjoint set is expected to fail. The tester's script passes, after it was adapted to run `delmora init` for its joining validators.
+**Tests.** `the_last_old_slot_gets_a_checkpoint_for_the_new_set_in_a_halt` and its variant for a disjoint set in the simulator, `a_checkpoint_of_a_replaced_set_needs_its_quorum` in both clients,
+and `the_last_old_slots_have_proofs_in_a_halt_at_a_handover_to_a_disjoint_set` on real processes.
 
-**Cost.** None.
+**Cost.** In such a halt, a client of 0.3.1 gets a proof that it refuses instead of status 503.

@@ -60,7 +60,8 @@ class ProofChecker:
         numbers = tuple(configuration.number for configuration in signers)
         signature_set = (domain, payload, parse_signatures(signatures), numbers)
         self.signature_sets.setdefault(signature_set, self.report.source)
-        if domain != Domain.COMMIT:
+        is_quorum_checkpoint = domain == Domain.CHECKPOINT and len(signatures) >= signers[0].quorum
+        if domain != Domain.COMMIT and not is_quorum_checkpoint:
             self._check_attesters(domain, {signer for signer, _ in signature_set[2]})
 
     def _check_attesters(self, domain: Domain, signers: set[int]) -> None:

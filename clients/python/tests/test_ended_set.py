@@ -9,7 +9,8 @@ from conftest import run_devnet
 from nacl.signing import SigningKey
 
 from delmora import Client, Genesis, Status, VerificationError, read_receipts, write_receipts
-from delmora.codec import SignerError, compute_domain_hash, encode_text, require
+from delmora.certificate import verify_chain_proof
+from delmora.codec import Reader, SignerError, compute_domain_hash, encode_text, require
 from delmora.genesis import ENDED_SET
 from delmora.merkle import hash_absence_leaf
 
@@ -66,6 +67,24 @@ def test_retired_keys_prove_no_expiry_to_a_client_without_state(devnet, start_pr
     for urls, expected in [(lying_urls, Status.EXPIRED), ([*lying_urls, devnet.urls[0]], Status.FINALIZED)]:
         with Client(Genesis.load(devnet.directory / "genesis.json"), urls) as client:
             assert client.submit_transfers([transfer])[0].status == expected
+
+
+def test_a_checkpoint_of_a_replaced_set_needs_its_quorum(devnet, monkeypatch):
+    genesis, statement = Genesis.load(devnet.directory / "genesis.json"), (1).to_bytes(8) + bytes(32)
+    # All validators of the genesis count as retired.
+    monkeypatch.setattr(genesis, "require_attesters", lambda _: require(False, ENDED_SET, SignerError))
+
+    def sign_checkpoint(signer_count: int) -> Reader:
+        message = encode_text("delmora/v1/checkpoint") + genesis.network_id + statement
+        proof = b"\0" + statement + (1).to_bytes(4) + ((1 << signer_count) - 1).to_bytes()
+        for index in range(signer_count):
+            key = json.loads((devnet.directory / f"validator-{index}/validator-key.json").read_text())
+            proof += SigningKey(bytes.fromhex(key["secret_key"])).sign(message).signature
+        return Reader(proof)
+
+    assert verify_chain_proof(genesis, sign_checkpoint(5)) == (1, bytes(32))
+    with pytest.raises(SignerError, match="set that has ended"):
+        verify_chain_proof(genesis, sign_checkpoint(4))
 
 
 def test_anchors_keep_a_receipt_valid_after_its_signers_have_left(devnet, monkeypatch):

@@ -143,4 +143,7 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Returns the checkpoint with the highest slot (R7).
     fn get_latest_checkpoint(&self) -> Option<Checkpoint>;
+
+    /// Returns whether `checkpoint` is from a quorum of the validators of its slot (G7).
+    fn has_quorum(&self, checkpoint: &Checkpoint) -> bool;
 }

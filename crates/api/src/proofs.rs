@@ -46,11 +46,16 @@ pub(crate) fn is_signed_by_current_set(state: &State, signatures: &SignatureSet)
         .has_honest_signer(signatures)
 }
 
+/// G7: returns whether a client that knows the set in force accepts `checkpoint`.
+fn is_acceptable(state: &State, checkpoint: &Checkpoint) -> bool {
+    is_signed_by_current_set(state, &checkpoint.signatures) || state.backend.has_quorum(checkpoint)
+}
+
 /// Returns the latest checkpoint if it covers `slot` and its own block is readable.
 fn find_checkpoint(state: &State, slot: Slot) -> Option<Checkpoint> {
     let checkpoint = state.backend.get_latest_checkpoint()?;
     let is_in_range = (slot..=state.chain.get_finalized_slot()).contains(&checkpoint.slot);
-    (is_in_range && is_signed_by_current_set(state, &checkpoint.signatures)).then_some(checkpoint)
+    (is_in_range && is_acceptable(state, &checkpoint)).then_some(checkpoint)
 }
 
 /// Returns a proof for `slot` or a later slot, if one exists yet.
@@ -102,8 +107,7 @@ impl StreamProver {
             *self = Self::new(sent_slot);
             return load_anchor_proof(state, caller, sent_slot).await;
         }
-        (self.next_checkpoint)
-            .take_if(|checkpoint| !is_signed_by_current_set(state, &checkpoint.signatures));
+        (self.next_checkpoint).take_if(|checkpoint| !is_acceptable(state, checkpoint));
         if self.next_checkpoint.is_none() {
             self.next_checkpoint = find_checkpoint(state, self.proved_slot.next());
         }

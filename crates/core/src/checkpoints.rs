@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::message::CheckpointVote;
 use crate::outbox::Outbox;
 use crate::validator_table::ValidatorTable;
-use crate::{Action, Message, Mutation};
+use crate::{Action, Message, Mutation, timing};
 
 #[derive(Default)]
 pub(crate) struct Checkpoints {
@@ -15,14 +15,21 @@ pub(crate) struct Checkpoints {
     highest: Option<Checkpoint>,
 }
 
+/// G7: returns whether clients that know the current set accept `checkpoint`. Those of release 0.3.1
+/// report a quorum of an ended set as an invalid proof, so it counts only in a halt, where no other exists.
+fn is_sufficient(context: &Context, checkpoint: &Checkpoint) -> bool {
+    let next_age_ms = context.get_slot_age_ms(checkpoint.slot.next());
+    context.committee.has_honest_signer(&checkpoint.signatures)
+        || (context.membership.has_quorum(checkpoint)
+            && next_age_ms.is_some_and(|age_ms| age_ms >= timing::QUORUM_CHECKPOINT_DELAY_MS))
+}
+
 impl Checkpoints {
     /// Returns whether a checkpoint of `slot` can replace the highest one. That of a set's last slot
-    /// gains signers until it has `f + 1` of the next set, without which clients refuse it (G7).
+    /// gains signers until clients accept it.
     fn is_new(&self, context: &Context, slot: Slot) -> bool {
         self.highest.as_ref().is_none_or(|highest| {
-            highest.slot < slot
-                || (highest.slot == slot
-                    && !context.committee.has_honest_signer(&highest.signatures))
+            highest.slot < slot || (highest.slot == slot && !is_sufficient(context, highest))
         })
     }
 
@@ -103,8 +110,7 @@ impl Checkpoints {
             || is_own_tip
             || context.config.is_mutated(Mutation::AcceptRetiredCheckpoint);
         let is_better = self.highest.as_ref().is_none_or(|highest| {
-            highest.slot < checkpoint.slot
-                || context.committee.has_honest_signer(&checkpoint.signatures)
+            highest.slot < checkpoint.slot || is_sufficient(context, &checkpoint)
         });
         if self.is_new(context, checkpoint.slot) && is_better && is_trusted {
             outbox.emit_action(Action::PublishCheckpoint(checkpoint.clone()));

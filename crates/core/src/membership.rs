@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use delmora_types::governance::{Governance, Participant};
 use delmora_types::size_limits::MessageLimits;
-use delmora_types::{ChainState, Configuration, Slot, ValidatorIndex};
+use delmora_types::{ChainState, Checkpoint, Configuration, Slot, ValidatorIndex};
 
 use crate::{Committee, Setup};
 
@@ -194,6 +194,11 @@ impl Membership {
     /// Returns whether `validator` is known to be one of those of `slot`.
     pub(crate) fn is_signer(&self, validator: ValidatorIndex, slot: Slot) -> bool {
         self.is_known(slot) && self.get_committee(slot).has_validator(validator)
+    }
+
+    /// Returns whether the verified `checkpoint` is from a quorum of the validators of its slot.
+    pub fn has_quorum(&self, checkpoint: &Checkpoint) -> bool {
+        self.is_known(checkpoint.slot) && checkpoint.has_quorum(self.get_committee(checkpoint.slot))
     }
 
     /// Returns a committee that has the key of `validator`.

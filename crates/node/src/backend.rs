@@ -189,4 +189,8 @@ impl Backend for RuntimeBackend {
         let finalized = self.state.get_finalized_slot();
         self.state.checkpoint.lock().find_latest(finalized).cloned()
     }
+
+    fn has_quorum(&self, checkpoint: &Checkpoint) -> bool {
+        self.state.membership.lock().has_quorum(checkpoint)
+    }
 }

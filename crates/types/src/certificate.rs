@@ -157,6 +157,12 @@ impl Checkpoint {
         self.signatures
             .verify(&message, configuration.get_max_faults() + 1, verifier)
     }
+
+    /// Returns whether the signers are a quorum of `configuration`, that of `slot`. Such a
+    /// checkpoint counts after its set has ended (G7). The signatures are not verified.
+    pub fn has_quorum(&self, configuration: &Configuration) -> bool {
+        self.signatures.len() >= configuration.get_quorum()
+    }
 }
 
 /// A proof of the chain hash of one slot. In JSON, `type` is `checkpoint` or `anchor`.

@@ -108,5 +108,10 @@ def verify_chain_proof(genesis: Genesis, reader: Reader) -> tuple[int, bytes]:
     checkpoint = read_signed_statement(reader, 40)
     reader.require_end()
     slot = int.from_bytes(checkpoint[:8])
-    verify_attested_statement(genesis, genesis.get_signers(slot), "delmora/v1/checkpoint", checkpoint, 40)
+    genesis.require_trusted_configuration()
+    signers = genesis.get_signers(slot)
+    indexes = verify_signed_statement(signers, "delmora/v1/checkpoint", checkpoint, 40)
+    # A quorum counts after its set has ended, as in an anchor.
+    if len(indexes) < signers.quorum:
+        genesis.require_attesters(indexes)
     return slot, checkpoint[8:40]

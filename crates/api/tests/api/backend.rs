@@ -301,6 +301,10 @@ impl Backend for MemoryBackend {
     fn get_latest_checkpoint(&self) -> Option<Checkpoint> {
         self.ledger.lock().checkpoint.clone()
     }
+
+    fn has_quorum(&self, checkpoint: &Checkpoint) -> bool {
+        checkpoint.has_quorum(self.get_chain_state().get_configuration())
+    }
 }
 
 /// The real verifier, with a count of the transfer signatures that it was given.

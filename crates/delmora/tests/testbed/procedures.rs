@@ -127,6 +127,48 @@ fn a_validator_that_missed_the_replacement_of_its_peers_asks_for_bootstrap_peers
 }
 
 #[test]
+fn the_last_old_slots_have_proofs_in_a_halt_at_a_handover_to_a_disjoint_set() {
+    let (_network, _validators, directory) = start_network();
+    let path = directory.path();
+    let joiners = create_joiners::<4>(path);
+    // They dial the old set but not each other, so they generate a key and certify no slot.
+    let _joining = [4, 5, 6, 7].map(|index| {
+        let config_path = path.join(format!("validator-{index}.toml"));
+        let config = fs::read_to_string(&config_path).unwrap();
+        let peer_setting = config
+            .lines()
+            .find(|line| line.starts_with("network.listen"));
+        let config = config.replace(peer_setting.unwrap(), "network.listen = '127.0.0.1:0'");
+        fs::write(config_path, config).unwrap();
+        spawn_joining_validator(path, index)
+    });
+    let entries = joiners.each_ref().map(|(entry, _)| entry.as_str());
+    let operations = format!(
+        "--remove-validator 0 1 2 3 --add-validator {}",
+        entries.join(" ")
+    );
+    let submit = approve_change(path, "replace", &operations, 0..3);
+    read_stderr(path, &submit);
+
+    let api_address = &joiners[0].1;
+    wait_for_response_text(api_address, "/v1/configuration", "\"number\":1");
+    write_client_config(path, "member", &[(4, api_address)]);
+    let shown = run_for_json(path, "configuration show --json --config member.toml");
+    let last_slot = shown["configuration"]["first_slot"].as_u64().unwrap() - 1;
+    let proof_path = format!("/v1/slots/{}/proof", last_slot - 1);
+    wait_for_response_text(api_address, &proof_path, "\"type\":\"checkpoint\"");
+    run_successfully(
+        path,
+        &format!("blocks --to {last_slot} --output export.csv --config member.toml"),
+    );
+    wait_for_response_text(
+        api_address,
+        "/readyz",
+        &format!("no block after slot {last_slot} "),
+    );
+}
+
+#[test]
 fn a_joining_validator_with_too_high_an_index_stops() {
     let (_network, _validators, directory) = start_network();
     let path = directory.path();

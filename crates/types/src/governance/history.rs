@@ -139,8 +139,17 @@ impl ConfigurationHistory {
     pub fn verify_chain_proof(&self, proof: &ChainProof) -> Result<(Slot, Hash)> {
         let (configuration, verifier) = self.get_signers(proof.get_signed_slot());
         let link = proof.verify(configuration, verifier)?;
-        self.check_signers(proof.get_minority_signatures())?;
+        self.check_chain_signers(proof)?;
         Ok(link)
+    }
+
+    /// Like [`Self::check_signers`], and also accepts a checkpoint from a quorum of its own set.
+    fn check_chain_signers(&self, proof: &ChainProof) -> Result<()> {
+        let (configuration, _) = self.get_signers(proof.get_signed_slot());
+        self.check_signers(match proof {
+            ChainProof::Checkpoint(checkpoint) if checkpoint.has_quorum(configuration) => None,
+            _ => proof.get_minority_signatures(),
+        })
     }
 
     /// G7, for a proof whose signatures are valid. `minority_signatures` is `None` if it has a quorum.
@@ -206,7 +215,10 @@ impl EvidenceVerifier for ConfigurationHistory {
         } else {
             proof.verify_with_signers(|slot| self.get_signers(slot))?;
         }
-        self.check_signers(proof.get_minority_signatures())
+        match &proof.execution {
+            ExecutionProof::Chain { proof, .. } => self.check_chain_signers(proof),
+            _ => self.check_signers(proof.get_minority_signatures()),
+        }
     }
 
     fn verify_absence(&self, claim: &AbsenceClaim, certificate: &AbsenceCertificate) -> Result<()> {

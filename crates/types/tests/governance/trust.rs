@@ -92,6 +92,24 @@ fn f_validators_of_a_grown_set_prove_nothing_with_the_threshold_of_the_old_one()
 }
 
 #[test]
+fn a_checkpoint_of_a_replaced_set_needs_its_quorum() {
+    let (chain, old_block, _) = change_set(4, 4);
+    let (slot, chain_hash) = (old_block.link.slot, old_block.link.chain_hash);
+    let message = build_checkpoint_message(&chain.network_id, slot, &chain_hash);
+    for (signers, expected) in [(&[0, 1][..], ENDED_SET), (&[0, 1, 3], Ok(()))] {
+        let checkpoint = ChainProof::Checkpoint(Checkpoint {
+            slot,
+            chain_hash,
+            signatures: sign_message(&chain, &message, signers),
+        });
+        let history = &chain.history;
+        assert_eq!(history.verify_chain_proof(&checkpoint).map(drop), expected);
+        let slot_proof = build_chain_proof(&old_block, checkpoint);
+        assert_eq!(history.verify_slot_proof(&slot_proof), expected);
+    }
+}
+
+#[test]
 fn old_votes_count_while_f_plus_1_of_their_signers_remain() {
     for (removed_count, expected) in [(0, Ok(())), (1, ENDED_SET)] {
         let (chain, old_block, _) = change_set(removed_count, 1);
