@@ -8,7 +8,7 @@ The validator withheld its prepare votes for as long as it had slept.
 
 If at most `f` validators kept running, a pause cannot be told from a step of all clocks: the chain's time then lags for five minutes.
 
-Test: `the_chain_resumes_after_a_suspension_of_hosts_that_the_quorum_needs`, in the simulator, which fails without the second rule. The first has no test of its own.
+Test: `the_chain_resumes_after_a_suspension_of_hosts_that_the_quorum_needs`, in the simulator, which fails without the second rule. `the_monotonic_clock_and_timers_include_a_suspend` shows the first, with a substitute for `clock_gettime` that adds a suspend to `CLOCK_BOOTTIME` only.
 Both variants of the tester's script pass: the next block came 0.1 s after the resumption.
 
 Cost: `f` Byzantine validators and one honest host that boots during a step of all clocks can end the hold.

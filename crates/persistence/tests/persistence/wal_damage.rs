@@ -6,17 +6,14 @@ use std::path::Path;
 use delmora_core::{LogEntry, Record, RejoinState};
 use delmora_persistence::{WalGroup, recover_wal};
 use delmora_storage::{DAMAGE_MARKER, DataDirectory, Ledger, LedgerOptions, WalOptions};
-use delmora_types::dealer::deal_network;
-use delmora_types::{
-    Batch, Block, CertifiedBlock, CommitCertificate, Manifest, Parameters, Signature, Slot,
-    Transfer, TransferBody, ValidatorIndex, View,
-};
+use delmora_types::{Batch, Signature, Slot, Transfer, TransferBody};
+
+use crate::support::{append_empty_block, create_genesis};
 
 /// Opens the data directory `path`, logs each of `records` with its own fsync, and returns
 /// whether the open counted lost state.
 fn restart_and_log(path: &Path, records: &[Record]) -> bool {
-    let network = deal_network(1, Parameters::new(0), &[("region", "127.0.0.1:0")], 1).unwrap();
-    let genesis = &network.genesis;
+    let genesis = &create_genesis();
     let public_key = &genesis.get_validators()[0].public_key;
     let directory = DataDirectory::open(path, &genesis.get_network_id(), public_key).unwrap();
     let options = LedgerOptions {
@@ -25,19 +22,7 @@ fn restart_and_log(path: &Path, records: &[Record]) -> bool {
     };
     let mut ledger = Ledger::open(&directory, genesis, options).unwrap();
     // Batches are staged only in a segment that this process has committed a block to.
-    let (slot, network_id) = (
-        ledger.get_reader().get_last_slot().next(),
-        genesis.get_network_id(),
-    );
-    let manifest = Manifest::new(slot, ValidatorIndex(0), 0, network_id, Vec::new()).unwrap();
-    let certificate = CommitCertificate {
-        slot,
-        view: View(0),
-        block_hash: manifest.get_block_hash(),
-        signatures: network.sign_message(b"storage verifies no signature", 1),
-    };
-    let block = Block::new(manifest, Vec::new()).unwrap();
-    (ledger.append_block(CertifiedBlock { block, certificate })).unwrap();
+    append_empty_block(&mut ledger, genesis);
     ledger.sync_archive().unwrap();
     let (mut wal, is_damaged) =
         recover_wal(&directory, &ledger, WalOptions::default(), drop).unwrap();
