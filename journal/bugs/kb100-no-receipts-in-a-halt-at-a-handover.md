@@ -17,4 +17,4 @@ Validators gather the quorum only once the next slot is 5 s overdue. Clients of 
 **Tests.** `the_last_old_slot_gets_a_checkpoint_for_the_new_set_in_a_halt` and its variant for a disjoint set in the simulator, `a_checkpoint_of_a_replaced_set_needs_its_quorum` in both clients,
 and `the_last_old_slots_have_proofs_in_a_halt_at_a_handover_to_a_disjoint_set` on real processes.
 
-**Cost.** In such a halt, a client of 0.3.1 gets a proof that it refuses instead of status 503.
+**Cost.** In such a halt, a client of 0.3.1 gets a proof that it refuses instead of none. Its `statement` and `blocks` retry until their timeout, as before.

@@ -11,3 +11,5 @@ A model tester suspected it from the code of release 0.3.1, and another reproduc
 **Test.** `a_watermark_that_arrives_in_a_halt_survives_a_restart`. In the tester's script the validator sets a floor. The script was adapted to delete `wal/origin` in its copy, so that only the watermark can reveal the rollback.
 
 **Cost.** At most one fsync every 2 s, and none once the peers have stopped signing.
+
+A quorum that is rolled back together now also waits for the remaining peers: see [KB31](kb31-fork-by-an-ended-set.md).

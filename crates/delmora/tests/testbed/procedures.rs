@@ -130,9 +130,9 @@ fn a_validator_that_missed_the_replacement_of_its_peers_asks_for_bootstrap_peers
 fn the_last_old_slots_have_proofs_in_a_halt_at_a_handover_to_a_disjoint_set() {
     let (_network, _validators, directory) = start_network();
     let path = directory.path();
-    let joiners = create_joiners::<4>(path);
+    let joiners = create_joiners::<2>(path);
     // They dial the old set but not each other, so they generate a key and certify no slot.
-    let _joining = [4, 5, 6, 7].map(|index| {
+    let _joining = [4, 5].map(|index| {
         let config_path = path.join(format!("validator-{index}.toml"));
         let config = fs::read_to_string(&config_path).unwrap();
         let peer_setting = config
@@ -148,12 +148,13 @@ fn the_last_old_slots_have_proofs_in_a_halt_at_a_handover_to_a_disjoint_set() {
         entries.join(" ")
     );
     let submit = approve_change(path, "replace", &operations, 0..3);
-    read_stderr(path, &submit);
+    let _submit = BackgroundProcess::spawn_command(&mut build_command(path, &submit));
 
     let api_address = &joiners[0].1;
     wait_for_response_text(api_address, "/v1/configuration", "\"number\":1");
     write_client_config(path, "member", &[(4, api_address)]);
-    let shown = run_for_json(path, "configuration show --json --config member.toml");
+    let shown = run_successfully(path, "configuration show --json --config member.toml");
+    let shown: serde_json::Value = serde_json::from_str(&shown).unwrap();
     let last_slot = shown["configuration"]["first_slot"].as_u64().unwrap() - 1;
     let proof_path = format!("/v1/slots/{}/proof", last_slot - 1);
     wait_for_response_text(api_address, &proof_path, "\"type\":\"checkpoint\"");
