@@ -6,4 +6,5 @@ The durable slot comes from the ledger's tail, which changes after the last step
 
 **A validator that restarts in a halt serves no block or receipt** until `q - 1` peers answer. This stays.
 Until then it cannot tell its directory from an unmarked snapshot, or from a chain that such snapshots forked, and a node with an old disk must catch up before it answers.
+A review proposed serving archived blocks and receipts at once, since they carry certificates. A forked chain has valid certificates too, and clients also need the validator's status and configuration proofs, which a stale disk would understate.
 Validators that kept running serve throughout the halt, and `delmora verify DATA_DIR` checks a stopped one.

@@ -223,6 +223,8 @@ pub struct Report {
     pub is_awaiting_floor: bool,
     pub signing_floor: Slot,
     pub finalized: Slot,
+    /// The slot after `finalized` has a commit certificate, and its block has not arrived.
+    pub is_next_block_missing: bool,
     /// The slots whose index entries are not restored yet (R12).
     pub missing_key_list_count: u64,
     /// The calibrated clock minus the wall clock.

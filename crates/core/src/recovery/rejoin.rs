@@ -279,10 +279,19 @@ impl Rejoin {
             .fold(self.state.position, Position::max);
         let is_blocked =
             self.state.is_state_lost || self.get_signing_floor() > context.chain.get_finalized();
-        self.has_overridden =
-            context.config.ignores_lost_state || (is_blocked && self.is_override_due(context));
+        let is_overriding = is_blocked && self.is_override_due(context);
+        self.has_overridden = context.config.ignores_lost_state || is_overriding;
         if self.has_overridden {
             (self.state.position, self.state.is_floor_overridden) = (returned, true);
+            if is_overriding {
+                // A peer that has not answered may hold a higher watermark, which the next start
+                // would take for a rollback. No floor exceeds a certified slot by over 2 * window.
+                let window = context.get_parameters().window;
+                self.state.position = returned.max(Position {
+                    signing_floor: context.chain.get_window_end().next() + 2 * window,
+                    wal_sequence: 0,
+                });
+            }
         } else if self.state.is_state_lost {
             // R6.3: this validator signed only within WINDOW of its finalized slot, and one of any q
             // active peers was within WINDOW of that. One of them has also executed any change of the set

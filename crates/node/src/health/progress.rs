@@ -152,7 +152,14 @@ pub(super) fn describe_progress(
             stall.as_secs(),
             validator_count - non_voters.get_count(),
         );
-        (non_voters.iter_descriptions()).fold(summary, |text, description| format!("{text}; {description}"))
+        let missing_block = report.is_next_block_missing.then(|| {
+            format!(
+                "slot {} is certified, but no peer has served its block \
+                 (if every disk that held it is lost, see \"More than f lost disks\" in operations.md)",
+                finalized.next()
+            )
+        });
+        (non_voters.iter_descriptions().chain(missing_block)).fold(summary, |text, description| format!("{text}; {description}"))
     })
 }
 
@@ -199,6 +206,19 @@ mod tests {
             "halted: no block after slot 0 for 9 s; 4 of 7 validators respond and can sign, the quorum is 5; \
              not responding: validator 5; unable to sign: validators 0, 4"
         );
+    }
+
+    #[test]
+    fn a_halt_names_a_certified_slot_without_its_block() {
+        let network = deal_network(1, Parameters::new(0), &[("region", "host:1")], 2).unwrap();
+        let report = Report {
+            finalized: Slot(10),
+            is_next_block_missing: true,
+            ..Report::default()
+        };
+        let reason = describe_progress(&network.genesis, &report, Duration::from_secs(9)).unwrap();
+        let expected = "slot 11 is certified, but no peer has served its block";
+        assert!(reason.contains(expected), "{reason}");
     }
 
     #[test]

@@ -232,3 +232,54 @@ fn a_marked_backup_that_contains_an_override_counts_as_lost_state() -> Verdict {
     assert!(simulation.get_report(overriding).unwrap().is_awaiting_floor);
     Ok(())
 }
+
+/// Only validator 3 holds the watermarks of the lost disks, and it does not answer the overrides.
+#[test]
+fn an_override_without_the_intact_peers_answer_survives_a_restart() -> Verdict {
+    let mut scenario = Scenario::new(1, 4);
+    scenario.parameters.window = 8;
+    let (mut simulation, lost) = (start_network(scenario, 30_000)?, ValidatorSet::from(0..3));
+    lose_disks(&mut simulation, lost, DiskLoss::Wipe)?;
+    simulation.run_for(10_000)?;
+    let (all, slot) = (simulation.get_all(), simulation.get_tip());
+    for overriding in [0..1, 1..2].map(ValidatorSet::from) {
+        let pause = simulation.start_fault(Fault::Pause((3..4).into()))?;
+        simulation.override_signing_floor(overriding, slot)?;
+        simulation.wait_for_signing(overriding, 10_000)?;
+        simulation.end_fault(pause)?;
+    }
+    simulation.wait_for_signing(all, 60_000)?;
+    simulation.run_with_fault(Fault::Crash(all, Crash::Kill), 100)?;
+    simulation.wait_for_signing(all, 60_000)?;
+    simulation.require_full_recovery()
+}
+
+#[test]
+fn a_validator_reports_a_certificate_whose_block_was_on_lost_disks_only() -> Verdict {
+    let mut simulation = start_network(Scenario::new(1, 4), 2_000)?;
+    let (lost, laggard) = (ValidatorSet::from(0..3), ValidatorIndex(3));
+    assert!(
+        !simulation
+            .get_report(ValidatorIndex(0))
+            .unwrap()
+            .is_next_block_missing
+    );
+    let blocks = Selector::new(&[MessageClass::Proposal, MessageClass::Data]);
+    let drop = simulation.start_fault(drop_selected(lost, laggard.into(), blocks))?;
+    simulation.run_until("a block is missing", 5_000, |simulation| {
+        simulation
+            .get_report(laggard)
+            .unwrap()
+            .is_next_block_missing
+    })?;
+    lose_disks(&mut simulation, lost, DiskLoss::Wipe)?;
+    simulation.end_fault(drop)?;
+    simulation.run_for(10_000)?;
+    assert!(
+        simulation
+            .get_report(laggard)
+            .unwrap()
+            .is_next_block_missing
+    );
+    Ok(())
+}
