@@ -119,6 +119,10 @@ impl Backend for HaltedBackend {
     fn get_latest_checkpoint(&self) -> Option<Checkpoint> {
         Some(sign_checkpoint(&BLOCK.link, &[0, 1]))
     }
+
+    fn has_quorum(&self, _: &Checkpoint) -> bool {
+        false
+    }
 }
 
 static SERVER: LazyLock<(Runtime, std::net::SocketAddr)> = LazyLock::new(|| {
