@@ -19,3 +19,8 @@ Options that were not taken:
 Every other validator receives the same messages in both. The change must complete in the second run, so it completes in the first, without a margin.
 Waiting only while the old set has a margin does not separate the runs either: a validator with a stolen key responds like an honest one.
 Only the approvers know which they prefer, and a signed field for that needs a new protocol version.
+
+**A trial that waits only for joining validators.** It withheld dealings and reviews while `f` of the new set were silent and one of those was joining, so that the removal of a stolen key alone is never blocked.
+The test above then passed, and three of the other 14 simulator tests that ran violated liveness: `an_empty_disk_follows_an_upgrade_and_a_new_set_by_state_sync`, seed 24 of `random_changes_complete_under_random_faults` and seed 297 of the random seeds.
+Each requires that a change completes under `f` faults. The trial was dropped: it trades a halt after `f + 1` faults, which is outside the fault model, for a blocked change inside it.
+It would also miss a joining validator that stops in the `W` slots between its review and the takeover.
