@@ -34,7 +34,7 @@ impl Restorer {
         last_certificate: Option<CommitCertificate>,
         now: Now,
     ) -> Self {
-        let mut rejoin = Rejoin::new(setup.nonce);
+        let mut rejoin = Rejoin::new(setup.nonce, now.monotonic_ms);
         last_certificate
             .iter()
             .for_each(|certificate| rejoin.record_certificate(certificate));
@@ -149,7 +149,7 @@ impl Restorer {
         if is_wal_damaged
             || !(has_rejoin_record || context.config.is_mutated(Mutation::TrustEmptyDirectory))
         {
-            replica.rejoin.mark_state_lost(context, &mut replica.outbox);
+            replica.rejoin.log_state_loss(context, &mut replica.outbox);
         }
         let finalized = context.chain.get_finalized();
         let certified = (finalized.0 + 1..)

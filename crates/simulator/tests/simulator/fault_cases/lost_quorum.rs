@@ -55,6 +55,33 @@ fn a_quorum_of_unmarked_snapshots_halts() {
     lose_current_quorum(Scenario::new(1, 4), DiskLoss::Rollback).unwrap();
 }
 
+/// The intact validator's links connect 3 s after the start of the three snapshots.
+#[test]
+fn a_quorum_of_unmarked_snapshots_waits_for_a_late_intact_peer() -> Verdict {
+    let (mut simulation, lost) = (
+        start_network(Scenario::new(1, 4), 2_000)?,
+        ValidatorSet::from(0..3),
+    );
+    (lost.iter()).for_each(|validator| simulation.create_backup(validator));
+    simulation.run_for(20_000)?;
+    let partition = simulation.start_fault(Fault::Partition(lost, LinkEffect::Disconnect))?;
+    lose_disks(&mut simulation, lost, DiskLoss::Rollback)?;
+    simulation.run_for(3_000)?;
+    simulation.end_fault(partition)?;
+    assert_eq!(simulation.count_slots(10_000)?, 0);
+    assert_awaiting_floor(&simulation, lost);
+    Ok(())
+}
+
+#[test]
+fn a_restarted_quorum_resumes_without_the_remaining_peer() -> Verdict {
+    let mut simulation = start_network(Scenario::new(1, 4), 2_000)?;
+    simulation.start_fault(Fault::Crash((3..4).into(), Crash::Kill))?;
+    simulation.run_with_fault(Fault::Crash((0..3).into(), Crash::Kill), 120_000)?;
+    assert!(simulation.count_slots(8_000)? > 0);
+    Ok(())
+}
+
 /// The lost validators are a quorum of the genesis, and `f` of the grown set.
 #[test]
 fn a_lost_quorum_of_an_ended_set_signs_nothing_and_then_follows_the_real_chain() -> Verdict {
@@ -159,4 +186,100 @@ fn an_override_on_f_plus_1_validators_ends_a_full_coin_view() -> Verdict {
     simulation.override_signing_floor((0..1).into(), slot)?;
     simulation.wait_for_signing(all, 60_000)?;
     simulation.require_full_recovery()
+}
+
+/// Restores marked backups on validators 2 and 3 of four, and resumes the chain by an override on validator 2.
+fn override_after_two_restores() -> Verdict<Simulation> {
+    let mut simulation = start_network(Scenario::new(1, 4), 2_000)?;
+    let (restored, overriding) = (ValidatorSet::from(2..4), ValidatorIndex(2));
+    (restored.iter()).for_each(|validator| simulation.create_backup(validator));
+    lose_disks(&mut simulation, restored, DiskLoss::MarkedRollback)?;
+    simulation.run_for(5_000)?;
+    // Without an override, a restart preserves `is_state_lost`.
+    simulation.run_with_fault(Fault::Crash(restored, Crash::PowerLoss), 100)?;
+    assert_eq!(simulation.count_slots(5_000)?, 0);
+    assert!(simulation.get_report(overriding).unwrap().is_awaiting_floor);
+    let slot = simulation.get_tip();
+    simulation.override_signing_floor(overriding.into(), slot)?;
+    simulation.wait_for_signing(overriding.into(), 60_000)?;
+    // The flag remains set, and has no effect once the validator is past `slot`.
+    for _ in 0..6_000 {
+        if simulation.get_lowest_finalized(simulation.get_all()) > slot {
+            return Ok(simulation);
+        }
+        simulation.run_for(10)?;
+    }
+    panic!("the override did not resume the chain at slot {slot}");
+}
+
+#[test]
+fn an_override_of_a_restored_backup_survives_a_restart() -> Verdict {
+    for crash in [Crash::Kill, Crash::PowerLoss] {
+        let mut simulation = override_after_two_restores()?;
+        simulation.run_with_fault(Fault::Crash((2..3).into(), crash), 100)?;
+        simulation.wait_for_signing(simulation.get_all(), 60_000)?;
+        simulation.require_full_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_marked_backup_that_contains_an_override_counts_as_lost_state() -> Verdict {
+    let (mut simulation, overriding) = (override_after_two_restores()?, ValidatorIndex(2));
+    simulation.create_backup(overriding);
+    lose_disks(&mut simulation, overriding.into(), DiskLoss::MarkedRollback)?;
+    simulation.run_for(10_000)?;
+    assert!(simulation.get_report(overriding).unwrap().is_awaiting_floor);
+    Ok(())
+}
+
+/// Only validator 3 holds the watermarks of the lost disks, and it does not answer the overrides.
+#[test]
+fn an_override_without_the_intact_peers_answer_survives_a_restart() -> Verdict {
+    let mut scenario = Scenario::new(1, 4);
+    scenario.parameters.window = 8;
+    let (mut simulation, lost) = (start_network(scenario, 30_000)?, ValidatorSet::from(0..3));
+    lose_disks(&mut simulation, lost, DiskLoss::Wipe)?;
+    simulation.run_for(10_000)?;
+    let (all, slot) = (simulation.get_all(), simulation.get_tip());
+    for overriding in [0..1, 1..2].map(ValidatorSet::from) {
+        let pause = simulation.start_fault(Fault::Pause((3..4).into()))?;
+        simulation.override_signing_floor(overriding, slot)?;
+        simulation.wait_for_signing(overriding, 10_000)?;
+        simulation.end_fault(pause)?;
+    }
+    simulation.wait_for_signing(all, 60_000)?;
+    simulation.run_with_fault(Fault::Crash(all, Crash::Kill), 100)?;
+    simulation.wait_for_signing(all, 60_000)?;
+    simulation.require_full_recovery()
+}
+
+#[test]
+fn a_validator_reports_a_certificate_whose_block_was_on_lost_disks_only() -> Verdict {
+    let mut simulation = start_network(Scenario::new(1, 4), 2_000)?;
+    let (lost, laggard) = (ValidatorSet::from(0..3), ValidatorIndex(3));
+    assert!(
+        !simulation
+            .get_report(ValidatorIndex(0))
+            .unwrap()
+            .is_next_block_missing
+    );
+    let blocks = Selector::new(&[MessageClass::Proposal, MessageClass::Data]);
+    let drop = simulation.start_fault(drop_selected(lost, laggard.into(), blocks))?;
+    simulation.run_until("a block is missing", 5_000, |simulation| {
+        simulation
+            .get_report(laggard)
+            .unwrap()
+            .is_next_block_missing
+    })?;
+    lose_disks(&mut simulation, lost, DiskLoss::Wipe)?;
+    simulation.end_fault(drop)?;
+    simulation.run_for(10_000)?;
+    assert!(
+        simulation
+            .get_report(laggard)
+            .unwrap()
+            .is_next_block_missing
+    );
+    Ok(())
 }
