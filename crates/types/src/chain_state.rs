@@ -30,6 +30,13 @@ pub struct ChainSnapshot {
     governance: Arc<GovernanceSnapshot>,
 }
 
+impl ChainSnapshot {
+    /// Returns the link of the slot that this state follows. Only an invalid snapshot has none.
+    pub fn find_last_link(&self) -> Option<ChainLink> {
+        self.links.last().copied()
+    }
+}
+
 impl BorshSerialize for ChainSnapshot {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         write_salt_prefix(self.salt_seed, writer)?;

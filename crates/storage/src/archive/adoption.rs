@@ -106,10 +106,12 @@ impl Archive {
             else {
                 continue;
             };
+            self.bind_segment(&summary)?;
             // Of a whole segment only the table and both ends are read. The scrub verifies the rest.
             if range.first <= first_slot
                 && range.last == last_slot
                 && self.read_tables(number, tier)?.missing_slots.is_empty()
+                && self.are_local_slots_in_chain(number, tier)?
                 && let Some(first) = read_summary(first_slot, tier)?
             {
                 summary = first;
@@ -127,5 +129,24 @@ impl Archive {
             return Ok(Some((summary.link.slot, summary.parent_chain_hash)));
         }
         Ok(None)
+    }
+
+    /// Returns whether the slots of segment `number` through `max_tier` form one chain. An object
+    /// does, but a local file can keep records of a fork between restored ones.
+    fn are_local_slots_in_chain(&self, number: u64, max_tier: Tier) -> Result<bool> {
+        if self.reader.open_local(Version::Two, number)?.is_none() {
+            return Ok(true);
+        }
+        let mut previous_hash = None;
+        for slot in self.reader.layout.iter_slots(number, self.get_last_slot()) {
+            let summary = (self.reader).read_any_copy(slot, max_tier, Segment::read_summary)?;
+            let Some(summary) = summary.filter(|summary| {
+                previous_hash.is_none_or(|hash| hash == summary.parent_chain_hash)
+            }) else {
+                return Ok(false);
+            };
+            previous_hash = Some(summary.link.chain_hash);
+        }
+        Ok(true)
     }
 }

@@ -52,6 +52,7 @@ impl Archive {
                 .set_chain_hash(parent_slot, first.parent_chain_hash);
         })?;
         files.chain_state = chain_state;
+        self.raise_scrub_budgets(blocks);
         // The next segment opens early, so that staging goes on while commits lag.
         let number = layout.get_segment_number(last.link.slot + layout.slots_per_segment / 4);
         if self.staging.is_segment_due(number) {
@@ -124,6 +125,7 @@ impl Archive {
         let mut files = self.files.lock();
         missing.sort_unstable_by_key(|block| block.link.slot);
         for (number, blocks) in self.group_by_segment(&missing).rev() {
+            self.bind_segment(&blocks[blocks.len() - 1].into())?;
             files
                 .segments
                 .write_blocks(&self.staging, number, blocks, false)?;

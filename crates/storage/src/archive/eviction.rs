@@ -18,30 +18,64 @@ const COPY_GROUP_BYTES: usize = 4 << 20;
 impl Archive {
     /// Verifies, uploads, reads back and removes the oldest segments until the rest fit the budget,
     /// and each segment that holds repairs of a cold one. A segment with a gap stays until that is
-    /// filled. The slots from `first_required_slot` on also stay.
+    /// filled, and one whose object is unreadable or of a fork until that is moved away. The slots
+    /// from `first_required_slot` on also stay.
     pub fn evict_segments(&self, first_required_slot: Slot) -> Result<()> {
         let Some(store) = &self.reader.cold_store else {
             return Ok(());
         };
-        let restored_bytes = self.state.lock().unevicted_restored_bytes;
+        let mut restored_bytes = self.state.lock().unevicted_restored_bytes;
         let (layout, sizes) = (&self.reader.layout, self.measure_local_segments()?);
         let mut local_bytes: u64 = sizes.values().sum();
         self.state.lock().status.local_segment_bytes = local_bytes;
+        let mut limit_restored_bytes = |max_bytes: u64| {
+            let released_bytes = restored_bytes.saturating_sub(max_bytes);
+            restored_bytes -= released_bytes;
+            self.state.lock().unevicted_restored_bytes -= released_bytes;
+        };
+        // Blocks within the budget do not wait for the store.
+        limit_restored_bytes(local_bytes.saturating_sub(store.get_local_budget_bytes()));
         store.check_access()?;
         let end_number = (layout.get_segment_number(self.get_last_slot()) + 1)
             .saturating_sub(PINNED_SEGMENT_COUNT)
             .min(layout.get_segment_number(first_required_slot));
+        let (mut blocked_bytes, mut first_conflict) = (0, None);
         for (&number, segment_bytes) in sizes.range(..end_number) {
             let is_cold = self.get_tier(layout.get_first_slot(number)) == Tier::Cold;
-            if (is_cold || local_bytes > store.get_local_budget_bytes())
-                && self.evict_segment(store, number)?
-            {
-                local_bytes -= segment_bytes;
-                self.state.lock().status.local_segment_bytes = local_bytes;
+            if !is_cold && local_bytes <= store.get_local_budget_bytes() {
+                continue;
+            }
+            // This fails on a full disk, which only an eviction can free.
+            let binding_result = self.bind_stored_segment(number);
+            if self.has_gap_in_segment(number) {
+                continue;
+            }
+            match self.check_existing_objects(store, number) {
+                Ok(()) if self.evict_segment(store, number)? => {
+                    local_bytes -= segment_bytes;
+                    self.state.lock().status.local_segment_bytes = local_bytes;
+                }
+                Ok(()) | Err(StorageError::Corrupt { .. }) => {}
+                Err(error @ StorageError::ColdStore { .. }) => {
+                    blocked_bytes += segment_bytes;
+                    store.report_conflict(Some(first_conflict.get_or_insert(error)));
+                    // A later eviction makes reads of this segment fall back to its object.
+                    if !binding_result? {
+                        break;
+                    }
+                }
+                Err(error) => return Err(error),
             }
         }
-        self.state.lock().unevicted_restored_bytes -= restored_bytes;
-        Ok(())
+        limit_restored_bytes(blocked_bytes);
+        store.report_conflict(first_conflict.as_ref());
+        first_conflict.map_or(Ok(()), Err)
+    }
+
+    fn has_gap_in_segment(&self, number: u64) -> bool {
+        let layout = &self.reader.layout;
+        (self.state.lock().catalog.gaps)
+            .overlaps_range(layout.get_first_slot(number), layout.get_last_slot(number))
     }
 
     /// Returns the bytes of each local segment. The budget bounds their count.
@@ -61,22 +95,6 @@ impl Archive {
     /// Returns whether the local files were removed.
     fn evict_segment(&self, store: &ColdStore, number: u64) -> Result<bool> {
         let (reader, layout) = (&self.reader, &self.reader.layout);
-        let (first_slot, last_slot) = (layout.get_first_slot(number), layout.get_last_slot(number));
-        let has_gap = || {
-            self.state
-                .lock()
-                .catalog
-                .gaps
-                .overlaps_range(first_slot, last_slot)
-        };
-        if has_gap() {
-            return Ok(false);
-        }
-        let conflicting_name = match self.find_conflicting_object(store, number) {
-            Err(StorageError::Corrupt { .. }) => return Ok(false),
-            result => result?,
-        };
-        store.report_conflict(conflicting_name)?;
         let (version, table) = if let Some(table) = self.find_redundant_file(store, number)? {
             (Version::Two, table)
         } else if let Some((version, table)) = self.prepare_upload(number)? {
@@ -89,7 +107,7 @@ impl Archive {
             if file.has_bad_sector() {
                 let object =
                     Segment::open(Source::Cold(store.clone(), name), layout, version, number)?;
-                let slots = layout.iter_slots(number, last_slot);
+                let slots = layout.iter_slots(number, self.get_last_slot());
                 if !list_unreadable_slots(object.as_ref(), slots)?.is_empty() {
                     reader.invalidate_cold_tables(number);
                     return Ok(false);
@@ -109,10 +127,12 @@ impl Archive {
 
         let mut files = self.files.lock();
         let segment = reader.open_local(version, number)?;
-        if has_gap() || segment.is_none_or(|segment| segment.get_table().entries != table.entries) {
+        if self.has_gap_in_segment(number)
+            || segment.is_none_or(|segment| segment.get_table().entries != table.entries)
+        {
             return Ok(false);
         }
-        self.raise_last_cold_slot(last_slot);
+        self.raise_last_cold_slot(layout.get_last_slot(number));
         // The removal goes ahead on a full disk. After a crash the object is then adopted.
         let result = self.save_changes(&mut files);
         // If a power loss undoes a removal, the segment is uploaded again.
@@ -126,8 +146,8 @@ impl Archive {
         result.map(|()| true)
     }
 
-    /// Returns the name of an object of segment `number` with a link that this archive contradicts.
-    fn find_conflicting_object(&self, store: &ColdStore, number: u64) -> Result<Option<String>> {
+    /// Requires that no object of segment `number` is unreadable or has a link that this archive contradicts.
+    fn check_existing_objects(&self, store: &ColdStore, number: u64) -> Result<()> {
         let layout = &self.reader.layout;
         for version in self.reader.iter_versions(number) {
             let name = layout.format_name(version, number);
@@ -139,11 +159,14 @@ impl Archive {
                 if let Some(stored) = object.read_summary(slot)?
                     && stored.link != self.read_summary(slot)?.link
                 {
-                    return Ok(Some(name));
+                    let reason = format!(
+                        "object {name} holds blocks of another chain; its segment stays local until the object is moved away"
+                    );
+                    return Err(StorageError::ColdStore { reason });
                 }
             }
         }
-        Ok(None)
+        Ok(())
     }
 
     /// Returns the table of the local version 2 file of segment `number` if `store` already holds the

@@ -13,6 +13,7 @@ mod reader;
 mod record;
 mod scrub;
 mod segment;
+mod segment_hashes;
 mod staging;
 mod status;
 mod table;
@@ -25,7 +26,7 @@ use std::collections::BTreeSet;
 
 use catalog::{Catalog, CatalogFiles};
 use delmora_types::api::BlockSummary;
-use delmora_types::{FinalizedBlock, Slot};
+use delmora_types::{FinalizedBlock, Hash, Slot};
 pub(crate) use extent::Extent;
 use layout::ARCHIVE_DIRECTORY;
 pub use layout::SLOTS_PER_SEGMENT;
@@ -61,10 +62,12 @@ struct State {
     suspect_segments: BTreeSet<u64>,
     /// The first slot of a gap that is being filled from this validator's own storage.
     adopting_slot: Option<Slot>,
-    /// Bytes restored since the last eviction that left no segment due.
+    /// Restored bytes that exceed the local budget, or that no eviction step has measured yet.
     unevicted_restored_bytes: u64,
     /// What each scrub pass has spent beyond the budgets of its steps, by tier and depth.
     scrub_excess_costs: [[u64; 2]; 2],
+    /// The bytes of the blocks committed since the last scrub step of each tier.
+    scrub_growth_bytes: [u64; 2],
     /// The consecutive failures of each scrub pass.
     scrub_failure_counts: [[u32; 2]; 2],
     status: StorageStatus,
@@ -118,6 +121,25 @@ impl Archive {
 
     pub fn read_block_summary(&self, slot: Slot) -> Result<BlockSummary> {
         self.read_slot(slot, Segment::read_block_summary)
+    }
+
+    /// Returns the chain hash of `slot`, unless that slot and the next one are both missing.
+    pub fn find_chain_hash(&self, slot: Slot) -> Result<Option<Hash>> {
+        if slot > self.get_last_slot() {
+            return Ok(None);
+        }
+        match self.find_slot(slot, Segment::read_summary)? {
+            Some(summary) => Ok(Some(summary.link.chain_hash)),
+            None => self.find_hash_from_next_slot(slot),
+        }
+    }
+
+    fn find_hash_from_next_slot(&self, slot: Slot) -> Result<Option<Hash>> {
+        if slot >= self.get_last_slot() {
+            return Ok(None);
+        }
+        let summary = self.find_slot(slot.next(), Segment::read_summary)?;
+        Ok(summary.map(|summary| summary.parent_chain_hash))
     }
 
     fn read_slot<T>(

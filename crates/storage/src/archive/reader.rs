@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use super::catalog::{Catalog, CatalogFiles};
 use super::layout::{Layout, Version};
 use super::segment::{Segment, Source};
+use super::segment_hashes::SegmentHashes;
 use super::version_1_chain::Version1Chain;
 use super::{ARCHIVE_DIRECTORY, SLOTS_PER_SEGMENT, StagedBatch};
 use crate::data_directory::Identity;
@@ -34,7 +35,8 @@ pub struct ArchiveReader {
     pub(crate) layout: Layout,
     pub(crate) cold_store: Option<ColdStore>,
     pub(super) version_1_chain: Option<Version1Chain>,
-    /// Recently opened objects, newest first. `None` stands for one that is missing.
+    pub(super) segment_hashes: SegmentHashes,
+    /// Recently opened objects, newest first. `None` stands for one that is missing or of a fork.
     cold_segments: Mutex<VecDeque<(Version, u64, Option<Segment>)>>,
 }
 
@@ -80,6 +82,7 @@ impl ArchiveReader {
             (catalog.version_1_link).map(|link| Version1Chain::load(&directory, &layout, link));
         Ok(Self {
             version_1_chain: version_1_chain.transpose()?,
+            segment_hashes: SegmentHashes::new(&root, layout),
             root,
             directory,
             layout,
@@ -214,7 +217,12 @@ impl ArchiveReader {
             return Ok(cached.2.clone());
         }
         let source = Source::Cold(store.clone(), self.layout.format_name(version, number));
-        let segment = Segment::open(source, &self.layout, version, number)?;
+        let mut segment = Segment::open(source, &self.layout, version, number)?;
+        if let Some(object) = segment.as_ref().filter(|_| version == Version::Two)
+            && !self.segment_hashes.accepts_object(number, object)?
+        {
+            segment = None;
+        }
         let mut cold_segments = self.cold_segments.lock();
         cold_segments.truncate(MAX_CACHED_SEGMENT_COUNT - 1);
         cold_segments.push_front((version, number, segment.clone()));

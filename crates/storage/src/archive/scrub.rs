@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use delmora_types::Slot;
+use delmora_types::{FinalizedBlock, Slot};
 
 use super::segment::Segment;
 use super::{Archive, Tier};
@@ -17,6 +17,8 @@ const TABLES_PER_STEP: u64 = 4;
 const IDLE_STEP_COUNT: u64 = 60;
 /// The least that a slot counts toward the rate, by tier. It bounds the requests for small blocks.
 const MIN_SLOT_BYTES: [u64; 2] = [32 << 10, 256 << 10];
+/// Bounds the bytes that the chain's growth adds to one step, as in a catch-up.
+const MAX_GROWTH_BYTES: u64 = 16 << 20;
 
 /// A pass skips a segment that fails in this many consecutive steps. They outlast the retries of a
 /// read, after which a bad sector is damage and no error.
@@ -37,17 +39,35 @@ pub(super) struct TableReport {
 }
 
 impl Archive {
-    /// Advances both passes over `tier`. On average a step reads `step_bytes` of blocks.
+    /// Advances both passes over `tier`. On average a step reads `step_bytes` of blocks more than
+    /// the chain has grown, so a pass takes less time than the chain's age.
     pub fn scrub_tier(&self, tier: Tier, step_bytes: u64) -> Result<()> {
         if let Some(chain) = &self.reader.version_1_chain {
             chain.save_hashes(&self.reader.directory, &self.reader.layout)?;
         }
         let result = self.check_suspect_segment(tier);
-        let result = result.and(self.advance_pass(tier, Depth::Tables, TABLES_PER_STEP));
-        result.and(self.advance_pass(tier, Depth::Blocks, step_bytes))
+        let result = result.and(self.advance_pass(tier, Depth::Tables, TABLES_PER_STEP, 0));
+        let growth_bytes = std::mem::take(&mut self.state.lock().scrub_growth_bytes[tier as usize]);
+        result.and(self.advance_pass(tier, Depth::Blocks, step_bytes, growth_bytes))
     }
 
-    fn advance_pass(&self, tier: Tier, depth: Depth, budget: u64) -> Result<()> {
+    /// Adds the cost of the newly committed `blocks` to the next step of each tier.
+    pub(super) fn raise_scrub_budgets(&self, blocks: &[&FinalizedBlock]) {
+        let mut state = self.state.lock();
+        for (growth_bytes, min_bytes) in state.scrub_growth_bytes.iter_mut().zip(MIN_SLOT_BYTES) {
+            let costs = (blocks.iter()).map(|new| min_bytes.max(new.block.get_byte_size() as u64));
+            *growth_bytes = MAX_GROWTH_BYTES.min(*growth_bytes + costs.sum::<u64>());
+        }
+    }
+
+    fn advance_pass(
+        &self,
+        tier: Tier,
+        depth: Depth,
+        base_budget: u64,
+        extra_budget: u64,
+    ) -> Result<()> {
+        let budget = base_budget.saturating_add(extra_budget);
         let (tier_index, depth_index) = (tier as usize, depth as usize);
         let mut state = self.state.lock();
         let mut cost = std::mem::take(&mut state.scrub_excess_costs[tier_index][depth_index]);
@@ -89,7 +109,8 @@ impl Archive {
             }
             if is_finished {
                 let jitter = self.reader.directory.generate_salt() % IDLE_STEP_COUNT;
-                cost = budget.saturating_mul(IDLE_STEP_COUNT / 2 + jitter + 1);
+                cost =
+                    budget.saturating_add(base_budget.saturating_mul(IDLE_STEP_COUNT / 2 + jitter));
             }
         }
         state.scrub_excess_costs[tier_index][depth_index] = cost - budget;
@@ -106,6 +127,10 @@ impl Archive {
             (Some(range), _) => (range.first, 0),
             (None, Depth::Tables) => {
                 let number = self.reader.layout.get_segment_number(slot);
+                // An earlier release has evicted the segment, or the file of its hash is lost.
+                if tier == Tier::Cold && !self.reader.segment_hashes.has_hash(number)? {
+                    self.bind_stored_segment(number)?;
+                }
                 self.check_tables(number)?;
                 (self.reader.layout.get_first_slot(number), 1)
             }

@@ -28,7 +28,7 @@ pub(crate) const PART_BYTES: usize = 8 << 20;
 /// The health of a [`ColdStore`]. Counts start with the process.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ColdStoreStatus {
-    /// Why the last request failed, or else the last upload, or else why eviction has stopped.
+    /// Why the last request failed, or else the last upload, or else why a segment stays local.
     pub error: Option<String>,
     pub failure_count: u64,
     pub uploaded_bytes: u64,
@@ -128,15 +128,9 @@ impl ColdStore {
         self.record_result(self.backend.remove_object(name))
     }
 
-    /// Fails if `name` is an object of another chain. The status shows that until a call with `None`.
-    pub(crate) fn report_conflict(&self, name: Option<String>) -> Result<()> {
-        let error = name.map(|name| {
-            build_error(format!(
-                "object {name} holds blocks of another chain; eviction waits until it is moved away"
-            ))
-        });
-        self.statistics.lock().conflict_error = error.as_ref().map(StorageError::to_string);
-        error.map_or(Ok(()), Err)
+    /// Sets or clears the `error` of an object that keeps its segment from being evicted.
+    pub(crate) fn report_conflict(&self, error: Option<&StorageError>) {
+        self.statistics.lock().conflict_error = error.map(StorageError::to_string);
     }
 
     /// Requires that the bucket or directory exists and can be listed.

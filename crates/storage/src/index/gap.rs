@@ -65,23 +65,10 @@ impl Manifest {
         }));
     }
 
-    /// Returns to the earlier `tip`, and removes the tables that have later updates.
-    pub fn rewind_to(&mut self, tip: IndexTip) -> Vec<Table> {
-        if tip.link.slot.0 == 0 {
-            // The history of another chain has no valid entry.
-            self.history = Default::default();
-        }
-        // These entries are live again.
-        let revived = Interval::new(tip.next_start_ms, self.tip.next_start_ms)
-            .filter(|retention| self.history.overlaps(*retention))
-            .map(|retention| Gap {
-                slots: Interval::FULL,
-                positions: Interval::FULL,
-                retention,
-            });
-        self.tip = tip;
-        self.add_gaps(revived);
-        self.discard_tables(|table| table.descriptor.bounds.slots.last > tip.link.slot.0)
+    /// Returns to `genesis_tip`, and removes the history and the tables that have updates of a slot.
+    pub fn discard_slots(&mut self, genesis_tip: IndexTip) -> Vec<Table> {
+        (self.tip, self.history) = (genesis_tip, Default::default());
+        self.discard_tables(|table| table.descriptor.bounds.slots.last > 0)
     }
 
     /// Replaces live tables by gaps, and returns them.

@@ -209,11 +209,11 @@ impl DiskIndex {
             .change_manifest(|manifest| manifest.skip_to(tip));
     }
 
-    /// Returns to the earlier `tip`, as after the loss of the newest blocks. It must precede all
-    /// insertions, lookups and steps.
-    pub fn rewind_to(&self, tip: IndexTip) {
+    /// Returns to `genesis_tip`, without the entries of any slot. It must precede all insertions,
+    /// lookups and steps.
+    pub fn discard_slots(&self, genesis_tip: IndexTip) {
         self.lock_maintenance()
-            .discard_tables(|manifest| manifest.rewind_to(tip));
+            .discard_tables(|manifest| manifest.discard_slots(genesis_tip));
     }
 
     fn get_manifest(&self) -> Arc<Manifest> {

@@ -214,7 +214,7 @@ impl DiskIndex {
     }
 
     fn remove_copied_tables(&self) -> Result<()> {
-        self.rewind_to(self.get_tip());
+        self.discard_slots(self.get_tip());
         self.lock_maintenance().save_manifest()
     }
 

@@ -50,14 +50,16 @@ impl Shared {
         let first_ms = (self.genesis.get_parameters().genesis_time_ms)
             .saturating_add(window_ms.unwrap_or(u64::MAX));
         (self.index).limit_recheck(first_ms..=link.window_start_ms.max(tip.link.window_start_ms));
-        if link.slot > tip.link.slot {
-            self.index.rewind_to(tip);
-        } else if self
-            .read_link(link.slot)
-            .is_ok_and(|archived| archived != link)
-        {
-            tracing::error!(slot = %link.slot, "discarding a transfer index of another chain");
-            self.index.rewind_to(get_genesis_tip(&self.genesis));
+        // The index records only its last link, so a shorter archive cannot show that it is no fork's.
+        let is_foreign = link.slot > tip.link.slot
+            || match self.read_link(link.slot) {
+                Ok(archived) => archived != link,
+                Err(_) => (self.find_chain_hash(link.slot))
+                    .is_ok_and(|hash| hash.is_some_and(|hash| hash != link.chain_hash)),
+            };
+        if is_foreign {
+            tracing::error!(slot = %link.slot, "discarding a transfer index that is ahead of the archive or of another chain");
+            self.index.discard_slots(get_genesis_tip(&self.genesis));
         }
         if self.index.can_replay_through(tip.link.slot)
             && let Err(error) = self.replay_key_lists(tip)

@@ -19,6 +19,7 @@ use crate::{OpenMode, Result, StorageError};
 const MEMBERS_PER_PAGE: usize = 128;
 /// Holds the header of up to 17,000 members.
 const FIRST_READ_BYTES: u64 = 8 << 10;
+const MAX_CONFIRMED_FILE_COUNT: usize = 256;
 
 /// Extents are relative to its end.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -101,7 +102,7 @@ fn encode_file(slots: &[Arc<SlotLocations>], state: &ChainState, seed: u64) -> V
     [encode_seeded(&header, seed), content].concat()
 }
 
-/// An open file or object. Damage is reported as [`StorageError::StatementsUnavailable`].
+/// An open file or object of this chain. Damage is reported as [`StorageError::StatementsUnavailable`].
 pub(super) struct PeriodFile {
     period: Period,
     source: Source,
@@ -156,12 +157,31 @@ impl StatementIndex {
             bytes = source.read_range(0, header_bytes)?;
         }
         let header = require_intact(period, decode_seeded(&bytes, seed))?;
-        Ok(PeriodFile {
+        let file = PeriodFile {
             period,
             source,
             header,
             header_bytes,
-        })
+        };
+        require_intact(period, self.is_in_chain(&file)?.then_some(file))
+    }
+
+    /// Returns whether the archive confirms the state after `file`. The checksums also hold for the
+    /// file of a fork with the same genesis.
+    fn is_in_chain(&self, file: &PeriodFile) -> Result<bool> {
+        let key = (file.period, file.header.snapshot.checksum);
+        if self.state.lock().confirmed_files.contains(&key) {
+            return Ok(true);
+        }
+        let snapshot: ChainSnapshot = file.read_value(file.header.snapshot)?;
+        let link = require_intact(file.period, snapshot.find_last_link())?;
+        if self.archive.find_chain_hash(file.period.last)? != Some(link.chain_hash) {
+            return Ok(false);
+        }
+        let confirmed_files = &mut self.state.lock().confirmed_files;
+        confirmed_files.truncate(MAX_CONFIRMED_FILE_COUNT - 1);
+        confirmed_files.push_front(key);
+        Ok(true)
     }
 }
 

@@ -49,6 +49,8 @@ struct State {
     /// The archived slots of those periods and of the incomplete one.
     locations: BTreeMap<Slot, Arc<SlotLocations>>,
     damaged_periods: BTreeSet<Period>,
+    /// The period and the state's checksum of the files that last matched the archive, newest first.
+    confirmed_files: VecDeque<(Period, u64)>,
     /// A slot of the next period that the scan checks.
     scan_slot: Slot,
 }

@@ -115,13 +115,14 @@ fn state_sync_resumes_after_a_power_loss_and_history_follows_the_restored_blocks
 }
 
 #[test]
-fn rewind_removes_later_updates_and_revives_dropped_entries() {
+fn discarded_index_is_refilled_from_a_shorter_chain() {
     for slot_count in [20, 130, 195] {
         let disks = Disks::new(1, false);
         disks.build_index(200);
         let (mut chain, _) = Disks::new(2, false).build_index(slot_count);
         let index = disks.open_index();
-        index.rewind_to(build_tip(slot_count));
+        index.discard_slots(build_tip(0));
+        index.skip_to(build_tip(slot_count));
         while index.run_refill_step(&chain).unwrap() {}
         while chain.get_last_slot() < 220 {
             chain.check_entries(&index).unwrap();

@@ -3,15 +3,17 @@
 use std::sync::LazyLock;
 
 use delmora_storage::{
-    BackgroundTask, DiskFault, IndexOptions, Ledger, MemoryFileSystem, StorageError,
+    BackgroundTask, ColdStore, DiskFault, IndexOptions, Ledger, LedgerOptions, MemoryFileSystem,
+    StorageError,
 };
-use delmora_types::{Parameters, Slot};
+use delmora_types::{FinalizedBlock, MemberId, Parameters, Slot};
 use strum::VariantArray;
 
 use crate::fixture::assert_corrupt;
 use crate::simulated::{
-    CHAIN, Machine, ModelChain, OTHER_CHAIN, TABLE_BYTES, get_object_name, get_segment_path,
-    invert_byte, list_block_gaps, read_file, run_tasks, scrub_ledger, write_file,
+    CATALOG_PATHS, CHAIN, Machine, ModelChain, OTHER_CHAIN, SLOTS_PER_SEGMENT, TABLE_BYTES,
+    get_object_name, get_segment_path, invert_byte, list_block_gaps, read_file, run_tasks,
+    scrub_ledger, write_file,
 };
 
 fn prepare_ledger(last_slot: u64) -> (Machine, MemoryFileSystem, Ledger) {
@@ -215,6 +217,46 @@ fn restoration_of_old_blocks_waits_for_their_eviction() {
 }
 
 #[test]
+fn restoration_within_the_local_budget_does_not_wait_for_the_cold_store() {
+    let machine = Machine::new(MemoryFileSystem::new(1), true);
+    let cold_disk = machine.cold_disk.as_ref().unwrap();
+    let options = LedgerOptions {
+        slots_per_segment: SLOTS_PER_SEGMENT,
+        max_unevicted_bytes: 50_000,
+        ..LedgerOptions::default()
+    };
+    let (directory, store) = (
+        machine.open_directory(),
+        ColdStore::from_memory(cold_disk, 1 << 30),
+    );
+    let mut ledger =
+        Ledger::open_without_threads(&directory.unwrap(), &CHAIN.genesis, options, Some(store))
+            .unwrap();
+    cold_disk.fail_after_operations(Some(0));
+    CHAIN.install_state(&mut ledger, 400).unwrap();
+    for _ in 0..200 {
+        CHAIN.serve_gaps(&ledger.get_reader()).unwrap();
+        ledger.run_step(BackgroundTask::ArchiveEvict).unwrap_err();
+    }
+    assert_eq!(ledger.get_reader().get_status().missing_slot_count, 0);
+}
+
+#[test]
+fn scrub_reads_more_than_the_chain_grows() {
+    let (_machine, _, mut ledger) = prepare_ledger(400);
+    let reader = ledger.get_reader();
+    let count_verified_slots = || reader.get_status().cold_scrub.verified_slot_count;
+    let initial_count = count_verified_slots();
+    // The default rate covers 8 cold slots in a step.
+    for step in 1..=10 {
+        CHAIN.append_through(&mut ledger, 400 + 16 * step).unwrap();
+        ledger.sync_archive().unwrap();
+        ledger.run_step(BackgroundTask::ColdScrub).unwrap();
+    }
+    assert!(count_verified_slots() - initial_count > 160);
+}
+
+#[test]
 fn empty_disk_adopts_its_cold_store() {
     let (mut machine, cold_disk, _) = prepare_ledger(800);
     let object = read_file(&cold_disk, &get_object_name(401));
@@ -280,7 +322,8 @@ fn object_of_another_chain_with_the_same_genesis_is_kept_until_it_is_moved_away(
     for outage_prefix in [Some(name.as_str()), None] {
         cold_disk.set_read_outage(outage_prefix);
         ledger.run_step(BackgroundTask::ArchiveEvict).unwrap_err();
-        assert_eq!(count_local_segments(&machine), 10);
+        assert_eq!(count_local_segments(&machine), 3);
+        assert!(get_error().is_some());
     }
     assert!(read_file(&cold_disk, name) == object);
     assert!(get_error().unwrap().contains("another chain"));
@@ -312,17 +355,13 @@ fn require_eviction_of_later_segments(machine: &Machine, ledger: &Ledger) {
     );
 }
 
-/// Known bug KB111.
 #[test]
-#[should_panic = "later segments stay local"]
 fn object_of_another_chain_does_not_block_the_eviction_of_later_segments() {
     let (machine, ledger) = prepare_conflicting_object();
     require_eviction_of_later_segments(&machine, &ledger);
 }
 
-/// Known bug KB111.
 #[test]
-#[should_panic = "later segments stay local"]
 fn unreadable_object_does_not_block_the_eviction_of_later_segments() {
     let (machine, ledger) = prepare_conflicting_object();
     let cold_disk = machine.cold_disk.as_ref().unwrap();
@@ -330,13 +369,126 @@ fn unreadable_object_does_not_block_the_eviction_of_later_segments() {
     require_eviction_of_later_segments(&machine, &ledger);
 }
 
-/// A read through `last_cold_slot` falls back to the object, so eviction must not just skip it.
+/// A read through `last_cold_slot` falls back to the object, which must not match a skipped segment.
 #[test]
 fn lost_local_segment_is_not_read_from_an_object_of_another_chain() {
     let (machine, ledger) = prepare_conflicting_object();
     ledger.run_step(BackgroundTask::ArchiveEvict).unwrap_err();
     assert!((machine.disk).inject_fault(DiskFault::DeletedFile, &get_segment_path(1)));
     assert_corrupt(ledger.get_reader().read_block(Slot(8)), 8);
+    assert_corrupt(
+        machine
+            .open_ledger()
+            .unwrap()
+            .get_reader()
+            .read_block(Slot(1)),
+        1,
+    );
+}
+
+/// Returns a machine of [`CHAIN`] with an empty disk, and the cold store of [`FORK`]'s first 40 slots.
+fn prepare_cold_store_of_fork() -> Machine {
+    let mut machine = Machine::new(MemoryFileSystem::new(1), true);
+    machine.chain = &FORK;
+    machine.fill_ledger(40);
+    (machine.chain, machine.disk) = (&CHAIN, MemoryFileSystem::new(2));
+    machine
+}
+
+/// Returns a ledger whose slots 1 to 40 are a gap below `last_cold_slot`.
+fn skip_slots_of_fork(machine: &Machine) -> Ledger {
+    let mut ledger = machine.open_ledger().unwrap();
+    CHAIN.install_state(&mut ledger, 41).unwrap();
+    let reader = ledger.get_reader();
+    let list_updates =
+        |block: &FinalizedBlock| block.list_index_updates(CHAIN.genesis.get_parameters());
+    let updates = Vec::from_iter(CHAIN.blocks[..41].iter().flat_map(list_updates));
+    reader
+        .load_key_lists(Slot(1)..=Slot(41), 0, &updates)
+        .unwrap();
+    CHAIN.append_through(&mut ledger, 100).unwrap();
+    run_tasks(&ledger, 2);
+    assert!(!reader.is_slot_local(Slot(1)));
+    ledger
+}
+
+#[test]
+fn restored_segment_is_not_read_from_an_object_of_a_fork() {
+    let machine = prepare_cold_store_of_fork();
+    let reader = skip_slots_of_fork(&machine).get_reader();
+    reader.restore_blocks(&CHAIN.blocks[..40]).unwrap();
+    assert!((machine.disk).inject_fault(DiskFault::DeletedFile, &get_segment_path(9)));
+    assert_corrupt(reader.read_block(Slot(10)), 10);
+}
+
+#[test]
+fn statement_file_of_a_fork_is_not_served_and_is_rebuilt() {
+    let ledger = skip_slots_of_fork(&prepare_cold_store_of_fork());
+    let reader = ledger.get_reader();
+    for is_restored in [false, true] {
+        if is_restored {
+            reader.restore_blocks(&CHAIN.blocks[..40]).unwrap();
+        }
+        let results = [
+            reader.read_period_state(Slot(16)).map(drop),
+            reader.read_statement_head(MemberId(0), Slot(16)).map(drop),
+            (reader.read_statement_page(MemberId(0), Slot(9), Slot(16))).map(drop),
+        ];
+        for result in results {
+            assert!(matches!(
+                result,
+                Err(StorageError::StatementsUnavailable { .. })
+            ));
+        }
+    }
+    for _ in 0..10 {
+        while ledger.run_step(BackgroundTask::StatementRepair).unwrap() {}
+    }
+    for slot in [8, 16, 24, 32, 40] {
+        assert!(*reader.read_period_state(Slot(slot)).unwrap() == CHAIN.states[slot as usize - 1]);
+    }
+}
+
+#[test]
+fn object_that_a_fork_has_replaced_is_not_read() {
+    let (name, fork_disk) = (&get_object_name(9), prepare_cold_store_of_fork().cold_disk);
+    for is_evicted_by_earlier_release in [false, true] {
+        let (machine, cold_disk, _) = prepare_ledger(40);
+        write_file(
+            &cold_disk,
+            name,
+            &read_file(fork_disk.as_ref().unwrap(), name),
+        );
+        let ledger = machine.open_ledger().unwrap();
+        if is_evicted_by_earlier_release {
+            assert!((machine.disk).inject_fault(DiskFault::DeletedFile, "segment-hashes/"));
+            ledger.run_step(BackgroundTask::ColdScrub).unwrap();
+        }
+        assert_corrupt(ledger.get_reader().read_block(Slot(10)), 10);
+    }
+}
+
+#[test]
+fn local_records_of_a_fork_are_not_adopted_with_their_segment() {
+    // The file of slots 9 to 16 is of the fork, and its catalog is lost.
+    let mut machine = Machine::new(MemoryFileSystem::new(1), false);
+    machine.chain = &FORK;
+    machine.fill_ledger(16);
+    for path in CATALOG_PATHS {
+        machine.disk.get_root().remove_file(path).unwrap();
+    }
+    machine.chain = &CHAIN;
+    let mut ledger = machine.open_ledger().unwrap();
+    CHAIN.install_state(&mut ledger, 17).unwrap();
+    // The process ends before a commit records this restoration.
+    ledger
+        .get_reader()
+        .restore_blocks(&CHAIN.blocks[14..16])
+        .unwrap();
+    let ledger = machine.open_ledger().unwrap();
+    ledger.run_step(BackgroundTask::ArchiveAdopt).unwrap();
+    assert_eq!(list_block_gaps(&ledger.get_reader()), [1..=14]);
+    machine.repair_ledger(&ledger);
 }
 
 #[test]

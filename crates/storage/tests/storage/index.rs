@@ -3,7 +3,8 @@
 use std::fs;
 
 use delmora_storage::{
-    HistoryAnswer, HistoryQuery, IndexOptions, Ledger, MemoryFileSystem, StorageError,
+    BackgroundTask, HistoryAnswer, HistoryQuery, IndexOptions, Ledger, MemoryFileSystem,
+    StorageError,
 };
 use delmora_types::{AbsenceClaim, Assertion, Outcome};
 use rand::rngs::SmallRng;
@@ -204,9 +205,7 @@ fn any_mix_of_stale_index_files_yields_the_right_outcomes() {
     }
 }
 
-/// An open bug: `journal/bugs/kb26-stale-index.md`.
 #[test]
-#[should_panic = "the index keeps entries of the fork"]
 fn index_of_a_fork_that_is_ahead_of_the_archive_is_discarded() {
     let window_ms = delmora_types::Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS;
     let source = Machine {
@@ -261,7 +260,7 @@ fn check_history(chain: &'static ModelChain, ledger: &Ledger) {
 fn empty_disk_does_not_adopt_the_history_of_a_fork() {
     let [mut machine, fork] = create_forked_machines(true);
     run_tasks(&fork.fill_ledger(200), 20);
-    // The operator removes the fork's segments, which block the eviction.
+    // The operator removes the fork's segments, and leaves its history and statement files.
     let cold_root = fork.cold_disk.as_ref().unwrap().get_root();
     for name in cold_root.list_files().unwrap() {
         if name.ends_with(".segment") {
@@ -272,17 +271,8 @@ fn empty_disk_does_not_adopt_the_history_of_a_fork() {
     let mut ledger = machine.open_ledger().unwrap();
     machine.chain.install_state(&mut ledger, 300).unwrap();
     for _ in 0..200 {
-        use delmora_storage::BackgroundTask::*;
-        for task in [
-            IndexHistory,
-            ArchiveAdopt,
-            ArchiveSync,
-            ArchiveEvict,
-            IndexMaintain,
-            IndexRefill,
-        ] {
-            while ledger.run_step(task).unwrap() {}
-        }
+        ledger.run_step(BackgroundTask::IndexHistory).unwrap();
+        run_tasks(&ledger, 1);
         machine.chain.serve_gaps(&ledger.get_reader()).unwrap();
     }
     check_history(machine.chain, &ledger);
