@@ -117,9 +117,11 @@ async fn attest_outcomes(
     caller: &Caller,
     slot: Slot,
 ) -> Result<ExecutionProof, ApiError> {
-    let _permit = (caller.connection.jobs)
-        .acquire_permit(WorkClass::Attestation)
-        .await?;
+    let class = match state.backend.is_slot_local(slot) {
+        true => WorkClass::Attestation,
+        false => WorkClass::HistoryAttestation,
+    };
+    let _permit = (caller.connection.jobs).acquire_permit(class).await?;
     let job = |finalized: Arc<FinalizedBlock>| finalized.compute_outcomes_root();
     let (outcomes_root, _) = state
         .chain

@@ -11,10 +11,11 @@ use crate::timers::Timer;
 use crate::timing::{self, ASSERTION_QUEUE_TIMEOUT_MS, get_attestation_pause_ms};
 use crate::{Action, CheckScope, Committee, Event, Message};
 
-/// Limit on one validator's open assertions, both where they originate and where they are checked.
+/// Limit on one validator's open assertions of each [`CheckScope`], both where they originate and where they are checked.
 const MAX_OPEN_ASSERTIONS: usize = 16;
 
 struct OwnRequest {
+    scope: CheckScope,
     /// All signers belong to this one set.
     committee: Arc<Committee>,
     sent_ms: u64,
@@ -68,24 +69,31 @@ struct CheckQueue {
 }
 
 impl Attestations {
-    /// Asks every validator, this one included, to attest `assertion`.
+    /// Asks every validator, this one included, to attest `assertion`, whose local check needs `scope`.
     pub fn request_attestations(
         &mut self,
         context: &Context,
         outbox: &mut Outbox,
+        scope: CheckScope,
         assertion: Assertion,
     ) {
         let digest = assertion.compute_digest();
         if self.own_requests.contains_key(&digest) {
             return;
         }
-        if self.own_requests.len() == MAX_OPEN_ASSERTIONS {
+        let open_requests = self.own_requests.values();
+        if open_requests
+            .filter(|request| request.scope == scope)
+            .count()
+            == MAX_OPEN_ASSERTIONS
+        {
             return outbox.emit_action(Action::FinishAttestations {
                 digest,
                 signatures: None,
             });
         }
         let request = OwnRequest {
+            scope,
             committee: context.committee.clone(),
             sent_ms: context.now.monotonic_ms,
             timeout_ms: timing::get_attestation_timeout_ms(self.latency_ms),
@@ -131,13 +139,21 @@ impl Attestations {
         sender: ValidatorIndex,
         assertion: Assertion,
     ) {
-        self.queues[CheckScope::LiveIndex as usize].push_assertion(context, sender, assertion);
+        // The assertions of both scopes enter this queue.
+        let max_length = CheckScope::ALL.len() * MAX_OPEN_ASSERTIONS;
+        self.queues[CheckScope::LiveIndex as usize]
+            .push_assertion(context, sender, assertion, max_length);
     }
 
     /// Moves the running check of the live index, whose assertion is `assertion`, to the history's queue.
     pub fn defer_check(&mut self, context: &Context, assertion: Assertion) {
         let requester = self.queues[CheckScope::LiveIndex as usize].finish_check(context);
-        self.queues[CheckScope::History as usize].push_assertion(context, requester, assertion);
+        self.queues[CheckScope::History as usize].push_assertion(
+            context,
+            requester,
+            assertion,
+            MAX_OPEN_ASSERTIONS,
+        );
     }
 
     /// Ends the running check of `scope`. `confirmed_digest` is that of its assertion, if it holds.
@@ -181,9 +197,15 @@ impl Attestations {
 }
 
 impl CheckQueue {
-    fn push_assertion(&mut self, context: &Context, sender: ValidatorIndex, assertion: Assertion) {
+    fn push_assertion(
+        &mut self,
+        context: &Context,
+        sender: ValidatorIndex,
+        assertion: Assertion,
+        max_length: usize,
+    ) {
         let queue = &mut self.requesters.entry(sender).or_default().queue;
-        if queue.len() == MAX_OPEN_ASSERTIONS {
+        if queue.len() == max_length {
             queue.pop_front();
         }
         queue.push_back((

@@ -58,8 +58,9 @@ pub enum Input {
         block_hash: Hash,
         link: ChainLink,
     },
-    /// Gather attestations, and emit [`Action::FinishAttestations`] (R9).
-    RequestAttestations(Assertion),
+    /// Gather attestations, and emit [`Action::FinishAttestations`] (R9). The scope is that of the
+    /// local check; each has its own limit on open requests.
+    RequestAttestations(CheckScope, Assertion),
     /// The result of an [`Action::CheckAssertion`]: the assertion's digest if it holds.
     AssertionChecked(CheckScope, Option<Hash>),
     /// Replaces the result of a check in [`CheckScope::LiveIndex`] that needs [`CheckScope::History`].
@@ -86,6 +87,8 @@ pub struct GapReport {
     pub gaps: Vec<Gap>,
     /// No block or live index entry is known to be missing or unreadable.
     pub has_all_history: bool,
+    /// Every block has been read intact since the validator set of this configuration took over.
+    pub verified_configuration: u64,
 }
 
 /// Work for the driver. V1 is enforced inside the core: an action that depends on a record
@@ -286,9 +289,9 @@ pub struct Footprint {
 /// What the check of an assertion may read (R9).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CheckScope {
-    /// The live tables of the index, which are on the local disk.
+    /// The live tables of the index and the blocks that are on the local disk.
     LiveIndex,
-    /// Also history tables and blocks, which can be in the cold store.
+    /// Also history tables and evicted blocks, which can be in the cold store.
     History,
 }
 

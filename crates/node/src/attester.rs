@@ -4,6 +4,7 @@ use std::sync::mpsc::{self, Sender};
 use std::time::Instant;
 
 use delmora_core::{CheckScope, Input};
+use delmora_persistence::find_check_scope;
 use delmora_storage::LedgerReader;
 use delmora_types::Assertion;
 
@@ -36,7 +37,7 @@ fn start_attester(
     threads.spawn_thread(name, move || {
         let mut throttle = LogThrottle::default();
         for assertion in receiver {
-            if scope == CheckScope::LiveIndex && reader.needs_history(&assertion) {
+            if scope == CheckScope::LiveIndex && find_check_scope(&reader, &assertion) != scope {
                 inbox.send_input(Input::AssertionDeferred(assertion));
                 continue;
             }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use delmora_api::{Backend, BackendError};
 use delmora_core::Input;
+use delmora_persistence::find_check_scope;
 use delmora_types::api::{BlockSummary, Health, PeerStatus, StatementPage, Status, ValidatorState};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
@@ -179,6 +180,7 @@ impl Backend for RuntimeBackend {
     fn request_attestations(&self, assertion: Assertion) -> oneshot::Receiver<SignatureSet> {
         let (attested, receiver) = oneshot::channel();
         self.inbox.send_command(Command::RequestAttestations {
+            scope: find_check_scope(&self.state.reader, &assertion),
             assertion,
             attested,
         });

@@ -124,13 +124,14 @@ impl ConsensusLoop {
                         );
                     }
                     Command::RequestAttestations {
+                        scope,
                         assertion,
                         attested,
                     } => {
                         let requests = self.attestation_requests.entry(assertion.compute_digest());
                         requests.or_default().push(attested);
                         self.replica
-                            .handle_input(now, Input::RequestAttestations(assertion));
+                            .handle_input(now, Input::RequestAttestations(scope, assertion));
                     }
                     Command::Stop => return,
                 }

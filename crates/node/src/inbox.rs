@@ -5,7 +5,7 @@
 
 use std::sync::mpsc::{self, Receiver, Sender};
 
-use delmora_core::Input;
+use delmora_core::{CheckScope, Input};
 use delmora_network::Permit;
 use delmora_types::{Assertion, Configuration, SignatureSet, Transfer};
 use tokio::sync::oneshot;
@@ -23,6 +23,7 @@ pub(crate) enum Command {
         persisted: oneshot::Sender<()>,
     },
     RequestAttestations {
+        scope: CheckScope,
         assertion: Assertion,
         attested: oneshot::Sender<SignatureSet>,
     },

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use delmora_core::{GapReport, History, Restoration};
+use delmora_core::{CheckScope, GapReport, History, Restoration};
 use delmora_storage::{LedgerReader, Result};
-use delmora_types::{ChainState, FinalizedBlock, Hash, Slot, SlotCommitment};
+use delmora_types::{Assertion, ChainState, FinalizedBlock, Hash, Slot, SlotCommitment};
 
 /// The history in a ledger. Storage itself reports why a read fails.
 pub struct LedgerHistory<'a> {
@@ -61,6 +61,15 @@ pub fn build_gap_report(reader: &LedgerReader) -> GapReport {
         has_all_history: status.missing_slot_count == 0
             && reader.list_missing_ranges().is_empty()
             && !has_unreadable_blocks,
+        verified_configuration: reader.get_verified_configuration(),
+    }
+}
+
+/// Returns what the check of `assertion` would read, without I/O.
+pub fn find_check_scope(reader: &LedgerReader, assertion: &Assertion) -> CheckScope {
+    match reader.needs_history(assertion) {
+        true => CheckScope::History,
+        false => CheckScope::LiveIndex,
     }
 }
 

@@ -27,6 +27,8 @@ impl Simulation {
                 last_slot: disk.archive_tip,
                 gaps: disk.model_gaps.clone(),
                 has_all_history: disk.model_gaps.is_empty(),
+                // The model's blocks have no damage.
+                verified_configuration: u64::MAX,
             },
         }
     }

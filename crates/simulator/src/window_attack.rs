@@ -64,7 +64,17 @@ impl Simulation {
 
     /// Has the running validator `origin` gather attestations of `assertion`, as its API would.
     pub fn request_attestations(&mut self, origin: ValidatorIndex, assertion: Assertion) {
-        self.push_input(origin.to_usize(), Input::RequestAttestations(assertion));
+        let scope = self.find_check_scope(origin.to_usize(), &assertion);
+        self.push_input(
+            origin.to_usize(),
+            Input::RequestAttestations(scope, assertion),
+        );
+    }
+
+    fn find_check_scope(&self, node: usize, assertion: &Assertion) -> CheckScope {
+        (self.get_ledger_reader(node)).map_or(CheckScope::History, |reader| {
+            delmora_persistence::find_check_scope(&reader, assertion)
+        })
     }
 
     pub(crate) fn check_assertion(
@@ -73,8 +83,7 @@ impl Simulation {
         scope: CheckScope,
         assertion: &Assertion,
     ) -> Verdict {
-        let needs_history =
-            (self.get_ledger_reader(node)).is_none_or(|reader| reader.needs_history(assertion));
+        let needs_history = self.find_check_scope(node, assertion) == CheckScope::History;
         if needs_history && scope == CheckScope::LiveIndex {
             self.push_input(node, Input::AssertionDeferred(assertion.clone()));
             return Ok(());

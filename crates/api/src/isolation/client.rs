@@ -22,6 +22,8 @@ pub(crate) struct Client {
     pub spawner: Spawner,
     /// Not shared between clients: a certificate has hashes of the other claims in its batch.
     pub absence_requests: Arc<AbsenceBatcher>,
+    /// The same for claims that can wait for the peers' cold stores.
+    pub history_absence_requests: Arc<AbsenceBatcher>,
     semaphores: Semaphores,
 }
 
@@ -55,6 +57,10 @@ impl ClientRegistry {
             memory: self.memory.add_client(),
             spawner,
             absence_requests: Batcher::new(AbsenceClaim::MAX_COUNT, ATTESTATIONS_PER_CLIENT),
+            history_absence_requests: Batcher::new(
+                AbsenceClaim::MAX_COUNT,
+                ATTESTATIONS_PER_CLIENT,
+            ),
             semaphores: Semaphores::for_client(),
         });
         clients.insert(id, Arc::downgrade(&client));

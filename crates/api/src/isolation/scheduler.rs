@@ -27,6 +27,8 @@ pub(crate) enum WorkClass {
     History,
     /// An open request for the peers' attestations. It takes no thread.
     Attestation,
+    /// The same for an assertion that can wait for the peers' cold stores.
+    HistoryAttestation,
     /// Block reads from the local disk.
     Archive,
     /// Reads from the cold store, which may not answer for a long time.
@@ -46,7 +48,9 @@ impl WorkClass {
                 [1, 2, 2]
             }
             Self::LocalBlock | Self::ColdBlock => [1, 2, 4],
-            Self::Attestation => [ATTESTATIONS_PER_CLIENT, ATTESTATIONS_PER_CLIENT, 16],
+            Self::Attestation | Self::HistoryAttestation => {
+                [ATTESTATIONS_PER_CLIENT, ATTESTATIONS_PER_CLIENT, 16]
+            }
         }
     }
 }

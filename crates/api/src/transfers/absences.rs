@@ -91,14 +91,24 @@ async fn certify_absences(
         let _ = tokio::time::timeout(Duration::from_millis(margin_ms), next_slot).await;
     }
 
+    let queries = Vec::from_iter(
+        claims
+            .iter()
+            .filter_map(|claim| tip.find_history_query(claim)),
+    );
+    let client = &caller.connection.client;
+    let (class, batcher) = match state.backend.can_answer_from_live_tables(&queries) {
+        true => (WorkClass::Attestation, &client.absence_requests),
+        false => (
+            WorkClass::HistoryAttestation,
+            &client.history_absence_requests,
+        ),
+    };
     let (backend, connection) = (state.backend.clone(), caller.connection.clone());
     let process = move |requests: Vec<(Vec<AbsenceClaim>, _)>| {
         let (backend, connection) = (backend.clone(), connection.clone());
         async move {
-            let _permit = connection
-                .jobs
-                .acquire_permit(WorkClass::Attestation)
-                .await?;
+            let _permit = connection.jobs.acquire_permit(class).await?;
             let claims = Vec::from_iter(requests.iter().flat_map(|request| request.0.clone()));
             let signatures = backend.request_attestations(Assertion::Absences(claims.clone()));
             let signatures = signatures.await.map_err(|_| {
@@ -110,7 +120,6 @@ async fn certify_absences(
             Ok(requests.iter().map(take_part).collect())
         }
     };
-    let batcher = &caller.connection.client.absence_requests;
     batcher
         .process_item(claims.len(), (claims, caller.reservation.clone()), process)
         .await

@@ -460,6 +460,23 @@ async fn transfers_that_expire_together_share_attestations() {
 }
 
 #[tokio::test]
+async fn open_attestation_requests_for_history_delay_none_for_the_live_index() {
+    let fixture = Fixture::start().await;
+    advance_time(&fixture, WINDOW_MS);
+    let ids = 1..=4 * AbsenceClaim::MAX_COUNT as u128;
+    let old = Vec::from_iter(ids.map(|id| sign_payment(&fixture, id, 100, 0)));
+    let _hung_peers = fixture.backend.attestation_lock.write().await;
+    let count_assertions = || fixture.backend.ledger.lock().assertions.len();
+    let parts = old.chunks(AbsenceClaim::MAX_COUNT);
+    let _old_requests = Vec::from_iter(parts.map(|part| fixture.start_submit(part, 0)));
+    wait_until(|| count_assertions() == 4).await;
+    let recent = [sign_payment(&fixture, 0, 100, 0)];
+    (fixture.backend.ledger.lock().live_keys).insert(recent[0].as_ref().get_key());
+    let _recent_request = fixture.start_submit(&recent, 0);
+    wait_until(|| count_assertions() == 5).await;
+}
+
+#[tokio::test]
 async fn full_attestation_requests_of_one_client_are_open_concurrently() {
     let fixture = Fixture::start().await;
     advance_time(&fixture, WINDOW_MS);

@@ -25,6 +25,10 @@ pub use self::recovery::{
 };
 pub use self::sync::{SyncContent, SyncPayload, SyncReply, SyncRequest};
 
+/// As [`Message::Archived`], it tells a retired validator that the sender has read every block intact
+/// since its set took over (G5). Release 0.3.1 ignores that message, and never sends it.
+pub(crate) const VERIFIED_ARCHIVE_SLOT: Slot = Slot(0);
+
 /// Traffic classes, each with its own queue and connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
@@ -79,7 +83,8 @@ pub enum Message {
     Manifest(Manifest),
     /// The reply to [`Item::Batch`].
     Batch(Batch),
-    /// The reply to a request for items that the sender has only in its archive (R3).
+    /// The reply to a request for items that the sender has only in its archive (R3). Slot 0
+    /// instead confirms a verified archive to a retired validator (G5).
     Archived(Slot),
     /// Asks for finalized history (R10).
     SyncRequest(SyncRequest),

@@ -180,6 +180,7 @@ impl Replica {
         }
         let statuses = current
             .iter_validators()
+            .filter(|peer| self.verified_successors.contains(peer))
             .filter_map(|peer| context.peers.get_status(peer));
         let successors = statuses.filter(|status| {
             status.finalized.next() >= current.get_first_slot()

@@ -47,6 +47,7 @@ impl Restorer {
             key_generation: Default::default(),
             trusted_configuration,
             supported_versions: BTreeMap::new(),
+            verified_successors: Default::default(),
             applied_membership: None,
             is_stopped: false,
             instances: BTreeMap::new(),

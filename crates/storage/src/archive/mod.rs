@@ -17,6 +17,7 @@ mod segment_hashes;
 mod staging;
 mod status;
 mod table;
+mod verification;
 mod version_1;
 mod version_1_chain;
 mod writable_directory;
@@ -40,6 +41,7 @@ pub(crate) use segment::Source;
 pub use staging::StagedBatch;
 use staging::Staging;
 pub use status::{ScrubStatus, StorageStatus};
+use verification::Verification;
 use writer::SegmentWriter;
 
 use crate::{ColdStore, Result, StorageError};
@@ -70,6 +72,8 @@ struct State {
     scrub_growth_bytes: [u64; 2],
     /// The consecutive failures of each scrub pass.
     scrub_failure_counts: [[u32; 2]; 2],
+    /// `None` until the first step after a start.
+    verification: Option<Verification>,
     status: StorageStatus,
 }
 
@@ -87,6 +91,7 @@ impl Archive {
         StorageStatus {
             oldest_disk_operation_age: self.reader.directory.get_oldest_operation_age(),
             missing_slot_count: state.catalog.gaps.count_slots(),
+            unverified_slot_count: state.verification.map_or(0, |pass| pass.next_slot.0),
             last_cold_slot: state.catalog.last_cold_slot,
             cold_store: self.reader.cold_store.as_ref().map(ColdStore::get_status),
             ..state.status

@@ -21,6 +21,8 @@ pub struct StorageStatus {
     pub oldest_disk_operation_age: Duration,
     /// The slots that the archive lacks now.
     pub missing_slot_count: u64,
+    /// The slots that have yet to be read since the last change of the validator set.
+    pub unverified_slot_count: u64,
     /// The slots that were found damaged or lost.
     pub damaged_slot_count: u64,
     /// The missing slots that peers supplied.

@@ -21,10 +21,11 @@ impl LedgerReader {
         }
     }
 
-    /// Returns whether the check of `assertion` reads more than the live tables of the index.
+    /// Returns whether the check of `assertion` reads more than local blocks and the live tables of the index.
     pub fn needs_history(&self, assertion: &Assertion) -> bool {
-        let Assertion::Absences(claims) = assertion else {
-            return true;
+        let claims = match assertion {
+            Assertion::Absences(claims) => claims,
+            Assertion::Outcomes { slot, .. } => return !self.is_slot_local(*slot),
         };
         let state = self.get_state();
         let queries = claims

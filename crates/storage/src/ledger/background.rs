@@ -18,7 +18,8 @@ use crate::{IoPriority, Result};
 pub enum BackgroundTask {
     /// Makes the appended blocks durable.
     ArchiveSync,
-    /// Fills gaps from this validator's own files and cold store.
+    /// Fills gaps from this validator's own files and cold store, and reads every block after a
+    /// change of the validator set.
     ArchiveAdopt,
     /// Moves segments and their statement index to the cold store.
     ArchiveEvict,
@@ -82,12 +83,22 @@ impl Shared {
         }
     }
 
+    fn verify_archive(&self) -> Result<bool> {
+        let coin_public_key = self.get_state().get_configuration().get_coin_public_key();
+        // No validator has left the first set.
+        match coin_public_key == self.genesis.get_coin_public_key() {
+            true => Ok(false),
+            false => self.archive.verify_blocks(coin_public_key),
+        }
+    }
+
     pub fn run_step(&self, task: BackgroundTask) -> Result<bool> {
         let (archive, scrub_bytes) = (&self.archive, self.options.scrub_step_bytes);
         match task {
             BackgroundTask::ArchiveSync => _ = self.sync_archive()?,
             BackgroundTask::ArchiveAdopt => {
-                archive.adopt_stored_blocks(|slot| self.find_chain_hash(slot))?
+                archive.adopt_stored_blocks(|slot| self.find_chain_hash(slot))?;
+                return self.verify_archive();
             }
             // A start replays the slots after the flushed one, which must not wait for the cold store.
             BackgroundTask::ArchiveEvict => {

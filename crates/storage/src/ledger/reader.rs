@@ -48,6 +48,17 @@ impl LedgerReader {
         self.0.archive.get_status()
     }
 
+    /// Returns the number of the configuration in force if every block has been read intact since
+    /// its validator set replaced another, and 0 otherwise.
+    pub fn get_verified_configuration(&self) -> u64 {
+        let state = self.get_state();
+        let configuration = state.get_configuration();
+        match (self.0.archive).is_verified(configuration.get_coin_public_key()) {
+            true => configuration.get_number(),
+            false => 0,
+        }
+    }
+
     /// Returns whether a read of `slot` is certain to avoid the cold store.
     pub fn is_slot_local(&self, slot: Slot) -> bool {
         self.0.archive.get_tier(slot) == Tier::Local

@@ -553,16 +553,3 @@ fn bad_sector_in_an_object_is_repaired_and_an_unreadable_object_stops_no_scrub()
     machine.repair_ledger(&ledger);
     assert_eq!(count_local_segments(&machine), 2);
 }
-
-/// An open bug: `journal/bugs/kb35-retired-too-early.md`. A retirement trusts this count.
-#[test]
-#[should_panic = "a damaged block counts as stored"]
-fn damage_that_no_read_has_found_counts_as_missing() {
-    let (_machine, cold_disk, ledger) = prepare_ledger(40);
-    assert!(cold_disk.inject_fault(DiskFault::DeletedFile, &get_object_name(1)));
-    let count_missing_slots = || ledger.get_reader().get_status().missing_slot_count;
-    let count_before_scrub = count_missing_slots();
-    scrub_ledger(&ledger);
-    assert!(count_missing_slots() > 0);
-    assert!(count_before_scrub > 0, "a damaged block counts as stored");
-}

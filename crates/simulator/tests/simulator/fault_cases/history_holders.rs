@@ -1,5 +1,6 @@
 //! Validators whose restoration of old blocks is paused do not count as holders of the chain.
 
+use delmora_core::Retirement;
 use delmora_simulator::{
     Crash, DiskLoss, Fault, PlannedChange, RetiredBehavior, Scenario, Simulation, ValidatorSet,
     Verdict,
@@ -36,6 +37,50 @@ pub fn hand_over_to_a_set_without_cold_stores(mut scenario: Scenario) -> Verdict
     simulation.run_for(10_000)?;
     assert!((joining.iter()).all(|validator| count_missing_slots(&simulation, validator) > 0));
     simulation.require_reconfiguration()
+}
+
+#[test]
+fn a_validator_retires_only_after_its_successors_have_found_their_damage() -> Verdict {
+    let mut scenario = Scenario::new(1, 4).with_changes(1);
+    scenario.parameters.window = 8;
+    let mut simulation = start_network(scenario, 200_000)?;
+    let replacement = PlannedChange::ReplaceValidators {
+        added_count: 1,
+        removed_count: 1,
+    };
+    simulation.plan_change(0, replacement);
+    simulation.run_until(
+        "the joining validator has caught up",
+        60_000,
+        |simulation| {
+            (simulation.get_report(ValidatorIndex(4)))
+                .is_some_and(|report| report.finalized > Slot(700))
+        },
+    )?;
+    // Each block keeps an intact copy.
+    let validators = ValidatorSet::from(0..4);
+    for validator in validators.iter() {
+        simulation.damage_archive(validator, Slot(10 + u64::from(validator.0)));
+    }
+    simulation.run_until("a validator retires", 300_000, |simulation| {
+        (validators
+            .iter()
+            .filter_map(|validator| simulation.get_report(validator)))
+        .any(|report| report.retirement == Some(Retirement::Complete))
+    })?;
+    let repaired = (validators.iter())
+        .filter(|validator| {
+            simulation
+                .get_report(*validator)
+                .unwrap()
+                .retirement
+                .is_none()
+        })
+        .filter_map(|validator| simulation.get_storage_status(validator))
+        .filter(|status| status.restored_slot_count > 0);
+    // With the joining validator, they are a quorum.
+    assert!(repaired.count() >= 2, "a damaged block counts as stored");
+    Ok(())
 }
 
 #[test]

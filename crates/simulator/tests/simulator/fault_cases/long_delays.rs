@@ -57,12 +57,23 @@ fn a_hung_check_of_history_delays_no_check_of_the_live_index() -> Verdict {
         ..Scenario::new(1, 4)
     };
     let mut simulation = start_network(scenario, 3_000)?;
-    let outcomes = Assertion::Outcomes {
-        slot: Slot(1),
-        outcomes_root: Hash([0; 32]),
-    };
-    simulation.request_attestations(REQUESTER, outcomes);
-    simulation.run_for(1_000)?;
+    simulation.run_until("all evict the first segment", 300_000, |simulation| {
+        (simulation.get_all().iter())
+            .filter_map(|validator| simulation.get_storage_status(validator))
+            .all(|status| status.last_cold_slot > Slot(0))
+    })?;
+    // They exceed the limit on open requests.
+    for slot in (1..=24).map(Slot) {
+        let outcomes_root = Hash([0; 32]);
+        simulation.request_attestations(
+            REQUESTER,
+            Assertion::Outcomes {
+                slot,
+                outcomes_root,
+            },
+        );
+    }
+    simulation.run_for(500)?;
     request_absence(&mut simulation);
     simulation.run_for(1_000)?;
     assert_eq!(simulation.get_event_count(Event::AssertionAttested), 1);
