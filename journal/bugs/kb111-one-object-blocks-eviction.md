@@ -1,6 +1,6 @@
 # KB111: one cold object blocks the eviction of all later segments
 
-Open. Found by a model that read the fix of KB82.
+Found by a model that read the fix of KB82.
 
 ## Symptom
 
@@ -15,8 +15,13 @@ The cold store has an object for a local segment, and that object is unreadable 
 Evicting a later segment raises `last_cold_slot` above the skipped one. A read of such a slot falls back to the object if the local copy is damaged, and an object of a fork passes every checksum.
 With a trial change that continued after an error, `read_block` returned the fork's block for a lost local segment. An unreadable object can be a fork's too.
 
-A fix needs a durable set of segments whose object must not be read. The readers, the scrub's passes and `read_first_local_slot` must honor it, and release 0.3.1 would ignore it after a rollback.
+## Fix
+
+Before a segment is skipped, its last chain hash is stored, and a read accepts only an object with that end ([KB140](kb140-objects-of-a-fork.md)). The object is never replaced, and the store's status keeps its error.
+If the hash cannot be stored, the step ends there as before. Skipped segments count toward the pause of a restoration.
+
+Each skipped segment stays local until its object is moved away, so a fork's long history still takes its size on the disk.
 
 ## Tests
 
-`crates/storage/tests/storage/eviction.rs` has a `should_panic` test for each trigger. `lost_local_segment_is_not_read_from_an_object_of_another_chain` fails with the trial change.
+`crates/storage/tests/storage/eviction.rs` has a test for each trigger; both were expected failures. `lost_local_segment_is_not_read_from_an_object_of_another_chain` fails without the stored hash.

@@ -7,4 +7,4 @@
 - **Tests:** `empty_disk_does_not_adopt_the_history_of_a_fork`, `index_of_a_fork_is_discarded_with_its_history`.
 - **Cost:** an adoption waits for one block. A disk that is lost before the first start of this release rebuilds all history from blocks. A summary of another chain costs one block read in each history step during the rebuild.
 - **Limit:** history that an earlier release has adopted is not detected.
-- **Lead:** with the fork's cold store, `run_tasks` failed with `WrongBlock`, probably in the statement index. That was not examined, and the first test runs only the tasks of the archive and the transfer index.
+- **Also:** statement files and segments had the same defect ([KB140](kb140-objects-of-a-fork.md)).

@@ -14,3 +14,5 @@ Found by two model testers independently, on release 0.3.1.
 **Test.** `a_second_disk_replacement_is_urgent_until_a_quorum_holds_the_chain`. Both testers' scripts keep their oldest block.
 
 **Cost.** A restoring validator leaves its load balancer while `f` others are down or restoring.
+
+**Lookups afterwards.** Both scripts end with `indeterminate` lookups, while `/readyz` warns that the id history is being restored. It follows the blocks. In copies that wait, all four validators answered `finalized` 34 s and 70 s later, one run each on a loaded machine.

@@ -30,6 +30,10 @@ The tester's script passes: three of three such transfers are `expired` while th
 
 One more thread. Checks can take two fifths of a core instead of one fifth.
 
-## Still open
+## The shared limit
 
-A model tester hung the peers' cold store, and 24 concurrent old lookups made every fresh expiry `overloaded`: at the requester, both queues share 16 open requests. Left to try: a limit for each queue.
+A model tester hung the peers' cold store, and 24 concurrent old lookups made every fresh expiry `overloaded`: at the requester, both queues shared 16 open requests.
+The core's limit, the API's permits and each client's batcher now exist once for each scope, which the requester derives from its own index. The outcomes of a local slot of version 1 are checked in the first queue.
+
+Tests: `open_attestation_requests_for_history_delay_none_for_the_live_index` in the API, and the simulator's test above, now with 24 hung requests.
+The first queue holds up to 32 assertions for each requester instead of 16. With a cold store, history tables are local for only about 10 s, so what waits in the second queue needs that store.

@@ -163,7 +163,7 @@ impl BlockWriter {
             let is_range_sent = has_reached_end(sent_slot);
             if let Some(prover) = &mut prover
                 && let Some(proof) = prover
-                    .poll_proof(state, caller, sent_slot, is_range_sent)
+                    .poll_proof(state, caller, sent_slot, range.to)
                     .await?
             {
                 let frame = BlockStreamItem::Proof(proof).encode();

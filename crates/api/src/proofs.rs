@@ -84,23 +84,25 @@ impl StreamProver {
         self.next_checkpoint.is_some()
     }
 
-    /// Returns the proof that is due after the block of `sent_slot`, if any.
+    /// Returns the proof that is due after the block of `sent_slot`, if any. The range ends at `to`.
     pub async fn poll_proof(
         &mut self,
         state: &State,
         caller: &Caller,
         sent_slot: Slot,
-        is_range_sent: bool,
+        to: Option<Slot>,
     ) -> Result<Option<ChainProof>, ApiError> {
         if sent_slot == self.proved_slot {
             return Ok(None);
         }
-        if find_anchoring_slot(state, sent_slot).is_some() {
-            if sent_slot < self.proved_slot + ANCHOR_INTERVAL && !is_range_sent {
+        // A stream that has passed `to` on its way to a checkpoint ends once `to` has an anchor.
+        let last_slot = to.map_or(sent_slot, |to| to.min(sent_slot));
+        if find_anchoring_slot(state, last_slot).is_some() {
+            if last_slot < self.proved_slot + ANCHOR_INTERVAL && Some(last_slot) != to {
                 return Ok(None);
             }
-            *self = Self::new(sent_slot);
-            return load_anchor_proof(state, caller, sent_slot).await;
+            *self = Self::new(last_slot);
+            return load_anchor_proof(state, caller, last_slot).await;
         }
         (self.next_checkpoint)
             .take_if(|checkpoint| !is_signed_by_current_set(state, &checkpoint.signatures));

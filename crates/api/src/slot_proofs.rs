@@ -19,14 +19,24 @@ use crate::state::State;
 /// round trip unless the chain halts.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns the proof of a published `slot`.
-///
-/// Requests race to build it, because one that waited for another would wait in the queues of the
-/// other's client.
+/// Returns the proof of a published `slot`, and fails if it has none within [`PROOF_TIMEOUT`].
 pub(crate) async fn load_slot_proof(
     state: &State,
     caller: &Caller,
     slot: Slot,
+) -> Result<SharedProof, ApiError> {
+    wait_for_slot_proof(state, caller, slot, Some(PROOF_TIMEOUT)).await
+}
+
+/// Returns the proof of a published `slot`. A response that has started passes no `timeout`.
+///
+/// Requests race to build it, because one that waited for another would wait in the queues of the
+/// other's client.
+pub(crate) async fn wait_for_slot_proof(
+    state: &State,
+    caller: &Caller,
+    slot: Slot,
+    timeout: Option<Duration>,
 ) -> Result<SharedProof, ApiError> {
     let mut entry = state.proof_cache.get_entry(slot);
     if let Some(proof) = entry.proof.get() {
@@ -41,7 +51,7 @@ pub(crate) async fn load_slot_proof(
         let summary = state.chain.load_slot_summary(caller, slot).await?;
         let execution = match summary.get_commitment() {
             Some(commitment) => {
-                wait_for_execution_proof(state, caller, &entry, slot, commitment).await?
+                wait_for_execution_proof(state, caller, &entry, slot, commitment, timeout).await?
             }
             None => attest_outcomes(state, caller, slot).await?,
         };
@@ -68,8 +78,9 @@ async fn wait_for_execution_proof(
     entry: &ProofEntry,
     slot: Slot,
     commitment: SlotCommitment,
+    timeout: Option<Duration>,
 ) -> Result<ExecutionProof, ApiError> {
-    let deadline = Instant::now() + PROOF_TIMEOUT;
+    let deadline = timeout.map(|timeout| Instant::now() + timeout);
     let proof = loop {
         let certificate = entry.certificate.get();
         if let Some(certificate) = certificate
@@ -84,7 +95,7 @@ async fn wait_for_execution_proof(
         if let Some(proof) = load_proof(state, caller, slot).await? {
             break Box::new(proof);
         }
-        if Instant::now() >= deadline {
+        if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
             let detail = format!("the execution of slot {slot} has no proof yet");
             return Err(ApiError::service_unavailable(detail));
         }

@@ -18,7 +18,7 @@ use crate::format::Format;
 use crate::isolation::connection::Caller;
 use crate::isolation::memory::{Priority, Reservation};
 use crate::isolation::scheduler::WorkClass;
-use crate::slot_proofs::load_slot_proof;
+use crate::slot_proofs::{load_slot_proof, wait_for_slot_proof};
 use crate::state::State;
 
 /// Holds a proof of 100 validators and a few transfers.
@@ -273,7 +273,7 @@ impl StatementStream {
             }
             next_page = read_result?;
         }
-        let end = StatementFrame::End(load_slot_proof(&state, &caller, to).await?.value);
+        let end = StatementFrame::End(wait_for_slot_proof(&state, &caller, to, None).await?.value);
         append_frame(&mut self.output, self.format, &end);
         self.flush_output(&body).await
     }
@@ -304,7 +304,7 @@ impl StatementStream {
         let Some((_, path)) = self.load_head(slot).await? else {
             return Ok(false);
         };
-        let slot_proof = load_slot_proof(&self.state, &self.caller, slot)
+        let slot_proof = wait_for_slot_proof(&self.state, &self.caller, slot, None)
             .await?
             .value;
         let frame = StatementFrame::Proof(HeadProof { path, slot_proof });

@@ -30,7 +30,8 @@ pub struct Config {
     pub trusted_configuration: Option<TrustedConfiguration>,
     /// The directory of the WAL, the archive and the transfer index. An empty one is lost state.
     pub data_dir: PathBuf,
-    /// How fast the scrub reads archived blocks, locally and again in the cold store. Default: 2 MiB.
+    /// How much faster than the chain grows the scrub reads archived blocks, locally and again in the
+    /// cold store. Default: 2 MiB.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scrub_bytes_per_second: Option<NonZeroU64>,
     /// Links to the other validators.

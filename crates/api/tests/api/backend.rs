@@ -34,6 +34,7 @@ pub struct Ledger {
     pub is_history_missing: bool,
     pub history_query_count: usize,
     pub are_peers_silent: bool,
+    pub are_execution_votes_lost: bool,
     pub assertions: Vec<Assertion>,
     pub checkpoint: Option<Checkpoint>,
     pub submitted: Vec<Transfer>,

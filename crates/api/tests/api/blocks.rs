@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use delmora_types::api::{BlockStreamItem, BlockSummary, SlotAtTime};
-use delmora_types::{ChainProof, FinalizedBlock, Slot};
+use delmora_types::dealer::deal_network;
+use delmora_types::{ChainProof, ChainState, FinalizedBlock, Slot, build_checkpoint_message};
 use reqwest::Response;
 use serde::de::DeserializeOwned;
 
@@ -188,6 +189,38 @@ async fn a_stream_with_proofs_ends_with_one_that_covers_the_range() {
     fixture.set_checkpoint(16);
     assert_eq!(follower.describe_items(&fixture, 1).await, "P16");
     assert_eq!(bounded.describe_items(&fixture, 99).await, "B16 P16");
+}
+
+#[tokio::test]
+async fn a_change_of_the_set_does_not_extend_a_stream_beyond_a_window_past_its_range() {
+    let fixture = Fixture::start().await;
+    finalize_blocks(&fixture, 16);
+    fixture.set_checkpoint(16);
+    let fixture = fixture.restart().await;
+    let backend = &fixture.backend;
+    backend.ledger.lock().cold_slots.insert(Slot(15));
+    let slow_read = backend.cold_store_lock.write().await;
+    let mut reader = FrameReader::open(&fixture, "from=13&to=13&proofs=true").await;
+    assert_eq!(reader.describe_items(&fixture, 2).await, "B13 B14");
+
+    // A set of 10 needs 4 signers, so the checkpoint that the stream is approaching proves nothing.
+    finalize_blocks(&fixture, 2);
+    fixture.set_checkpoint(18);
+    let genesis = &fixture.network.genesis;
+    let larger = deal_network(
+        1,
+        genesis.get_parameters().clone(),
+        &[("region", "127.0.0.1:0"); 10],
+        4,
+    );
+    backend.executor.lock().state = ChainState::from_genesis(&larger.unwrap().genesis);
+    if let Some(checkpoint) = &mut backend.ledger.lock().checkpoint {
+        let network_id = genesis.get_network_id();
+        let message = build_checkpoint_message(&network_id, Slot(18), &checkpoint.chain_hash);
+        checkpoint.signatures = fixture.network.sign_message(&message, 4);
+    }
+    drop(slow_read);
+    assert_eq!(reader.describe_items(&fixture, 99).await, "B15 P13");
 }
 
 #[tokio::test]

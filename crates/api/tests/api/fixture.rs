@@ -175,8 +175,9 @@ impl Fixture {
         };
         let certified = CertifiedBlock { block, certificate };
         let finalized = self.backend.executor.lock().append_block(certified);
-        self.api
-            .publish_execution_certificate(self.network.certify_execution(&finalized));
+        if !ledger.are_execution_votes_lost {
+            (self.api).publish_execution_certificate(self.network.certify_execution(&finalized));
+        }
         let finalized = Arc::new(finalized);
         ledger.blocks.push(finalized.clone());
         ledger.states.push(self.backend.get_chain_state());

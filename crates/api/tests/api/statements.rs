@@ -280,3 +280,17 @@ async fn a_range_without_a_statement_gets_an_error() {
     .await;
     assert!(problem.detail.contains("protocol version 1"));
 }
+
+#[tokio::test]
+async fn a_started_statement_waits_for_a_late_proof() {
+    let fixture = start_chain().await;
+    fixture.backend.ledger.lock().are_execution_votes_lost = true;
+    fixture.finalize_block(&fixture.sign_transfers(0, [1]));
+    let range = build_range(0, LAST_SLOT, Some(LAST_SLOT + 1));
+    let (frames, ()) = tokio::join!(fetch_frames(&fixture, range), async {
+        // It exceeds the timeout for the proof of a receipt.
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        fixture.set_checkpoint(LAST_SLOT + 1);
+    });
+    assert!(matches!(frames.last(), Some(StatementFrame::End(_))));
+}

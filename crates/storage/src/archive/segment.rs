@@ -99,14 +99,25 @@ impl Segment {
     }
 
     pub fn read_summary(&self, slot: Slot) -> Result<Option<SlotSummary>> {
+        Ok((self.read_summary_bytes(slot)?)
+            .and_then(|(entry, bytes)| decode_summary(entry, &bytes)))
+    }
+
+    /// Returns `None` in a segment of version 2, whose summaries have no outcomes.
+    pub fn read_version_1_outcomes(&self, slot: Slot) -> Result<Option<Vec<u8>>> {
+        Ok((self.read_summary_bytes(slot)?)
+            .filter(|(entry, _)| entry.version_1_link.is_some())
+            .and_then(|(_, trailer)| version_1::decode_outcomes(&trailer)))
+    }
+
+    fn read_summary_bytes(&self, slot: Slot) -> Result<Option<(&TableEntry, Bytes)>> {
         let Some(entry @ TableEntry { summary, .. }) = self.get_table().entries.get(&slot) else {
             return Ok(None);
         };
         let bytes = self
             .source
             .read_range(summary.offset, summary.get_end_offset())?;
-        let bytes = summary.select_bytes(summary.offset, &bytes);
-        Ok(bytes.and_then(|bytes| decode_summary(entry, &bytes)))
+        Ok(Some(entry).zip(summary.select_bytes(summary.offset, &bytes)))
     }
 
     /// Returns the offset of the body too.

@@ -78,7 +78,11 @@ pub(super) fn decode_body(block: &[u8], trailer: &[u8]) -> Option<Body> {
     let (_, parts): (Header, _) = borsh::from_slice(block).ok()?;
     Some(Body {
         parts,
-        outcomes: borsh::from_slice::<Trailer>(trailer).ok()?.outcomes,
+        outcomes: decode_outcomes(trailer)?,
         execution: None,
     })
+}
+
+pub(super) fn decode_outcomes(trailer: &[u8]) -> Option<Vec<u8>> {
+    Some(borsh::from_slice::<Trailer>(trailer).ok()?.outcomes)
 }

@@ -50,6 +50,7 @@ use parking_lot::{FairMutex, Mutex, MutexGuard};
 pub use statistics::IndexStatistics;
 use table::Table;
 pub use tip::IndexTip;
+pub(crate) use version_1::discard_stale_version_1;
 
 use crate::file_system::Directory;
 use crate::{ColdStore, Result, StorageError};

@@ -17,8 +17,8 @@ pub struct LedgerOptions {
     pub sync_interval: Duration,
     /// Without one, every segment stays local.
     pub cold_store: Option<ColdStoreConfig>,
-    /// The bytes of blocks that the scrub reads in each step and tier. By default a step runs
-    /// every second.
+    /// The bytes of blocks that the scrub reads in each step and tier, beyond the chain's growth. By
+    /// default a step runs every second.
     pub scrub_step_bytes: u64,
     /// The restoration of old blocks pauses while this many of their bytes wait for the cold store.
     pub max_unevicted_bytes: u64,

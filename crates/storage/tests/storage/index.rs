@@ -1,10 +1,11 @@
 //! The transfer index within the ledger. `tests/index` has the tests of the index alone.
 
 use std::fs;
+use std::time::Duration;
 
 use delmora_storage::{
-    BackgroundTask, HistoryAnswer, HistoryQuery, IndexOptions, Ledger, MemoryFileSystem,
-    StorageError,
+    BackgroundTask, HistoryAnswer, HistoryQuery, IndexOptions, Ledger, LedgerOptions,
+    MemoryFileSystem, StorageError,
 };
 use delmora_types::{AbsenceClaim, Assertion, Outcome};
 use rand::rngs::SmallRng;
@@ -163,6 +164,57 @@ fn damaged_index_of_version_1_is_restored_from_the_blocks() {
         wait_until(|| ledger.get_reader().list_missing_ranges().is_empty());
         fixture.check_reader(&ledger.get_reader());
     }
+}
+
+/// Returns page 2 of the sample, which belongs to partition 4, to its state before one insertion.
+fn remove_entry_of_version_1(fixture: &Fixture) {
+    let (header_bytes, entry_bytes) = (41, 40);
+    let database =
+        rusqlite::Connection::open(fixture.get_data_path().join("index/v1.sqlite")).unwrap();
+    let query = "SELECT content FROM pages WHERE rowid = 2";
+    let mut page: Vec<u8> = database.query_row(query, [], |row| row.get(0)).unwrap();
+    page.drain(header_bytes..header_bytes + entry_bytes);
+    page[header_bytes - 1] -= 1;
+    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&page[8..], 4);
+    page[..8].copy_from_slice(&checksum.to_be_bytes());
+    let statement = "UPDATE pages SET content = ?1 WHERE rowid = 2";
+    database.execute(statement, [page]).unwrap();
+}
+
+#[test]
+fn index_of_version_1_is_migrated_unless_it_has_a_stale_page() {
+    for is_stale in [false, true] {
+        let (fixture, config) = load_sample("ledger-v1", None);
+        if is_stale {
+            remove_entry_of_version_1(&fixture);
+        }
+        let options = LedgerOptions {
+            sync_interval: Duration::from_secs(86_400),
+            cold_store: Some(config),
+            ..LedgerOptions::default()
+        };
+        let ledger = fixture.try_open(options).unwrap();
+        let reader = ledger.get_reader();
+        // A chain as short as the sample's is replayed at the start.
+        let replayed_count = reader.get_index_statistics().insertion_count;
+        while ledger.run_step(BackgroundTask::IndexRefill).unwrap() {}
+        fixture.check_reader(&reader);
+        let block_updates = fixture.blocks.iter().flat_map(|block| &block.outcomes);
+        let applied_count = block_updates
+            .filter(|outcome| **outcome == Outcome::Applied)
+            .count();
+        assert_eq!(replayed_count == applied_count as u64, is_stale);
+    }
+}
+
+/// An open bug: `journal/bugs/kb26-stale-index.md`.
+#[test]
+#[should_panic = "the index lacks an entry"]
+fn stale_page_of_version_1_is_found_without_the_cold_store() {
+    let (fixture, _) = load_sample("ledger-v1", None);
+    remove_entry_of_version_1(&fixture);
+    let result = fixture.is_index_correct(&fixture.open_manual_ledger().get_reader());
+    assert!(!matches!(result, Ok(false)), "the index lacks an entry");
 }
 
 /// A copy of a running validator has each file from another moment.
