@@ -6,7 +6,7 @@ Found by a model tester, on release 0.3.1, with two triggers.
 
 **Cause.** `has_all_history` was derived from the list of gaps that peers should fill. That list omits a gap while restored blocks await eviction, and while the adoption step examines it.
 
-**Fix.** `GapReport` states completeness separately, from the count of missing slots and the index's live gaps. A failing cold store that holds blocks also clears it.
+**Fix.** `GapReport` states completeness separately, from the count of missing slots and the index's live gaps. A failing cold store that holds blocks also clears it, as does one with a request older than 20 s, which a later model tester noticed.
 The report carries the ledger's last slot, so one from before a state sync cannot overwrite the gaps of that sync, and `Input::Restored` updates the flag too.
 
 **Test.** `hand_over_to_a_set_without_cold_stores`. The simulator's retirement invariant now requires the successors' blocks, and fails under the mutation `ignore-paused-gaps`. Both of the tester's scripts keep every block.

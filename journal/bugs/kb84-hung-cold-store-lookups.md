@@ -37,3 +37,8 @@ The core's limit, the API's permits and each client's batcher now exist once for
 
 Tests: `open_attestation_requests_for_history_delay_none_for_the_live_index` in the API, and the simulator's test above, now with 24 hung requests.
 The first queue holds up to 32 assertions for each requester instead of 16. With a cold store, history tables are local for only about 10 s, so what waits in the second queue needs that store.
+
+## Submissions
+
+A model that reviewed the promises noted that a repeat got `indeterminate` from a store slower than 1.5 s, whatever its `timeout_ms`. It now waits that long, which also delays the other results of its request while the store hangs.
+Test: `a_submitted_repeat_waits_for_a_slow_history_until_its_timeout`.

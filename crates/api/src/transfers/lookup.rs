@@ -62,7 +62,7 @@ pub(crate) async fn look_up_claims(
     }
 
     let live_entries = Vec::from_iter(query_indices.iter().map(|index| entries[*index]));
-    let findings = search_history(state, caller, &queries, &live_entries).await?;
+    let findings = search_history(state, caller, &queries, &live_entries, Instant::now()).await?;
     let (mut absences, mut searched_uses) = (Vec::new(), Vec::new());
     for (index, finding) in query_indices.into_iter().zip(findings) {
         let (claim, answer) = (claims[index], &mut answers[index]);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use delmora_types::{HistoryAnswer, HistoryQuery, IndexEntry, TransferKey};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::error::{ApiError, log_storage_failure};
 use crate::isolation::connection::Caller;
@@ -47,7 +47,7 @@ pub(super) async fn search_index(
 }
 
 /// Answers `queries`, whose deadlines the caller has seen to be past. `live_entries` has the index
-/// entry of each query's key.
+/// entry of each query's key. The history's timeout lasts at least until `wait_until`.
 ///
 /// Where the history cannot tell, an entry is the answer if it spans the deadline from its block's
 /// timestamp on: an earlier entry that reached the deadline would have made that block skip the key.
@@ -56,8 +56,9 @@ pub(super) async fn search_history(
     caller: &Caller,
     queries: &[HistoryQuery],
     live_entries: &[Option<IndexEntry>],
+    wait_until: Instant,
 ) -> Result<Vec<Finding>, ApiError> {
-    let mut findings = read_history(state, caller, queries).await?;
+    let mut findings = read_history(state, caller, queries, wait_until).await?;
     let mut candidates_by_slot = BTreeMap::<_, Vec<_>>::new();
     for (index, (query, entry)) in queries.iter().zip(live_entries).enumerate() {
         if let (Err(_), Some(deadline_ms), Some(entry)) =
@@ -87,6 +88,7 @@ async fn read_history(
     state: &State,
     caller: &Caller,
     queries: &[HistoryQuery],
+    wait_until: Instant,
 ) -> Result<Vec<Finding>, ApiError> {
     let mut findings = Vec::with_capacity(queries.len());
     for part in queries.chunks(QUERIES_PER_JOB) {
@@ -98,10 +100,16 @@ async fn read_history(
         };
         let job = caller.run_job(class, move || backend.look_up_history(&job_queries));
         let max_duration = HISTORY_TIMEOUT + HISTORY_TIMEOUT_PER_KEY * part.len() as u32;
-        let answers = match timeout(max_duration, job)
-            .await
-            .unwrap_or_else(|error| Ok(Err(error.into())))?
-        {
+        let timer = async {
+            sleep(max_duration).await;
+            (state.shutdown.run_until_cancelled(sleep_until(wait_until))).await
+        };
+        let result = tokio::select! {
+            biased;
+            result = job => result?,
+            _ = timer => Err("the search timed out".into()),
+        };
+        let answers = match result {
             Ok(answers) => answers,
             Err(cause) => {
                 log_storage_failure("read the history of transfers", cause);

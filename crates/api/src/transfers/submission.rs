@@ -170,8 +170,10 @@ impl Submission<'_> {
             let (queries, live_entries): (Vec<_>, Vec<_>) = (transfers.iter().zip(&entries))
                 .filter_map(|(item, entry)| Some((build_query(item)?, *entry)))
                 .unzip();
-            let mut history =
-                (search_history(state, caller, &queries, &live_entries).await?).into_iter();
+            let wait_until = self.arrival + self.wait_timeout;
+            let mut history = (search_history(state, caller, &queries, &live_entries, wait_until)
+                .await?)
+                .into_iter();
             let parameters = tip.get_configuration().get_parameters();
             let mut findings: Vec<Finding> = Vec::new();
             for (item, entry) in transfers.iter().zip(entries) {

@@ -359,6 +359,24 @@ async fn a_hung_history_is_indeterminate_and_delays_no_recent_answer() {
 }
 
 #[tokio::test]
+async fn a_submitted_repeat_waits_for_a_slow_history_until_its_timeout() {
+    let fixture = Fixture::start().await;
+    let transfers = [sign_payment(&fixture, 1, 100, 0)];
+    finalize_next(&fixture, &[&transfers[0]], 0);
+    advance_time(&fixture, 3 * WINDOW_MS);
+    let slow_cold_store = fixture.backend.cold_store_lock.write().await;
+    let waiting = fixture.start_submit(&transfers, LONG_TIMEOUT_MS);
+    for _ in 0..2 {
+        assert_eq!(
+            fixture.submit_now(&transfers).await[0].status,
+            Indeterminate
+        );
+    }
+    drop(slow_cold_store);
+    assert_eq!(waiting.await.unwrap()[0].status, Finalized);
+}
+
+#[tokio::test]
 async fn a_pending_transfer_that_a_skipped_slot_applied_is_not_expired() {
     let fixture = Fixture::start().await;
     let transfers = [sign_payment(&fixture, 1, 100, 0)];

@@ -3,8 +3,6 @@
 //! They leave `/readyz` at 200, because one cause, such as a shared cold store, would otherwise
 //! remove every validator from its load balancer at once.
 
-use std::time::Duration;
-
 use delmora_network::PeerCounters;
 use delmora_storage::{ColdStoreStatus, get_async_read_error};
 use delmora_types::ValidatorIndex;
@@ -18,7 +16,6 @@ use super::progress::{
 use crate::state::SharedState;
 
 /// The cold store counts as hung when a request takes this long.
-const HUNG_COLD_STORE_THRESHOLD: Duration = Duration::from_secs(20);
 
 fn list_peers(state: &SharedState, is_listed: fn(&PeerCounters) -> bool) -> Vec<ValidatorIndex> {
     let peers = state
@@ -41,7 +38,7 @@ pub(crate) fn has_duplicate_key(state: &SharedState) -> bool {
 }
 
 pub(crate) fn describe_cold_store_failure(status: &ColdStoreStatus) -> Option<String> {
-    if status.oldest_request_age > HUNG_COLD_STORE_THRESHOLD {
+    if status.is_hung() {
         return Some(format!(
             "cold store hung: a request has not returned for {} s",
             status.oldest_request_age.as_secs()

@@ -24,6 +24,7 @@ use crate::{File, Result, StorageError};
 
 /// Size of one upload part; S3 requires at least 5 MiB.
 pub(crate) const PART_BYTES: usize = 8 << 20;
+const HUNG_REQUEST_THRESHOLD: Duration = Duration::from_secs(20);
 
 /// The health of a [`ColdStore`]. Counts start with the process.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -34,6 +35,18 @@ pub struct ColdStoreStatus {
     pub uploaded_bytes: u64,
     /// Zero if no request is running.
     pub oldest_request_age: Duration,
+}
+
+impl ColdStoreStatus {
+    /// Returns whether a request has been running for far longer than a working store needs.
+    pub fn is_hung(&self) -> bool {
+        self.oldest_request_age > HUNG_REQUEST_THRESHOLD
+    }
+
+    /// Returns whether the objects must count as unreadable.
+    pub fn is_failing(&self) -> bool {
+        self.error.is_some() || self.is_hung()
+    }
 }
 
 #[derive(Default)]
@@ -176,4 +189,21 @@ fn read_part(file: &File, offset: u64, file_length: u64) -> Result<Bytes> {
         return Err(error).with_path(file.get_path());
     }
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hung_store_is_failing_before_its_request_times_out() {
+        let build_status = |age_s| ColdStoreStatus {
+            oldest_request_age: Duration::from_secs(age_s),
+            ..ColdStoreStatus::default()
+        };
+        assert_eq!(
+            [1, 21].map(|age_s| build_status(age_s).is_failing()),
+            [false, true]
+        );
+    }
 }
