@@ -15,8 +15,6 @@ use super::progress::{
 };
 use crate::state::SharedState;
 
-/// The cold store counts as hung when a request takes this long.
-
 fn list_peers(state: &SharedState, is_listed: fn(&PeerCounters) -> bool) -> Vec<ValidatorIndex> {
     let peers = state
         .network
