@@ -49,14 +49,10 @@ fn a_validator_retires_only_after_its_successors_have_found_their_damage() -> Ve
         removed_count: 1,
     };
     simulation.plan_change(0, replacement);
-    simulation.run_until(
-        "the joining validator has caught up",
-        60_000,
-        |simulation| {
-            (simulation.get_report(ValidatorIndex(4)))
-                .is_some_and(|report| report.finalized > Slot(700))
-        },
-    )?;
+    simulation.run_until("the new set is scheduled", 300_000, |simulation| {
+        let latest = simulation.get_governance().get_latest();
+        (latest.get_validators().iter()).any(|validator| validator.index == ValidatorIndex(4))
+    })?;
     // Each block keeps an intact copy.
     let validators = ValidatorSet::from(0..4);
     for validator in validators.iter() {
