@@ -95,11 +95,16 @@ impl Simulation {
 
     /// Inverts one byte of the record of `slot`, wherever `validator` stores it.
     pub fn damage_archive(&mut self, validator: ValidatorIndex, slot: Slot) {
+        self.nodes[validator.to_usize()].may_lack_blocks = true;
+        self.damage_archive_unchecked(validator, slot);
+    }
+
+    /// Like [`Self::damage_archive`], but no invariant reads the block, so only `validator` can find the damage.
+    pub fn damage_archive_unchecked(&mut self, validator: ValidatorIndex, slot: Slot) {
         self.trace(format_args!("v{validator} archive damaged at slot {slot}"));
         self.summary.count_injection("damage_archive");
         let link = borsh::to_vec(&self.chain.get_link(slot)).expect("a link is encodable");
-        let node = &mut self.nodes[validator.to_usize()];
-        node.may_lack_blocks = true;
+        let node = &self.nodes[validator.to_usize()];
         let damage_copies = || -> delmora_storage::Result<()> {
             let archive = node
                 .disk

@@ -56,7 +56,7 @@ fn a_validator_retires_only_after_its_successors_have_found_their_damage() -> Ve
     // Each block keeps an intact copy.
     let validators = ValidatorSet::from(0..4);
     for validator in validators.iter() {
-        simulation.damage_archive(validator, Slot(10 + u64::from(validator.0)));
+        simulation.damage_archive_unchecked(validator, Slot(10 + u64::from(validator.0)));
     }
     simulation.run_until("a validator retires", 300_000, |simulation| {
         (validators
