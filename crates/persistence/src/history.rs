@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use delmora_core::{GapReport, History, Restoration};
+use delmora_core::{CheckScope, GapReport, History, Restoration};
 use delmora_storage::{LedgerReader, Result};
-use delmora_types::{ChainState, FinalizedBlock, Hash, Slot, SlotCommitment};
+use delmora_types::{Assertion, ChainState, FinalizedBlock, Hash, Slot, SlotCommitment};
 
 /// The history in a ledger. Storage itself reports why a read fails.
 pub struct LedgerHistory<'a> {
@@ -54,13 +54,22 @@ impl History for LedgerHistory<'_> {
 pub fn build_gap_report(reader: &LedgerReader) -> GapReport {
     let (last_slot, status) = (reader.get_last_slot(), reader.get_status());
     let has_unreadable_blocks = status.last_cold_slot > Slot(0)
-        && (status.cold_store).is_some_and(|store| store.error.is_some());
+        && (status.cold_store).is_some_and(|store| store.is_failing());
     GapReport {
         last_slot,
         gaps: reader.list_gaps(),
         has_all_history: status.missing_slot_count == 0
             && reader.list_missing_ranges().is_empty()
             && !has_unreadable_blocks,
+        verified_configuration: reader.get_verified_configuration(),
+    }
+}
+
+/// Returns what the check of `assertion` would read, without I/O.
+pub fn find_check_scope(reader: &LedgerReader, assertion: &Assertion) -> CheckScope {
+    match reader.needs_history(assertion) {
+        true => CheckScope::History,
+        false => CheckScope::LiveIndex,
     }
 }
 

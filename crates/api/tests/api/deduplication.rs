@@ -359,6 +359,24 @@ async fn a_hung_history_is_indeterminate_and_delays_no_recent_answer() {
 }
 
 #[tokio::test]
+async fn a_submitted_repeat_waits_for_a_slow_history_until_its_timeout() {
+    let fixture = Fixture::start().await;
+    let transfers = [sign_payment(&fixture, 1, 100, 0)];
+    finalize_next(&fixture, &[&transfers[0]], 0);
+    advance_time(&fixture, 3 * WINDOW_MS);
+    let slow_cold_store = fixture.backend.cold_store_lock.write().await;
+    let waiting = fixture.start_submit(&transfers, LONG_TIMEOUT_MS);
+    for _ in 0..2 {
+        assert_eq!(
+            fixture.submit_now(&transfers).await[0].status,
+            Indeterminate
+        );
+    }
+    drop(slow_cold_store);
+    assert_eq!(waiting.await.unwrap()[0].status, Finalized);
+}
+
+#[tokio::test]
 async fn a_pending_transfer_that_a_skipped_slot_applied_is_not_expired() {
     let fixture = Fixture::start().await;
     let transfers = [sign_payment(&fixture, 1, 100, 0)];
@@ -457,6 +475,23 @@ async fn transfers_that_expire_together_share_attestations() {
         assert_proved(&fixture, &result, transfer);
     }
     assert!(fixture.backend.ledger.lock().assertions.len() < 20);
+}
+
+#[tokio::test]
+async fn open_attestation_requests_for_history_delay_none_for_the_live_index() {
+    let fixture = Fixture::start().await;
+    advance_time(&fixture, WINDOW_MS);
+    let ids = 1..=4 * AbsenceClaim::MAX_COUNT as u128;
+    let old = Vec::from_iter(ids.map(|id| sign_payment(&fixture, id, 100, 0)));
+    let _hung_peers = fixture.backend.attestation_lock.write().await;
+    let count_assertions = || fixture.backend.ledger.lock().assertions.len();
+    let parts = old.chunks(AbsenceClaim::MAX_COUNT);
+    let _old_requests = Vec::from_iter(parts.map(|part| fixture.start_submit(part, 0)));
+    wait_until(|| count_assertions() == 4).await;
+    let recent = [sign_payment(&fixture, 0, 100, 0)];
+    (fixture.backend.ledger.lock().live_keys).insert(recent[0].as_ref().get_key());
+    let _recent_request = fixture.start_submit(&recent, 0);
+    wait_until(|| count_assertions() == 5).await;
 }
 
 #[tokio::test]

@@ -13,9 +13,11 @@ mod reader;
 mod record;
 mod scrub;
 mod segment;
+mod segment_hashes;
 mod staging;
 mod status;
 mod table;
+mod verification;
 mod version_1;
 mod version_1_chain;
 mod writable_directory;
@@ -25,7 +27,7 @@ use std::collections::BTreeSet;
 
 use catalog::{Catalog, CatalogFiles};
 use delmora_types::api::BlockSummary;
-use delmora_types::{FinalizedBlock, Slot};
+use delmora_types::{FinalizedBlock, Hash, Slot};
 pub(crate) use extent::Extent;
 use layout::ARCHIVE_DIRECTORY;
 pub use layout::SLOTS_PER_SEGMENT;
@@ -39,6 +41,7 @@ pub(crate) use segment::Source;
 pub use staging::StagedBatch;
 use staging::Staging;
 pub use status::{ScrubStatus, StorageStatus};
+use verification::Verification;
 use writer::SegmentWriter;
 
 use crate::{ColdStore, Result, StorageError};
@@ -61,12 +64,16 @@ struct State {
     suspect_segments: BTreeSet<u64>,
     /// The first slot of a gap that is being filled from this validator's own storage.
     adopting_slot: Option<Slot>,
-    /// Bytes restored since the last eviction that left no segment due.
+    /// Restored bytes that exceed the local budget, or that no eviction step has measured yet.
     unevicted_restored_bytes: u64,
     /// What each scrub pass has spent beyond the budgets of its steps, by tier and depth.
     scrub_excess_costs: [[u64; 2]; 2],
+    /// The bytes of the blocks committed since the last scrub step of each tier.
+    scrub_growth_bytes: [u64; 2],
     /// The consecutive failures of each scrub pass.
     scrub_failure_counts: [[u32; 2]; 2],
+    /// `None` until the first step after a start.
+    verification: Option<Verification>,
     status: StorageStatus,
 }
 
@@ -84,6 +91,7 @@ impl Archive {
         StorageStatus {
             oldest_disk_operation_age: self.reader.directory.get_oldest_operation_age(),
             missing_slot_count: state.catalog.gaps.count_slots(),
+            unverified_slot_count: state.verification.map_or(0, |pass| pass.next_slot.0),
             last_cold_slot: state.catalog.last_cold_slot,
             cold_store: self.reader.cold_store.as_ref().map(ColdStore::get_status),
             ..state.status
@@ -118,6 +126,25 @@ impl Archive {
 
     pub fn read_block_summary(&self, slot: Slot) -> Result<BlockSummary> {
         self.read_slot(slot, Segment::read_block_summary)
+    }
+
+    /// Returns the chain hash of `slot`, unless that slot and the next one are both missing.
+    pub fn find_chain_hash(&self, slot: Slot) -> Result<Option<Hash>> {
+        if slot > self.get_last_slot() {
+            return Ok(None);
+        }
+        match self.find_slot(slot, Segment::read_summary)? {
+            Some(summary) => Ok(Some(summary.link.chain_hash)),
+            None => self.find_hash_from_next_slot(slot),
+        }
+    }
+
+    fn find_hash_from_next_slot(&self, slot: Slot) -> Result<Option<Hash>> {
+        if slot >= self.get_last_slot() {
+            return Ok(None);
+        }
+        let summary = self.find_slot(slot.next(), Segment::read_summary)?;
+        Ok(summary.map(|summary| summary.parent_chain_hash))
     }
 
     fn read_slot<T>(

@@ -24,16 +24,29 @@ use crate::{File, Result, StorageError};
 
 /// Size of one upload part; S3 requires at least 5 MiB.
 pub(crate) const PART_BYTES: usize = 8 << 20;
+const HUNG_REQUEST_THRESHOLD: Duration = Duration::from_secs(20);
 
 /// The health of a [`ColdStore`]. Counts start with the process.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ColdStoreStatus {
-    /// Why the last request failed, or else the last upload, or else why eviction has stopped.
+    /// Why the last request failed, or else the last upload, or else why a segment stays local.
     pub error: Option<String>,
     pub failure_count: u64,
     pub uploaded_bytes: u64,
     /// Zero if no request is running.
     pub oldest_request_age: Duration,
+}
+
+impl ColdStoreStatus {
+    /// Returns whether a request has been running for far longer than a working store needs.
+    pub fn is_hung(&self) -> bool {
+        self.oldest_request_age > HUNG_REQUEST_THRESHOLD
+    }
+
+    /// Returns whether the objects must count as unreadable.
+    pub fn is_failing(&self) -> bool {
+        self.error.is_some() || self.is_hung()
+    }
 }
 
 #[derive(Default)]
@@ -128,15 +141,9 @@ impl ColdStore {
         self.record_result(self.backend.remove_object(name))
     }
 
-    /// Fails if `name` is an object of another chain. The status shows that until a call with `None`.
-    pub(crate) fn report_conflict(&self, name: Option<String>) -> Result<()> {
-        let error = name.map(|name| {
-            build_error(format!(
-                "object {name} holds blocks of another chain; eviction waits until it is moved away"
-            ))
-        });
-        self.statistics.lock().conflict_error = error.as_ref().map(StorageError::to_string);
-        error.map_or(Ok(()), Err)
+    /// Sets or clears the `error` of an object that keeps its segment from being evicted.
+    pub(crate) fn report_conflict(&self, error: Option<&StorageError>) {
+        self.statistics.lock().conflict_error = error.map(StorageError::to_string);
     }
 
     /// Requires that the bucket or directory exists and can be listed.
@@ -182,4 +189,21 @@ fn read_part(file: &File, offset: u64, file_length: u64) -> Result<Bytes> {
         return Err(error).with_path(file.get_path());
     }
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hung_store_is_failing_before_its_request_times_out() {
+        let build_status = |age_s| ColdStoreStatus {
+            oldest_request_age: Duration::from_secs(age_s),
+            ..ColdStoreStatus::default()
+        };
+        assert_eq!(
+            [1, 21].map(|age_s| build_status(age_s).is_failing()),
+            [false, true]
+        );
+    }
 }
