@@ -18,5 +18,6 @@
 **Tests.** `lagging_endpoints.rs` in `crates/delmora/tests/testbed`. `a_suspension_is_signed_at_once_for_each_stated_count` uses a window that outlasts the command, so it needs no limit on time.
 
 **Limit.** One liar stops `propose` until it is unlisted, or `f + 1` others are listed: with one status for each of two numbers, either can be the true one. If only liars are current, their number is used.
+`one_of_two_validators_cannot_block_a_proposal` is expected to fail.
 
 **Cost.** A hung listed validator adds 2 s to each poll. Repeating a finished command fails in a halt, or if this machine's clock is ahead by more than `--timeout`.

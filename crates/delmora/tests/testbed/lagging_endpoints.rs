@@ -179,6 +179,20 @@ fn one_of_two_validators_cannot_lower_the_change_number() {
     assert_prints(path, propose, "wrote change-3.json");
 }
 
+/// A limit: `journal/bugs/kb99-stale-change-status.md`.
+#[test]
+#[should_panic = "change number is not confirmed"]
+fn one_of_two_validators_cannot_block_a_proposal() {
+    let (network, _validators, directory) = start_network();
+    let (path, runtime) = (directory.path(), Runtime::new().unwrap());
+    let healthy = network.hosts[0].api_address.as_str();
+    let overrides = [("next_change_number", 9), ("finalized_slot", u64::MAX)];
+    let liar = start_stale_endpoint(&runtime, healthy, &overrides);
+    write_client_config(path, "member", &[(3, &liar), (0, healthy)]);
+    let propose = "configuration propose --suspend-member 0 --config member.toml";
+    assert_prints(path, propose, "wrote change-1.json");
+}
+
 /// A window outlasts the command, so a record that waits for the median's proof is never sent.
 #[test]
 fn a_suspension_is_signed_at_once_for_each_stated_count() {
