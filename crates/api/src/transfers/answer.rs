@@ -3,8 +3,11 @@
 use delmora_types::api::{TransferResult, TransferStatus};
 use delmora_types::{Fingerprints, IndexEntry, Outcome, ReceiptPaths, Slot, TransferKey};
 
-/// The memory of one answer with its Merkle paths and its binary encoding, if it shares neither.
-pub(super) const ANSWER_BYTES: usize = size_of::<Answer>() + 2048;
+/// The memory of one answer's Merkle paths and its binary encoding, if it shares neither and its
+/// batch has no skipped transfers.
+pub(super) const PATH_BYTES: usize = 2048;
+/// The memory of one such answer.
+pub(super) const ANSWER_BYTES: usize = size_of::<Answer>() + PATH_BYTES;
 
 #[derive(Clone)]
 pub(super) struct Answer {

@@ -6,12 +6,14 @@ use bytes::Bytes;
 use delmora_types::{ReceiptPaths, Slot, Transfer, TransferKey};
 use parking_lot::Mutex;
 
-use crate::isolation::memory::ConnectionMemory;
+use crate::isolation::memory::{ConnectionMemory, Priority, Reservation};
 
 /// Holds the paths of a full lookup whose transfers have up to 3 kB each.
 const PATH_CACHE_BYTES: usize = 4 << 20;
 /// The memory of an entry in both tables, with their spare capacity.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
+/// The memory of a decoded entry and its encoding in a response, as a multiple of the entry's size.
+const COPY_SIZE_FACTOR: usize = 3;
 
 type Key = (Slot, TransferKey);
 
@@ -28,9 +30,16 @@ struct Tables {
 }
 
 impl PathCache {
-    pub fn get_paths(&self, key: Key) -> Option<(ReceiptPaths, Transfer)> {
-        let tables = self.0.lock();
-        Some(borsh::from_slice(tables.entries.get(&key)?).expect("insert_paths encoded the entry"))
+    /// Returns a copy that is charged to `reservation`. If that lacks the memory, the caller reads
+    /// the block, whose paths share the outcomes of their batch.
+    pub fn get_paths(
+        &self,
+        key: Key,
+        reservation: &Reservation,
+    ) -> Option<(ReceiptPaths, Transfer)> {
+        let bytes = self.0.lock().entries.get(&key)?.clone();
+        (reservation.add_bytes(COPY_SIZE_FACTOR * bytes.len(), Priority::Cache)).ok()?;
+        Some(borsh::from_slice(&bytes).expect("insert_paths encoded the entry"))
     }
 
     pub fn insert_paths(

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_types::{FinalizedBlock, ReceiptBuilder, ReceiptPaths, Slot, TransferRef};
+use delmora_types::{FinalizedBlock, Receipt, ReceiptBuilder, ReceiptPaths, Slot, TransferRef};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::answer::{ANSWER_BYTES, Answer};
+use super::answer::{ANSWER_BYTES, Answer, PATH_BYTES};
 use super::path_search::PathSearch;
 use crate::error::ApiError;
 use crate::isolation::connection::Caller;
@@ -59,7 +59,11 @@ pub(super) async fn attach_receipts(
                 deadline = Instant::now() + RECEIPT_TIMEOUT
             }
             Ok(Ok(())) => {}
-            Ok(Err(error)) => failures.push((error, indices)),
+            Ok(Err(error)) => {
+                // At once, because their receipts may be uncharged.
+                (indices.iter()).for_each(|index| answers[*index].result.receipt = None);
+                failures.push((error, indices));
+            }
             Err(_) => {
                 let detail = format!(
                     "a receipt's block or proof was not available within {RECEIPT_TIMEOUT:?}"
@@ -137,7 +141,11 @@ async fn attach_slot_receipts(
             && answer.paths.is_none()
             && let Some(key) = answer.get_key()
         {
-            match state.chain.path_cache.get_paths((slot, key)) {
+            match state
+                .chain
+                .path_cache
+                .get_paths((slot, key), &caller.reservation)
+            {
                 Some(value) => read.push((index, value)),
                 None => unread.push((key, index)),
             }
@@ -190,7 +198,17 @@ async fn attach_slot_receipts(
             result.repeat_receipt = Some(Box::new(build_receipt(repeat.1)));
         }
     }
-    Ok(())
+    let results = indices.iter().map(|index| &answers[*index].result);
+    let receipts = results
+        .filter(|result| result.slot == Some(slot))
+        .flat_map(|result| &result.receipt);
+    // A batch's proof lists its skipped transfers, and is also encoded.
+    let byte_count =
+        (2 * Receipt::sum_shared_bytes(receipts)).saturating_sub(indices.len() * PATH_BYTES);
+    match byte_count {
+        0 => Ok(()),
+        _ => (caller.reservation).add_bytes(byte_count, Priority::Completion),
+    }
 }
 
 /// Requests race to run `search`, so that none waits in the queues of another client.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_types::Transfer;
 use delmora_types::api::LookupRequest;
+use delmora_types::{Batch, SkippedTransfer, Transfer, TransferBody, View};
 use reqwest::RequestBuilder;
 
 use crate::fixture::*;
@@ -63,4 +63,52 @@ async fn the_retry_of_a_cancelled_lookup_makes_progress() {
         }
     }
     panic!("every attempt timed out");
+}
+
+const CONFLICT_COUNT: usize = 300;
+const SKIPPED_BYTES: usize = CONFLICT_COUNT * size_of::<SkippedTransfer>();
+
+/// Finalizes a transfer in a batch of conflicts. Also returns a transfer of an older block.
+async fn start_with_conflicts() -> (Arc<Fixture>, Vec<Transfer>, Transfer) {
+    let fixture = Fixture::start().await;
+    let ids = 0..CONFLICT_COUNT as u128;
+    let mut used = fixture.sign_transfers(0, ids.clone());
+    fixture.finalize_block(&used);
+    let conflicts = Vec::from_iter(ids.map(|id| {
+        fixture.sign_body(&TransferBody {
+            amount_minor: 1,
+            ..build_body(0, id)
+        })
+    }));
+    let paid = fixture.sign_transfers(0, [1000]);
+    let batch = Batch::from_transfers(&[conflicts, paid.clone()].concat());
+    fixture.execute_batches(vec![batch.unwrap()], View(0), 0);
+    (fixture.restart().await, paid, used.remove(0))
+}
+
+/// Looks up `transfers` while no block can be read, until `byte_count` bytes are charged.
+async fn wait_for_charge(fixture: &Fixture, transfers: &[Transfer], byte_count: usize) {
+    let _guard = fixture.backend.archive_lock.write().await;
+    tokio::select! {
+        response = build_lookup(fixture, transfers).send() => {
+            let text = response.unwrap().text().await.unwrap();
+            panic!("{byte_count} bytes were not charged before the response {text:.200}")
+        }
+        () = wait_until(|| fixture.get_metric("memory_bytes") > Some(byte_count as u64)) => {}
+    }
+}
+
+#[tokio::test]
+async fn each_copy_of_cached_paths_is_charged() {
+    const COPY_COUNT: usize = delmora_types::api::MAX_KEYS_PER_LOOKUP - 1;
+    let (fixture, paid, older) = start_with_conflicts().await;
+    // This lookup waits long enough to cache its paths.
+    let guard = fixture.backend.archive_lock.write().await;
+    let lookup = tokio::spawn(build_lookup(&fixture, &paid).send());
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    drop(guard);
+    assert_eq!(lookup.await.unwrap().unwrap().status(), 200);
+
+    let transfers = [vec![paid[0].clone(); COPY_COUNT], vec![older]].concat();
+    wait_for_charge(&fixture, &transfers, COPY_COUNT * (2048 + SKIPPED_BYTES)).await;
 }
