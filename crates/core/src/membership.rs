@@ -34,6 +34,8 @@ pub struct Membership {
 struct Roster {
     /// The first configuration of each proved validator set, then the last proved one.
     proved: Vec<Arc<Committee>>,
+    /// Each validator in its last proved configuration, with that one's number. `proved` omits moves.
+    last_entries: BTreeMap<ValidatorIndex, (u64, Participant)>,
     /// The configurations of the slots after the finalized one.
     window: Vec<Arc<Committee>>,
     participants: Vec<Participant>,
@@ -130,6 +132,10 @@ impl Membership {
                 .dedup_by_key(|committee| committee.get_coin_public_key());
             roster.proved.push(self.create_committee(configuration));
             roster.limits.raise_for(configuration);
+            for validator in configuration.get_validators() {
+                let entry = (configuration.get_number(), validator.into());
+                roster.last_entries.insert(validator.index, entry);
+            }
         }
         self.roster = Arc::new(roster.assign_roles(self.finalized));
     }
@@ -288,10 +294,14 @@ impl Roster {
                 });
             self.handover_end = self.handover_end.or(end.filter(|end| *end > finalized));
             self.limits.raise_for(committee);
-            committee
-                .get_validators()
-                .iter()
-                .for_each(|validator| insert_peer(validator.into(), role));
+            for validator in committee.get_validators() {
+                let later = (self.last_entries.get(&validator.index))
+                    .filter(|(number, _)| *number > committee.get_number());
+                insert_peer(
+                    later.map_or_else(|| validator.into(), |(_, peer)| peer.clone()),
+                    role,
+                );
+            }
         }
         let mut region_names = Vec::new();
         (self.regions, self.locations) = Default::default();
@@ -313,5 +323,77 @@ impl Roster {
             active: self.locations.keys().copied().collect(),
             ..self
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use delmora_types::api::ChangeStatus;
+    use delmora_types::dealer::deal_network;
+    use delmora_types::governance::{Amendment, ValidatorSet};
+    use delmora_types::{GenesisVerifier, Parameters};
+
+    use super::*;
+
+    /// Returns the configuration after `previous` that has the validators of `set`.
+    fn replace_validators(previous: &Configuration, set: ValidatorSet) -> Configuration {
+        let parameters = previous.get_parameters();
+        let amendment = Amendment {
+            first_slot: previous.get_first_slot() + 100,
+            protocol_version: previous.get_protocol_version(),
+            max_block_bytes: parameters.max_block_bytes as u64,
+            deduplication_window_ms: parameters.get_deduplication_window_ms(),
+            members: Vec::new(),
+            validator_set: Some(set),
+        };
+        let status = ChangeStatus {
+            finalized_slot: Slot(0),
+            next_change_number: 1,
+            next_validator_index: 2,
+            latest_configuration_number: 0,
+            scheduled: vec![amendment],
+            key_generation: None,
+        };
+        let next = status.apply_amendments(previous.clone());
+        assert_eq!(next.get_number(), previous.get_number() + 1);
+        next
+    }
+
+    #[test]
+    fn a_validator_that_moved_keeps_its_address_after_its_removal() {
+        let [genesis, other] = [1, 2].map(|seed| {
+            let locations = [("eu", "first:1"), ("eu", "old:1")];
+            deal_network(seed, Parameters::new(0), &locations, 1)
+                .unwrap()
+                .genesis
+        });
+        let mut set = ValidatorSet {
+            coin_public_key: genesis.get_coin_public_key(),
+            validators: genesis.get_validators().to_vec(),
+        };
+        set.validators[1].address = "new:1".to_owned();
+        let mut configurations = vec![replace_validators(&genesis, set.clone())];
+        set.validators.pop();
+        set.coin_public_key = other.get_coin_public_key();
+        configurations.push(replace_validators(&configurations[0], set));
+
+        let committees = vec![Arc::new(Committee::new(
+            &genesis,
+            &GenesisVerifier::new(&genesis),
+        ))];
+        let roster = Roster {
+            proved: committees.clone(),
+            window: committees,
+            ..Roster::default()
+        };
+        let mut membership = Membership {
+            finalized: Slot(0),
+            roster: Arc::new(roster),
+        };
+        membership.add_proved(&configurations);
+        assert_eq!(
+            membership.roster.peers[&ValidatorIndex(1)].0.address,
+            "new:1"
+        );
     }
 }
