@@ -83,6 +83,8 @@ async fn start_with_conflicts() -> (Arc<Fixture>, Vec<Transfer>, Transfer) {
     let paid = fixture.sign_transfers(0, [1000]);
     let batch = Batch::from_transfers(&[conflicts, paid.clone()].concat());
     fixture.execute_batches(vec![batch.unwrap()], View(0), 0);
+    // The first server's metrics would precede those of the second.
+    fixture.backend.ledger.lock().registry = Default::default();
     (fixture.restart().await, paid, used.remove(0))
 }
 
