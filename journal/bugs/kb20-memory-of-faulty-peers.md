@@ -9,4 +9,6 @@
 - **Not enough.** Discarding unrequested sync replies: chain hash queries go to every peer, and a faulty one can leave its request open. Batches and proposals are not requested at all.
 - **Left to try.** Writing messages beyond a shared budget to unlinked files, which the ingress reads when their turn comes. That starves nobody and changes no wire format. It was not implemented: faulty peers could then
   force disk writes on the network thread, which needs measurements under load. The receive windows, 74 MiB for 33 peers, would need it too, since the budgets leave about 1 MiB.
+- **A second review, without an implementation.** Spilling only incomplete messages would pass the test and leave the bug: a complete longest message of a throttled peer waits in the ingress queue and holds the same memory.
+  A guaranteed share bounds only messages that fit it. A fix needs sync replies and configuration proofs in parts of that size, which changes the wire format, and a smaller budget elsewhere for the shares.
 - **Test.** `incomplete_messages_of_faulty_peers_fit_the_memory_allowance` in `delmora-network` is expected to fail.
