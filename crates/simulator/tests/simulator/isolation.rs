@@ -17,6 +17,10 @@ const VICTIM: MemberId = MemberId(1);
 fn start_idle_network() -> Verdict<Simulation> {
     let mut scenario = Scenario::new(1, VALIDATOR_COUNT.into());
     scenario.parameters.max_block_bytes = MAX_BLOCK_BYTES;
+    start_idle_scenario(scenario)
+}
+
+fn start_idle_scenario(scenario: Scenario) -> Verdict<Simulation> {
     let mut simulation = Simulation::start(scenario)?;
     simulation.set_load_running(false);
     simulation.run_for(3_000)?;
@@ -190,6 +194,42 @@ fn a_deferral_for_a_co_holder_ends_well_before_the_deadline() -> Verdict {
         }
         assert!(simulation.get_event_count(Event::TransferDeferred) >= 10);
         assert_eq!(count_unapplied(&simulation, &urgent), 0, "{is_renewed}");
+    }
+    Ok(())
+}
+
+/// In each slot validator 0 seals two batches of the attacker's unique transfers, which prevent a penalty,
+/// and one with the attacker's copies and the victim's transfers. A flood leaves no spare bytes for that one.
+#[test]
+fn another_members_copies_in_a_shared_batch_delay_a_transfer_by_a_few_slots() -> Verdict {
+    const MAX_WAIT_SLOTS: usize = 8;
+    let mut scenario = Scenario {
+        region_count: 1,
+        max_jitter_ms: 0,
+        max_clock_skew_ms: 0,
+        ..Scenario::new(1, 8)
+    };
+    scenario.parameters.max_block_bytes = 400_000;
+    let mut simulation = start_idle_scenario(scenario)?;
+    let mut sent = Vec::new();
+    for step in 0..50 {
+        let flood = create_transfers(&mut simulation, ATTACKER, 900);
+        simulation.submit_transfers(ValidatorIndex(7), flood);
+        let unique = create_transfers(&mut simulation, ATTACKER, 128);
+        let copies = create_transfers(&mut simulation, ATTACKER, 56);
+        simulation.submit_transfers(ValidatorIndex(0), [unique, copies.clone()].concat());
+        for origin in 1..4 {
+            simulation.submit_transfers(ValidatorIndex(origin), copies.clone());
+        }
+        simulation.run_for(10)?;
+        if step % 4 == 0 {
+            let due = &sent[..sent.len().saturating_sub(MAX_WAIT_SLOTS / 4 - 1)];
+            assert_eq!(count_unapplied(&simulation, due), 0, "step {step}");
+            let transfers = create_transfers(&mut simulation, VICTIM, 1);
+            sent.extend(transfers.iter().cloned());
+            simulation.submit_transfers(ValidatorIndex(0), transfers);
+        }
+        simulation.run_for(SLOT_MS - 10)?;
     }
     Ok(())
 }
