@@ -1,4 +1,4 @@
-//! When a request for a batch was sent to a peer (R4).
+//! When a request for a batch, or the batch itself, was sent to a peer (R3, R4).
 
 use std::collections::BTreeMap;
 
@@ -39,6 +39,10 @@ impl<const LIFETIME_MS: u64> SendTimes<LIFETIME_MS> {
 
     pub fn remove_send(&mut self, peer: ValidatorIndex, digest: Hash) {
         self.peers[peer].remove(&digest);
+    }
+
+    pub fn clear_peer(&mut self, peer: ValidatorIndex) {
+        self.peers[peer].clear();
     }
 }
 

@@ -1,12 +1,14 @@
 //! Answers peers' requests from the block store and the pool (R3).
 
-use delmora_types::{Slot, ValidatorIndex};
+use delmora_types::{Hash, Slot, ValidatorIndex};
 
+use super::send_times::SendTimes;
 use crate::context::Context;
 use crate::data::DataStore;
 use crate::fair_share::FairShare;
 use crate::message::Item;
 use crate::outbox::Outbox;
+use crate::timing::BATCH_RESEND_DELAY_MS;
 use crate::{Event, Message};
 
 /// Each peer may pull this many blocks' worth of live data per second.
@@ -21,6 +23,8 @@ const REPLY_OVERHEAD_BYTES: usize = 1_024;
 pub(crate) struct Server {
     peer_bytes_per_second: usize,
     share: FairShare,
+    /// The replies with a batch that may still be in a queue.
+    sent_batches: SendTimes<BATCH_RESEND_DELAY_MS>,
 }
 
 impl Server {
@@ -30,7 +34,13 @@ impl Server {
         self.share.bytes_per_second = SHARED_BUDGET_COUNT * self.peer_bytes_per_second;
     }
 
-    /// Sends `reply` unless `peer` has used up its budget. A requester asks again.
+    /// Forgets the earlier replies to `peer`, which may be lost.
+    pub fn record_link_reset(&mut self, peer: ValidatorIndex) {
+        self.sent_batches.clear_peer(peer);
+    }
+
+    /// Sends `reply` unless `peer` has used up its budget, or `reply` holds a batch that `peer` was
+    /// just sent. Such a duplicate is charged too. A requester asks again.
     pub fn send_reply(
         &mut self,
         context: &Context,
@@ -38,13 +48,20 @@ impl Server {
         peer: ValidatorIndex,
         reply: Message,
     ) {
-        self.share.decay_usage(context.now.monotonic_ms);
+        let now_ms = context.now.monotonic_ms;
+        self.share.decay_usage(now_ms);
         if self.share.get_usage_bytes(peer) < self.peer_bytes_per_second
             && self.share.has_budget(peer)
         {
             let byte_count = borsh::object_length(&reply).expect("counting bytes cannot fail");
             self.share
                 .charge_bytes(peer, byte_count + REPLY_OVERHEAD_BYTES);
+            if let Some(digest) = get_batch_digest(&reply) {
+                if (self.sent_batches.get_send_ms(peer, digest, now_ms)).is_some() {
+                    return;
+                }
+                self.sent_batches.record_send(peer, digest, now_ms);
+            }
             outbox.send_message(vec![peer], reply);
         } else {
             outbox.count_event(Event::RequestRefused);
@@ -60,6 +77,8 @@ impl Server {
         slot: Slot,
         items: Vec<Item>,
     ) {
+        let is_regional =
+            (context.membership.get_region_members(context.own_index)).contains(&peer);
         let mut is_incomplete = false;
         for item in items {
             let reply = match item {
@@ -78,12 +97,23 @@ impl Server {
                 Some(reply) => self.send_reply(context, outbox, peer, reply),
                 None => {
                     is_incomplete = true;
-                    store.fetcher.add_requester(slot, item, peer);
+                    // Another region gets the batch from its own repairer at about the same time.
+                    if is_regional || !matches!(item, Item::Batch(_)) {
+                        store.fetcher.add_requester(slot, item, peer);
+                    }
                 }
             }
         }
         if is_incomplete && (Slot(1)..=context.chain.get_finalized()).contains(&slot) {
             self.send_reply(context, outbox, peer, Message::Archived(slot));
         }
+    }
+}
+
+fn get_batch_digest(reply: &Message) -> Option<Hash> {
+    match reply {
+        Message::Batch(batch) => Some(batch.get_digest()),
+        Message::BatchOffer(offer) => Some(offer.batch.get_digest()),
+        _ => None,
     }
 }
