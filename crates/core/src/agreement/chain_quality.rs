@@ -4,9 +4,6 @@ use std::collections::BTreeSet;
 
 use delmora_types::{Configuration, ValidatorIndex};
 
-/// Live leaders propose `f + 1` blocks within one rotation, so this leaves a whole one in reserve.
-const MAX_ROTATION_COUNT: usize = 2;
-
 /// Covers the blocks since the last time that `f + 1` proposers had been seen.
 #[derive(Default)]
 pub(crate) struct ChainQuality {
@@ -24,7 +21,8 @@ impl ChainQuality {
     }
 
     /// Returns whether Byzantine leaders may be winning every slot, and leaving transfers out.
+    /// Any `f + 1` consecutive slots have distinct leaders (S6), so `n` blocks leave `2f` for failed views.
     pub fn is_censorship_possible(&self, configuration: &Configuration) -> bool {
-        self.block_count > MAX_ROTATION_COUNT * configuration.get_validator_count()
+        self.block_count > configuration.get_validator_count()
     }
 }

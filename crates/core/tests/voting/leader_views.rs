@@ -155,7 +155,7 @@ fn l5_leader_views_are_timed_out_while_one_proposer_wins_every_slot() {
             .take_timeouts()
             .iter()
             .any(|timeout| timeout.slot == Slot(slot + 1));
-        assert_eq!(is_timed_out, (9..=10).contains(&slot), "after slot {slot}");
+        assert_eq!(is_timed_out, (5..=10).contains(&slot), "after slot {slot}");
         voter.advance_clock(SLOT_INTERVAL_MS - 1);
     }
 }

@@ -219,9 +219,8 @@ fn includes_transfers_although_only_a_censoring_leader_meets_its_deadlines() -> 
     Ok(())
 }
 
-/// An open bug: `journal/chain-quality.md`.
+/// See `journal/chain-quality.md`.
 #[test]
-#[should_panic(expected = "transfers are censored")]
 fn a_censoring_leader_delays_transfers_by_at_most_one_leader_rotation() {
     const VALIDATOR_COUNT: usize = 4;
     let mut simulation = start_network(Scenario::new(1, VALIDATOR_COUNT), BOOT_MS).unwrap();
