@@ -76,7 +76,7 @@ impl Simulation {
             return Ok(());
         }
         self.check_message_size(node, message)?;
-        self.history.check_message(&self.chain, sender, message)?;
+        (self.history).check_message(&self.chain, sender, message, self.queue.now_ms)?;
         if let Message::Vote(vote) = message
             && !matches!(vote.statement.kind, VoteKind::Lock(_))
             && self.history.is_intact(sender, vote.statement.slot)

@@ -103,8 +103,8 @@ impl Simulation {
 
     /// Restarts `validators` with `--override-signing-floor SLOT`, which stays on their command lines.
     pub fn override_signing_floor(&mut self, validators: ValidatorSet, slot: Slot) -> Verdict {
-        self.history.overridden_slot = Some(slot);
         for validator in validators.iter() {
+            (self.history).record_override(validator, slot, self.queue.now_ms);
             self.nodes[validator.to_usize()].overridden_slot = Some(slot);
             // The override permits it to contradict what it forgot.
             if self.history.has_lost_disk(validator) {

@@ -48,12 +48,12 @@ struct SignerHistory {
     forgotten_through: Option<Slot>,
     /// R6.4: a validator that has not detected its loss may contradict what it forgot.
     is_loss_undetected: bool,
+    /// R6.4: the slot of this signer's latest override, and the time of that override.
+    floor_override: Option<(Slot, u64)>,
 }
 
 pub(crate) struct SigningHistory {
     pub byzantine: ValidatorSet,
-    /// R6.4: the slot of the latest override, after which a window of coin shares may leave early.
-    pub overridden_slot: Option<Slot>,
     backup_views: u32,
     signers: Vec<SignerHistory>,
     slots: BTreeMap<Slot, SlotHistory>,
@@ -85,7 +85,6 @@ impl SigningHistory {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
             byzantine: scenario.get_byzantine_validators(),
-            overridden_slot: None,
             backup_views: scenario.parameters.backup_views,
             signers: vec![SignerHistory::default(); scenario.validator_count],
             slots: BTreeMap::new(),
@@ -122,6 +121,10 @@ impl SigningHistory {
         let signer = &mut self.signers[validator.to_usize()];
         (signer.forgotten_through, signer.is_loss_undetected) =
             (Some(signer.highest_signed.max(tip)), true);
+    }
+
+    pub fn record_override(&mut self, validator: ValidatorIndex, slot: Slot, now_ms: u64) {
+        self.signers[validator.to_usize()].floor_override = Some((slot, now_ms));
     }
 
     pub fn prune(&mut self, through: Slot) {
@@ -363,6 +366,7 @@ impl SigningHistory {
         chain: &Chain,
         sender: ValidatorIndex,
         message: &Message,
+        now_ms: u64,
     ) -> Verdict {
         let Some((slot, view)) = message
             .get_slot_and_view()
@@ -373,6 +377,9 @@ impl SigningHistory {
         let has_sender =
             |signatures: &SignatureSet| signatures.iter().any(|(signer, _)| signer == sender);
         let signature = match message {
+            Message::CoinShare { .. } if self.may_release_early(chain, sender, slot, now_ms) => {
+                None
+            }
             Message::CoinShare { .. } => return self.check_coin_share(chain, sender, slot, view),
             Message::Certificate(certificate) => {
                 has_sender(&certificate.signatures).then(|| describe_vote(&certificate.statement))
@@ -397,6 +404,23 @@ impl SigningHistory {
         Ok(())
     }
 
+    /// R6.4: returns whether an override exempts the coin shares of `sender` in `slot` from C3.
+    fn may_release_early(
+        &self,
+        chain: &Chain,
+        sender: ValidatorIndex,
+        slot: Slot,
+        now_ms: u64,
+    ) -> bool {
+        const MIN_WAIT_MS: u64 = 10_000;
+        let window = chain.get_committee(slot).get_parameters().window;
+        (self.signers[sender.to_usize()].floor_override).is_some_and(
+            |(halted_slot, override_ms)| {
+                slot <= halted_slot + window && override_ms + MIN_WAIT_MS <= now_ms
+            },
+        )
+    }
+
     /// C3: when the first honest share of a full view leaves, `q` proposers can have a lock certificate.
     fn check_coin_share(
         &mut self,
@@ -407,9 +431,7 @@ impl SigningHistory {
     ) -> Verdict {
         let history = self.slots.entry(slot).or_default();
         let is_full_view = chain.get_committee(slot).is_full_view(view);
-        let window = chain.get_committee(slot).get_parameters().window;
-        let is_overridden = (self.overridden_slot).is_some_and(|halted| slot <= halted + window);
-        if is_full_view && !is_overridden && history.revealed_views.insert(view) {
+        if is_full_view && history.revealed_views.insert(view) {
             let finished_count = (history.voters.iter())
                 .filter(|((vote_view, kind, _), _)| {
                     *vote_view == view && matches!(kind, VoteKind::Lock(_))

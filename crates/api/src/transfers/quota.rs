@@ -163,7 +163,11 @@ mod tests {
 
     impl Simulation {
         fn new() -> Self {
-            let (mut quota, now) = (Quota::new(&Limits::default(), 200), Instant::now());
+            Self::with_limits(&Limits::default())
+        }
+
+        fn with_limits(limits: &Limits) -> Self {
+            let (mut quota, now) = (Quota::new(limits, 200), Instant::now());
             quota.record_block(now);
             Self { quota, now }
         }
@@ -228,10 +232,17 @@ mod tests {
 
     #[test]
     fn a_halt_refuses_nothing_within_the_byte_quota() {
-        let mut simulation = Simulation::new();
-        assert_eq!(simulation.offer_transfers(11_111), 11_111);
-        simulation.finalize_block(120_000, 0);
-        assert_eq!(simulation.offer_transfers(40_000), 11_111);
+        let large_limits = Limits {
+            max_member_pending_bytes: 60_000 * TRANSFER_BYTES,
+            max_pending_bytes: 160_000 * TRANSFER_BYTES,
+            ..Limits::default()
+        };
+        for (limits, half_count) in [(Limits::default(), 11_111), (large_limits, 30_000)] {
+            let mut simulation = Simulation::with_limits(&limits);
+            assert_eq!(simulation.offer_transfers(half_count), half_count);
+            simulation.finalize_block(120_000, 0);
+            assert_eq!(simulation.offer_transfers(40_000), half_count);
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Quotas, retries, durability and races with finalization.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use delmora_api::Limits;
@@ -165,10 +166,19 @@ async fn submissions_that_race_with_finalization_all_get_the_right_slot() {
         }
     }
     // Only the submissions that reached the backend after their block are still charged.
-    let held_count = fixture.backend.ledger.lock().held.len();
-    fixture.finalize_block(&[]);
-    let expected_bytes = (held_count * PENDING_BYTES) as u64;
+    let held = fixture.backend.ledger.lock().held.clone();
+    let expected_bytes = (held.len() * PENDING_BYTES) as u64;
     assert_eq!(fixture.get_metric("pending_bytes"), Some(expected_bytes));
+    // The core seals those, and releases them when a block skips them.
+    fixture.finalize_block(&held);
+    assert_eq!(fixture.get_metric("pending_bytes"), Some(0));
+    let submitted = fixture.get_submitted();
+    let keys = HashSet::<_>::from_iter(submitted.iter().map(|item| item.as_ref().get_key()));
+    assert_eq!(
+        keys.len(),
+        submitted.len(),
+        "a transfer was submitted twice"
+    );
 }
 
 #[tokio::test]

@@ -225,6 +225,10 @@ async fn an_old_applied_transfer_is_finalized_or_indeterminate() {
     }
     let recent = sign_undated(&fixture, build_uuid_v7(GENESIS_TIME_MS + 6 * WINDOW_MS, 2));
     assert_eq!(look_up_with_expiry(&fixture, &recent).await.status, Unknown);
+    // Without the expiry, the id may be that of an old payment with a post-dated UUIDv7.
+    let result = fixture.look_up_transfer(&recent).await;
+    assert_eq!(result.status, Indeterminate);
+    assert!(result.reason.unwrap().contains("expires_at_ms"));
     let valid = sign_payment(&fixture, 2, 100, 7 * WINDOW_MS);
     assert_eq!(look_up_with_expiry(&fixture, &valid).await.status, Unknown);
     assert_eq!(fixture.get_submitted(), []);
