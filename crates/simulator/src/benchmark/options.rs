@@ -99,6 +99,9 @@ pub struct BenchmarkOptions {
         value_parser = clap::value_parser!(u64).range(1..)
     )]
     pub link_mbit_s: u64,
+    /// Every fsync of every validator takes this much longer.
+    #[arg(long, default_value_t = 0)]
+    pub fsync_delay_ms: u64,
     /// Every tenth validator is three times slower.
     #[arg(long)]
     pub uneven: bool,

@@ -158,6 +158,13 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Verdict<BenchmarkReport> {
         at_tip_ms: None,
         timeline: options.timeline.then(Timeline::default),
     };
+    if let delay_ms @ 1.. = options.fsync_delay_ms {
+        let validators = run.simulation.scenario.get_validators();
+        (run.simulation).start_fault(Fault::SlowDisk {
+            validators,
+            delay_ms,
+        })?;
+    }
     run.follow_schedule(options.duration_s.is_some())?;
     Ok(run.create_report(options))
 }

@@ -126,7 +126,17 @@ pub(super) const CASES: &[Case] = &[
     // Only the leader holds each batch of this flood, so voters fetch most of every block.
     use_limits(
         "bench healthy --duration-s 14 --misbehaviors transfer-flooder,false-demand,silent-relay,abstainer,premature-timeouts,leader-only-origin --placement paired --validators 16 --machine-costs",
+        &[Limit(MaxLatencyMs, 10_000.0), COMPLETION],
+    ),
+    // Here the flood raises the deadlines, and faulty leaders then use them up with unavailable blocks.
+    use_limits(
+        "bench healthy --duration-s 14 --misbehaviors transfer-flooder,false-demand,silent-relay,abstainer,premature-timeouts,leader-only-origin --placement paired --validators 16 --machine-costs --seed 7",
         &[Limit(MaxLatencyMs, 10_000.0)],
+    ),
+    // The credit is renewed once in three fsyncs, so these disks leave little more capacity than the load.
+    use_limits(
+        "bench halt --outage-s 20 --duration-s 100 --validators 7 --rate 2400 --max-block-bytes 400000 --fsync-delay-ms 1400",
+        &[Limit(MaxLatencyMs, 100_000.0)],
     ),
     // This flood exceeds what the validators can verify.
     use_limits(
