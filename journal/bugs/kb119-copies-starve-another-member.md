@@ -5,6 +5,7 @@
 - **Cause.** The origin sealed the victim's transfer into one batch with the copies. That batch was over an eighth repeats, so it got only spare bytes, of which the flood left none, and was superseded (D10).
   The origin then sealed the victim's transfer with the next slot's copies, without a limit on the repetitions. Transfers that expire supersede a batch in the same way.
 - **Fix.** An origin counts how often it has requeued a transfer. After the first time the transfer shares a batch only with other requeued ones, and after the second only with its own member's. Other members, however many, thus supersede at most two of its batches.
+  The first version failed `a_known_id_with_a_later_deadline_reaches_a_block`: a resubmitted repeat, sealed alone, had the digest of a finalized batch, which pools refuse for 64 slots. Such a refusal now resets the count.
 - **Test.** `another_members_copies_in_a_shared_batch_delay_a_transfer_by_a_few_slots`, which fails without the fix. In its run the victim's transfers waited 2 to 11 slots and two were never applied; with the fix they wait 2 or 3.
 - **Cost.** More and smaller batches after a halt in which banks resent their transfers.
 
