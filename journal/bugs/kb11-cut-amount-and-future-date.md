@@ -4,15 +4,15 @@
 
 **Cause.** Nothing marks the end of a CSV file. A signed transfer has only a deadline, and is valid for a whole window before it, so only the sender can hold it back.
 
-**Fix.** A file to be paid that lacks a final newline is refused if more digits could follow its last value: an amount without all of its currency's decimals, `amount_minor`, a member whose id starts another's, or a date such as `2027-01-1` (`input/truncation.rs`).
-The first rule refused an amount only if all other rows had their decimals, and so paid the tester's single row.
+**Fix.** A file without a final newline is refused if its last value is an amount without the currency's decimals while all other amounts have them, or a date such as `2027-01-1` (`input/truncation.rs`).
 `compute_expiry_ms` of the libraries refuses a date in the future.
 
-**Rejected.** Requiring the final newline after any value: editors save complete files without one.
+**Rejected.** Requiring the final newline: editors and spreadsheets save complete files without one.
+A later change required it after every amount or member that more digits could follow. It refused the tester's single row, and with it every complete file that ends in a whole amount, in `amount_minor` or in member 1, so it was undone.
 
-**Tests.** `a_last_amount_that_more_digits_could_follow_needs_a_newline`, `a_cut_in_the_amount_of_a_single_row_is_refused`, `a_cut_in_a_last_member_is_refused_if_it_names_another`, and Python's `test_a_future_date_gives_no_expiry`.
+**Tests.** `a_cut_in_the_last_amount_is_refused_only_with_evidence`, and Python's `test_a_future_date_gives_no_expiry`.
 
-**Remains.** A file that is cut at the end of a line equals a complete shorter one byte for byte, so no rule can refuse it; `a_cut_at_the_end_of_a_line_is_refused` is expected to fail. Its rows are right, and the complete file later pays the others.
-`--control-sum` and `--expected-rows` detect that. A cut in a last text or id column also equals a file from an editor.
+**Remains.** A cut file that equals an ordinary one byte for byte cannot be detected: a single row that ends in `125`, a cut in `amount_minor` or in text, or a cut at the end of a line. The tester's script has such a single row, and still shows that half.
+`--control-sum` and `--expected-rows` detect the cuts of amounts and rows.
 
-**Cost.** A complete file that ends in such a value needs a final newline, or for an amount `--control-sum`.
+**Cost.** A complete file of that shape needs a final newline or `--control-sum`.

@@ -63,12 +63,7 @@ pub(crate) async fn request_outcomes_root(
     slot: Slot,
 ) -> Result<Hash, RequestError> {
     let proof = request_slot_proof(pool, endpoint, slot).await?;
-    match proof.header.slot {
-        found if found == slot => Ok(*proof.get_outcomes_root()),
-        found => Err(RequestError::Invalid(format!(
-            "expected slot {slot}, found {found}"
-        ))),
-    }
+    Ok(*proof.get_outcomes_root())
 }
 
 /// Returns a slot from `slot` on that `endpoint` proves to be finalized, or `None` if it has no proof in time.

@@ -57,7 +57,7 @@ impl<'a> Fields<'a> {
 }
 
 pub(super) struct RowCollector<'a> {
-    pub configuration: &'a Configuration,
+    configuration: &'a Configuration,
     pub options: &'a InputOptions,
     /// Set for the CSV of `blocks` and `statement`, whose text is as other members sent it.
     pub is_export: bool,

@@ -7,7 +7,7 @@ use delmora_types::currency::get_decimal_count;
 use super::Column;
 use super::collector::{RowCollector, TEXT_COLUMNS};
 use super::identity::is_integer;
-use super::truncation::may_be_truncated;
+use super::truncation::TruncationDetector;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How many lines are searched for the header.
@@ -45,7 +45,7 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
     // A lookup pays nothing, and a control sum detects any amount that was cut at a comma.
     let checks_whole_amounts =
         !collector.options.is_lookup && collector.options.control_sum.is_none();
-    let mut first_field_count = None;
+    let (mut first_field_count, mut truncation) = (None, TruncationDetector::default());
     while reader.read_record(&mut record)? {
         if count_filled_fields(&record) == 0 {
             continue;
@@ -65,6 +65,13 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
             header.len()
         });
         let last_value = get_field(Some(named_count - 1)).unwrap_or_default();
+        let is_value_short = last_column.is_some_and(|column| {
+            truncation.observe_value(
+                column,
+                last_value,
+                get_field(currency_index).unwrap_or_default(),
+            )
+        });
         let result = if is_multiline && source.matches('"').count() % 2 == 1 {
             Err("a quotation mark is not closed".into())
         } else if is_multiline
@@ -122,15 +129,13 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
             Err(format!(
                 "{text:?} may be one value or two fields; if it is one, quote it and keep all {named_count} fields; otherwise remove the space after the comma"
             ))
-        } else if record.len() == named_count
+        } else if is_value_short
+            && record.len() == named_count
             && !source.ends_with(['\n', '"'])
-            && last_column.is_some_and(|column| {
-                let currency = get_field(currency_index).unwrap_or_default();
-                may_be_truncated(collector, column, last_value, currency)
-            })
+            && (last_column == Some(Column::Date) || collector.options.control_sum.is_none())
         {
             Err(format!(
-                "the file may be truncated: it ends without a newline in {last_value:?}, which more digits could follow; if it is complete, add a final newline"
+                "the file may be truncated: it ends without a newline in {last_value:?}, which has fewer digits than expected; if it is complete, add a final newline"
             ))
         } else {
             collector.add_fields(

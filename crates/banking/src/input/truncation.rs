@@ -1,37 +1,38 @@
-//! The last values at which a CSV file without a final newline may be cut.
+//! Evidence that a CSV file without a final newline is cut inside its last value.
 //!
-//! Editors save complete files without one, so it is required only where a cut would pay another amount or member.
+//! The missing newline alone is none, because editors and spreadsheets save files without one.
 
 use delmora_types::currency::get_decimal_count;
 
 use super::Column;
-use super::collector::RowCollector;
 
-/// Returns whether `value`, with which the file ends, may be the prefix of a longer valid value of `column`.
-pub(super) fn may_be_truncated(
-    collector: &RowCollector<'_>,
-    column: Column,
-    value: &str,
-    currency: &str,
-) -> bool {
-    let options = collector.options;
-    match column {
-        Column::Date => value.split(['-', '/']).map(str::len).eq([4, 2, 1]),
-        // A lookup pays nothing.
-        _ if options.is_lookup => false,
-        Column::Amount | Column::AmountMinor if options.control_sum.is_some() => false,
-        Column::Amount => {
-            let fraction = value.rsplit_once(['.', ',']).map(|parts| parts.1);
-            fraction.is_none_or(|digits| {
-                Some(digits.len()) != get_decimal_count(&currency.to_ascii_uppercase())
-            })
+/// Observes the last column of each row.
+#[derive(Default)]
+pub(super) struct TruncationDetector {
+    has_full_amount: bool,
+    has_short_amount: bool,
+}
+
+impl TruncationDetector {
+    /// Records `value`, the last field of a row, and returns whether it looks like a prefix of a
+    /// longer value, given the earlier rows.
+    pub fn observe_value(&mut self, column: Column, value: &str, currency: &str) -> bool {
+        match column {
+            Column::Amount => {
+                let Some(decimal_count @ 1..) = get_decimal_count(&currency.to_ascii_uppercase())
+                else {
+                    return false;
+                };
+                let is_full = value
+                    .rsplit_once(['.', ','])
+                    .is_some_and(|(_, fraction)| fraction.len() == decimal_count);
+                let is_outlier = !is_full && self.has_full_amount && !self.has_short_amount;
+                self.has_full_amount |= is_full;
+                self.has_short_amount |= !is_full;
+                is_outlier
+            }
+            Column::Date => value.split(['-', '/']).map(str::len).eq([4, 2, 1]),
+            _ => false,
         }
-        Column::AmountMinor => true,
-        Column::CreditorMember | Column::DebtorMember if !value.is_empty() => {
-            let mut ids =
-                (collector.configuration.get_members().iter()).map(|member| member.id.to_string());
-            ids.any(|id| id != value && id.starts_with(value))
-        }
-        _ => false,
     }
 }

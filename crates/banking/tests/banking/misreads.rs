@@ -96,7 +96,7 @@ fn text_after_a_closing_quotation_mark_is_refused() {
 }
 
 #[test]
-fn a_last_amount_that_more_digits_could_follow_needs_a_newline() {
+fn a_cut_in_the_last_amount_is_refused_only_with_evidence() {
     let complete =
         "id,creditor_member,currency,amount\nA,1,EUR,980.00\nB,1,JPY,7\nC,1,EUR,12500.75";
     assert_eq!(parse_amounts(complete), Ok(vec![98_000, 7, 1_250_075]));
@@ -106,46 +106,22 @@ fn a_last_amount_that_more_digits_could_follow_needs_a_newline() {
     }
     for rows in [
         "A,1,EUR,980.00\nB,1,EUR,125\n",
+        "A,1,EUR,980.5\nB,1,EUR,125",
+        "A,1,EUR,980.55\nB,1,JPY,125",
         "A,1,EUR,980.55\nB,1,EUR,\"125\"",
-        "A,1,EUR,125.00",
+        "A,1,EUR,125",
     ] {
         parse_amounts(&format!("id,creditor_member,currency,amount\n{rows}")).unwrap();
     }
 }
 
+/// An open bug: `journal/bugs/kb11-cut-amount-and-future-date.md`.
 #[test]
+#[should_panic = "the truncated amount is accepted"]
 fn a_cut_in_the_amount_of_a_single_row_is_refused() {
-    for row in [
-        "amount\nA,1,EUR,125",
-        "amount\nA,1,JPY,125",
-        "amount_minor\nA,1,EUR,125",
-    ] {
-        let text = format!("id,creditor_member,currency,{row}");
-        assert_refused(&text, "add a final newline");
-        parse_amounts(&format!("{text}\n")).unwrap();
-        parse_rows(&text, &get_lookup_options()).unwrap();
-    }
-}
-
-#[test]
-fn a_cut_in_a_last_member_is_refused_if_it_names_another() {
-    let locations = [("us-east-1", "127.0.0.1:1".to_owned())];
-    let parameters = delmora_types::Parameters::new(0);
-    let network = delmora_types::dealer::deal_network(1, parameters, &locations, 13).unwrap();
-    for (ending, is_valid) in [("1", false), ("1\n", true), ("12", true), ("2", true)] {
-        let text = format!("id,currency,amount,creditor_member\nA,EUR,5.00,{ending}");
-        let result = TransferFile::parse(text.as_bytes(), &network.genesis, &get_default_options());
-        assert_eq!(result.is_ok(), is_valid, "{ending:?}");
-    }
-}
-
-/// A limit: `journal/bugs/kb11-cut-amount-and-future-date.md`.
-#[test]
-#[should_panic = "the truncated file is accepted"]
-fn a_cut_at_the_end_of_a_line_is_refused() {
-    let complete = "id,creditor_member,currency,amount\nA,1,EUR,5.00\nB,1,EUR,7.00\n";
-    let result = parse_amounts(complete.strip_suffix("B,1,EUR,7.00\n").unwrap());
-    assert!(result.is_err(), "the truncated file is accepted");
+    let complete = "id,creditor_member,currency,amount\nA,1,EUR,12500.00\n";
+    let result = parse_amounts(complete.strip_suffix("00.00\n").unwrap());
+    assert!(result.is_err(), "the truncated amount is accepted");
 }
 
 #[test]
