@@ -11,9 +11,10 @@ import pytest
 from delmora import Client, SignedTransfer, Status, Transfer, compute_expiry_ms, derive_transfer_id, sign_transfers
 from delmora.deadline import get_time_ms
 from delmora.findings import MergedLookup
-from delmora.id_check import PROBE_RETRY_SLOTS, check_transfers, list_probe_expiries
+from delmora.id_check import PROBE_RETRY_SLOTS, check_transfers, list_probe_expiries, wait_for_retry_slots
 from delmora.payment import BodyState
 from delmora.response import Answer
+from delmora.tip import Tip
 from delmora.verdict import KEY_BYTES, verify_claim
 
 
@@ -141,8 +142,50 @@ def test_an_expired_transfer_is_open_only_in_a_halt(devnet, start_proxy, monkeyp
         monkeypatch.setattr("delmora.id_check.HALT_TIMEOUT_S", 600)
         assert client.check_transfers([expired])[0].status == Status.EXPIRED
         monkeypatch.setattr("delmora.id_check.HALT_TIMEOUT_S", 0)
-        monkeypatch.setattr(client, "get_finalized_slot", lambda: 1)
+        monkeypatch.setattr("delmora.tip.find_tip", lambda _: Tip(1, get_time_ms() + 1))
         assert client.check_transfers([expired])[0].status == Status.PENDING
     with Client(devnet.genesis, devnet.urls) as client:
-        monkeypatch.setattr(client, "get_finalized_slot", lambda: 1)
+        monkeypatch.setattr("delmora.tip.find_tip", lambda _: Tip(1, get_time_ms() + 1))
         assert client.check_transfers([expired])[0].status == Status.PENDING, "no listed validator holds the renewal"
+
+
+@pytest.mark.parametrize(("current_slot", "expected"), [(1, (True, 9)), (20, (True, 28)), (1000, (False, 61))])
+def test_the_wait_for_a_renewal_starts_at_a_current_slot(monkeypatch, current_slot, expected):
+    """A slot follows each second of a clock that only sleeping advances. Those before `current_slot` are old."""
+    delays_s = []
+    monkeypatch.setattr(
+        "delmora.id_check.time", SimpleNamespace(sleep=delays_s.append, monotonic=lambda: sum(delays_s))
+    )
+
+    def find_tip():
+        slot = len(delays_s) + 1
+        return Tip(slot, get_time_ms() + 1000 if slot >= current_slot else 1)
+
+    has_advanced = wait_for_retry_slots(SimpleNamespace(slot_interval_ms=1000), find_tip, timeout_s=60)
+    assert (has_advanced, find_tip().slot) == expected
+
+
+def test_a_use_with_other_content_does_not_end_the_search(devnet, monkeypatch):
+    other, same = (devnet.sign_transfer(expires_at_ms=get_time_ms() + 600_000) for _ in range(2))
+    with Client(devnet.genesis, devnet.urls) as client:
+        proofs = [result.get_proof() for result in client.submit_transfers([other, same])]
+    monkeypatch.setattr(devnet.genesis, "genesis_time_ms", 1)
+    redated = replace(same.decode_body(), expires_at_ms=same.expires_at_ms + 1)
+
+    def look_up_claims(claims):
+        return [
+            MergedLookup(uses=[proofs[int.from_bytes(claim[KEY_BYTES:]) != redated.expires_at_ms]]) for claim in claims
+        ]
+
+    assert check_transfers(devnet.genesis, look_up_claims, [redated])[0].other_use == proofs[1]
+
+
+@pytest.mark.xfail(reason="An open bug: journal/bugs/kb162-python-stays-indeterminate.md", strict=True)
+def test_an_expired_transfer_in_the_second_window_after_a_use_gets_a_definite_status(short_window_devnet):
+    devnet, window_ms = short_window_devnet, short_window_devnet.genesis.deduplication_window_ms
+    paid = devnet.sign_transfer(id=derive_transfer_id("RENT"), expires_at_ms=get_time_ms() + window_ms * 7 // 8)
+    with Client(devnet.genesis, devnet.urls) as client:
+        deadline_ms = client.submit_transfers([paid])[0].get_proof()[1].header.timestamp_ms + window_ms + 1
+        next(block for block in client.follow_blocks() if block.header.timestamp_ms > deadline_ms + 2000)
+        [result] = client.check_transfers([replace(paid.decode_body(), expires_at_ms=deadline_ms)])
+    assert result.status != Status.INDETERMINATE

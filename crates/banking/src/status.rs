@@ -3,7 +3,7 @@
 use anyhow::Result;
 use delmora_client::{Client, LookupKey, Payment, PaymentResult, PaymentStatus};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Parameters, TransferRef};
+use delmora_types::{Parameters, Transfer, TransferRef};
 
 use crate::comparison::iter_differences;
 use crate::date_record::DateRecord;
@@ -123,6 +123,11 @@ fn describe_differences(row: &Row, applied: TransferRef<'_>) -> String {
     differences.join(", ")
 }
 
+/// Returns the date that implies the expiry of `applied`.
+fn compute_date(applied: TransferRef<'_>, parameters: &Parameters) -> TimeMs {
+    TimeMs((applied.get_expires_at_ms()).saturating_sub(compute_expiry_ms(0, 0, parameters)))
+}
+
 /// Words the `result` of `payment`. Without its `row`, the reason describes the content that took effect.
 pub(crate) fn convert_result(
     row: Option<&Row>,
@@ -139,7 +144,7 @@ pub(crate) fn convert_result(
         TimeMs(finality.receipt.header.timestamp_ms),
     );
     let expiry_ms = applied.get_expires_at_ms();
-    let describe_date = || TimeMs(expiry_ms.saturating_sub(compute_expiry_ms(0, 0, parameters)));
+    let describe_date = || compute_date(applied, parameters);
     let describe_differences = || {
         row.map(|row| describe_differences(row, applied))
             .unwrap_or_default()
@@ -158,7 +163,7 @@ pub(crate) fn convert_result(
         }
         _ => "if it is a separate payment, give it a new id or --batch-id",
     };
-    let (status, reason) = match result.status {
+    let (status, mut reason) = match result.status {
         PaymentStatus::Finalized if payment.renewal_expiries_ms.contains(&expiry_ms) => (
             RowStatus::Finalized,
             format!(
@@ -217,6 +222,17 @@ pub(crate) fn convert_result(
                 + "; that may be another use of the id, so pass the row's --date",
         ),
     };
+    if !matches!(status, RowStatus::Finalized | RowStatus::Conflict) {
+        for other in result.other_uses.iter().map(Transfer::as_ref) {
+            let (content, date) = (describe_content(other), compute_date(other, parameters));
+            reason += &format!(
+                ". The id also paid {content} under the date {date}; the row is separate only if it is not that payment either"
+            );
+        }
+        if result.has_unanswered_window {
+            reason += ". The validators did not answer for every window, so treat the row as separate only once a repeat of this command lacks this sentence";
+        }
+    }
     let reason = match (row, reason.is_empty()) {
         (Some(_), _) => reason,
         (None, true) => describe_content(applied),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use delmora_types::api::{EvidenceVerifier, MAX_KEYS_PER_LOOKUP};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
-    AbsenceClaim, MemberId, Parameters, SecretKey, Transfer, TransferBody, TransferRef,
+    AbsenceClaim, MemberId, Parameters, SecretKey, Slot, Transfer, TransferBody, TransferRef,
 };
 use tokio::time::{Instant, sleep};
 
@@ -20,6 +20,7 @@ use crate::lookup::{MergedLookup, look_up_keys};
 use crate::payment::Findings;
 use crate::pool::Pool;
 use crate::statement_absences::list_uses;
+use crate::tip::find_tip;
 use crate::unused_ids::{IdWindows, MAX_WINDOW_COUNT, confirm_unused_ids, run_searches};
 use crate::verdict::{BodyState, Evidence, decide_status};
 use crate::{
@@ -233,9 +234,9 @@ impl Client {
                 findings.add_body_lookup(body_index, merged, &parameters, compare);
                 let decision = decide_status(&findings.evidence);
                 let is_last = payments[index].get_body_key(body_index + 1).is_none();
-                let query = findings.build_statement_query(keys[position].key, start_ms);
+                // After a use under another deadline the search goes on, since a further one may be this payment.
                 if decision.status == PaymentStatus::Finalized
-                    || is_last && decision.use_index.is_some() && query.is_none()
+                    || is_last && decision.status == PaymentStatus::Conflict
                 {
                     return visit(index, findings.into_result());
                 }
@@ -278,6 +279,9 @@ impl Client {
         visit_probes(pool, &probes, |probe_index, probe| {
             let (index, parameters) = (owner_indices[probe_index], pool.verifier.get_parameters());
             let findings = open_findings[index].as_mut().expect("its probes are open");
+            findings.has_unanswered_window |= probes[probe_index].expires_at_ms.is_some()
+                && probe.state != BodyState::Absent
+                && probe.uses.is_empty();
             // Even a use that is ignored leaves the rest of the window unproved.
             match probe.state {
                 _ if probes[probe_index].expires_at_ms.is_none() => {
@@ -298,21 +302,32 @@ impl Client {
         Ok(())
     }
 
-    /// Waits for `PROBE_RETRY_SLOTS` further proved slots. Returns `false` if the chain is halted.
+    /// Waits for a slot that is stamped after the call, and for `PROBE_RETRY_SLOTS` further ones.
+    /// Returns `false` if the chain is halted, or the listed validators lag by more than `read_timeout`.
     async fn wait_for_retry_slots(&self) -> Result<bool, Error> {
         let slot_interval =
             Duration::from_millis(self.pool.verifier.get_parameters().slot_interval_ms);
-        let (mut highest_slot, mut advanced_at) =
-            (self.get_finalized_slot().await?, Instant::now());
-        let last_slot = highest_slot + u64::from(PROBE_RETRY_SLOTS);
-        while highest_slot < last_slot && advanced_at.elapsed() < slot_interval + HALT_TIMEOUT {
-            sleep(slot_interval).await;
-            let slot = self.get_finalized_slot().await?;
-            if slot > highest_slot {
-                (highest_slot, advanced_at) = (slot, Instant::now());
+        let (started_at, start_ms) = (Instant::now(), get_unix_time_ms());
+        let (mut highest_slot, mut advanced_at, mut last_slot) = (Slot(0), started_at, None);
+        loop {
+            let tip = find_tip(&self.pool, get_unix_time_ms()).await?;
+            if tip.slot > highest_slot {
+                (highest_slot, advanced_at) = (tip.slot, Instant::now());
             }
+            if tip.timestamp_ms > start_ms {
+                last_slot.get_or_insert(tip.slot + u64::from(PROBE_RETRY_SLOTS));
+            }
+            if last_slot.is_some_and(|slot| highest_slot >= slot) {
+                return Ok(true);
+            }
+            if advanced_at.elapsed() >= slot_interval + HALT_TIMEOUT
+                || last_slot.is_none()
+                    && started_at.elapsed() >= self.pool.read_timeout.max(HALT_TIMEOUT)
+            {
+                return Ok(false);
+            }
+            sleep(slot_interval).await;
         }
-        Ok(highest_slot >= last_slot)
     }
 
     /// Signs each of `bodies` again with the later `expires_at_ms`, but only if it provably expired

@@ -1,5 +1,7 @@
 //! A payment's id and dates, and the conversion of the validators' answers about it to [`Evidence`].
 
+use std::collections::BTreeMap;
+
 use delmora_types::{AbsenceClaim, Parameters, Transfer, TransferKey, TransferRef};
 
 use crate::lookup::MergedLookup;
@@ -31,6 +33,10 @@ pub struct PaymentResult {
     pub status: PaymentStatus,
     /// The use of the id on which `status` rests, and its verified proof.
     pub applied: Option<(Transfer, Box<Finality>)>,
+    /// The id's further proved uses, oldest first. The payment may be any of them under another date.
+    pub other_uses: Vec<Transfer>,
+    /// Whether a searched window has neither a use nor a proof of absence, so `other_uses` may lack one.
+    pub has_unanswered_window: bool,
     /// The cause of [`PaymentStatus::Indeterminate`].
     pub reason: String,
     /// Whether the other payments of the same file may have been paid under another date.
@@ -125,6 +131,8 @@ pub(crate) struct Findings {
     uses: Vec<(Transfer, Box<Finality>)>,
     /// The debtor's statement about the id, if it was read.
     pub listed_uses: Option<ListedUses>,
+    /// See [`PaymentResult::has_unanswered_window`].
+    pub has_unanswered_window: bool,
     /// The last explanation of a missing proof.
     reason: String,
 }
@@ -153,6 +161,7 @@ impl Findings {
             },
             uses: Vec::new(),
             listed_uses: None,
+            has_unanswered_window: false,
             reason: String::new(),
         }
     }
@@ -231,6 +240,11 @@ impl Findings {
     pub fn into_result(mut self) -> PaymentResult {
         let decision = decide_status(&self.evidence);
         let applied = decision.use_index.map(|index| self.uses.swap_remove(index));
+        let applied_slot = applied.as_ref().map(|(_, finality)| finality.slot);
+        let other_uses: BTreeMap<_, _> = (self.uses.into_iter())
+            .map(|(transfer, finality)| (finality.slot, transfer))
+            .filter(|(slot, _)| Some(*slot) != applied_slot)
+            .collect();
         let reason = match (decision.status, &applied) {
             (PaymentStatus::Indeterminate, Some((_, finality))) => format!(
                 "the id took effect under another deadline in slot {}, and nothing proves yet that this transfer does not take effect too",
@@ -242,6 +256,8 @@ impl Findings {
         PaymentResult {
             status: decision.status,
             applied,
+            other_uses: other_uses.into_values().collect(),
+            has_unanswered_window: self.has_unanswered_window,
             reason,
             blocks_file: decision.blocks_file,
         }

@@ -24,7 +24,7 @@ use crate::slots::{request_chain_proof, request_proof, request_slot_proof};
 pub(crate) struct Tip {
     pub slot: Slot,
     /// The timestamp of its block, or 0 if the proof has no header.
-    timestamp_ms: u64,
+    pub timestamp_ms: u64,
 }
 
 impl From<&Header> for Tip {

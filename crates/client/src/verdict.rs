@@ -187,7 +187,11 @@ pub(crate) fn decide_status(evidence: &Evidence) -> Decision {
         return build_decision(status, Some(index));
     }
 
-    if let Some((index, id_use)) = iter_uses().min_by_key(|(_, id_use)| id_use.deadline_ms) {
+    // The use that is most likely this payment under another date.
+    let closest_use =
+        iter_uses().max_by_key(|(_, id_use)| (id_use.has_same_content, id_use.deadline_ms));
+    if let Some((index, id_use)) = closest_use {
+        let has_earlier_use = iter_uses().any(|(_, id_use)| id_use.deadline_ms < first_deadline_ms);
         let is_earlier = id_use.deadline_ms < first_deadline_ms;
         let status = match (evidence.is_unpaid(), id_use.has_same_content, is_earlier) {
             (false, ..) => Indeterminate,
@@ -197,7 +201,7 @@ pub(crate) fn decide_status(evidence: &Evidence) -> Decision {
         };
         return Decision {
             // A renewal expects later uses, and searches all time since its first date.
-            blocks_file: !evidence.reuses_ids && (is_earlier || previous.is_none()),
+            blocks_file: !evidence.reuses_ids && (has_earlier_use || previous.is_none()),
             ..build_decision(status, Some(index))
         };
     }

@@ -147,7 +147,9 @@ class Client:
             return self._look_up_claims(queries)
         # The other validators may lag, and nothing proves the absence of a renewal.
         look_up_claims = partial(self._look_up_claims, asks_all=True)
-        return id_check.look_up_renewals(self._genesis, look_up_claims, self.get_finalized_slot, queries)
+        find_tip = partial(tip.find_tip, self._pool)
+        wait_for_slots = partial(id_check.wait_for_retry_slots, self._genesis, find_tip, self._pool.timeout_s)
+        return id_check.look_up_renewals(look_up_claims, wait_for_slots, queries)
 
     def _look_up_claims(self, queries: list[bytes], *, asks_all: bool = False) -> list[MergedLookup]:
         """`queries` are keys, either all with or all without an expiry."""

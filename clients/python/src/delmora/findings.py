@@ -104,6 +104,8 @@ class Findings:
             return build_conflict(applied, receipt)
         is_open = status == PaymentStatus.INDETERMINATE
         detail = ", and nothing proves yet that this transfer does not take effect too" if is_open else ""
+        if other_slots := sorted({other.header.slot for _, other in self._uses} - {receipt.header.slot}):
+            detail += f"; the id also took effect in the slots {other_slots}"
         return build_other_use(Status.INDETERMINATE, applied, receipt, detail)
 
 

@@ -12,6 +12,7 @@ from .deadline import check_deadline, compute_deadline_ms, get_time_ms
 from .findings import Findings, MergedLookup
 from .genesis import Genesis
 from .payment import BodyState, PaymentStatus, decide_status
+from .tip import Tip
 from .transfer import EncodedBody, SignedTransfer, Transfer, sign_transfers
 from .verdict import KEY_BYTES, Result
 
@@ -50,25 +51,35 @@ def look_up_probes(genesis: Genesis, look_up_claims: LookUpClaims, claims: list[
     return lookups
 
 
-def wait_for_retry_slots(genesis: Genesis, get_finalized_slot: Callable[[], int]) -> bool:
-    """Wait for PROBE_RETRY_SLOTS further proved slots. Return False if the chain is halted."""
-    slot_interval_s, highest_slot, advanced_at = genesis.slot_interval_ms / 1000, get_finalized_slot(), time.monotonic()
-    last_slot = highest_slot + PROBE_RETRY_SLOTS
-    while highest_slot < last_slot and time.monotonic() - advanced_at < slot_interval_s + HALT_TIMEOUT_S:
+def wait_for_retry_slots(genesis: Genesis, find_tip: Callable[[], Tip], timeout_s: float) -> bool:
+    """Wait for a slot that is stamped after the call, and for PROBE_RETRY_SLOTS further ones.
+
+    Return False if the chain is halted, or the listed validators lag by more than `timeout_s`.
+    """
+    slot_interval_s, started_at, start_ms = genesis.slot_interval_ms / 1000, time.monotonic(), get_time_ms()
+    highest_slot, advanced_at, last_slot = 0, started_at, None
+    while True:
+        tip, now = find_tip(), time.monotonic()
+        if tip.slot > highest_slot:
+            highest_slot, advanced_at = tip.slot, now
+        if last_slot is None and tip.timestamp_ms > start_ms:
+            last_slot = tip.slot + PROBE_RETRY_SLOTS
+        if last_slot is not None and highest_slot >= last_slot:
+            return True
+        is_lagging = last_slot is None and now - started_at >= max(timeout_s, HALT_TIMEOUT_S)
+        if is_lagging or now - advanced_at >= slot_interval_s + HALT_TIMEOUT_S:
+            return False
         time.sleep(slot_interval_s)
-        if (slot := get_finalized_slot()) > highest_slot:
-            highest_slot, advanced_at = slot, time.monotonic()
-    return highest_slot >= last_slot
 
 
 def look_up_renewals(
-    genesis: Genesis, look_up_claims: LookUpClaims, get_finalized_slot: Callable[[], int], keys: list[bytes]
+    look_up_claims: LookUpClaims, wait_for_slots: Callable[[], bool], keys: list[bytes]
 ) -> list[MergedLookup]:
     """Look up the ids of expired payments, once the chain has had the blocks to decide another machine's renewal.
 
     That may be at a validator that is unlisted or down, so in a halt each id is PENDING. A stated PENDING has no proof.
     """
-    state = BodyState.UNKNOWN if wait_for_retry_slots(genesis, get_finalized_slot) else BodyState.PENDING
+    state = BodyState.UNKNOWN if wait_for_slots() else BodyState.PENDING
     return [replace(lookup, state=state) for lookup in look_up_claims(keys)]
 
 
@@ -93,8 +104,9 @@ def collect_findings(
             findings.add_body_lookup(index, lookup)
         open_findings = [item for item in open_findings if decide_status(item.evidence)[0] != PaymentStatus.FINALIZED]
 
+    # After a use under another deadline the search goes on, since a further one may be this payment.
+    open_findings = [item for item in open_findings if decide_status(item.evidence)[0] != PaymentStatus.CONFLICT]
     # A proof of absence ends a lookup, so one validator could hide a renewal in the current window, which has none yet.
-    open_findings = [findings for findings in open_findings if not findings.evidence.uses]
     expired = [findings for findings in open_findings if findings.evidence.own.state == BodyState.ABSENT]
     for findings, lookup in zip(expired, look_up_claims([item.claims[0][:KEY_BYTES] for item in expired]), strict=True):
         findings.add_uses(lookup)

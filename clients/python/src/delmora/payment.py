@@ -89,7 +89,8 @@ def decide_status(evidence: Evidence) -> tuple[PaymentStatus, int | None]:
         return PaymentStatus.CONFLICT if is_conflict else PaymentStatus.INDETERMINATE, index
 
     if uses:
-        deadline_ms, index = min((use.deadline_ms or 0, index) for index, use in enumerate(uses))
+        # The use that is most likely this payment under another date.
+        _, deadline_ms, index = max((use.has_same_content, use.deadline_ms or 0, i) for i, use in enumerate(uses))
         if evidence.has_undecided_body or not all(
             body.state == BodyState.ABSENT or any(use.excludes_body(body) for use in uses) for body in bodies
         ):

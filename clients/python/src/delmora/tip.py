@@ -51,7 +51,11 @@ def poll_tip(
 
 
 def find_finalized_slot(pool: Pool) -> int:
-    """Return the highest slot once one is stamped after the call, or every endpoint has answered or failed."""
+    return find_tip(pool).slot
+
+
+def find_tip(pool: Pool) -> Tip:
+    """Return the highest tip once one is stamped after the call, or every endpoint has answered or failed."""
     failures, start_ms = FailureLog(pool), get_time_ms()
     while True:
         answers, is_done = SimpleQueue[tuple[int, Tip | Exception]](), threading.Event()
@@ -71,6 +75,6 @@ def find_finalized_slot(pool: Pool) -> int:
         finally:
             is_done.set()
         if highest:
-            return highest.slot
+            return highest
         failures.check_timeout()
         failures.wait_for_retry(pool.preferred_endpoint)

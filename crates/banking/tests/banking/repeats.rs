@@ -40,32 +40,39 @@ impl Fixture {
     }
 
     async fn start_validators(validator_count: usize, text: &str, age: u64) -> Self {
+        let mut fixture = Self::start_empty(validator_count, age.max(100)).await;
+        fixture.options.batch_id = text.starts_with(BATCH_HEADER).then(|| "payroll".into());
+        fixture.pay_text(text, age).await;
+        fixture.mock.set_lag_ms(0).await;
+        fixture
+    }
+
+    /// Starts a chain whose blocks are stamped at `age`.
+    async fn start_empty(validator_count: usize, age: u64) -> Self {
         let now_ms = get_unix_time_ms();
-        let mock =
-            MockNetwork::start_in_past(validator_count, convert_age_to_ms(age.max(100))).await;
+        let mock = MockNetwork::start_in_past(validator_count, convert_age_to_ms(age)).await;
         let state_directory = tempfile::tempdir().unwrap();
-        let fixture = Self {
+        Self {
             network: Network {
                 state_directory: state_directory.path().into(),
                 ..connect_network(&mock)
             },
             mock,
             now_ms,
-            options: SubmitOptions {
-                batch_id: text.starts_with(BATCH_HEADER).then(|| "payroll".into()),
-                ..SubmitOptions::default()
-            },
+            options: SubmitOptions::default(),
             state_directory,
-        };
-        fixture.mock.set_lag_ms(convert_age_to_ms(age)).await;
-        let rows = fixture.parse_rows(text, age);
+        }
+    }
+
+    /// Advances the chain to `age`, and pays `text` with that time as its date.
+    async fn pay_text(&self, text: &str, age: u64) {
+        self.mock.set_lag_ms(convert_age_to_ms(age)).await;
+        let rows = self.parse_rows(text, age);
         let bodies = rows.iter().map(|row| row.unsigned.as_ref().to_body());
-        let keys = &fixture.mock.keys;
+        let keys = &self.mock.keys;
         let transfers = sign_transfers(bodies, &keys.genesis, |_| &keys.member_keys[0].secret_key);
         let transfers: Vec<_> = transfers.into_iter().map(Result::unwrap).collect();
-        fixture.mock.finalize_transfers(&transfers).await;
-        fixture.mock.set_lag_ms(0).await;
-        fixture
+        self.mock.finalize_transfers(&transfers).await;
     }
 
     fn get_date_ms(&self, age: u64) -> u64 {
@@ -122,6 +129,17 @@ impl Fixture {
             .map(|index| self.mock.count_submissions(index).1)
             .sum()
     }
+}
+
+/// Asserts that `row_count` rows are open, and that each names the use under the date at `age`.
+#[track_caller]
+fn assert_open_beside_use(fixture: &Fixture, summary: &Summary, row_count: u64, age: u64) {
+    assert_counts(summary, &[(Indeterminate, row_count)], true);
+    let expected = format!("under another date, {};", TimeMs(fixture.get_date_ms(age)));
+    let named_count = (summary.details.iter())
+        .filter(|detail| detail.contains(&expected))
+        .count();
+    assert_eq!(named_count as u64, row_count, "{summary}");
 }
 
 #[track_caller]
@@ -253,17 +271,14 @@ async fn a_file_that_this_machine_paid_is_refused_under_a_new_date_beyond_the_ho
     let reordered = format!("{HEADER}B,1,7,EUR\nA,1,5,EUR");
     for previous_age in [None, Some(10)] {
         fixture.options.previous_date_ms = previous_age.map(|age| fixture.get_date_ms(age));
-        assert_counts(
+        assert_open_beside_use(
+            &fixture,
             &fixture.submit_text(&reordered, 0).await.unwrap(),
-            &[(Indeterminate, 2)],
-            true,
+            2,
+            60,
         );
     }
-    assert_counts(
-        &fixture.look_up_text(&reordered, 0).await,
-        &[(Indeterminate, 2)],
-        true,
-    );
+    assert_open_beside_use(&fixture, &fixture.look_up_text(&reordered, 0).await, 2, 60);
 
     // Without the record the file is a new one, whose submission is recorded in the same format.
     std::fs::remove_file(&path).unwrap();
@@ -421,7 +436,7 @@ async fn previous_date_signs_nothing_before_the_old_deadline_or_after_a_wrong_ol
         .submit_text(&format!("{HEADER}A,1,5,EUR"), 0)
         .await
         .unwrap();
-    assert_counts(&summary, &[(Indeterminate, 1)], true);
+    assert_open_beside_use(&fixture, &summary, 1, 25);
     assert_eq!(fixture.count_sent_transfers(), 0);
 }
 
@@ -712,7 +727,7 @@ async fn a_uuid_v7_that_was_paid_at_its_own_time_is_found_beyond_the_horizon() {
     let text = format!("{HEADER}{id},1,5,EUR");
     let fixture = Fixture::start(&text, 80).await;
     let summary = fixture.submit_text(&text, 0).await.unwrap();
-    assert_counts(&summary, &[(Indeterminate, 1)], true);
+    assert_open_beside_use(&fixture, &summary, 1, 80);
 }
 
 #[tokio::test]
@@ -830,11 +845,11 @@ async fn a_row_with_only_an_expiry_is_checked_like_a_dated_one() {
             &fixture.options,
             fixture.create_writer(),
         );
-        assert_counts(
-            &summary.await.unwrap(),
-            &[(expected, 1)],
-            expected == Indeterminate,
-        );
+        let summary = summary.await.unwrap();
+        match expected {
+            Indeterminate => assert_open_beside_use(&fixture, &summary, 1, 25),
+            _ => assert_counts(&summary, &[(expected, 1)], false),
+        }
     }
     assert_eq!(fixture.count_sent_transfers(), 0);
 }
@@ -1054,4 +1069,31 @@ async fn a_paid_row_with_a_reused_id_is_open_while_the_listed_validators_lag() {
         &[(Indeterminate, 1)],
         true,
     );
+}
+
+#[tokio::test]
+async fn the_reason_names_every_use_and_first_one_with_equal_content() {
+    let format_file = |amount| format!("{HEADER}RENT,1,{amount},EUR");
+    let fixture = Fixture::start_empty(4, 100).await;
+    for (amount, age) in [(100, 30), (950, 18), (200, 6)] {
+        fixture.pay_text(&format_file(amount), age).await;
+    }
+    fixture.mock.set_lag_ms(0).await;
+    let summary = fixture.submit_text(&format_file(950), 0).await.unwrap();
+    assert_open_beside_use(&fixture, &summary, 1, 18);
+    for age in [30, 6] {
+        let expected = format!("under the date {};", TimeMs(fixture.get_date_ms(age)));
+        assert!(summary.details[0].contains(&expected), "{summary}");
+    }
+}
+
+#[tokio::test]
+async fn an_expired_row_is_open_while_the_listed_validators_produce_only_old_blocks() {
+    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
+    fixture.network.client_config.read_timeout = Duration::from_secs(5);
+    fixture.mock.set_lag_ms(600_000).await;
+    let summary = fixture
+        .look_up_text(&format!("{HEADER}B,1,5,EUR"), 60)
+        .await;
+    assert_counts(&summary, &[(Pending, 1)], true);
 }
