@@ -24,7 +24,14 @@ The error comes with the empty list, so an operator meets it at a start and not 
 
 An older list of the same authority also withdrew later revocations, and so did a delta list without its base. A list now replaces only one of its kind that is not newer.
 
-Tests: `the_revocation_of_an_unlisted_parent_authority_ends_access`, `an_authority_is_trusted_without_its_root` and `an_older_list_withdraws_no_revocation`.
+A model tester broke the first version twice.
+
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| The missing parent has a successor with its name and a new key, and the client was served | Parents were found by name | A parent must have signed its child. Key identifiers decide for an unsupported algorithm | `a_new_key_under_the_name_of_a_missing_parent_does_not_replace_it` |
+| An empty or truncated file locked out valid clients | Its earlier entries were kept, but not its certificates | A certificate is kept until the file has another for its key | `a_file_that_lost_the_certificate_of_a_parent_locks_out_nobody` |
+
+Other tests: `the_revocation_of_an_unlisted_parent_authority_ends_access`, `an_authority_is_trusted_without_its_root` and `an_older_list_withdraws_no_revocation`.
 Cost: such a configuration needs its missing certificates before it starts. Going back to an older list needs a restart.
 
 ## The first three triggers

@@ -4,7 +4,9 @@
 //! is missing, an entry of any issuer that may be above it may revoke it.
 
 use x509_parser::certificate::X509Certificate;
+use x509_parser::extensions::ParsedExtension;
 
+use super::certificate::is_signed_by;
 use super::name::CanonicalName;
 use super::revocations::Revocations;
 
@@ -17,7 +19,26 @@ pub(super) struct AncestorStatus {
     pub error: Option<String>,
 }
 
-/// Returns `name` and the names of the `certificates` below it.
+/// Returns whether `parent` has the name and the key that issued `child`. For a signature algorithm
+/// that is not supported the key identifiers decide, and a root needs none.
+pub(super) fn is_issued_by(child: &X509Certificate<'_>, parent: &X509Certificate<'_>) -> bool {
+    let issuer_key_id =
+        (child.extensions().iter()).find_map(|extension| match extension.parsed_extension() {
+            ParsedExtension::AuthorityKeyIdentifier(id) => id.key_identifier.as_ref(),
+            _ => None,
+        });
+    let has_key_id = |expected| {
+        (parent.extensions().iter()).any(|extension| {
+            matches!(extension.parsed_extension(), ParsedExtension::SubjectKeyIdentifier(id) if id == expected)
+        })
+    };
+    let (message, signature) = (child.tbs_certificate.as_ref(), &child.signature_value.data);
+    CanonicalName::new(parent.subject()) == CanonicalName::new(child.issuer())
+        && (is_signed_by(parent, message, signature)
+            || issuer_key_id.map_or(child == parent, has_key_id))
+}
+
+/// Returns `name` and the names of which all `certificates` are below it.
 fn list_descendants(
     name: CanonicalName,
     certificates: &[X509Certificate<'_>],
@@ -27,7 +48,14 @@ fn list_descendants(
         index += 1;
         for certificate in certificates {
             let subject = CanonicalName::new(certificate.subject());
-            if CanonicalName::new(certificate.issuer()) == issuer && !names.contains(&subject) {
+            let is_below = |other: &X509Certificate<'_>| {
+                CanonicalName::new(other.subject()) != subject
+                    || names.contains(&CanonicalName::new(other.issuer()))
+            };
+            if CanonicalName::new(certificate.issuer()) == issuer
+                && !names.contains(&subject)
+                && certificates.iter().all(is_below)
+            {
                 names.push(subject);
             }
         }
@@ -35,7 +63,7 @@ fn list_descendants(
     names
 }
 
-/// Follows the issuers of `authority` through `certificates`. Names suffice, since no ancestor is trusted.
+/// Follows the issuers of `authority` through `certificates`.
 pub(super) fn check_ancestors<'a>(
     authority: &'a X509Certificate<'a>,
     certificates: &'a [X509Certificate<'a>],
@@ -45,16 +73,17 @@ pub(super) fn check_ancestors<'a>(
         (AncestorStatus::default(), vec![authority], Vec::new());
     while let Some(child) = pending.pop() {
         status.is_revoked |= revocations.contains_certificate(child);
-        let name = CanonicalName::new(child.issuer());
-        if visited.contains(&name) {
+        if visited.contains(&child) {
             continue;
         }
-        visited.push(name.clone());
-        let is_parent =
-            |certificate: &&X509Certificate<'_>| CanonicalName::new(certificate.subject()) == name;
-        let parents = Vec::from_iter(certificates.iter().filter(is_parent));
+        visited.push(child);
+        let parents = Vec::from_iter(
+            certificates
+                .iter()
+                .filter(|parent| is_issued_by(child, parent)),
+        );
         if parents.is_empty() {
-            let descendants = list_descendants(name, certificates);
+            let descendants = list_descendants(CanonicalName::new(child.issuer()), certificates);
             for (_, has_entries) in revocations
                 .iter_issuers()
                 .filter(|(issuer, _)| !descendants.contains(issuer))

@@ -39,6 +39,8 @@ pub(super) struct Revocations {
     verified_issuers: HashSet<CanonicalName>,
     /// The file's certificates, which show the ancestors of listed authorities and are not trusted.
     pub certificates: Vec<CertificateDer<'static>>,
+    /// The certificates of earlier files whose keys have none in `certificates`.
+    pub kept_certificates: Vec<CertificateDer<'static>>,
 }
 
 impl Revocations {
@@ -67,8 +69,26 @@ impl Revocations {
     }
 
     /// Adds the entries of `previous`, except those whose list was replaced: in a valid file, by a
-    /// verified list of the same partition that is not older.
+    /// verified list of the same partition that is not older. It keeps the certificates too.
     pub fn keep_previous(&mut self, previous: &Self, is_file_valid: bool) {
+        let read_key = |certificate: &CertificateDer<'_>| {
+            Some(
+                parse_x509_certificate(certificate)
+                    .ok()?
+                    .1
+                    .public_key()
+                    .raw
+                    .to_vec(),
+            )
+        };
+        let keys = Vec::from_iter(self.certificates.iter().filter_map(read_key));
+        self.kept_certificates = (previous
+            .certificates
+            .iter()
+            .chain(&previous.kept_certificates))
+        .filter(|certificate| read_key(certificate).is_some_and(|key| !keys.contains(&key)))
+        .cloned()
+        .collect();
         for (issuer, previous_partitions) in &previous.by_issuer {
             let may_replace = is_file_valid && self.verified_issuers.contains(issuer);
             for (key, old) in previous_partitions

@@ -14,7 +14,7 @@ use rustls::{
 use x509_parser::certificate::X509Certificate;
 use x509_parser::parse_x509_certificate;
 
-use super::ancestors::check_ancestors;
+use super::ancestors::{check_ancestors, is_issued_by};
 use super::certificate::{AnyError, PROVIDER, ValidityPeriod, is_signed_by};
 use super::name::CanonicalName;
 use super::revocations::Revocations;
@@ -97,23 +97,31 @@ impl ClientVerifier {
         authorities: Arc<Authorities>,
         revocations: Revocations,
     ) -> (Self, Result<(), AnyError>) {
-        let encoded = [
-            authorities.list_certificates(),
-            revocations.certificates.clone(),
+        let listed = authorities.list_certificates();
+        let parsed = [
+            &listed,
+            &revocations.certificates,
+            &revocations.kept_certificates,
         ]
-        .concat();
-        // Every listed certificate parses, so it keeps its index.
-        let parsed = Vec::from_iter(
-            encoded
-                .iter()
-                .filter_map(|certificate| Some(parse_x509_certificate(certificate).ok()?.1)),
-        );
+        .map(|encoded| {
+            Vec::from_iter(
+                encoded
+                    .iter()
+                    .filter_map(|certificate| Some(parse_x509_certificate(certificate).ok()?.1)),
+            )
+        });
+        let (current, known) = (parsed[..2].concat(), parsed.concat());
         let (mut revoked_indexes, mut error) = (Vec::new(), None);
-        for (index, authority) in authorities.authorities.iter().enumerate() {
-            if authority.issuer_indexes.is_empty() {
-                let status = check_ancestors(&parsed[index], &parsed, &revocations);
+        // Every listed certificate parses, so it keeps its index.
+        for (index, authority) in parsed[0].iter().enumerate() {
+            if !parsed[0]
+                .iter()
+                .any(|parent| is_issued_by(authority, parent))
+            {
+                let status = check_ancestors(authority, &known, &revocations);
                 revoked_indexes.extend(status.is_revoked.then_some(index));
-                error = error.or(status.error);
+                // A restart has only the current files.
+                error = error.or(check_ancestors(authority, &current, &revocations).error);
             }
         }
         let verifier = Self {

@@ -87,7 +87,15 @@ impl Authority {
 
     /// Returns an authority that this one certifies, and its certificate without the key.
     pub fn create_intermediate(&self) -> (Self, Credential) {
+        self.create_successor(None)
+    }
+
+    /// Like [`Self::create_intermediate`], with the name of `predecessor` if there is one.
+    pub fn create_successor(&self, predecessor: Option<&Self>) -> (Self, Credential) {
         let (mut parameters, serial_number) = build_parameters();
+        if let Some(predecessor) = predecessor {
+            parameters.distinguished_name = predecessor.name.clone();
+        }
         parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         let (name, key) = (parameters.distinguished_name.clone(), KeyPair::generate());
         let issuer = CertifiedIssuer::signed_by(parameters, key.unwrap(), &self.issuer).unwrap();

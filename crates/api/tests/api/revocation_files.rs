@@ -188,6 +188,55 @@ async fn the_revocation_of_an_unlisted_parent_authority_ends_access() {
 }
 
 #[tokio::test]
+async fn a_new_key_under_the_name_of_a_missing_parent_does_not_replace_it() {
+    for is_listed in [true, false] {
+        let root = Authority::new();
+        let (policy, policy_certificate) = root.create_intermediate();
+        let (successor, successor_certificate) = root.create_successor(Some(&policy));
+        let (issuing, _) = policy.create_intermediate();
+        let client = issuing.issue_credential(&[]);
+        let server = Server::start(&root).await;
+        server.install_authorities(&[&root, &issuing, &successor][..2 + usize::from(is_listed)]);
+        server.wait_until_served(&client, true).await;
+        server.install_lists(&[
+            root.sign_list(&[&policy_certificate], None),
+            successor_certificate.pem,
+        ]);
+        server.wait_until_served(&client, false).await;
+        let error = get_bind_error("127.0.0.1:0", Some(root.config.clone())).await;
+        assert!(error.contains("whose certificate is missing"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_lost_the_certificate_of_a_parent_locks_out_nobody() {
+    let root = Authority::new();
+    let (policy, policy_certificate) = root.create_intermediate();
+    let (issuing, _) = policy.create_intermediate();
+    let [client, unrelated] = [&issuing, &root].map(|issuer| issuer.issue_credential(&[]));
+    replace_file(
+        &root.config.client_ca_file,
+        &(root.issuer.pem() + &issuing.issuer.pem()),
+    );
+    let list = root.sign_list(&[&unrelated], None);
+    let complete = list.clone() + &policy_certificate.pem;
+    install_file(&root, &[complete.as_bytes()]);
+    let server = Server::start(&root).await;
+    for incomplete in ["", &list[..100], &list] {
+        for (content, failure_count) in [(incomplete, 1), (&complete, 0)] {
+            install_file(&root, &[content.as_bytes()]);
+            (server
+                .fixture
+                .wait_for_metric("tls_reload_failing", failure_count))
+            .await;
+            assert!(server.is_served(&client).await && !server.is_served(&unrelated).await);
+        }
+    }
+    root.revoke_credentials(&[&policy_certificate]);
+    server.wait_until_served(&client, false).await;
+}
+
+#[tokio::test]
 async fn an_authority_is_trusted_without_its_root() {
     let (own, root) = (Authority::new(), Authority::new());
     let [(issuing, _), (sibling, _)] = [(); 2].map(|()| root.create_intermediate());
