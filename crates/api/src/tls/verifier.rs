@@ -15,7 +15,7 @@ use x509_parser::certificate::X509Certificate;
 use x509_parser::parse_x509_certificate;
 
 use super::ancestors::{check_ancestors, is_issued_by};
-use super::certificate::{AnyError, PROVIDER, ValidityPeriod, is_signed_by};
+use super::certificate::{AnyError, PROVIDER, ValidityPeriod};
 use super::name::CanonicalName;
 use super::revocations::Revocations;
 
@@ -30,16 +30,12 @@ struct Authority {
 }
 
 /// Returns the indexes of the certificates that have the name of `subject`'s issuer and whose key
-/// has signed it. If none has, as with an unsupported algorithm, the name alone counts.
+/// has signed it. If none has, the name alone counts.
 fn find_issuers(subject: &X509Certificate<'_>, listed: &[X509Certificate<'_>]) -> Vec<usize> {
     let name = CanonicalName::new(subject.issuer());
-    let (message, signature) = (
-        subject.tbs_certificate.as_ref(),
-        &subject.signature_value.data,
-    );
     let (signers, others): (Vec<_>, _) = (0..listed.len())
         .filter(|index| CanonicalName::new(listed[*index].subject()) == name)
-        .partition(|index| is_signed_by(&listed[*index], message, signature));
+        .partition(|index| is_issued_by(subject, &listed[*index]));
     if signers.is_empty() { others } else { signers }
 }
 
