@@ -15,4 +15,4 @@ can do the same at any size, by placing its validators so that every four consec
 | Time out when a batch has waited too long | Not built: a Byzantine origin could fake that and force coin views. |
 | Time out when the last `2n` blocks have at most `f` proposers (chosen, L5) | The seed passes. The evidence is the chain itself, so nobody can fake it, and a timeout is always safe. |
 
-Under that attack, honest blocks recur only about every `2n` slots, so throughput is low. The count starts again after a restart.
+Under that attack, honest blocks recur only about every `2n` slots, so throughput is low. The count starts again after a restart. The threshold [is now `n`](bugs/kb27-leaders-that-control-delays.md).

@@ -76,3 +76,25 @@ Dropping only the sync requests was not possible, since they have no message cla
 
 - A known miss may be 30% worse than its record, so the slow tier would pass `healthy` with a p99 of 760 ms.
 - The slow tier's attacks at 100 validators use the default costs; those with the costs of real machines run at 31.
+
+## Tests that the fixes after release 0.3.1 replaced
+
+Model testers judged these weaker than those of `9d3eda2`.
+
+| Test | Today |
+|---|---|
+| Racing submissions | **Restored.** It requires 0 pending bytes again, after the block that skips the late submissions, and that no transfer is submitted twice |
+| The halt quota | **Restored.** It also runs the old counts, with limits that hold 60,000 transfers |
+| The check of coin shares after an override | **Restored** for every validator without the flag. One with it is exempt only for the window after its slot, from 10 s after its override, as [KB78](bugs/kb78-override-in-a-coin-view.md) requires |
+| An old applied transfer | The old assertion was wrong: without an expiry, a recent UUIDv7 may be that of a paid transfer ([KB56](bugs/kb56-post-dated-uuid-is-unknown.md)). That lookup is asserted again, as `indeterminate` |
+| `origins_that_replay_lose_block_space` | The old limit at the old load was wrong. It means that skipped bytes get an eighth of a block even if the rest stays empty. A member can put more conflicts than that into honest origins' batches, and other members' transfers then wait behind them ([KB67](bugs/kb67-conflicts-cut-capacity.md)). The limit holds where blocks are full |
+| The credit of penalized origins | The old assertions were that bug: a member can get honest origins penalized. A new test requires that 33 penalized origins lower no credit below an equal share or the throughput |
+| The credit under saturation | It tested the rule that caused [KB2](bugs/kb2-floods-starve-banks.md), which is deleted. Three cases of the slow tier, at CPU factors 8 and 20, require that everything finishes |
+
+Three limits that release 0.3.1 met became known misses. Every transfer is finalized in each.
+
+| Case | Figures | Finding |
+|---|---|---|
+| `repeat-flooder,...`, seed 5 | p99 of 1,507, 1,707 and 1,523 ms on three builds; limit 1,500 | A cost of KB67: replays fill spare bytes, which voters must fetch |
+| `leader-only-origin,...` at 100 validators | p99 of 1,563, 1,658 and 1,675 ms; 1,494 in 0.3.1, where another seed had 2,180 | It met the limit by 6 ms. Not traced |
+| `retry-storm` with `silent-relay,leader-only-origin,late-leader` | Cleared in 18.5, 19.3 and 15.4 s; limit 15 | The timeline of the second shows no queue over 15 ms and no starvation: the backlog falls to a seventh in 13 s, and the chain stalls for a second at a time in views that end at their deadline |

@@ -10,4 +10,19 @@
 - **Cost.** Up to 4 MiB, charged to the clients' memory. A lookup lasts as long as its client waits.
 - **Result.** The tester's case passes at the first attempt, after 15.7 s.
 
-**Still open.** With WAL writes of 250 ms, a halt's backlog had not cleared after 85 and 101 s in two runs.
+## A halt's backlog with slow WAL writes
+
+With each write and fsync delayed by 250 ms, a model tester's script reported a backlog after 85 and 101 s. It waits for fewer than three pending blocks, but these disks keep 9 to 11 pending without any halt.
+A copy that waits for the level before the halt saw the backlog fall steadily, and clear after 72 s. Full blocks would need 20 s.
+
+**Still open: the capacity falls to about 40%.** A block waits for three fsyncs in a row, those of its proposal, prepare votes and commit votes. The credit (D7) allows six blocks in that time, and the chain made 2.9 slots a second. The load of 32% leaves little for the backlog, and a higher one never clears it.
+
+Goodput in percent of the nominal capacity, in `bench halt --outage-s 20 --duration-s 100 --validators 7 --max-block-bytes 400000 --fsync-delay-ms 1400`, one run each:
+
+| Variant | `--rate 2400` | `--rate 3400` |
+|---|---|---|
+| Without a halt | 30.2, the whole load | 35.1 |
+| With the halt | 34.9; 7,225 unfinished | 27.6 |
+| The tester's suggestion: a slot waits 700 ms longer for its predecessor's proposal | 34.7; 12,317 unfinished | 42.7 |
+
+The suggestion fills the blocks but makes fewer of them, and clears neither backlog, so it is not merged. A larger credit and more active slots were not measured; the pool's memory grows with both. The first column is a known miss.

@@ -19,20 +19,22 @@ Seeds 1 and 2, 16 validators. The first two columns of the second row are from t
 
 In the first row the p99 is 2.2 and 1.6 s, against a target of 1.5 s. With 45 s of load it is 2.1 s, and nothing is unfinished. Both rows are cases of `check-targets`.
 
-**Still open: a flood that is sent only to leaders.** It stays within every pool's credit, and a leader cannot tell that no other validator has those batches. Adding `leader-only-origin` to the first row gives a p99 of 8.2 s, and of 11.8 s with 45 s of load.
-Every transfer of a bank with an honest home is finalized, within 17 s; 747 and 218 of the other banks' transfers are still open 10 s after the load. It is a known miss.
+## A flood that is sent only to leaders
+
+It stays within every pool's credit, and a leader cannot tell that no other validator has those batches. Adding `leader-only-origin` to the first row gives a p99 of 8.2 s, and of 11.8 s with 45 s of load.
+Every transfer of a bank with an honest home is finalized, within 17 s; 747 and 218 of the other banks' transfers are still open 10 s after the load.
 Limiting the origins whose batches a validator had to fetch was rejected: faulty relays could then limit honest origins, as a member could in [KB67](kb67-conflicts-cut-capacity.md).
 
 The stall comes from duplicate replies. Voters repeat their requests while the leader is still sending the first replies. The leader answers each repeat, and every other peer that was asked passes the batch on when it gets it. Replies reach 20 to 30 MB a second for each validator, against 4 MB of offers, and the longest uplink queue 4 s. One leader is slow at a time, so the rule of [KB16](kb16-backlog-on-narrow-links.md), which needs `f + 1` slow peers, does not help.
 
-An attempt added four rules to that one:
+A first attempt added four rules to that one:
 
 1. A server sends a peer each batch once in 4 s, or again after a link reset.
 2. A fetched batch is passed on only to requesters of the own region.
 3. A repeat waits 4 ms longer for each missing batch of its proposal, at most 1 s.
 4. It waits twice the reply delay also below 300 ms.
 
-With seeds 1, 2, 4 and 5 (rule 1 with 2 s; seed 1 also with 4 s), nothing was unfinished and the maximum latency was 5.5 to 5.9 s. Without any one of the first three rules, some seed exceeded 10 s. It is not merged, because it lost three targets of `check-targets` and a test:
+With seeds 1, 2, 4 and 5 (rule 1 with 2 s; seed 1 also with 4 s), nothing was unfinished and the maximum latency was 5.5 to 5.9 s. Without any one of the first three rules, some seed exceeded 10 s. It was not merged, because it lost three targets of `check-targets` and a test:
 
 | Case | Figure | Limit |
 |---|---|---|
@@ -41,7 +43,26 @@ With seeds 1, 2, 4 and 5 (rule 1 with 2 s; seed 1 also with 4 s), nothing was un
 | `repeat-flooder,silent-relay,abstainer,premature-timeouts` | p99 of 1,752, 1,200 and 1,372 ms with seeds 1, 2 and 5; without the rules 1,210, 1,589 and 1,507 | 1,500 |
 | `peer_over_its_reply_budget_is_refused_and_still_catches_up` | No request is refused, probably from rule 1 | |
 
-Not tried: exempting certified slots from rule 3, and charging a suppressed reply to the peer's budget.
+**Fix.** Rules 1 (with 2 s), 2 and 4 are merged. A suppressed reply is charged to the peer's budget, which restores that test. Exempting certified slots from rule 3 restored `laggards`, but more seeds showed no gain from that rule:
 
-Cost: in `saturation` the small banks' p99 rises from 4.0 to 7.4 s.
+| Rules, before the fixes of KB119 and KB128 | Seeds | With a wait over 10 s | With unfinished transfers |
+|---|---|---|---|
+| **1, 2 and 4** | 12 | 1 | 1 |
+| With rule 3 at 2 ms; at 4 ms | 6; 6 | 2; 1 | 0; 0 |
+| With rule 3 at 8 ms | 1 | 1 | 1 |
+| 1 and 2 | 6 | 3 | 0 |
+| 1 and 4 | 6 | 4 | 4 |
+| 1, 2 and 4, and the wait is at most 500 ms | 8 | 2 | 1 |
+| 1 and 2, and each reply for a slot postpones its repeats by 150 ms, for up to 1 s | 8 | 1 | 0, but the test of KB16 fails |
+
+The case of `check-targets` now has a longest wait of 6.9 s and nothing unfinished; without the rules it never finishes in its 10 s.
+
+**Still open: a tail beyond 10 s.** On the merged code it shows in three of seeds 1 to 8: 10.7 s, 13.9 s, and unfinished transfers with seed 7, which is a known miss. The links are idle in those stalls.
+In the one that was traced, two faulty leaders of one slot in turn proposed batches that they did not serve, and each used up a deadline of 2 s. Deadlines are that long because honest leaders' blocks, which voters must fetch, take a second. Availability votes would prevent both; they are a change of the protocol.
+
+## Cost
+
+The rules for replies lose two targets: `repeat-flooder,silent-relay,abstainer,premature-timeouts` has a p99 of 1,556 ms with seed 1, and `bench-sync` is at the tip in 3,060 ms, against 3,010 in release 0.3.1 and a limit of 3,000. A reply that is lost without a link reset is repeated by the same peer only after 2 s.
+
+With the first three fixes, in `saturation` the small banks' p99 rises from 4.0 to 7.4 s.
 `leader-only-origin,silent-relay,abstainer,premature-timeouts` at 100 validators became a known miss, with a p99 of 1,563 ms instead of 1,494. Another seed has 2,185 instead of 2,180, so that is probably noise.
