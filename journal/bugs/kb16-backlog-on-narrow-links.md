@@ -12,7 +12,7 @@
 - **Fix.** The fetcher measures the delay of each peer's replies. While that of `f + 1` peers exceeds 300 ms, it asks one peer at a time, besides the proposer, and waits twice that delay longer (R4).
 - **Test.** `the_backlog_of_a_halt_clears_on_narrow_links`.
 - **Cost.** In such a congestion, a request to a silent peer is repeated up to 4 s later. The times of up to 1,024 requests are kept for each peer.
-- **Not tested.** Real processes after the fix, and QUIC after a halt of 100 validators.
+- **Later.** The wait applies below 300 ms too, since [KB2](kb2-floods-starve-banks.md).
 
 | `bench retry-storm --validators 13` | Before | After |
 |---|---|---|
@@ -27,3 +27,20 @@ Rejected, measured on the first row:
 | Only: a repeat waits 4 ms for each missing batch | 3,254 unfinished |
 | Only: a fetched batch is passed on within the region alone | 28,903 unfinished |
 | The fix with a threshold of 100 ms, and the first request waits for the reply delay too | Clears in 16 to 20 s, but together with the rules for the flood of [KB2](kb2-floods-starve-banks.md) that wait raised its maximum latency from 5.4 to 12.5 s |
+
+## Still open: QUIC on narrow links
+
+Real processes of release builds after the fix, with the same load and halt, on a shared machine whose load average was 10 to 190. A backlog has cleared when the pending bytes are back at their level before the halt.
+
+| Validators and path | QUIC | TCP |
+|---|---|---|
+| 16, unlimited | 8 s | 3 s |
+| 28, unlimited | 6 s | 14 s |
+| 16, downlinks of 26 Mbit/s, each transfer sent to two validators | **Not cleared in five of five runs**, after 137 to 192 s | 60 to 85 s in five of five |
+
+Two of each five runs had the rules of KB2, which changed nothing here. In four of the five, QUIC had a backlog before the halt too. It made 2.2 to 2.7 slots a second, and TCP 3.0 to 3.4.
+
+The cause is not isolated. The suspect was the congestion controller, whose smallest windows together exceed the link's queue. Neither attempt cleared the backlog, in two runs each: a smallest window of 4 packets instead of 16, and that with no tolerated loss.
+QUIC's higher CPU cost on that machine is not ruled out, and 100 validators were not run.
+
+There is no test that is expected to fail. The simulator has no transport, and a run of real processes on a shaped link could pass or fail by chance.
