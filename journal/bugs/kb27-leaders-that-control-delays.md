@@ -9,7 +9,7 @@ It leaves `2f` slots for faulty leaders and for honest ones that are suspects (L
 
 - **Test.** `a_censoring_leader_delays_transfers_by_at_most_one_leader_rotation`, which was expected to fail before.
 - **Cost.** Coin views begin after `n` such blocks also if the honest leaders are merely slow.
-- **No rule ends it.** To a validator, an honest proposal that is delayed beyond its deadline looks like that of a crashed leader, so the next leader must get the slot. A block that omits a batch looks like one whose proposer never got it.
+- **No rule ends it.** To a validator, an honest proposal that is delayed beyond its deadline looks like that of a crashed leader, so the next leader must get the slot. A block that omits a batch looks like one whose proposer never got it. `a_censoring_leader_delays_transfers_only_by_its_own_slot` is expected to fail.
 
 ## Deadlines at their cap: no fix exists
 

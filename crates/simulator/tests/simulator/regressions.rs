@@ -222,8 +222,19 @@ fn includes_transfers_although_only_a_censoring_leader_meets_its_deadlines() -> 
 /// See `journal/chain-quality.md`.
 #[test]
 fn a_censoring_leader_delays_transfers_by_at_most_one_leader_rotation() {
-    const VALIDATOR_COUNT: usize = 4;
-    let mut simulation = start_network(Scenario::new(1, VALIDATOR_COUNT), BOOT_MS).unwrap();
+    assert_censorship_ends_within(4);
+}
+
+/// A limit: `journal/bugs/kb27-leaders-that-control-delays.md`.
+#[test]
+#[should_panic = "transfers are censored"]
+fn a_censoring_leader_delays_transfers_only_by_its_own_slot() {
+    assert_censorship_ends_within(1);
+}
+
+/// One of four validators receives no batches, and only its proposals arrive in the leader views.
+fn assert_censorship_ends_within(max_slot_count: u64) {
+    let mut simulation = start_network(Scenario::new(1, 4), BOOT_MS).unwrap();
     let (all, leader) = (simulation.get_all(), simulation.get_minority(0));
     let leader_proposals = Selector {
         views: 0..=simulation.get_scenario().parameters.backup_views,
@@ -244,7 +255,7 @@ fn a_censoring_leader_delays_transfers_by_at_most_one_leader_rotation() {
     result.unwrap();
     let slot_count = simulation.get_tip().0 - first_slot.0;
     assert!(
-        slot_count <= VALIDATOR_COUNT as u64,
+        slot_count <= max_slot_count,
         "transfers are censored for {slot_count} slots"
     );
 }
