@@ -36,9 +36,6 @@ const COLUMNS: [&str; 11] = [
 
 #[derive(Parser)]
 struct Options {
-    /// Use TCP instead of QUIC. The link proxy implies it.
-    #[arg(long)]
-    tcp: bool,
     #[arg(long, default_value_t = 100)]
     validators: usize,
     /// Messages per second and validator: a third on the batch lane, the rest 200-byte votes.
@@ -275,11 +272,7 @@ fn run_validator(options: &Options, index: usize) -> Result<()> {
     let source_ip = options.proxy_delay_ms.map(|_| get_source_ip(index));
     let config = Config {
         listen: listener.local_addr()?,
-        transport: if options.tcp || source_ip.is_some() {
-            Transport::Tcp
-        } else {
-            Transport::Quic
-        },
+        transport: Transport::Tcp,
         source_ip,
         peer_addresses: Default::default(),
     };

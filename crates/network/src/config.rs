@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub struct Config {
     /// The address on which peer connections are accepted.
     pub listen: SocketAddr,
-    /// The protocol with which peers are dialed. TCP connections are always accepted.
+    /// Has no effect. Existing configuration files set it.
     #[serde(default)]
     pub transport: Transport,
     /// The local address of outgoing connections. By default the kernel selects it.
@@ -24,17 +24,27 @@ pub struct Config {
     pub peer_addresses: BTreeMap<String, String>,
 }
 
-/// A protocol for the links between validators.
+/// The value of `network.transport`. Links between validators always use TCP.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", try_from = "String")]
 pub enum Transport {
-    /// QUIC on the UDP port of `listen`. At 1% packet loss its median latency is about 100 ms lower.
-    /// It is off by default because it overran its receivers after a halt of 100 validators. Use it on
-    /// lossy links whose receivers have CPU to spare. See `journal/peer-transport.md`.
-    Quic,
-    /// TCP with per-socket congestion control and warm windows.
     #[default]
     Tcp,
+}
+
+impl TryFrom<String> for Transport {
+    type Error = String;
+
+    fn try_from(name: String) -> Result<Self, String> {
+        let cause = match name.as_str() {
+            "tcp" => return Ok(Self::Tcp),
+            "quic" => "was removed, because it did not clear the backlog of a halt on narrow links",
+            _ => "is unknown",
+        };
+        Err(format!(
+            "network.transport {name:?} {cause}; delete the setting, and let peers reach network.listen over TCP"
+        ))
+    }
 }
 
 impl Config {

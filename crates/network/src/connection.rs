@@ -1,4 +1,4 @@
-//! Messages on an authenticated stream of either transport.
+//! Messages on an authenticated stream.
 
 use std::io;
 use std::sync::Arc;
@@ -13,7 +13,8 @@ use crate::handle::SharedState;
 use crate::link::LinkId;
 use crate::liveness::{IdleCounts, RECEIVE_TIMEOUT_FACTOR};
 use crate::permit::ReceiveWindow;
-use crate::stream::{Sink, Stream};
+use crate::stream::Sink;
+use crate::tcp::TlsStream;
 use crate::warm_up::get_target_rate;
 use crate::{Event, Lane};
 
@@ -23,7 +24,7 @@ pub(crate) const CHUNK_BYTES: usize = 128 << 10;
 
 pub(crate) struct Connection {
     link: LinkId,
-    stream: Box<dyn Stream>,
+    stream: TlsStream,
     encoder: Encoder,
     decoder: Decoder,
     /// The own greeting, until it is written.
@@ -38,7 +39,7 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(link: LinkId, stream: Box<dyn Stream>, greeting: Greeting) -> Self {
+    pub fn new(link: LinkId, stream: TlsStream, greeting: Greeting) -> Self {
         Self {
             link,
             stream,

@@ -16,9 +16,7 @@ use crate::adaptive_timeout::AdaptiveTimeout;
 use crate::handshake::{HANDSHAKE_TIMEOUT, Handshake};
 use crate::handshake_limit::HandshakeLimit;
 use crate::link::LinkId;
-use crate::quic::SharedEndpoint;
 use crate::resolver::Resolver;
-use crate::stream::Stream;
 use crate::tcp::{TlsStream, start_connect};
 use crate::tls::TlsContext;
 use crate::{Lane, Topology};
@@ -41,27 +39,9 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// A connection whose peer is authenticated. Its stream is registered under the link's index.
 pub(crate) struct Authenticated {
     pub link: LinkId,
-    pub stream: Box<dyn Stream>,
+    pub stream: TlsStream,
     pub is_dialed: bool,
     pub started_at: Instant,
-}
-
-/// The sources of new streams.
-pub(crate) struct Transports {
-    pub listener: TcpListener,
-    /// `None` if peers are dialed with TCP.
-    pub quic: Option<SharedEndpoint>,
-    pub source_ip: Option<IpAddr>,
-}
-
-impl Transports {
-    fn dial_address(&self, address: SocketAddr, lane: Lane) -> io::Result<Box<dyn Stream>> {
-        if let Some(quic) = &self.quic {
-            return quic.dial_address(address, self.source_ip, lane);
-        }
-        let socket = start_connect(address, self.source_ip)?;
-        Ok(Box::new(TlsStream::new(socket, Some(lane))))
-    }
 }
 
 #[derive(Clone, Default)]
@@ -80,7 +60,8 @@ struct DialState {
 
 pub(crate) struct Connector {
     registry: Registry,
-    transports: Transports,
+    listener: TcpListener,
+    source_ip: Option<IpAddr>,
     tls: TlsContext,
     resolver: Resolver,
     handshakes: Slab<Handshake>,
@@ -104,16 +85,18 @@ pub(crate) struct Connector {
 impl Connector {
     pub fn new(
         registry: Registry,
-        mut transports: Transports,
+        mut listener: TcpListener,
+        source_ip: Option<IpAddr>,
         tls: TlsContext,
         resolver: Resolver,
     ) -> io::Result<Self> {
-        registry.register(&mut transports.listener, LISTENER_TOKEN, Interest::READABLE)?;
+        registry.register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
         let now = Instant::now();
 
         Ok(Self {
             registry,
-            transports,
+            listener,
+            source_ip,
             tls,
             resolver,
             handshakes: Slab::new(),
@@ -259,9 +242,9 @@ impl Connector {
             return;
         };
         state.next_dial_at = Some(now + DIAL_INTERVAL);
-        let result = (self.transports.dial_address(address, link.lane)).and_then(|stream| {
+        let result = start_connect(address, self.source_ip).and_then(|socket| {
             self.insert_handshake(Handshake::new(
-                stream,
+                TlsStream::new(socket, Some(link.lane)),
                 address,
                 Some(link),
                 HANDSHAKE_TIMEOUT,
@@ -282,19 +265,15 @@ impl Connector {
         self.arm_timer();
         while self.period_accept_count < self.max_accepted_count {
             self.period_accept_count += 1;
-            let result = self
-                .transports
-                .listener
-                .accept()
-                .and_then(|(socket, address)| {
-                    if !self
-                        .handshake_limit
-                        .is_allowed(address.ip(), Instant::now())
-                    {
-                        return Ok(());
-                    }
-                    self.insert_accepted_stream(Box::new(TlsStream::new(socket, None)), address)
-                });
+            let result = self.listener.accept().and_then(|(socket, address)| {
+                if !self
+                    .handshake_limit
+                    .is_allowed(address.ip(), Instant::now())
+                {
+                    return Ok(());
+                }
+                self.insert_accepted_stream(TlsStream::new(socket, None), address)
+            });
             match result {
                 Ok(()) => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
@@ -306,32 +285,7 @@ impl Connector {
         }
     }
 
-    /// Accepts pending QUIC connections up to the rate limit. The others repeat their requests.
-    pub fn accept_requests(&mut self, quic: &SharedEndpoint) {
-        for request in std::iter::from_fn(|| quic.lock_endpoint().pop_request()) {
-            self.arm_timer();
-            let (address, now) = (request.get_address(), Instant::now());
-            if self.period_accept_count >= self.max_accepted_count
-                || !self.handshake_limit.is_allowed(address.ip(), now)
-            {
-                quic.lock_endpoint().ignore_request(request);
-                continue;
-            }
-            self.period_accept_count += 1;
-            let result = (quic.accept_request(request))
-                .and_then(|stream| self.insert_accepted_stream(stream, address));
-            if let Err(error) = result {
-                self.handshake_limit.charge_handshake(address.ip(), now);
-                self.log_failure(address, &error);
-            }
-        }
-    }
-
-    fn insert_accepted_stream(
-        &mut self,
-        stream: Box<dyn Stream>,
-        address: SocketAddr,
-    ) -> io::Result<()> {
+    fn insert_accepted_stream(&mut self, stream: TlsStream, address: SocketAddr) -> io::Result<()> {
         self.evict_excess_handshake();
         // A link that the peer has lost also times out here, so a slow peer is only delayed.
         let timeout = match self.has_missing_link {

@@ -30,7 +30,7 @@ impl Scope {
 pub struct Counters {
     pub lane: Lane,
     pub scope: Scope,
-    /// Writes to a TCP socket or a QUIC stream.
+    /// Writes to a TCP socket.
     pub frames_sent: u64,
     pub messages_sent: u64,
     pub bytes_sent: u64,

@@ -5,14 +5,14 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use crate::link::LinkId;
-use crate::stream::Stream;
+use crate::tcp::TlsStream;
 use crate::tls::TlsContext;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Handshake {
-    pub stream: Box<dyn Stream>,
+    pub stream: TlsStream,
     pub address: SocketAddr,
     /// The link that was dialed, or `None` for an accepted connection.
     pub dialed_link: Option<LinkId>,
@@ -26,7 +26,7 @@ pub(crate) struct Handshake {
 
 impl Handshake {
     pub fn new(
-        stream: Box<dyn Stream>,
+        stream: TlsStream,
         address: SocketAddr,
         dialed_link: Option<LinkId>,
         timeout: Duration,

@@ -1,6 +1,6 @@
 //! Mutually authenticated TLS 1.3 links between validators, carrying opaque messages.
 //!
-//! Each pair of validators shares one QUIC or TCP connection per [`Lane`]. One thread
+//! Each pair of validators shares one TCP connection per [`Lane`]. One thread
 //! performs all socket I/O. A link is reliable and FIFO while it is up, and every possible loss
 //! is followed by [`Event::Reset`] (R5). `docs/network.md` lists the limits and timeouts.
 
@@ -20,7 +20,6 @@ mod message;
 mod network;
 mod peer_state;
 mod permit;
-mod quic;
 mod reactor;
 mod resolver;
 mod send_queue;

@@ -8,13 +8,12 @@ use std::thread::{self, JoinHandle};
 use delmora_types::SecretKey;
 use mio::{Poll, Waker};
 
-use crate::connector::{Connector, Transports};
+use crate::connector::Connector;
 use crate::handle::SharedState;
-use crate::quic::SharedEndpoint;
 use crate::reactor::{Reactor, WAKER_TOKEN};
 use crate::resolver::{Resolver, create_system_lookup};
 use crate::tls::TlsContext;
-use crate::{Config, Event, Handle, StartError, Topology, Transport, tcp};
+use crate::{Config, Event, Handle, StartError, Topology, tcp};
 
 /// Owns the network thread. Dropping it closes all connections and discards queued messages.
 #[derive(Debug)]
@@ -62,23 +61,10 @@ impl Network {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), WAKER_TOKEN)?;
         let tls = TlsContext::new(&topology, secret_key)?;
-        let (address, registry) = (listener.local_addr()?, poll.registry().try_clone()?);
-        let quic = (config.transport == Transport::Quic)
-            .then(|| SharedEndpoint::new(registry, address, &tls))
-            .transpose()
-            .map_err(|cause| StartError::Bind {
-                parameter: "listen",
-                address: format!("{address} (UDP)"),
-                cause,
-            })?;
-        let transports = Transports {
-            listener: tcp::prepare_listener(listener)?,
-            quic: quic.clone(),
-            source_ip: config.source_ip,
-        };
         let connector = Connector::new(
             poll.registry().try_clone()?,
-            transports,
+            tcp::prepare_listener(listener)?,
+            config.source_ip,
             tls,
             Resolver::new(
                 config.parse_overrides()?,
@@ -86,7 +72,7 @@ impl Network {
             ),
         )?;
         let shared = Arc::new(SharedState::new(topology, waker));
-        let reactor = Reactor::new(poll, connector, quic, Arc::clone(&shared));
+        let reactor = Reactor::new(poll, connector, Arc::clone(&shared));
         let thread = thread::Builder::new()
             .name("network".into())
             .spawn(|| reactor.run_loop(handler))?;

@@ -16,7 +16,6 @@ use crate::handle::SharedState;
 use crate::link::{LinkId, prioritize_links};
 use crate::liveness::LIVENESS_CHECK_INTERVAL;
 use crate::permit::ReceiveWindow;
-use crate::quic::{FIRST_UDP_TOKEN, SharedEndpoint};
 use crate::stream::ACKNOWLEDGEMENT_TIMEOUT;
 use crate::warm_up::WarmUpQueue;
 use crate::{Event, Lane, Topology};
@@ -50,7 +49,6 @@ struct Link {
 pub(crate) struct Reactor {
     poll: Poll,
     connector: Connector,
-    quic: Option<SharedEndpoint>,
     shared: Arc<SharedState>,
     /// The topology that `links` and `connector` reflect.
     topology: Arc<Topology>,
@@ -67,17 +65,11 @@ pub(crate) struct Reactor {
 }
 
 impl Reactor {
-    pub fn new(
-        poll: Poll,
-        connector: Connector,
-        quic: Option<SharedEndpoint>,
-        shared: Arc<SharedState>,
-    ) -> Self {
+    pub fn new(poll: Poll, connector: Connector, shared: Arc<SharedState>) -> Self {
         let topology = shared.topology.lock().clone();
         let mut reactor = Self {
             poll,
             connector,
-            quic,
             topology,
             links: Vec::new(),
             shared,
@@ -128,14 +120,12 @@ impl Reactor {
                 self.topology = topology;
                 self.apply_topology();
             }
-            self.receive_datagrams();
             let mut links = mem::take(&mut self.deferred_links);
             links.extend(self.shared.ready_links.take_links());
             links.append(&mut self.runnable_links);
             prioritize_links(&mut links);
             for lane_links in links.chunk_by(|left, right| left.lane == right.lane) {
                 self.serve_lane(lane_links);
-                self.send_datagrams();
                 for event in &self.events {
                     if let Event::Message { payload, .. } = event {
                         self.warm_up.record_received_bytes(payload.len());
@@ -146,7 +136,6 @@ impl Reactor {
                 }
             }
             self.run_timers(Instant::now());
-            self.send_datagrams();
         }
     }
 
@@ -179,28 +168,9 @@ impl Reactor {
         self.runnable_links.push(id);
     }
 
-    fn receive_datagrams(&mut self) {
-        let Some(quic) = self.quic.clone() else {
-            return;
-        };
-        quic.lock_endpoint().receive_datagrams();
-        self.connector.accept_requests(&quic);
-        for token in std::iter::from_fn(|| quic.lock_endpoint().pop_ready_token()) {
-            self.handle_stream_readiness(token, None);
-        }
-    }
-
-    fn send_datagrams(&self) {
-        if let Some(quic) = &self.quic {
-            quic.lock_endpoint().send_datagrams();
-        }
-    }
-
     fn wait_for_readiness(&mut self, poll_events: &mut Events) {
         let timeout = if self.runnable_links.is_empty() && self.deferred_links.is_empty() {
-            let quic_deadline = (self.quic.iter()).map(|quic| quic.lock_endpoint().get_deadline());
-            let deadline = quic_deadline
-                .chain(self.connector.get_timer_deadline())
+            let deadline = (self.connector.get_timer_deadline().into_iter())
                 .chain([self.next_liveness_check_at])
                 .fold(self.warm_up.get_deadline(), Instant::min);
             deadline.saturating_duration_since(Instant::now())
@@ -219,26 +189,18 @@ impl Reactor {
             match event.token() {
                 WAKER_TOKEN => {}
                 LISTENER_TOKEN => self.connector.accept_connections(),
-                Token(FIRST_UDP_TOKEN..) => {
-                    if let Some(quic) = &self.quic {
-                        quic.lock_endpoint().record_readiness(event);
-                    }
-                }
-                token => self.handle_stream_readiness(token, Some(event)),
+                token => self.handle_stream_readiness(token, event),
             }
         }
     }
 
-    /// `event` is that of the stream's own socket, which a QUIC stream does not have.
-    fn handle_stream_readiness(&mut self, token: Token, event: Option<&mio::event::Event>) {
+    fn handle_stream_readiness(&mut self, token: Token, event: &mio::event::Event) {
         if token.0 >= FIRST_HANDSHAKE_TOKEN {
             if let Some(authenticated) = self.connector.advance_handshake(token) {
                 self.install_connection(authenticated);
             }
         } else if let Some(connection) = &mut self.links[token.0].connection {
-            if let Some(event) = event {
-                connection.record_readiness(event);
-            }
+            connection.record_readiness(event);
             self.runnable_links.push(LinkId::from_index(token.0));
         }
     }

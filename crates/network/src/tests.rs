@@ -3,8 +3,6 @@
 mod backpressure;
 mod delivery;
 pub(crate) mod harness;
-mod packet_relay;
-mod quic;
 mod recovery;
 mod rejection;
 mod timeouts;

@@ -92,23 +92,9 @@ impl TlsContext {
     pub fn create_client_session(&self, lane: Lane) -> Result<Connection, Error> {
         // An IP address as the server name omits the SNI extension; the verifier ignores it.
         let server_name = ServerName::from(Ipv4Addr::UNSPECIFIED);
-        let protocols = self.list_protocols(lane);
+        let protocols = vec![self.server_config.alpn_protocols[lane as usize].clone()];
         ClientConnection::new_with_alpn(Arc::clone(&self.client_config), server_name, protocols)
             .map(Connection::from)
-    }
-
-    pub fn create_client_config(&self, lane: Lane) -> ClientConfig {
-        let mut config = ClientConfig::clone(&self.client_config);
-        config.alpn_protocols = self.list_protocols(lane);
-        config
-    }
-
-    fn list_protocols(&self, lane: Lane) -> Vec<Vec<u8>> {
-        vec![self.server_config.alpn_protocols[lane as usize].clone()]
-    }
-
-    pub fn get_server_config(&self) -> Arc<ServerConfig> {
-        Arc::clone(&self.server_config)
     }
 
     pub fn create_server_session(&self) -> Result<Connection, Error> {
@@ -117,22 +103,13 @@ impl TlsContext {
 
     /// Returns the peer and lane of a session whose handshake is complete.
     pub fn identify_link(&self, session: &Connection) -> Result<LinkId, Error> {
-        self.find_link(session.alpn_protocol(), session.peer_certificates())
-    }
-
-    /// Returns the link for the ALPN identifier and the peer's keys of a complete handshake.
-    pub fn find_link(
-        &self,
-        alpn_protocol: Option<&[u8]>,
-        keys: Option<&[CertificateDer<'_>]>,
-    ) -> Result<LinkId, Error> {
         // rustls completes a handshake in which no protocol was offered or selected.
         let protocols = &self.server_config.alpn_protocols;
         let lane_index = protocols
             .iter()
-            .position(|protocol| alpn_protocol == Some(protocol))
+            .position(|protocol| session.alpn_protocol() == Some(protocol))
             .ok_or(Error::NoApplicationProtocol)?;
-        let key = keys.and_then(<[_]>::first);
+        let key = session.peer_certificates().and_then(<[_]>::first);
         let peer = self
             .verifier
             .find_peer(key.ok_or(Error::NoCertificatesPresented)?)?;

@@ -12,9 +12,10 @@ use socket2::SockRef;
 use super::socket::configure_stream;
 use crate::Lane;
 use crate::link::LinkId;
-use crate::stream::{MAX_HANDSHAKE_BYTES, Sink, Stream, Traffic};
+use crate::stream::{MAX_HANDSHAKE_BYTES, Sink, Traffic};
 use crate::tls::TlsContext;
 
+/// A non-blocking connection. Dropping it closes it and discards unsent data.
 pub(crate) struct TlsStream {
     socket: TcpStream,
     /// `None` for an accepted connection.
@@ -75,10 +76,9 @@ impl TlsStream {
         self.deferred_input = input.to_vec();
         Ok(false)
     }
-}
 
-impl Stream for TlsStream {
-    fn register_token(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+    /// Reports readiness under `token` from now on.
+    pub fn register_token(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         let interest = Interest::READABLE | Interest::WRITABLE;
         if mem::replace(&mut self.is_registered, true) {
             registry.reregister(&mut self.socket, token, interest)
@@ -87,23 +87,26 @@ impl Stream for TlsStream {
         }
     }
 
-    fn record_readiness(&mut self, event: &Event) {
+    pub fn record_readiness(&mut self, event: &Event) {
         self.is_read_closed |= event.is_read_closed() || event.is_error();
         self.is_readable |= event.is_readable() || self.is_read_closed;
         self.is_writable |= event.is_writable() || event.is_error();
     }
 
+    /// Returns whether the remote host has answered.
     /// Queries the socket, because on an overloaded machine the readiness event can still be
     /// pending, and dialing again would add to the load.
-    fn is_connected(&self) -> bool {
+    pub fn is_connected(&self) -> bool {
         self.session.is_some() || self.socket.peer_addr().is_ok()
     }
 
-    fn has_handshake_input(&self) -> bool {
+    /// Returns whether the remote host has caused cryptographic work.
+    pub fn has_handshake_input(&self) -> bool {
         self.handshake_bytes > 0
     }
 
-    fn advance_handshake(&mut self, tls: &TlsContext) -> io::Result<LinkId> {
+    /// Returns the authenticated link, or `WouldBlock`. `InvalidData` means an incompatible peer.
+    pub fn advance_handshake(&mut self, tls: &TlsContext) -> io::Result<LinkId> {
         let session = match &mut self.session {
             Some(session) => session,
             None => {
@@ -142,8 +145,10 @@ impl Stream for TlsStream {
         tls.identify_link(session).map_err(convert_error)
     }
 
+    /// Passes about `buffer.len()` bytes at most to `sink`, and may overwrite `buffer`.
+    /// Returns whether another call can make progress without a new notification.
     /// Performs at most one socket read.
-    fn read_plaintext(&mut self, buffer: &mut [u8], sink: &mut dyn Sink) -> io::Result<bool> {
+    pub fn read_plaintext(&mut self, buffer: &mut [u8], sink: &mut dyn Sink) -> io::Result<bool> {
         let deferred_input = mem::take(&mut self.deferred_input);
         if !self.decrypt_input(&deferred_input, sink)? || !self.is_readable {
             return Ok(false);
@@ -161,13 +166,15 @@ impl Stream for TlsStream {
         Ok(self.decrypt_input(&buffer[..byte_count], sink)? && self.is_readable)
     }
 
-    fn write_plaintext(&mut self, chunk: &[u8]) -> io::Result<()> {
+    /// Buffers all of `chunk`. The previous chunk must have been flushed.
+    pub fn write_plaintext(&mut self, chunk: &[u8]) -> io::Result<()> {
         let session = self.session.as_mut().ok_or(ErrorKind::NotConnected)?;
         session.set_buffer_limit(None);
         session.writer().write_all(chunk)
     }
 
-    fn flush_output(&mut self) -> io::Result<bool> {
+    /// Sends buffered output, and returns whether none remains.
+    pub fn flush_output(&mut self) -> io::Result<bool> {
         let session = self.session.as_mut().ok_or(ErrorKind::NotConnected)?;
         while self.is_writable && session.wants_write() {
             match session.write_tls(&mut self.socket) {
@@ -182,21 +189,26 @@ impl Stream for TlsStream {
         Ok(!session.wants_write())
     }
 
-    fn advance_warm_up(&self, target_rate: u64) -> Option<usize> {
+    /// Returns the padding bytes that the congestion controller needs now, on its way to a pacing
+    /// rate of `target_rate` bytes per second, or `None` if it needs no more.
+    pub fn advance_warm_up(&self, target_rate: u64) -> Option<usize> {
         delmora_tcp::advance_warm_up(&self.socket, target_rate)
     }
 
-    fn get_round_trip(&self) -> io::Result<Duration> {
+    /// Returns the kernel's smoothed round trip.
+    pub fn get_round_trip(&self) -> io::Result<Duration> {
         delmora_tcp::get_round_trip(&self.socket)
     }
 
+    /// Fails the stream with `TimedOut` once its data is unacknowledged for `timeout`.
     /// The timeout also applies while the peer's TCP window is zero.
-    fn set_acknowledgement_timeout(&mut self, timeout: Duration) -> io::Result<()> {
+    pub fn set_acknowledgement_timeout(&mut self, timeout: Duration) -> io::Result<()> {
         delmora_tcp::limit_retransmission_timeout(&self.socket);
         SockRef::from(&self.socket).set_tcp_user_timeout(Some(timeout))
     }
 
-    fn take_traffic(&mut self) -> Traffic {
+    /// Returns the traffic since the previous call.
+    pub fn take_traffic(&mut self) -> Traffic {
         mem::take(&mut self.traffic)
     }
 }

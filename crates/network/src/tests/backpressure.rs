@@ -43,23 +43,22 @@ fn overflow_delivers_a_prefix_and_then_one_reset() {
 fn flood_stops_at_the_window_while_other_links_are_served() {
     const MESSAGE_COUNT: u32 = 40_000;
     let window_message_count = (1usize << 20).div_ceil(4 + MESSAGE_OVERHEAD_BYTES) as u32;
-    for cluster in Cluster::iter_transports() {
-        let [mut receiver, flooder, honest] = cluster.start_connected();
-        let payloads = (0..MESSAGE_COUNT).map(|sequence| build_payload(sequence, 4));
-        flooder.send_messages(receiver.index, Lane::Batch, payloads);
-        let unprocessed: Vec<_> = (0..window_message_count)
-            .map(|_| receiver.receive_event(TIMEOUT).unwrap())
-            .collect();
-        receiver.assert_no_event();
+    let cluster = Cluster::new();
+    let [mut receiver, flooder, honest] = cluster.start_connected();
+    let payloads = (0..MESSAGE_COUNT).map(|sequence| build_payload(sequence, 4));
+    flooder.send_messages(receiver.index, Lane::Batch, payloads);
+    let unprocessed: Vec<_> = (0..window_message_count)
+        .map(|_| receiver.receive_event(TIMEOUT).unwrap())
+        .collect();
+    receiver.assert_no_event();
 
-        for (sender, lane) in [(&honest, Lane::Batch), (&flooder, Lane::Consensus)] {
-            sender.send_messages(receiver.index, lane, ["served".into()]);
-            receiver.expect_message(sender.index, lane, b"served");
-        }
-        drop(unprocessed);
-        for sequence in window_message_count..MESSAGE_COUNT {
-            receiver.expect_message(flooder.index, Lane::Batch, &build_payload(sequence, 4));
-        }
+    for (sender, lane) in [(&honest, Lane::Batch), (&flooder, Lane::Consensus)] {
+        sender.send_messages(receiver.index, lane, ["served".into()]);
+        receiver.expect_message(sender.index, lane, b"served");
+    }
+    drop(unprocessed);
+    for sequence in window_message_count..MESSAGE_COUNT {
+        receiver.expect_message(flooder.index, Lane::Batch, &build_payload(sequence, 4));
     }
 }
 

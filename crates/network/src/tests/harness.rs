@@ -51,22 +51,10 @@ pub struct Cluster {
     pub dealt: DealtNetwork,
     pub proxy: LinkProxy,
     listeners: Vec<TcpListener>,
-    transport: Transport,
 }
 
 impl Cluster {
     pub fn new() -> Self {
-        Self::with_transport(Transport::Tcp)
-    }
-
-    pub fn iter_transports() -> impl Iterator<Item = Self> {
-        [Transport::Tcp, Transport::Quic]
-            .into_iter()
-            .map(Self::with_transport)
-    }
-
-    /// QUIC bypasses the proxy.
-    pub fn with_transport(transport: Transport) -> Self {
         let listeners: Vec<_> = (0..VALIDATOR_COUNT)
             .map(|_| TcpListener::bind("127.0.0.1:0").unwrap())
             .collect();
@@ -86,13 +74,8 @@ impl Cluster {
             seed: 1,
         })
         .unwrap();
-        let addresses = match transport {
-            Transport::Tcp => proxy.get_listen_addresses().to_vec(),
-            Transport::Quic => listeners.iter().flat_map(TcpListener::local_addr).collect(),
-        };
         Self {
-            dealt: deal_test_network(1, &addresses),
-            transport,
+            dealt: deal_test_network(1, proxy.get_listen_addresses()),
             proxy,
             listeners,
         }
@@ -106,8 +89,8 @@ impl Cluster {
     pub fn build_config(&self, index: usize) -> Config {
         Config {
             listen: self.get_direct_address(index),
-            transport: self.transport,
-            source_ip: (self.transport == Transport::Tcp).then(|| get_source_ip(index)),
+            transport: Transport::Tcp,
+            source_ip: Some(get_source_ip(index)),
             peer_addresses: Default::default(),
         }
     }

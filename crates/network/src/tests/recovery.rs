@@ -8,24 +8,23 @@ use crate::{Event, Lane};
 
 #[test]
 fn messages_for_a_stopped_peer_are_dropped() {
-    for cluster in Cluster::iter_transports() {
-        let [mut live_peer, stopped] = cluster.start_connected();
-        let peer_index = stopped.index;
-        drop(stopped);
-        live_peer.wait_for_event(
-            |event| matches!(event, Event::Disconnected { peer } if *peer == peer_index),
-        );
-        assert_eq!(live_peer.handle.get_connected_peer_count(), 0);
-        live_peer.send_messages(peer_index, Lane::Consensus, ["stale".into()]);
+    let cluster = Cluster::new();
+    let [mut live_peer, stopped] = cluster.start_connected();
+    let peer_index = stopped.index;
+    drop(stopped);
+    live_peer.wait_for_event(
+        |event| matches!(event, Event::Disconnected { peer } if *peer == peer_index),
+    );
+    assert_eq!(live_peer.handle.get_connected_peer_count(), 0);
+    live_peer.send_messages(peer_index, Lane::Consensus, ["stale".into()]);
 
-        let mut restarted = cluster.start_validator(1);
-        for validator in [&mut live_peer, &mut restarted] {
-            validator.wait_for_event(|event| matches!(event, Event::Reset { .. }));
-        }
-        live_peer.send_messages(peer_index, Lane::Consensus, ["fresh".into()]);
-        restarted.expect_message(live_peer.index, Lane::Consensus, b"fresh");
-        assert_eq!(live_peer.handle.get_connected_peer_count(), 1);
+    let mut restarted = cluster.start_validator(1);
+    for validator in [&mut live_peer, &mut restarted] {
+        validator.wait_for_event(|event| matches!(event, Event::Reset { .. }));
     }
+    live_peer.send_messages(peer_index, Lane::Consensus, ["fresh".into()]);
+    restarted.expect_message(live_peer.index, Lane::Consensus, b"fresh");
+    assert_eq!(live_peer.handle.get_connected_peer_count(), 1);
 }
 
 #[test]
@@ -120,25 +119,24 @@ fn timed_out_lane_retains_nothing_while_the_consensus_lane_stays_up() {
 
 #[test]
 fn banned_peer_is_disconnected_until_its_ban_ends() {
-    for cluster in Cluster::iter_transports() {
-        let [mut local, mut banned] = cluster.start_connected();
-        local.handle.ban_peer(banned.index, Duration::from_secs(1));
-        wait_until("the ban ends", || {
-            !local.handle.get_peer_counters()[1].is_banned
-        });
-        exchange_on_all_lanes(&mut local, &mut banned, b"after the ban");
+    let cluster = Cluster::new();
+    let [mut local, mut banned] = cluster.start_connected();
+    local.handle.ban_peer(banned.index, Duration::from_secs(1));
+    wait_until("the ban ends", || {
+        !local.handle.get_peer_counters()[1].is_banned
+    });
+    exchange_on_all_lanes(&mut local, &mut banned, b"after the ban");
 
-        local.handle.ban_peer(banned.index, 10 * TIMEOUT);
-        wait_until("the peer is disconnected", || {
-            local.handle.get_connected_peer_count() == 0
-        });
-        while local.receive_event(SILENCE).is_some() {}
-        banned.wait_for_event(|event| matches!(event, Event::Reset { .. }));
-        banned.send_messages(local.index, Lane::Consensus, ["during the ban".into()]);
-        local.assert_no_event();
-        let counters = local.handle.get_peer_counters()[1];
-        assert_eq!((counters.is_banned, counters.ban_count), (true, 2));
-    }
+    local.handle.ban_peer(banned.index, 10 * TIMEOUT);
+    wait_until("the peer is disconnected", || {
+        local.handle.get_connected_peer_count() == 0
+    });
+    while local.receive_event(SILENCE).is_some() {}
+    banned.wait_for_event(|event| matches!(event, Event::Reset { .. }));
+    banned.send_messages(local.index, Lane::Consensus, ["during the ban".into()]);
+    local.assert_no_event();
+    let counters = local.handle.get_peer_counters()[1];
+    assert_eq!((counters.is_banned, counters.ban_count), (true, 2));
 }
 
 #[test]

@@ -93,24 +93,23 @@ fn wrong_key_and_non_tls_input_produce_no_event() {
 
 #[test]
 fn same_keys_on_another_network_do_not_connect() {
-    for cluster in Cluster::iter_transports() {
-        // Other addresses give another `network_id`.
-        let other = deal_test_network(
-            1,
-            &[0, 1, 2, 3]
-                .map(|index| format!("localhost:{}", cluster.get_direct_address(index).port())),
-        );
-        assert_eq!(
-            other.validator_keys[1].get_public_key(),
-            cluster.dealt.validator_keys[1].get_public_key()
-        );
-        let mut validator = cluster.start_validator(0);
-        let mut foreign = cluster
-            .start_with_config(1, &cluster.build_config(1), &other)
-            .unwrap();
-        validator.assert_no_event();
-        foreign.assert_no_event();
-    }
+    let cluster = Cluster::new();
+    // Other addresses give another `network_id`.
+    let other = deal_test_network(
+        1,
+        &[0, 1, 2, 3]
+            .map(|index| format!("localhost:{}", cluster.get_direct_address(index).port())),
+    );
+    assert_eq!(
+        other.validator_keys[1].get_public_key(),
+        cluster.dealt.validator_keys[1].get_public_key()
+    );
+    let mut validator = cluster.start_validator(0);
+    let mut foreign = cluster
+        .start_with_config(1, &cluster.build_config(1), &other)
+        .unwrap();
+    validator.assert_no_event();
+    foreign.assert_no_event();
 }
 
 #[test]

@@ -2,17 +2,15 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use delmora_types::ValidatorIndex;
 
 use super::harness::*;
-use super::packet_relay::PacketRelay;
 use super::rejection::connect_from;
 use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::tls::TlsContext;
-use crate::{Event, Lane, Topology, Transport};
+use crate::{Event, Lane, Topology};
 
 /// Longer than the receive timeout.
 const IDLE_TIME: Duration = Duration::from_secs(21);
@@ -83,36 +81,19 @@ fn a_silent_lane_is_closed_only_if_its_peer_has_periodic_traffic_there() {
 
 #[test]
 fn idle_links_and_links_with_a_full_window_stay_connected() {
-    let clusters = Vec::from_iter(Cluster::iter_transports());
-    let start_pair = |cluster: &Cluster| {
-        let [sender, mut receiver] = cluster.start_connected();
-        sender.send_messages(receiver.index, Lane::Consensus, [build_payload(0, 1 << 20)]);
-        let unprocessed = receiver.receive_event(TIMEOUT).unwrap();
-        assert!(matches!(unprocessed, Event::Message { .. }));
-        let connection_count = receiver.handle.get_peer_counters()[0].connection_count;
-        (sender, receiver, unprocessed, connection_count)
-    };
-    let pairs = Vec::from_iter(clusters.iter().map(start_pair));
+    let cluster = Cluster::new();
+    let [mut sender, mut receiver] = cluster.start_connected();
+    sender.send_messages(receiver.index, Lane::Consensus, [build_payload(0, 1 << 20)]);
+    let unprocessed = receiver.receive_event(TIMEOUT).unwrap();
+    assert!(matches!(unprocessed, Event::Message { .. }));
+    let expected_count = receiver.handle.get_peer_counters()[0].connection_count;
     std::thread::sleep(IDLE_TIME);
-    for (mut sender, mut receiver, _unprocessed, expected_count) in pairs {
-        sender.assert_no_event();
-        receiver.assert_no_event();
-        assert_eq!(
-            receiver.handle.get_peer_counters()[0].connection_count,
-            expected_count
-        );
-    }
-}
-
-#[test]
-fn a_round_trip_above_the_connect_timeout_connects() {
-    let cluster = Cluster::with_transport(Transport::Quic);
-    let relay = PacketRelay::new(&cluster);
-    for direction in &relay.directions {
-        direction.extra_delay_ms.store(1100, Ordering::Relaxed);
-    }
-    let [mut left, mut right] = [0, 1].map(|index| relay.start_validator(&cluster, index));
-    exchange_on_all_lanes(&mut left, &mut right, b"connected");
+    sender.assert_no_event();
+    receiver.assert_no_event();
+    assert_eq!(
+        receiver.handle.get_peer_counters()[0].connection_count,
+        expected_count
+    );
 }
 
 #[test]

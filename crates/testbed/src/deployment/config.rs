@@ -96,8 +96,6 @@ impl ValidatorSettings {
         set_value(&["api", "listen"], Value::try_from(self.api_listen)?);
         if let Some(source_ip) = self.source_ip {
             set_value(&["network", "source_ip"], Value::try_from(source_ip)?);
-            // The link proxy, which identifies a validator by this address, carries only TCP.
-            set_value(&["network", "transport"], "tcp".into());
         }
         let peers = self
             .peer_addresses
