@@ -447,3 +447,6 @@ pub(crate) fn is_path_failure(error: &io::Error) -> bool {
         TimedOut | HostUnreachable | NetworkUnreachable
     )
 }
+
+#[cfg(test)]
+mod tests;

@@ -153,3 +153,20 @@ fn example_config_shows_defaults() {
     assert_eq!(config.history, HistoryConfig::default());
     assert!(config.api.tls.is_some() && config.cold_store.is_some());
 }
+
+#[test]
+fn only_the_tcp_transport_is_accepted() {
+    let example = include_str!("../../../../deploy/validator.toml");
+    let parse_config = |name: &str| {
+        let table = format!("[network]\ntransport = {name:?}\n");
+        toml::from_str::<Config>(&example.replace("[network]\n", &table))
+    };
+    parse_config("tcp").unwrap();
+    for (name, expected_cause) in [("quic", "was removed"), ("udp", "is unknown")] {
+        let message = parse_config(name).unwrap_err().to_string();
+        assert!(
+            message.contains(expected_cause) && message.contains("delete the setting"),
+            "{message}"
+        );
+    }
+}
