@@ -1,5 +1,7 @@
 # Peer transport: QUIC or tuned TCP
 
+QUIC was later [removed](bugs/kb16-backlog-on-narrow-links.md).
+
 ## Problem
 
 A link carries one burst per slot and then idles. BBR paces that burst at the rate that it has seen, and CUBIC shrinks its

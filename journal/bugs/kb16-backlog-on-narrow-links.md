@@ -28,7 +28,7 @@ Rejected, measured on the first row:
 | Only: a fetched batch is passed on within the region alone | 28,903 unfinished |
 | The fix with a threshold of 100 ms, and the first request waits for the reply delay too | Clears in 16 to 20 s, but together with the rules for the flood of [KB2](kb2-floods-starve-banks.md) that wait raised its maximum latency from 5.4 to 12.5 s |
 
-## Still open: QUIC on narrow links
+## QUIC on narrow links
 
 Real processes of release builds after the fix, with the same load and halt, on a shared machine whose load average was 10 to 190. A backlog has cleared when the pending bytes are back at their level before the halt.
 
@@ -43,4 +43,21 @@ Two of each five runs had the rules of KB2, which changed nothing here. In four 
 The cause is not isolated. The suspect was the congestion controller, whose smallest windows together exceed the link's queue. Neither attempt cleared the backlog, in two runs each: a smallest window of 4 packets instead of 16, and that with no tolerated loss.
 QUIC's higher CPU cost on that machine is not ruled out, and 100 validators were not run.
 
-There is no test that is expected to fail. The simulator has no transport, and a run of real processes on a shaped link could pass or fail by chance.
+## Removal of QUIC
+
+After those two attempts the transport was removed, with `quinn-proto`, `quinn-udp` and `reed-solomon-simd`. `network.transport = "tcp"` is still accepted, and `"quic"` is an error that names the step.
+`Cargo.lock` still lists `quinn` as an optional dependency of `reqwest`, which is not built.
+
+- **Cost.** At 1% packet loss on 100 machines, release 0.3.0 had a p99 of 566 ms with QUIC and 623 ms with TCP, in one run each. The target is 650 ms. The default was already TCP.
+- **Tests.** `only_the_tcp_transport_is_accepted`. Tests of both transports keep their TCP half, and those of QUIC alone are deleted.
+  One of those was the only test with a real round trip above the connect timeout, which the link proxy cannot produce. The unit test `one_dial_per_link_continues_after_the_connect_timeout` replaces it.
+
+The upgrade was tried on real processes with four validators, in one run each. Release 0.3.1 accepts TCP under either setting, but dials only with the selected transport.
+
+| Release 0.3.1 | Result |
+|---|---|
+| Rolling upgrade under load, from `"quic"` and from `"tcp"`, with a kill and restart of an old validator halfway | Each validator had three peers after each step. The chains were equal, and agreed with every answer |
+| A validator with `"quic"` joins upgraded ones, at a reachable address | It joins, since they dial it |
+| The same at an unreachable address | No link within 45 s. It joins after the setting is deleted |
+
+Validators do not dial a retired peer, so a retired one with `"quic"` loses its links too. That follows from `build_topology` and was not run.

@@ -6,7 +6,7 @@
 - **Fix.** One dial per link outlives the short timeouts, for twice as long each time. The accept timeout and each link's acknowledgement timeout double when they expire and decay afterwards, and the latter is at least four measured round trips. A Retry token lasts an hour.
 - **Rejected.** A growing timeout for every dial: after a long partition a hung handshake would delay the recovery by about the partition's length, and the overlapping dials would use descriptors without a bound.
 - **Limit.** The kernel abandons a TCP connection attempt after about a minute.
-- **Tests.** `tests::timeouts::a_round_trip_above_the_connect_timeout_connects` and `a_handshake_above_the_handshake_timeout_connects`, and the unit test of `AdaptiveTimeout`.
+- **Tests.** `one_dial_per_link_continues_after_the_connect_timeout`, which replaced a QUIC test, and `a_handshake_above_the_handshake_timeout_connects`, and the unit test of `AdaptiveTimeout`.
 - **Cost.** One more descriptor per unreachable peer. After a timeout, the link's next failure within two minutes is detected after 12 s instead of 6 (fixed as KB113). Any host can lengthen the accept timeout, so only their count bounds unauthenticated connections.
 - **Result.** The tester's case passes. With a round trip of 8 s the chain also resumed after both restarts, over TCP and over QUIC.
 

@@ -5,3 +5,4 @@
 - **Fix.** The test was wrong. It now waits for the release before the heal. `own_timeout_releases_the_queues_of_all_lanes_at_once` keeps the immediate assertion, under a cut in both directions.
 - **Rejected.** Closing all lanes when the peer closes the consensus lane: that shows no failure of the path, and would drop the other lanes' messages.
 - **Cost.** None.
+- **Later.** Both tests were [removed with QUIC](kb16-backlog-on-narrow-links.md).
