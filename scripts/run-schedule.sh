@@ -95,8 +95,8 @@ drop_packets() {
   fi
   sleep_until $((load_start_ms + $2))
   nft "add table $NFT_TABLE; add chain $chain { type filter hook input priority 0; };
-    add rule $chain iif != lo $source tcp dport $PORTS drop;
-    add rule $chain iif != lo $source tcp sport $PORTS drop"
+    add rule $chain iif != lo $source meta l4proto { tcp, udp } th dport $PORTS drop;
+    add rule $chain iif != lo $source meta l4proto { tcp, udp } th sport $PORTS drop"
   if [[ $3 == - ]]; then sleep_until "$drain_end_ms"; else sleep_until $((load_start_ms + $3)); fi
   nft "flush chain $chain"
 }
