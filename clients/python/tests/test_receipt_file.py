@@ -12,6 +12,7 @@ import pytest
 from delmora import Genesis, VerificationError, load_configurations, read_receipts, write_receipts
 from delmora.history import add_carried_proofs
 from delmora.receipt_file import Proof
+from delmora.receipt_lines import repair_last_line
 
 SAMPLES = Path(__file__).parents[3] / "crates/banking/tests/samples"
 TEXT = (SAMPLES / "receipts-v3/receipts.jsonl").read_text()
@@ -36,6 +37,14 @@ def test_write_receipts_repairs_a_torn_last_line(proofs: list[Proof], tmp_path: 
     with path.open("a") as file:
         write_receipts(file, proofs)
     assert path.read_text() == TEXT + kept + TEXT
+
+
+def test_an_intact_file_is_only_read_before_an_append(tmp_path: Path) -> None:
+    """Like an append-only file, this descriptor refuses a truncation and a writable mapping."""
+    (path := tmp_path / "receipts.jsonl").write_text(TEXT)
+    with path.open("rb") as file:
+        repair_last_line(file)
+    assert path.read_text() == TEXT
 
 
 def test_write_receipts_waits_for_the_lock_of_another_writer(proofs: list[Proof], tmp_path: Path) -> None:

@@ -51,7 +51,9 @@ def reopen_file(file: TextIO) -> BinaryIO | None:
 
 def repair_last_line(file: BinaryIO) -> None:
     """Remove a torn last line, or terminate a complete one."""
-    if not file.seek(0, os.SEEK_END):
+    # An intact file may be append-only, and then refuses both the mapping and the truncation.
+    file.seek(max(file.seek(0, os.SEEK_END) - 1, 0))
+    if file.read(1) in (b"", b"\n"):
         return
     with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
         offset = content.rfind(b"\n") + 1

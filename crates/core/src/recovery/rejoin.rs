@@ -24,8 +24,8 @@ struct Answer {
 pub(crate) struct Rejoin {
     pub state: RejoinState,
     nonce: [u8; 32],
-    /// The monotonic time at which this process started.
-    started_ms: u64,
+    /// The monotonic time of the first of `answers`. No peer can answer during the WAL's recovery.
+    first_answer_ms: Option<u64>,
     answers: BTreeMap<ValidatorIndex, Answer>,
     /// The position when the rejoin ended. Earlier processes signed none above it, unless state was lost.
     start_position: Position,
@@ -52,11 +52,11 @@ fn iter_live_committees(context: &Context) -> impl Iterator<Item = &Arc<Committe
 }
 
 impl Rejoin {
-    pub fn new(nonce: [u8; 32], started_ms: u64) -> Self {
+    pub fn new(nonce: [u8; 32]) -> Self {
         Self {
             state: RejoinState::default(),
             nonce,
-            started_ms,
+            first_answer_ms: None,
             answers: BTreeMap::new(),
             start_position: Position::default(),
             restored_through: Slot(0),
@@ -240,6 +240,7 @@ impl Rejoin {
             .as_ref()
             .map_or(Slot(0), |certificate| certificate.slot);
         let (finalized, is_active) = (answer.finalized, answer.is_active);
+        self.first_answer_ms.get_or_insert(context.now.monotonic_ms);
         self.answers.insert(
             peer,
             Answer {
@@ -372,7 +373,8 @@ impl Rejoin {
         let active_answers = (self.iter_answers(committee)).filter(|answer| answer.is_active);
         let next_start_ms = context.chain.state.get_next_start_ms();
         let tip_age_ms = context.now.wall_ms.saturating_sub(next_start_ms);
-        context.now.monotonic_ms < self.started_ms + timing::get_all_answers_timeout_ms(tip_age_ms)
+        let timeout_ms = timing::get_all_answers_timeout_ms(tip_age_ms);
+        (self.first_answer_ms).is_none_or(|time_ms| context.now.monotonic_ms < time_ms + timeout_ms)
             && active_answers.count() <= committee.get_max_faults()
             && committee.iter_validators().any(is_unanswered)
     }

@@ -34,7 +34,7 @@ impl Restorer {
         last_certificate: Option<CommitCertificate>,
         now: Now,
     ) -> Self {
-        let mut rejoin = Rejoin::new(setup.nonce, now.monotonic_ms);
+        let mut rejoin = Rejoin::new(setup.nonce);
         last_certificate
             .iter()
             .for_each(|certificate| rejoin.record_certificate(certificate));

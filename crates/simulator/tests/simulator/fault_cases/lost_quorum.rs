@@ -55,9 +55,18 @@ fn a_quorum_of_unmarked_snapshots_halts() {
     lose_current_quorum(Scenario::new(1, 4), DiskLoss::Rollback).unwrap();
 }
 
-/// The intact validator's links connect 3 s after the start of the three snapshots.
 #[test]
 fn a_quorum_of_unmarked_snapshots_waits_for_a_late_intact_peer() -> Verdict {
+    require_wait_for_intact_peer(0)
+}
+
+#[test]
+fn a_slow_start_does_not_shorten_the_wait_for_an_intact_peer() -> Verdict {
+    require_wait_for_intact_peer(6_000)
+}
+
+/// Three snapshots connect `isolation_ms` after their start, and the intact validator 3 s later.
+fn require_wait_for_intact_peer(isolation_ms: u64) -> Verdict {
     let (mut simulation, lost) = (
         start_network(Scenario::new(1, 4), 2_000)?,
         ValidatorSet::from(0..3),
@@ -65,7 +74,14 @@ fn a_quorum_of_unmarked_snapshots_waits_for_a_late_intact_peer() -> Verdict {
     (lost.iter()).for_each(|validator| simulation.create_backup(validator));
     simulation.run_for(20_000)?;
     let partition = simulation.start_fault(Fault::Partition(lost, LinkEffect::Disconnect))?;
+    let mut isolations = Vec::new();
+    for validator in lost.iter() {
+        let fault = Fault::Partition(validator.into(), LinkEffect::Disconnect);
+        isolations.push(simulation.start_fault(fault)?);
+    }
     lose_disks(&mut simulation, lost, DiskLoss::Rollback)?;
+    simulation.run_for(isolation_ms)?;
+    (isolations.into_iter()).try_for_each(|isolation| simulation.end_fault(isolation))?;
     simulation.run_for(3_000)?;
     simulation.end_fault(partition)?;
     assert_eq!(simulation.count_slots(10_000)?, 0);
