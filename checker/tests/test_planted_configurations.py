@@ -12,8 +12,14 @@ FIRST_SLOT = 7
 
 
 @pytest.fixture
-def proof(network: FakeNetwork) -> Json:
-    """The recorded proof of a configuration in which validator 4 replaces validator 0."""
+def new_validators() -> range:
+    """Validator 4 replaces validator 0."""
+    return range(1, 5)
+
+
+@pytest.fixture
+def proof(network: FakeNetwork, new_validators: range) -> Json:
+    """The recorded proof of a configuration with `new_validators`."""
     amendment = {
         "first_slot": FIRST_SLOT,
         "protocol_version": 2,
@@ -22,7 +28,7 @@ def proof(network: FakeNetwork) -> Json:
         "members": [],
         "validator_set": {
             "coin_public_key": "01" * 96,
-            "validators": list(map(format_validator, range(1, 5))),
+            "validators": list(map(format_validator, new_validators)),
         },
     }
     network.history.configurations.append(network.genesis.apply_amendment(amendment))
@@ -101,3 +107,22 @@ def test_execution_votes_of_retired_validators(network: FakeNetwork) -> None:
     network.add_result(9000, network.create_transfer(10**6 + 2, expires_at_ms=2000), "finalized", slot=2)
     network.events[-1]["results"][0]["receipt"] = network.create_receipt(2)
     assert_only_violation(network.find_violations(), "P6", "a set that has ended")
+
+
+@pytest.mark.parametrize("new_validators", [range(4, 8)])
+@pytest.mark.parametrize(
+    ("slot", "time_ms", "finalized_slot", "labels"),
+    [
+        (FIRST_SLOT - 1, 12_000, FIRST_SLOT - 1, []),
+        (FIRST_SLOT - 1, 11_000, FIRST_SLOT - 1, ["P6"]),
+        (FIRST_SLOT - 1, 12_000, FIRST_SLOT, ["P6"]),
+        (FIRST_SLOT - 2, 12_000, FIRST_SLOT - 1, ["P6"]),
+    ],
+    ids=["halt", "short halt", "no halt", "earlier slot"],
+)
+def test_checkpoint_of_a_retired_quorum(
+    network: FakeNetwork, slot: int, time_ms: int, finalized_slot: int, labels: list[str]
+) -> None:
+    network.add_status(10_900, finalized_slot)
+    network.add_checkpoint(time_ms, slot, network.get_chain_hash(slot), signer_count=3)
+    assert list(network.find_violations()) == labels

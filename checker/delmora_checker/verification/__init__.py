@@ -31,7 +31,7 @@ def verify_record(directory: Path, options: Options) -> Report:
         timeline = Timeline(genesis, report, read_events(directory))
         history = build_history(genesis, timeline.configuration_proof_events, report)
         chain = build_chain(pool, directory, history, timeline, options.signature_stride, report)
-        proofs = ProofChecker(chain, report)
+        proofs = ProofChecker(chain, timeline, report)
         responses = ResponseChecker(chain, timeline, proofs, report)
         for event in read_events(directory):
             responses.check_event(event)

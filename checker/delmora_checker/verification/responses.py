@@ -29,8 +29,7 @@ class ResponseChecker:
             self.report.counts["responses beyond the recorded chain"] += 1
             return
         if "sent_ms" in event and "validator" in event:
-            next_slot = self.timeline.get_guaranteed_slot(event) + 1
-            self.proofs.known_configuration = self.chain.history.get_configuration(next_slot)
+            self.proofs.set_event(event)
         try:
             match kind:
                 case "status":
