@@ -25,3 +25,7 @@ A model tester judged that change, and two others, weaker than the tests of 0.3.
 | `small_requests_in_a_halt_are_refused_within_the_memory_limit` | The old assertion held by chance: with a client on several threads, 0.3.1 and this release each closed 7 to 15 connections in three runs, though not the one in use. With one thread both closed none | It uses one thread and allows no closure at all. `small_requests_with_late_bodies_stay_within_the_memory_limit` keeps the other client |
 | `the_kernels_queues_are_small_and_charged` | The shared JSON encoding is now charged, so it asked for the binary format | It checks both formats with the old bounds, and subtracts the encoding's length |
 | `equal_arguments_yield_identical_directories` | A deployment now has a WAL, whose files have random salts | It compares the WAL's names without salts, sizes and records, and excludes no other file |
+
+`unarchived_block_is_restored_from_staged_batches_without_peers` failed in 1 of 114 runs with up to 30 copies on one core, in its precondition that the first transfer is staged.
+Groups of batches under 64 KiB go to the WAL instead, and the time of a seal decides a batch's size. The test now stages every batch. It also runs only three validators, so that the tested one cannot fall behind and sync a block,
+which would wait for the failing archive. Its assertions are unchanged, and 300 of 300 such runs passed.

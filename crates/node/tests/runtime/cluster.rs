@@ -104,6 +104,12 @@ impl Cluster {
         self
     }
 
+    /// Stages every batch. The size of a batch depends on the time of its seal.
+    pub fn with_staging_of_all_batches(mut self) -> Self {
+        self.ledger_defaults.min_staged_bytes = 0;
+        self
+    }
+
     /// Starts the validators and waits until they are ready.
     pub async fn start_validators(&mut self, indexes: impl IntoIterator<Item = usize> + Clone) {
         for index in indexes.clone() {

@@ -231,7 +231,9 @@ async fn staged_batch_survives_restart_and_its_damage_is_lost_state() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn unarchived_block_is_restored_from_staged_batches_without_peers() {
-    let mut cluster = start_cluster().await;
+    let mut cluster = Cluster::new().with_staging_of_all_batches();
+    // The quorum needs validator 0, so it syncs no block, which would wait for the failing archive.
+    cluster.start_validators(0..3).await;
     // Staging needs a segment that exists and has free slots.
     wait_until(async || {
         let slot = cluster.fetch_status(0).await.finalized_slot.0;
