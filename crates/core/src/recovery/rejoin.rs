@@ -13,6 +13,8 @@ use crate::{Committee, Event, Message, Mutation, Record, RejoinState, timing};
 
 /// The low bits of `wal_sequence` identify the process that signed it, and the rest count fsyncs.
 const PROCESS_TAG_BITS: u32 = 24;
+/// Half of the range of that count.
+const MAX_INITIAL_SYNC_COUNT: u64 = u64::MAX >> (PROCESS_TAG_BITS + 1);
 
 struct Answer {
     position: Position,
@@ -49,6 +51,29 @@ fn iter_live_committees(context: &Context) -> impl Iterator<Item = &Arc<Committe
         .get_window()
         .iter()
         .chain([&context.committee])
+}
+
+/// R6.4: returns whether a late answer with `highest_certified` would have prevented the override.
+fn is_override_refuted(context: &Context, highest_certified: Slot) -> bool {
+    let (chain, window) = (&context.chain, context.get_parameters().window);
+    highest_certified > chain.get_window_end()
+        && (context.config.override_signing_floor)
+            .is_some_and(|slot| chain.get_finalized() <= slot + window)
+}
+
+/// R6.4: returns a position above the watermarks that silent peers hold, which the next start would
+/// otherwise take for a rollback.
+fn compute_override_position(context: &Context) -> Position {
+    Position {
+        // No floor exceeds a certified slot by over 2 * window.
+        signing_floor: context.chain.get_window_end().next() + 2 * context.get_parameters().window,
+        // An earlier override at this slot has advanced by less than one fsync a millisecond.
+        wal_sequence: get_tip_age_ms(context).min(MAX_INITIAL_SYNC_COUNT) << PROCESS_TAG_BITS,
+    }
+}
+
+fn get_tip_age_ms(context: &Context) -> u64 {
+    (context.now.wall_ms).saturating_sub(context.chain.state.get_next_start_ms())
 }
 
 impl Rejoin {
@@ -228,17 +253,18 @@ impl Rejoin {
         let position = answer
             .watermark
             .map_or(previous, |watermark| watermark.position.max(previous));
-        let is_state_lost = match context.signs_above {
-            None => position > self.state.position,
-            Some(_) => self.is_rollback_proof(position) && !self.has_overridden,
-        };
-        if is_state_lost {
-            self.mark_state_lost(context, outbox);
-        }
         let highest_certified = answer
             .highest_certificate
             .as_ref()
             .map_or(Slot(0), |certificate| certificate.slot);
+        let is_state_lost = match context.signs_above {
+            None => position > self.state.position,
+            Some(_) if self.has_overridden => is_override_refuted(context, highest_certified),
+            Some(_) => self.is_rollback_proof(position),
+        };
+        if is_state_lost {
+            self.mark_state_lost(context, outbox);
+        }
         let (finalized, is_active) = (answer.finalized, answer.is_active);
         self.first_answer_ms.get_or_insert(context.now.monotonic_ms);
         self.answers.insert(
@@ -285,13 +311,7 @@ impl Rejoin {
         if self.has_overridden {
             (self.state.position, self.state.is_floor_overridden) = (returned, true);
             if is_overriding {
-                // A peer that has not answered may hold a higher watermark, which the next start
-                // would take for a rollback. No floor exceeds a certified slot by over 2 * window.
-                let window = context.get_parameters().window;
-                self.state.position = returned.max(Position {
-                    signing_floor: context.chain.get_window_end().next() + 2 * window,
-                    wal_sequence: 0,
-                });
+                self.state.position = returned.max(compute_override_position(context));
             }
         } else if self.state.is_state_lost {
             // R6.3: this validator signed only within WINDOW of its finalized slot, and one of any q
@@ -371,9 +391,7 @@ impl Rejoin {
         let committee = &context.committee;
         let is_unanswered = |peer| peer != context.own_index && !self.answers.contains_key(&peer);
         let active_answers = (self.iter_answers(committee)).filter(|answer| answer.is_active);
-        let next_start_ms = context.chain.state.get_next_start_ms();
-        let tip_age_ms = context.now.wall_ms.saturating_sub(next_start_ms);
-        let timeout_ms = timing::get_all_answers_timeout_ms(tip_age_ms);
+        let timeout_ms = timing::get_all_answers_timeout_ms(get_tip_age_ms(context));
         (self.first_answer_ms).is_none_or(|time_ms| context.now.monotonic_ms < time_ms + timeout_ms)
             && active_answers.count() <= committee.get_max_faults()
             && committee.iter_validators().any(is_unanswered)

@@ -270,6 +270,69 @@ fn an_override_without_the_intact_peers_answer_survives_a_restart() -> Verdict {
     simulation.require_full_recovery()
 }
 
+/// Applies the override on `overriding` while validator 3 is paused.
+fn override_without_intact_peer(
+    simulation: &mut Simulation,
+    overriding: ValidatorSet,
+    slot: Slot,
+) -> Verdict {
+    let pause = simulation.start_fault(Fault::Pause((3..4).into()))?;
+    simulation.override_signing_floor(overriding, slot)?;
+    simulation.run_for(8_000)?;
+    for validator in overriding.iter() {
+        assert!(!simulation.get_report(validator).unwrap().is_awaiting_floor);
+    }
+    simulation.end_fault(pause)
+}
+
+/// Only validator 3 holds the watermark of the first override, and it answers the second one late.
+#[test]
+fn a_second_override_at_the_same_slot_survives_a_restart() -> Verdict {
+    let mut scenario = Scenario::new(1, 4);
+    scenario.parameters.window = 8;
+    let (mut simulation, lost) = (start_network(scenario, 30_000)?, ValidatorSet::from(0..3));
+    lose_disks(&mut simulation, lost, DiskLoss::Wipe)?;
+    simulation.run_for(10_000)?;
+    (lost.iter()).for_each(|validator| simulation.create_backup(validator));
+    let (first, slot) = (ValidatorSet::from(0..1), simulation.get_tip());
+    let restart = Fault::Crash(first, Crash::Kill);
+    simulation.override_signing_floor(first, slot)?;
+    // Each start advances the watermark.
+    for _ in 0..40 {
+        simulation.run_for(1_000)?;
+        simulation.run_with_fault(restart.clone(), 100)?;
+    }
+    let pause = simulation.start_fault(Fault::Pause((3..4).into()))?;
+    lose_disks(&mut simulation, lost, DiskLoss::MarkedRollback)?;
+    override_without_intact_peer(&mut simulation, first, slot)?;
+    simulation.end_fault(pause)?;
+    // A flag with another slot has no effect, like a removed one.
+    simulation.override_signing_floor(first, slot.saturating_sub(1))?;
+    simulation.override_signing_floor((1..2).into(), slot)?;
+    simulation.wait_for_signing(simulation.get_all(), 60_000)?;
+    simulation.require_full_recovery()
+}
+
+/// The flag remains set, and three validators return to backups of its slot.
+#[test]
+fn a_late_answer_from_a_later_chain_revokes_an_override() -> Verdict {
+    let mut scenario = Scenario::new(1, 4);
+    scenario.parameters.window = 8;
+    let (mut simulation, lost) = (start_network(scenario, 3_000)?, ValidatorSet::from(0..3));
+    let (slot, overriding) = (halt_by_two_lost_disks(&mut simulation)?, ValidatorIndex(2));
+    (lost.iter()).for_each(|validator| simulation.create_backup(validator));
+    simulation.override_signing_floor(overriding.into(), slot)?;
+    simulation.run_for(30_000)?;
+
+    let pause = simulation.start_fault(Fault::Pause((3..4).into()))?;
+    lose_disks(&mut simulation, lost, DiskLoss::MarkedRollback)?;
+    override_without_intact_peer(&mut simulation, overriding.into(), slot)?;
+    simulation.end_fault(pause)?;
+    simulation.run_for(10_000)?;
+    assert!(simulation.get_report(overriding).unwrap().is_awaiting_floor);
+    Ok(())
+}
+
 #[test]
 fn a_validator_reports_a_certificate_whose_block_was_on_lost_disks_only() -> Verdict {
     let mut simulation = start_network(Scenario::new(1, 4), 2_000)?;
