@@ -11,16 +11,31 @@ The guard compared the wall clock with the process's own monotonic clock, so a n
 
 After a reboot the elapsed time is unknown. If a step was on hold, the validator continues from the recorded time and holds again. Otherwise the wall clock applies.
 
-What remains has no fix: hosts that boot with a wrong clock see exactly what they would see after a long shutdown. A step that lasts five minutes is accepted too, and the chain's time never moves back,
+What remains has no fix: hosts that boot together with wrong clocks see exactly what they would see after a long shutdown. A step that lasts five minutes is accepted too, and the chain's time never moves back,
 because expiry proofs rest on it. Both are outside the fault model, which allows `f` wrong clocks.
 
 Test: `a_start_continues_from_the_accepted_time`, which fails if the record is ignored. The tester's script passes.
 Cost: one small file, written at a start and when the clock has moved. A restart no longer forces a correct step; deleting the file does.
 
+## A rolling reboot
+
+A reboot still bypassed the guard while peers kept the right time. In the simulator, seven hosts booted 5 s apart with clocks an hour ahead, and a block was stamped an hour ahead about 20 s after the first.
+A validator now treats a lead of over 10 s over its first calibrated clock as a step, and holds it. That also covers a lost `clock.json`.
+
+| Option | Result |
+|---|---|
+| Hold if `f + 1` peers are behind | Rejected: `f + 1` hosts that boot with a reset clock would hold back a majority with the right time |
+| Hold any lead over 1 s | Rejected: a sample's error is up to half of its round trip, so slow links could make all hold |
+| Hold a lead of over 10 s over the first median | Chosen. With at most `f` wrong clocks, that median lies between two right ones |
+
+Test: `a_rolling_reboot_into_wrong_clocks_never_reaches_the_chain` violates `Validity` without the fix.
+Cost: if most of the first `2f + 1` clocks are behind, a right one is held too, for up to five minutes. The hold is not in `clock.json`, so a restart of most validators at once ends it.
+
 ## Why no rule closes the rest
 
 Take two runs of the same disks. In one, all hosts are off for four days. In the other, they are off for a minute and boot with clocks that are four days ahead. Uptime, boot id, wall clock, `clock.json` and every message are equal, so the validators act alike.
 The first run must reach the wall clock's time without an operator, or a transfer with a current date stays `early` or pending (P5). So the second reaches it too, after the same delay. The same holds for a step that lasts, against a clock that is corrected.
+Up to `f` hosts that kept running do not separate the runs, since they could be the ones with wrong clocks.
 A rule can only choose that delay:
 
 | Option | Result |

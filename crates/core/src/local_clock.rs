@@ -59,6 +59,15 @@ impl LocalClock {
         self.held_step = None;
     }
 
+    /// Holds a large lead over the first calibrated offset: the host has booted with a stepped clock.
+    pub(crate) fn hold_initial_lead(&mut self, calibrated_offset_ms: i64) {
+        let max_offset_ms =
+            calibrated_offset_ms.saturating_add_unsigned(timing::MIN_INITIAL_CLOCK_STEP_MS);
+        if self.accepted_offset_ms > max_offset_ms {
+            self.accepted_offset_ms = calibrated_offset_ms;
+        }
+    }
+
     /// Returns the time that the wall clock would show without the step on hold.
     pub fn get_accepted_ms(&self, now: Now) -> u64 {
         now.monotonic_ms

@@ -67,6 +67,28 @@ fn a_short_forward_step_of_all_clocks_never_reaches_the_chain() -> Verdict {
     simulation.require_full_recovery()
 }
 
+/// A simulated start accepts its wall clock, as a start after a reboot does.
+#[test]
+fn a_rolling_reboot_into_wrong_clocks_never_reaches_the_chain() -> Verdict {
+    let mut simulation = start_default_network()?;
+    let mut steps = Vec::new();
+    for validator in simulation.get_all().iter() {
+        let (validators, offset_ms) = (validator.into(), HOUR_MS);
+        let crash = simulation.start_fault(Fault::Crash(validators, Crash::Kill))?;
+        steps.push(simulation.start_fault(Fault::ClockStep {
+            validators,
+            offset_ms,
+        })?);
+        simulation.end_fault(crash)?;
+        simulation.run_for(5_000)?;
+    }
+    (steps.into_iter()).try_for_each(|step| simulation.end_fault(step))?;
+    simulation.run_for(5_000)?;
+    let offset_ms = get_clock_offset_ms(&simulation);
+    assert!(offset_ms.abs() < 100, "offset_ms is {offset_ms}");
+    simulation.require_full_recovery()
+}
+
 /// Requires 15 slots in every 16 intervals, and that the chain's lead shrinks accordingly.
 fn require_slewed_slots(simulation: &mut Simulation) -> Verdict {
     simulation.run_for(6_000)?;
