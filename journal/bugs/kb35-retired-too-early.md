@@ -31,3 +31,6 @@ A successor claimed the whole chain although it had never read it: an adoption r
 
 **Cost.** Every validator reads its archive once after each change of the set, and at its first start of this release if the set has ever changed. A retirement waits for that: 1.5 to 4 hours for each day of the chain at the full load (calculated), and for ever while more than `f` successors run 0.3.1.
 Damage after the pass is an ordinary fault of that successor.
+
+A model tester noted that the simulator's model disk claimed that pass at once. It now reads 32 slots a step and waits at gaps, and the retirement invariant requires the pass on both kinds of disk.
+`a_retirement_waits_until_the_successors_have_read_their_model_disks` fails if the core ignores the successors' messages.

@@ -109,9 +109,10 @@ impl Checkpoints {
         let is_trusted = is_from_current_set
             || is_own_tip
             || context.config.is_mutated(Mutation::AcceptRetiredCheckpoint);
-        let is_better = self.highest.as_ref().is_none_or(|highest| {
-            highest.slot < checkpoint.slot || is_sufficient(context, &checkpoint)
-        });
+        // The API serves every checkpoint of a quorum, so none is published before it is sufficient.
+        let is_better = is_sufficient(context, &checkpoint)
+            || (!context.membership.has_quorum(&checkpoint)
+                && (self.highest.as_ref()).is_none_or(|highest| highest.slot < checkpoint.slot));
         if self.is_new(context, checkpoint.slot) && is_better && is_trusted {
             outbox.emit_action(Action::PublishCheckpoint(checkpoint.clone()));
             self.highest = Some(checkpoint);

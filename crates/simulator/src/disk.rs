@@ -8,7 +8,7 @@ use delmora_storage::{
     ColdStore, DAMAGE_MARKER, DataDirectory, Ledger, LedgerOptions, LedgerReader, MemoryFileSystem,
     Result, WalOptions,
 };
-use delmora_types::{Gap, Genesis, Hash, Manifest, Slot, ValidatorIndex};
+use delmora_types::{CoinPublicKey, Gap, Genesis, Hash, Manifest, Slot, ValidatorIndex};
 use rustc_hash::FxHashMap;
 
 use crate::queue::NodeIndex;
@@ -26,6 +26,8 @@ pub(crate) struct Disk {
     pub shared_entries: Vec<LogEntry>,
     /// The gaps, newest first, unless [`crate::Scenario::uses_real_storage`].
     pub model_gaps: Vec<Gap>,
+    /// The set for which the model's blocks are being read (G5), and the next slot of that pass.
+    pub model_verification: Option<(CoinPublicKey, Slot)>,
     /// When the outage of [`Simulation::start_read_outage`] ends.
     read_outage_end_ms: Option<u64>,
 }
@@ -90,6 +92,7 @@ impl Disk {
             archive_synced: Slot(0),
             shared_entries: Vec::new(),
             model_gaps: Vec::new(),
+            model_verification: None,
             wal_contents: WalContents::default(),
             read_outage_end_ms: None,
         }
@@ -107,6 +110,7 @@ impl Disk {
             archive_synced: self.archive_synced,
             shared_entries: self.shared_entries.clone(),
             model_gaps: self.model_gaps.clone(),
+            model_verification: self.model_verification,
             wal_contents: WalContents::default(),
             read_outage_end_ms: None,
         }

@@ -8,12 +8,14 @@ use delmora_persistence::BlockStore;
 use delmora_storage::{Result, StorageError};
 use delmora_types::governance::ConfigurationProof;
 use delmora_types::{
-    Block, CertifiedBlock, ChainLink, ChainState, FinalizedBlock, Gap, GapContent, Hash, Slot,
-    SlotCommitment,
+    Block, CertifiedBlock, ChainLink, ChainState, CoinPublicKey, FinalizedBlock, Gap, GapContent,
+    Hash, Slot, SlotCommitment,
 };
 
 use crate::chain::Chain;
 use crate::disk::Disk;
+
+const VERIFIED_SLOTS_PER_STEP: u64 = 32;
 
 pub(crate) struct ModelLedger<'a> {
     pub chain: &'a mut Chain,
@@ -76,6 +78,17 @@ impl BlockStore for ModelLedger<'_> {
 }
 
 impl Disk {
+    /// Advances the pass for the set with `key`, which waits at a missing block like the archive's.
+    pub fn verify_model_blocks(&mut self, key: CoinPublicKey) {
+        let pass = self.model_verification.filter(|pass| pass.0 == key);
+        let slot = pass.map_or(self.archive_tip, |pass| pass.1);
+        let next_slot = (self.model_gaps.iter())
+            .filter(|gap| gap.content == GapContent::Blocks && gap.first <= slot)
+            .map(|gap| gap.last.min(slot))
+            .fold(slot.saturating_sub(VERIFIED_SLOTS_PER_STEP), Slot::max);
+        self.model_verification = Some((key, next_slot));
+    }
+
     pub fn shrink_model_gaps(&mut self, restoration: &Restoration) {
         let (content, slots) = match restoration {
             Restoration::Blocks(blocks) => (

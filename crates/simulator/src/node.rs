@@ -34,6 +34,8 @@ pub(crate) struct Node {
     pub has_skipped_blocks: bool,
     /// The last slot before a state sync through which the archive had no gap.
     pub complete_through: Slot,
+    /// The latest configuration for whose set every block has been read (G5).
+    pub verified_configuration: u64,
     /// The value of `--override-signing-floor` at the next start.
     pub overridden_slot: Option<Slot>,
     /// Counts crashes.

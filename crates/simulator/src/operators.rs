@@ -368,6 +368,7 @@ impl Simulation {
             .iter()
             .rev()
             .take_while(|committee| !committee.has_validator(validator));
+        let first_number = (successors.clone().last()).map(|committee| committee.get_number());
         let is_replaced = successors.any(|committee| {
             let has_finalized = |peer: &ValidatorIndex| {
                 let node = &self.nodes[peer.to_usize()];
@@ -376,7 +377,9 @@ impl Simulation {
                     || node.complete_through.next() >= committee.get_first_slot();
                 !node.is_honest
                     || self.history.has_lost_disk(*peer)
-                    || (node.published.next() >= committee.get_first_slot() && has_history)
+                    || (node.published.next() >= committee.get_first_slot()
+                        && has_history
+                        && Some(node.verified_configuration) >= first_number)
             };
             committee.iter_validators().filter(has_finalized).count() >= committee.get_quorum()
         });

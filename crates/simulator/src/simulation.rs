@@ -94,6 +94,7 @@ fn create_nodes(scenario: &Scenario, random: &mut SmallRng) -> Vec<Node> {
             may_lack_blocks: false,
             has_skipped_blocks: false,
             complete_through: Slot(0),
+            verified_configuration: 0,
             overridden_slot: None,
             incarnation: 0,
             process: None,

@@ -217,6 +217,7 @@ impl Simulation {
             self.trace(format_args!("v{node} {task:?} fails: {error}"));
         }
         self.schedule_background_step(node, task, result.unwrap_or(false));
+        self.track_verification(node);
         if task == BackgroundTask::ArchiveSync {
             self.check_damaged_archive(node)?;
             self.report_gaps(node);

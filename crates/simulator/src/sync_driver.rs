@@ -21,16 +21,36 @@ const KEY_BYTES: u64 = 36;
 impl Simulation {
     fn build_gap_report(&self, node: NodeIndex) -> GapReport {
         let disk = &self.nodes[node].disk;
-        match self.get_ledger_reader(node) {
-            Some(reader) => build_gap_report(&reader),
-            None => GapReport {
-                last_slot: disk.archive_tip,
-                gaps: disk.model_gaps.clone(),
-                has_all_history: disk.model_gaps.is_empty(),
-                // The model's blocks have no damage.
-                verified_configuration: u64::MAX,
+        if let Some(reader) = self.get_ledger_reader(node) {
+            return build_gap_report(&reader);
+        }
+        let configuration = self.chain.get_state(disk.archive_tip).get_configuration();
+        let is_verified =
+            disk.model_verification == Some((configuration.get_coin_public_key(), Slot(0)));
+        GapReport {
+            last_slot: disk.archive_tip,
+            gaps: disk.model_gaps.clone(),
+            has_all_history: disk.model_gaps.is_empty(),
+            verified_configuration: match is_verified {
+                true => configuration.get_number(),
+                false => 0,
             },
         }
+    }
+
+    /// Runs after each background step. The model's pass advances with it.
+    pub(crate) fn track_verification(&mut self, node: NodeIndex) {
+        if !self.scenario.uses_real_storage {
+            let disk = &mut self.nodes[node].disk;
+            let configuration = self.chain.get_state(disk.archive_tip).get_configuration();
+            disk.verify_model_blocks(configuration.get_coin_public_key());
+        }
+        let number = match self.get_ledger_reader(node) {
+            Some(reader) => reader.get_verified_configuration(),
+            None => self.build_gap_report(node).verified_configuration,
+        };
+        let highest = &mut self.nodes[node].verified_configuration;
+        *highest = number.max(*highest);
     }
 
     /// It is false while a validator on real storage is down.

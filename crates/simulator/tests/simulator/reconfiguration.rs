@@ -206,6 +206,49 @@ fn require_checkpoint_in_a_halt(removed_count: usize) -> Verdict {
     Ok(())
 }
 
+/// Validator 4 holds the old set's votes before it finalizes their slot.
+#[test]
+fn a_laggard_publishes_no_checkpoint_of_an_ended_quorum_in_a_short_halt() -> Verdict {
+    let mut simulation = start_with_changes(Scenario::new(1, 4), 4, &[REPLACE_ALL])?;
+    simulation.run_until("the key is generated", 60_000, |simulation| {
+        simulation.get_governance().get_latest().get_number() == 1
+    })?;
+    let first_slot = simulation.get_governance().get_latest().get_first_slot();
+    let (laggard, all) = (ValidatorIndex(4), simulation.get_all());
+    let commits = Selector::new(&[
+        MessageClass::CommitVote,
+        MessageClass::CommitCertificate,
+        MessageClass::Data,
+    ]);
+    simulation.start_fault(Fault::Crash((5..8).into(), Crash::Kill))?;
+    let drop = simulation.start_fault(drop_selected(all, laggard.into(), commits))?;
+    simulation.run_until("the old set ends", 60_000, |simulation| {
+        simulation.get_tip().next() == first_slot
+    })?;
+    simulation.run_for(2_000)?;
+    simulation.end_fault(drop)?;
+    for (duration_ms, expected) in [(2_500, false), (2_000, true)] {
+        simulation.run_for(duration_ms)?;
+        let finalized = simulation.get_lowest_finalized(laggard.into());
+        let checkpoint = simulation.get_checkpoint(laggard).unwrap();
+        assert_eq!(finalized.next(), first_slot);
+        assert_eq!(checkpoint.signatures.len() >= 3, expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_retirement_waits_until_the_successors_have_read_their_model_disks() -> Verdict {
+    let scenario = Scenario {
+        uses_real_storage: false,
+        ..Scenario::new(1, 4)
+    };
+    let mut simulation = start_with_changes(scenario, 4, &[])?;
+    simulation.run_for(60_000)?;
+    simulation.plan_change(0, REPLACE_ALL);
+    simulation.require_reconfiguration()
+}
+
 #[test]
 fn a_disjoint_set_takes_over_without_a_pause() -> Verdict {
     let scenario = Scenario {
