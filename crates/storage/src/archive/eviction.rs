@@ -8,6 +8,7 @@ use super::layout::Version;
 use super::segment::Segment;
 use super::table::SlotTable;
 use super::{Archive, Source, Tier};
+use crate::cold_store::ObjectConflict;
 use crate::{ColdStore, OpenMode, Result, StorageError};
 
 /// The WAL can refer to batches that are staged in these newest segments.
@@ -19,10 +20,10 @@ impl Archive {
     /// Verifies, uploads, reads back and removes the oldest segments until the rest fit the budget,
     /// and each segment that holds repairs of a cold one. A segment with a gap stays until that is
     /// filled, and one whose object is unreadable or of a fork until that is moved away. The slots
-    /// from `first_required_slot` on also stay.
-    pub fn evict_segments(&self, first_required_slot: Slot) -> Result<()> {
+    /// from `first_required_slot` on also stay. Returns the error of one such object, if there is any.
+    pub fn evict_segments(&self, first_required_slot: Slot) -> Result<Option<StorageError>> {
         let Some(store) = &self.reader.cold_store else {
-            return Ok(());
+            return Ok(None);
         };
         let mut restored_bytes = self.state.lock().unevicted_restored_bytes;
         let (layout, sizes) = (&self.reader.layout, self.measure_local_segments()?);
@@ -39,7 +40,7 @@ impl Archive {
         let end_number = (layout.get_segment_number(self.get_last_slot()) + 1)
             .saturating_sub(PINNED_SEGMENT_COUNT)
             .min(layout.get_segment_number(first_required_slot));
-        let (mut blocked_bytes, mut first_conflict) = (0, None);
+        let (mut blocked_bytes, mut conflict) = (0, None);
         for (&number, segment_bytes) in sizes.range(..end_number) {
             let is_cold = self.get_tier(layout.get_first_slot(number)) == Tier::Cold;
             if !is_cold && local_bytes <= store.get_local_budget_bytes() {
@@ -50,15 +51,16 @@ impl Archive {
             if self.has_gap_in_segment(number) {
                 continue;
             }
-            match self.check_existing_objects(store, number) {
-                Ok(()) if self.evict_segment(store, number)? => {
+            match self.find_conflict(store, number) {
+                Ok(None) if self.evict_segment(store, number)? => {
                     local_bytes -= segment_bytes;
                     self.state.lock().status.local_segment_bytes = local_bytes;
                 }
-                Ok(()) | Err(StorageError::Corrupt { .. }) => {}
-                Err(error @ StorageError::ColdStore { .. }) => {
+                Ok(None) | Err(StorageError::Corrupt { .. }) => {}
+                Ok(found) => {
                     blocked_bytes += segment_bytes;
-                    store.report_conflict(Some(first_conflict.get_or_insert(error)));
+                    conflict = conflict.into_iter().chain(found).min();
+                    store.report_conflict(conflict.clone());
                     // A later eviction makes reads of this segment fall back to its object.
                     if !binding_result? {
                         break;
@@ -68,8 +70,8 @@ impl Archive {
             }
         }
         limit_restored_bytes(blocked_bytes);
-        store.report_conflict(first_conflict.as_ref());
-        first_conflict.map_or(Ok(()), Err)
+        store.report_conflict(conflict.clone());
+        Ok(conflict.as_ref().map(ObjectConflict::to_error))
     }
 
     fn has_gap_in_segment(&self, number: u64) -> bool {
@@ -146,8 +148,17 @@ impl Archive {
         result.map(|()| true)
     }
 
-    /// Requires that no object of segment `number` is unreadable or has a link that this archive contradicts.
-    fn check_existing_objects(&self, store: &ColdStore, number: u64) -> Result<()> {
+    fn find_conflict(&self, store: &ColdStore, number: u64) -> Result<Option<ObjectConflict>> {
+        match self.find_foreign_object(store, number) {
+            Err(StorageError::ColdStore { reason }) => {
+                Ok(Some(ObjectConflict::Unreadable { reason }))
+            }
+            result => Ok(result?.map(|name| ObjectConflict::OtherChain { name })),
+        }
+    }
+
+    /// Returns the name of an object of segment `number` with a link that this archive contradicts.
+    fn find_foreign_object(&self, store: &ColdStore, number: u64) -> Result<Option<String>> {
         let layout = &self.reader.layout;
         for version in self.reader.iter_versions(number) {
             let name = layout.format_name(version, number);
@@ -159,14 +170,11 @@ impl Archive {
                 if let Some(stored) = object.read_summary(slot)?
                     && stored.link != self.read_summary(slot)?.link
                 {
-                    let reason = format!(
-                        "object {name} holds blocks of another chain; its segment stays local until the object is moved away"
-                    );
-                    return Err(StorageError::ColdStore { reason });
+                    return Ok(Some(name));
                 }
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Returns the table of the local version 2 file of segment `number` if `store` already holds the

@@ -31,6 +31,8 @@ const HUNG_REQUEST_THRESHOLD: Duration = Duration::from_secs(20);
 pub struct ColdStoreStatus {
     /// Why the last request failed, or else the last upload, or else why a segment stays local.
     pub error: Option<String>,
+    /// `error` only names an object of another chain, whose blocks no read returns.
+    pub is_error_of_other_chain: bool,
     pub failure_count: u64,
     pub uploaded_bytes: u64,
     /// Zero if no request is running.
@@ -45,7 +47,25 @@ impl ColdStoreStatus {
 
     /// Returns whether the objects must count as unreadable.
     pub fn is_failing(&self) -> bool {
-        self.error.is_some() || self.is_hung()
+        (self.error.is_some() && !self.is_error_of_other_chain) || self.is_hung()
+    }
+}
+
+/// Why an object keeps its segment from being evicted. The worse kind compares lower.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ObjectConflict {
+    Unreadable { reason: String },
+    OtherChain { name: String },
+}
+
+impl ObjectConflict {
+    pub fn to_error(&self) -> StorageError {
+        build_error(match self {
+            Self::Unreadable { reason } => reason.clone(),
+            Self::OtherChain { name } => format!(
+                "object {name} holds blocks of another chain; its segment stays local until the object is moved away"
+            ),
+        })
     }
 }
 
@@ -53,7 +73,7 @@ impl ColdStoreStatus {
 struct Statistics {
     request_error: Option<String>,
     upload_error: Option<String>,
-    conflict_error: Option<String>,
+    conflict: Option<ObjectConflict>,
     failure_count: u64,
     uploaded_bytes: u64,
 }
@@ -98,10 +118,12 @@ impl ColdStore {
     /// Returns the results of the requests so far, without I/O.
     pub fn get_status(&self) -> ColdStoreStatus {
         let statistics = self.statistics.lock();
+        let failure = (statistics.request_error.clone()).or(statistics.upload_error.clone());
+        let conflict = statistics.conflict.as_ref();
         ColdStoreStatus {
-            error: (statistics.request_error.clone())
-                .or(statistics.upload_error.clone())
-                .or(statistics.conflict_error.clone()),
+            is_error_of_other_chain: failure.is_none()
+                && matches!(conflict, Some(ObjectConflict::OtherChain { .. })),
+            error: failure.or(conflict.map(|conflict| conflict.to_error().to_string())),
             failure_count: statistics.failure_count,
             uploaded_bytes: statistics.uploaded_bytes,
             oldest_request_age: self.tracker.get_oldest_age(),
@@ -142,8 +164,8 @@ impl ColdStore {
     }
 
     /// Sets or clears the `error` of an object that keeps its segment from being evicted.
-    pub(crate) fn report_conflict(&self, error: Option<&StorageError>) {
-        self.statistics.lock().conflict_error = error.map(StorageError::to_string);
+    pub(crate) fn report_conflict(&self, conflict: Option<ObjectConflict>) {
+        self.statistics.lock().conflict = conflict;
     }
 
     /// Requires that the bucket or directory exists and can be listed.

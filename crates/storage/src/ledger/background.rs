@@ -102,8 +102,9 @@ impl Shared {
             }
             // A start replays the slots after the flushed one, which must not wait for the cold store.
             BackgroundTask::ArchiveEvict => {
-                archive.evict_segments(self.index.get_flushed_slot())?;
-                self.statements.evict_files()?
+                let conflict = archive.evict_segments(self.index.get_flushed_slot())?;
+                self.statements.evict_files()?;
+                conflict.map_or(Ok(()), Err)?
             }
             BackgroundTask::LocalScrub => archive.scrub_tier(Tier::Local, scrub_bytes)?,
             BackgroundTask::ColdScrub => archive.scrub_tier(Tier::Cold, scrub_bytes)?,

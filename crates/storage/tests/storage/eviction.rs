@@ -369,6 +369,37 @@ fn unreadable_object_does_not_block_the_eviction_of_later_segments() {
     require_eviction_of_later_segments(&machine, &ledger);
 }
 
+#[test]
+fn object_of_another_chain_does_not_block_the_eviction_of_statement_files() {
+    let (machine, ledger) = prepare_conflicting_object();
+    let directory = machine.disk.get_root().get_subdirectory("statements");
+    ledger.run_step(BackgroundTask::StatementWrite).unwrap();
+    while ledger.run_step(BackgroundTask::StatementRepair).unwrap() {}
+    assert!(directory.list_files().unwrap().len() > 2);
+    require_eviction_of_later_segments(&machine, &ledger);
+    assert_eq!(directory.list_files().unwrap().len(), 2);
+}
+
+#[test]
+fn object_of_another_chain_is_no_failure_of_the_store_and_hides_no_local_damage() {
+    let (machine, ledger) = prepare_conflicting_object();
+    let reader = ledger.get_reader();
+    let is_failing_after_eviction = || {
+        ledger.run_step(BackgroundTask::ArchiveEvict).unwrap_err();
+        reader.get_status().cold_store.unwrap().is_failing()
+    };
+    assert!(!is_failing_after_eviction());
+    let cold_disk = machine.cold_disk.as_ref().unwrap();
+    cold_disk.set_read_outage(Some(&get_object_name(1)));
+    assert!(is_failing_after_eviction());
+    cold_disk.set_read_outage(None);
+    assert!(!is_failing_after_eviction());
+
+    invert_byte(&machine.disk, &get_segment_path(1), 2 * TABLE_BYTES + 100);
+    (0..400).for_each(|_| _ = ledger.run_step(BackgroundTask::ColdScrub));
+    assert_eq!(list_block_gaps(&reader), [1..=1]);
+}
+
 /// A read through `last_cold_slot` falls back to the object, which must not match a skipped segment.
 #[test]
 fn lost_local_segment_is_not_read_from_an_object_of_another_chain() {
