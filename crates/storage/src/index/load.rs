@@ -13,6 +13,9 @@ use super::interval::Interval;
 use super::options::LOAD_SIZE_FACTOR;
 use crate::{Result, StorageError};
 
+/// A load with few entries is written after the slots of this many flushes, so that a restart keeps it.
+const MAX_LOAD_FLUSH_COUNT: u64 = 256;
+
 /// The key lists that this validator can derive from its own blocks.
 pub trait KeyListSource {
     /// Returns the link and the key list of `slot`. Fails with `Corrupt` until its block is restored.
@@ -28,6 +31,23 @@ pub(super) struct PartialLoad {
     gap: Gap,
     /// Its slots are a suffix of the gap's.
     buffer: EntryBuffer,
+    /// No expiring entry of an earlier slot is retained longer.
+    max_retention_ms: u64,
+}
+
+impl PartialLoad {
+    fn get_remaining_gap(&self) -> Option<Gap> {
+        let [slots, _] = self.gap.slots.split_at(self.buffer.bounds.slots.first);
+        let mut retention = self.gap.retention;
+        if !retention.contains(PERMANENT_MS) {
+            retention = Interval::new(retention.first, retention.last.min(self.max_retention_ms))?;
+        }
+        Some(Gap {
+            slots: slots?,
+            retention,
+            ..self.gap
+        })
+    }
 }
 
 /// `loads` holds no completely filled gap, because that is written at once.
@@ -77,9 +97,12 @@ impl DiskIndex {
         updates: &[IndexUpdate],
     ) -> Result<()> {
         match Interval::new(slots.start().0, slots.end().0) {
-            Some(slots) => {
-                self.fill_gaps(|gap| gap.retention.first >= live_from_ms, slots, updates)
-            }
+            Some(slots) => self.fill_gaps(
+                |gap| gap.retention.first >= live_from_ms,
+                slots,
+                updates,
+                u64::MAX,
+            ),
             None => Ok(()),
         }
     }
@@ -138,10 +161,15 @@ impl DiskIndex {
                     false => Slot(0),
                 };
                 if let Some(skipped) = Interval::new(last_needed.0 + 1, slot.0) {
-                    self.fill_gaps(|other| other == gap, skipped, &[])?;
+                    self.fill_gaps(|other| other == gap, skipped, &[], max_retention_ms)?;
                 }
             }
-            self.fill_gaps(|_| true, Interval::from_value(slot.0), &updates)?;
+            self.fill_gaps(
+                |_| true,
+                Interval::from_value(slot.0),
+                &updates,
+                max_retention_ms,
+            )?;
             return Ok(Some(updates.len() as u64));
         }
         Ok(None)
@@ -153,6 +181,7 @@ impl DiskIndex {
         is_selected: impl Fn(&Gap) -> bool,
         slots: Interval,
         updates: &[IndexUpdate],
+        max_retention_ms: u64,
     ) -> Result<()> {
         let mut loads = self.loads.lock();
         let manifest = self.get_manifest();
@@ -168,9 +197,11 @@ impl DiskIndex {
                     loads.push(PartialLoad {
                         gap: *gap,
                         buffer: EntryBuffer::new(gap.positions, slots),
+                        max_retention_ms,
                     });
                     loads.len() - 1
                 });
+            loads[index].max_retention_ms = max_retention_ms;
             let buffer = &mut loads[index].buffer;
             buffer.bounds.slots = buffer.bounds.slots.get_hull(slots);
             buffer.add_updates(&self.context, &manifest.tip, updates, gap.retention);
@@ -182,8 +213,13 @@ impl DiskIndex {
             1
         };
         drop(manifest);
-        let is_due = entry_count as u64 >= size_factor * self.context.options.flush_entry_count
-            || (loads.iter()).any(|load| load.buffer.bounds.slots.first <= load.gap.slots.first);
+        let options = &self.context.options;
+        let max_slot_count = MAX_LOAD_FLUSH_COUNT.saturating_mul(options.flush_slot_count);
+        let is_due = entry_count as u64 >= size_factor * options.flush_entry_count
+            || loads.iter().any(|load| {
+                let slots = load.buffer.bounds.slots;
+                slots.first <= load.gap.slots.first || slots.get_length() >= max_slot_count.into()
+            });
         let result = if is_due {
             self.write_loads(&mut loads)
         } else {
@@ -197,16 +233,15 @@ impl DiskIndex {
 
     /// Empties `loads`. After a failure their slots are missing again.
     fn write_loads(&self, loads: &mut Vec<PartialLoad>) -> Result<()> {
-        for PartialLoad { gap, buffer } in loads.drain(..) {
-            let table = buffer.write_table(&self.context)?;
+        for load in loads.drain(..) {
+            let table = load.buffer.write_table(&self.context)?;
             let mut maintenance = self.lock_maintenance();
             maintenance.reserve_root_table()?;
             maintenance.change_manifest(|manifest| {
-                manifest.add_table(&buffer, table);
-                if let Some(index) = manifest.gaps.iter().position(|other| *other == gap) {
+                manifest.add_table(&load.buffer, table);
+                if let Some(index) = manifest.gaps.iter().position(|gap| *gap == load.gap) {
                     manifest.gaps.remove(index);
-                    let [missing, _] = gap.slots.split_at(buffer.bounds.slots.first);
-                    manifest.add_gaps(missing.map(|slots| Gap { slots, ..gap }));
+                    manifest.add_gaps(load.get_remaining_gap());
                 }
             });
             maintenance.save_manifest()?;

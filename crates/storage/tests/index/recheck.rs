@@ -73,6 +73,42 @@ fn recent_windows_need_no_older_block_and_execution_never_waits() {
 }
 
 #[test]
+fn the_gap_of_an_earlier_state_sync_delays_readiness_only_by_the_recent_windows() {
+    let (disks, mut chain) = (Disks::new(1, false), Chain::default());
+    chain.push_mixed_slots(400);
+    let index = disks.open_index();
+    index.skip_to(build_tip(400));
+    while load_missing_slots(&chain, &index, 50) {}
+    drop(index);
+
+    let index = upgrade_index(&disks, &chain);
+    chain.first_stored_slot = 180;
+    chain.push_mixed_slots(6);
+    chain.catch_up(&index).unwrap();
+    (0..200).for_each(|_| chain.run_steps(&index).unwrap());
+    assert!(!index.get_statistics().is_rechecking_recent_history);
+    assert!(is_unused_id_absent(&index, get_time_ms(320)));
+    assert!(chain.check_history(&index).unwrap() > 0);
+}
+
+#[test]
+fn the_recheck_of_a_chain_with_few_transfers_keeps_its_progress_over_a_restart() {
+    let (disks, mut chain) = (Disks::new(1, false), Chain::default());
+    (0..10_000).for_each(|_| chain.push_slot([]));
+    chain.catch_up(&disks.open_index()).unwrap();
+    let mut index = upgrade_index(&disks, &chain);
+    (0..6).for_each(|_| chain.push_slot([]));
+    // Each process reads under half of the blocks.
+    for _ in 0..3 {
+        chain.catch_up(&index).unwrap();
+        (0..300).for_each(|_| chain.run_steps(&index).unwrap());
+        drop(index);
+        index = start_index(&disks, &chain);
+    }
+    assert!(is_unused_id_absent(&index, get_time_ms(100)));
+}
+
+#[test]
 fn only_the_recent_windows_load_without_pauses() {
     let disks = Disks::new(1, true);
     let (mut chain, _) = disks.build_index(400);
