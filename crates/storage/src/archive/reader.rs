@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::path::Path;
 
-use delmora_types::{Batch, FinalizedBlock, Hash, Outcome, Slot};
+use delmora_types::{Batch, FinalizedBlock, Hash, Slot};
 use parking_lot::Mutex;
 
 use super::catalog::{Catalog, CatalogFiles};
@@ -129,20 +129,9 @@ impl ArchiveReader {
         block.ok_or(StorageError::Corrupt { slot })
     }
 
-    /// Counts the applied transfers in the version 1 segments through `last_slot`, without reading
-    /// their batches. Returns `None` if a slot is unreadable.
-    pub(crate) fn count_version_1_transfers(&self, last_slot: Slot) -> Option<usize> {
-        let count_applied = |slot| {
-            let outcomes =
-                self.read_any_copy(Slot(slot), Tier::Cold, Segment::read_version_1_outcomes);
-            let outcomes = outcomes.ok()??.into_iter();
-            Some(
-                outcomes
-                    .filter(|byte| *byte == Outcome::Applied as u8)
-                    .count(),
-            )
-        };
-        (1..=last_slot.0).rev().map(count_applied).sum()
+    /// Returns `None` if the block of `slot` is damaged or missing.
+    pub(crate) fn count_applied_transfers(&self, slot: Slot) -> Result<Option<u64>> {
+        self.read_any_copy(slot, Tier::Cold, Segment::count_applied_transfers)
     }
 
     /// Returns `None` if the batch is damaged or missing.

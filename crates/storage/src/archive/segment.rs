@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use delmora_types::api::BlockSummary;
-use delmora_types::{FinalizedBlock, Slot};
+use delmora_types::{FinalizedBlock, Outcome, Slot};
 
 use super::layout::{Layout, Version};
 use super::record::{Body, Record, SlotSummary};
@@ -103,11 +103,16 @@ impl Segment {
             .and_then(|(entry, bytes)| decode_summary(entry, &bytes)))
     }
 
-    /// Returns `None` in a segment of version 2, whose summaries have no outcomes.
-    pub fn read_version_1_outcomes(&self, slot: Slot) -> Result<Option<Vec<u8>>> {
-        Ok((self.read_summary_bytes(slot)?)
-            .filter(|(entry, _)| entry.version_1_link.is_some())
-            .and_then(|(_, trailer)| version_1::decode_outcomes(&trailer)))
+    /// Reads only the summary in a segment of version 1, which has the outcomes there.
+    pub fn count_applied_transfers(&self, slot: Slot) -> Result<Option<u64>> {
+        let is_applied = |byte: &u8| *byte == Outcome::Applied as u8;
+        Ok(match self.read_summary_bytes(slot)? {
+            Some((entry, trailer)) if entry.version_1_link.is_some() => {
+                version_1::decode_outcomes(&trailer)
+                    .map(|outcomes| outcomes.into_iter().filter(is_applied).count() as u64)
+            }
+            _ => (self.read_block_summary(slot)?).map(|summary| summary.applied_count as u64),
+        })
     }
 
     fn read_summary_bytes(&self, slot: Slot) -> Result<Option<(&TableEntry, Bytes)>> {

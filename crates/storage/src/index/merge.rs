@@ -20,7 +20,7 @@ pub(super) const RANGE_ENTRY_COUNT: u64 = 2048;
 const MAX_DROP_RATIO: u64 = 32;
 
 /// A sequential reader of one input.
-struct Cursor {
+pub(super) struct Cursor {
     table: Table,
     cutoff_ms: u64,
     next_page_number: u64,
@@ -30,8 +30,25 @@ struct Cursor {
 }
 
 impl Cursor {
+    pub fn new(table: &Table, cutoff_ms: u64) -> Self {
+        Self {
+            table: Table {
+                filter: None,
+                ..table.clone()
+            },
+            cutoff_ms: table.descriptor.retention.round_down(cutoff_ms),
+            next_page_number: 0,
+            payloads: VecDeque::new(),
+            entry_index: 0,
+        }
+    }
+
     /// Moves the entries through `last_position` to the live or the dead `entries`.
-    fn read_entries(&mut self, last_position: u64, entries: &mut [Vec<Entry>; 2]) -> Result<()> {
+    pub fn read_entries(
+        &mut self,
+        last_position: u64,
+        entries: &mut [Vec<Entry>; 2],
+    ) -> Result<()> {
         loop {
             while let Some(payload) = self.payloads.front() {
                 for bytes in &get_page_entries(payload)[self.entry_index..] {
@@ -91,16 +108,7 @@ impl Merge {
                 Descriptor::plan_table(context, bounds, dead_count, false),
             )
         };
-        let create_cursor = |table: &Table| Cursor {
-            table: Table {
-                filter: None,
-                ..table.clone()
-            },
-            cutoff_ms: table.descriptor.retention.round_down(cutoff_ms),
-            next_page_number: 0,
-            payloads: VecDeque::new(),
-            entry_index: 0,
-        };
+        let create_cursor = |table| Cursor::new(table, cutoff_ms);
         let cursors: Vec<_> = plan.inputs.iter().map(create_cursor).collect();
         Ok(Self {
             // Without their filters, which the memory limit may evict during the merge.

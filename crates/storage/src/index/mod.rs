@@ -17,6 +17,7 @@ mod lookup;
 mod maintenance;
 mod manifest;
 mod merge;
+mod migration_check;
 mod options;
 mod page_writer;
 mod paged_file;
@@ -50,7 +51,6 @@ use parking_lot::{FairMutex, Mutex, MutexGuard};
 pub use statistics::IndexStatistics;
 use table::Table;
 pub use tip::IndexTip;
-pub(crate) use version_1::discard_stale_version_1;
 
 use crate::file_system::Directory;
 use crate::{ColdStore, Result, StorageError};

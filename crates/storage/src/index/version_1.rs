@@ -166,46 +166,6 @@ fn read_entries(
     Ok(Some(state.complete_link))
 }
 
-/// Removes the database of version 1 in `directory` if its entries are not as many as the blocks have
-/// applied, as with a stale page, whose checksum is valid. `count_applied` returns that number
-/// through a slot, unless a block is unreadable.
-pub(crate) fn discard_stale_version_1(
-    directory: &Directory,
-    count_applied: impl FnOnce(Slot) -> Option<usize>,
-) -> Result<()> {
-    if directory
-        .find_file(DATABASE_NAME, OpenMode::Read)?
-        .is_none()
-    {
-        return Ok(());
-    }
-    let mut entry_count = 0;
-    let result = read_entries(directory, |_, updates| {
-        entry_count += updates.len();
-        Ok(())
-    });
-    // The migration handles every error.
-    let Ok(Some(ChainLink { slot, .. })) = result else {
-        return Ok(());
-    };
-    tracing::info!(%slot, "comparing the transfer index of version 1 with the blocks");
-    match count_applied(slot) {
-        None => tracing::warn!(
-            "cannot check the transfer index of version 1, because a block is unreadable"
-        ),
-        Some(applied_count) if applied_count == entry_count => {}
-        Some(applied_count) => {
-            tracing::error!(
-                entry_count,
-                applied_count,
-                "the transfer index of version 1 is stale; restoring it from the blocks"
-            );
-            directory.remove_file(DATABASE_NAME)?;
-        }
-    }
-    Ok(())
-}
-
 /// Returns once each part of the file `name` has been read, or has a bad sector.
 fn wait_until_readable(directory: &Directory, name: &str) -> Result<()> {
     const PART_BYTES: usize = 4 << 20;

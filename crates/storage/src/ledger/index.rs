@@ -71,6 +71,13 @@ impl Shared {
         }
     }
 
+    /// Runs [`DiskIndex::check_migrated_entries`] on the aligned index.
+    pub fn check_migrated_index(&self) -> Result<()> {
+        let last_slot = self.find_last_permanent_slot(self.index.get_flushed_slot());
+        let count_applied = |slot| self.archive.reader.count_applied_transfers(slot);
+        self.index.check_migrated_entries(last_slot, count_applied)
+    }
+
     /// Flushes in the calling thread if the background flush has fallen behind.
     pub fn reserve_index_memory(&self) -> Result<()> {
         if self.index.is_memtable_full() {

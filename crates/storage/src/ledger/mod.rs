@@ -30,7 +30,6 @@ pub use stager::BatchStager;
 use crate::archive::Archive;
 use crate::data_directory::Identity;
 use crate::file_system::probe_async_reads;
-use crate::index::discard_stale_version_1;
 use crate::statements::StatementIndex;
 use crate::worker::Worker;
 use crate::{ColdStore, DataDirectory, Result, StorageError};
@@ -73,9 +72,6 @@ impl Ledger {
         let root = data_directory.get_root();
         let (archive, state) =
             Archive::open(root, genesis, options.slots_per_segment, cold_store.clone())?;
-        discard_stale_version_1(&root.get_subdirectory(INDEX_DIRECTORY), |slot| {
-            archive.reader.count_version_1_transfers(slot)
-        })?;
         let (archive, state) = (Arc::new(archive), Arc::new(state));
         let shared = Arc::new(Shared {
             statements: StatementIndex::new(root, archive.clone(), state.clone()),
@@ -93,6 +89,7 @@ impl Ledger {
             data_directory: data_directory.clone(),
         });
         shared.align_index(&shared.get_state());
+        shared.check_migrated_index()?;
         Ok(Self {
             shared,
             speculation: None,

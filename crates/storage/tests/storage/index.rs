@@ -1,20 +1,20 @@
 //! The transfer index within the ledger. `tests/index` has the tests of the index alone.
 
 use std::fs;
-use std::time::Duration;
 
 use delmora_storage::{
-    BackgroundTask, HistoryAnswer, HistoryQuery, IndexOptions, Ledger, LedgerOptions,
-    MemoryFileSystem, StorageError,
+    BackgroundTask, ColdStoreConfig, HistoryAnswer, HistoryQuery, IndexOptions, Ledger,
+    MemoryFileSystem, StorageError, open_index,
 };
 use delmora_types::{AbsenceClaim, Assertion, Outcome};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::chain::open_data_directory;
 use crate::fixture::{Fixture, flip_byte, wait_until};
 use crate::full_disk::{limit_file_size, run_in_child_process};
-use crate::samples::load_sample;
+use crate::samples::{load_sample, open_sample};
 use crate::simulated::{CHAIN, Machine, ModelChain, OTHER_CHAIN, read_file, run_tasks, write_file};
 
 /// Replaces the index of `target` by that of `source`.
@@ -117,23 +117,33 @@ fn absence_is_attested_from_history_and_not_across_its_gap() {
     }
 }
 
-/// Without the cold store, the entries of the first slots can only come from the old index.
-fn check_migration_without_replay(fixture: &Fixture) {
+/// The sample's first 256 blocks are in its cold store.
+fn assert_only_local_blocks_replayed(fixture: &Fixture, ledger: &Ledger) {
+    let outcomes = fixture.blocks[256..]
+        .iter()
+        .flat_map(|block| &block.outcomes);
+    let applied = outcomes.filter(|outcome| **outcome == Outcome::Applied);
+    let statistics = ledger.get_reader().get_index_statistics();
+    assert!(statistics.insertion_count <= applied.count() as u64);
+}
+
+/// Without a replay or a refill, the entries of the first slots can only come from the old index.
+fn check_migration_without_replay(fixture: &Fixture, config: &ColdStoreConfig) {
     for _ in 0..2 {
-        let ledger = fixture.open_manual_ledger();
+        let ledger = open_sample(fixture, config).unwrap();
+        assert_only_local_blocks_replayed(fixture, &ledger);
         assert!(fixture.is_index_correct(&ledger.get_reader()).unwrap());
         assert!(!fixture.get_data_path().join("index/v1.sqlite").exists());
     }
 }
 
 #[test]
-fn interrupted_migration_starts_again_and_reads_no_old_block() {
+fn interrupted_migration_starts_again_and_replays_no_old_block() {
     run_in_child_process(|| {
-        let (fixture, _) = load_sample("ledger-v1", None);
+        let (fixture, config) = load_sample("ledger-v1", None);
         let (index_path, database) = (fixture.get_data_path().join("index"), "v1.sqlite");
         let original = fs::read(index_path.join(database)).unwrap();
-        let directory =
-            crate::chain::open_data_directory(&fixture.get_data_path(), &fixture.genesis);
+        let directory = open_data_directory(&fixture.get_data_path(), &fixture.genesis);
         let open_index =
             || delmora_storage::open_index(&directory, &fixture.genesis, IndexOptions::SMALL, None);
         // It creates the shared-memory file, which exceeds the limits.
@@ -148,10 +158,10 @@ fn interrupted_migration_starts_again_and_reads_no_old_block() {
         }
         drop(connection);
         drop(directory);
-        check_migration_without_replay(&fixture);
+        check_migration_without_replay(&fixture, &config);
         // A power loss can undo the removal of any old file.
         fs::write(index_path.join(database), original).unwrap();
-        check_migration_without_replay(&fixture);
+        check_migration_without_replay(&fixture, &config);
     });
 }
 
@@ -188,33 +198,45 @@ fn index_of_version_1_is_migrated_unless_it_has_a_stale_page() {
         if is_stale {
             remove_entry_of_version_1(&fixture);
         }
-        let options = LedgerOptions {
-            sync_interval: Duration::from_secs(86_400),
-            cold_store: Some(config),
-            ..LedgerOptions::default()
-        };
-        let ledger = fixture.try_open(options).unwrap();
+        let ledger = open_sample(&fixture, &config).unwrap();
         let reader = ledger.get_reader();
-        // A chain as short as the sample's is replayed at the start.
-        let replayed_count = reader.get_index_statistics().insertion_count;
+        assert_eq!(reader.list_missing_ranges().len(), usize::from(is_stale));
         while ledger.run_step(BackgroundTask::IndexRefill).unwrap() {}
         fixture.check_reader(&reader);
-        let block_updates = fixture.blocks.iter().flat_map(|block| &block.outcomes);
-        let applied_count = block_updates
-            .filter(|outcome| **outcome == Outcome::Applied)
-            .count();
-        assert_eq!(replayed_count == applied_count as u64, is_stale);
+        assert_only_local_blocks_replayed(&fixture, &ledger);
+
+        // The entries that the refill has repeated count once.
+        drop((ledger, reader));
+        fs::remove_file(fixture.get_data_path().join("index/v2-migration.checked")).unwrap();
+        let reader = open_sample(&fixture, &config).unwrap().get_reader();
+        assert_eq!(reader.list_missing_ranges(), []);
     }
 }
 
-/// An open bug: `journal/bugs/kb26-stale-index.md`.
 #[test]
-#[should_panic = "the index lacks an entry"]
+fn stale_page_that_an_earlier_release_migrated_is_found() {
+    let (fixture, config) = load_sample("ledger-v1", None);
+    remove_entry_of_version_1(&fixture);
+    let directory = open_data_directory(&fixture.get_data_path(), &fixture.genesis);
+    open_index(&directory, &fixture.genesis, IndexOptions::SMALL, None).unwrap();
+    drop(directory);
+    let ledger = fixture.open_ledger(Some(config));
+    wait_until(|| ledger.get_reader().list_missing_ranges().is_empty());
+    fixture.check_reader(&ledger.get_reader());
+}
+
+#[test]
 fn stale_page_of_version_1_is_found_without_the_cold_store() {
-    let (fixture, _) = load_sample("ledger-v1", None);
+    let (fixture, config) = load_sample("ledger-v1", None);
     remove_entry_of_version_1(&fixture);
     let result = fixture.is_index_correct(&fixture.open_manual_ledger().get_reader());
     assert!(!matches!(result, Ok(false)), "the index lacks an entry");
+    let ledger = fixture.open_ledger(Some(config));
+    wait_until(|| ledger.get_reader().list_missing_ranges().is_empty());
+    drop(ledger);
+    // Later starts do not repeat the comparison.
+    let result = fixture.is_index_correct(&fixture.open_manual_ledger().get_reader());
+    assert!(result.unwrap());
 }
 
 /// A copy of a running validator has each file from another moment.

@@ -64,7 +64,7 @@ pub fn load_sample(name: &str, deduplication_window_ms: Option<u64>) -> (Fixture
 }
 
 /// Opens a ledger whose background threads never run.
-fn open_sample(fixture: &Fixture, config: &ColdStoreConfig) -> delmora_storage::Result<Ledger> {
+pub fn open_sample(fixture: &Fixture, config: &ColdStoreConfig) -> delmora_storage::Result<Ledger> {
     fixture.try_open(LedgerOptions {
         sync_interval: Duration::from_secs(86_400),
         cold_store: Some(config.clone()),
