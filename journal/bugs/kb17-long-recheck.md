@@ -12,8 +12,8 @@ The `should_panic` test `intact_index_is_ready_after_an_upgrade_without_reading_
 | Wait | Cause | Fix | Test, which fails without it |
 |---|---|---|---|
 | After a recent state sync, readiness needed every block down to slot 1, or three windows of time | A gap kept its whole range of `retain_until_ms` until its last slot was loaded | Each write of a load limits the remaining gap to what its older slots can hold. That also makes recent deadlines definite sooner after any state sync | `the_gap_of_an_earlier_state_sync_delays_readiness_only_by_the_recent_windows` |
-| With few transfers, each restart began the recheck again | A load was written only at 65,536 entries, or when complete | It is also written after the slots of 256 flushes | `the_recheck_of_a_chain_with_few_transfers_keeps_its_progress_over_a_restart` |
+| With few transfers, each restart began the recheck again | A load was written only at 65,000 to 104,000 entries, or when complete | It is also written after the slots of 256 flushes | `the_recheck_of_a_chain_with_few_transfers_keeps_its_progress_over_a_restart` |
 
-The cost is one more save of the manifest for about every 65,536 such slots.
+The cost is one more save of the manifest for every 256 flush intervals of such slots.
 
 Not built: being ready while a quorum of peers is not rechecking. Up to `f` validators would then recheck at once, and a bank that lists only those could submit no file for 12 hours.

@@ -27,5 +27,5 @@ A model tester judged that change, and two others, weaker than the tests of 0.3.
 | `equal_arguments_yield_identical_directories` | A deployment now has a WAL, whose files have random salts | It compares the WAL's names without salts, sizes and records, and excludes no other file |
 
 `unarchived_block_is_restored_from_staged_batches_without_peers` failed in 1 of 114 runs with up to 30 copies on one core, in its precondition that the first transfer is staged.
-Groups of batches under 64 KiB go to the WAL instead, and the time of a seal decides a batch's size. The test now stages every batch. It also runs only three validators, so that the tested one cannot fall behind and sync a block,
+The likely cause: groups of batches under 64 KiB go to the WAL instead, and the time of a seal decides a batch's size. The test now stages every batch. It also runs only three validators, so that the tested one cannot fall behind and sync a block,
 which would wait for the failing archive. Its assertions are unchanged, and 300 of 300 such runs passed.
