@@ -18,4 +18,7 @@ a certificate of its old one, as RFC 5280 allows. The validator has no certifica
 `a_forged_list_of_an_unlisted_issuer_revokes_nothing` is expected to fail.
 Whoever can write the list can also write `client_ca_file`, and listing the authority gets its lists checked. The script's second half, the withdrawal, no longer occurs.
 
+Rechecked after KB167, which finds issuers by signature. The client's chain shows that the list is not from its issuer's key, but not whether it is from a successor, so the two histories stay equal.
+`openssl verify -crl_check_all` also refuses that client, since it finds no valid list of the issuer. The test now asserts that.
+
 Cost: a readable member key needs `chmod`. Withdrawing an entry of an unlisted issuer or of a removed partition needs a restart. A flood from many addresses still gets one turn for each.

@@ -6,6 +6,7 @@ use delmora_types::pem::{is_section, split_first_part};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::{PemObject, SectionKind};
 use x509_parser::certificate::X509Certificate;
+use x509_parser::der_parser::parse_der;
 use x509_parser::num_bigint::BigUint;
 use x509_parser::oid_registry::{
     OID_X509_EXT_DELTA_CRL_INDICATOR, OID_X509_EXT_ISSUER, OID_X509_EXT_ISSUER_DISTRIBUTION_POINT,
@@ -15,18 +16,36 @@ use x509_parser::x509::ReasonCode;
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
 use super::certificate::{AnyError, is_signed_by};
+use super::hierarchy::Hierarchy;
 use super::name::CanonicalName;
+
+/// A list's `thisUpdate`, in Unix seconds, and its number.
+type Version = (i64, Option<BigUint>);
 
 /// The lists of one issuer that replace each other.
 #[derive(Default)]
 struct Partition {
     serials: HashSet<Vec<u8>>,
-    /// The highest `thisUpdate`, in Unix seconds, and list number.
-    version: (i64, Option<BigUint>),
+    /// The highest one.
+    version: Version,
+    /// The highest one that a listed authority has signed, in the current file.
+    verified_version: Option<Version>,
+    /// The highest number of a full list that the delta lists extend.
+    base_number: Option<BigUint>,
 }
 
 /// Partitions by their encoded distribution point, and whether their lists are delta lists.
 type Partitions = HashMap<(Vec<u8>, bool), Partition>;
+
+/// Returns whether the partition `key` has a verified list that is not older than `old`. A delta
+/// list omits the entries of its base, so it needs that or a later full list.
+fn is_replaced(partitions: &Partitions, key: &(Vec<u8>, bool), old: &Version) -> bool {
+    let full_number =
+        (partitions.get(&(key.0.clone(), false))).and_then(|full| full.verified_version.clone()?.1);
+    partitions.get(key).is_some_and(|new| {
+        new.verified_version.as_ref() >= Some(old) && new.base_number <= full_number
+    })
+}
 
 /// Revoked serial numbers by the issuer's name.
 ///
@@ -35,8 +54,6 @@ type Partitions = HashMap<(Vec<u8>, bool), Partition>;
 #[derive(Default)]
 pub(super) struct Revocations {
     by_issuer: HashMap<CanonicalName, Partitions>,
-    /// The issuers whose signatures were checked.
-    verified_issuers: HashSet<CanonicalName>,
     /// The file's certificates, which show the ancestors of listed authorities and are not trusted.
     pub certificates: Vec<CertificateDer<'static>>,
     /// The certificates of earlier files whose keys have none in `certificates`.
@@ -90,17 +107,12 @@ impl Revocations {
         .cloned()
         .collect();
         for (issuer, previous_partitions) in &previous.by_issuer {
-            let may_replace = is_file_valid && self.verified_issuers.contains(issuer);
             for (key, old) in previous_partitions
                 .iter()
                 .filter(|(_, old)| !old.serials.is_empty())
             {
                 let partitions = self.by_issuer.entry(issuer.clone()).or_default();
-                if !(may_replace
-                    && partitions
-                        .get(key)
-                        .is_some_and(|new| new.version >= old.version))
-                {
+                if !(is_file_valid && is_replaced(partitions, key, &old.version)) {
                     let kept = partitions.entry(key.clone()).or_default();
                     kept.serials.extend(old.serials.iter().cloned());
                     kept.version = kept.version.clone().max(old.version.clone());
@@ -115,30 +127,26 @@ impl Revocations {
         mut content: &[u8],
         authorities: &[CertificateDer<'_>],
     ) -> Result<(), AnyError> {
-        let (mut result, mut list_count) = (Ok(()), 0);
+        let mut lists = Vec::new();
         while !content.is_empty() {
-            if let Some(list) = take_list(&mut content, &mut self.certificates).transpose() {
-                list_count += 1;
-                let added = list.and_then(|list| self.add_list(&list, authorities));
-                result = result.and(added.map_err(|cause| format!("list {list_count}: {cause}")));
-            }
+            lists.extend(take_list(&mut content, &mut self.certificates).transpose());
         }
-        if list_count == 0 {
+        if lists.is_empty() {
             return Err("no revocation list found".into());
+        }
+        let (mut result, untrusted) = (Ok(()), self.certificates.clone());
+        let hierarchy = Hierarchy::new(authorities, &untrusted);
+        for (list, number) in lists.into_iter().zip(1..) {
+            let added = list.and_then(|list| self.add_list(&list, &hierarchy));
+            result = result.and(added.map_err(|cause| format!("list {number}: {cause}")));
         }
         Ok(result?)
     }
 
-    fn add_list(
-        &mut self,
-        list: &[u8],
-        authorities: &[CertificateDer<'_>],
-    ) -> Result<(), AnyError> {
+    fn add_list(&mut self, list: &[u8], hierarchy: &Hierarchy<'_>) -> Result<(), AnyError> {
         let (_, list) = parse_x509_crl(list)?;
         let (issuer, name) = (list.issuer(), CanonicalName::new(list.issuer()));
-        if check_signature(&list, &name, authorities)? {
-            self.verified_issuers.insert(name.clone());
-        }
+        let is_verified = check_signature(&list, &name, hierarchy)?;
         let find_extension = |oid| {
             list.extensions()
                 .iter()
@@ -146,18 +154,22 @@ impl Revocations {
         };
         let point = find_extension(OID_X509_EXT_ISSUER_DISTRIBUTION_POINT)
             .map_or(Vec::new(), |extension| extension.value.to_vec());
-        let is_delta = find_extension(OID_X509_EXT_DELTA_CRL_INDICATOR).is_some();
+        let delta = find_extension(OID_X509_EXT_DELTA_CRL_INDICATOR);
+        let base_number = delta.and_then(|delta| parse_der(delta.value).ok()?.1.as_biguint().ok());
+        let version = (list.last_update().timestamp(), list.crl_number().cloned());
         let partitions = self.by_issuer.entry(name).or_default();
-        let Partition { serials, version } = partitions.entry((point, is_delta)).or_default();
-        *version =
-            (list.last_update().timestamp(), list.crl_number().cloned()).max(version.clone());
+        let partition = partitions.entry((point, delta.is_some())).or_default();
+        partition.base_number = base_number.max(partition.base_number.take());
+        partition.version = version.clone().max(partition.version.clone());
+        partition.verified_version =
+            (is_verified.then_some(version)).max(partition.verified_version.take());
         for entry in list.iter_revoked_certificates() {
             if (entry.extensions().iter()).any(|extension| extension.oid == OID_X509_EXT_ISSUER) {
                 return Err(format!("\"{issuer}\" lists certificates of another issuer").into());
             }
             // A delta list releases a hold with this reason.
             if !matches!(entry.reason_code(), Some((_, ReasonCode::RemoveFromCRL))) {
-                serials.insert(entry.serial().to_bytes_be());
+                partition.serials.insert(entry.serial().to_bytes_be());
             }
         }
         Ok(())
@@ -194,27 +206,23 @@ fn take_list(
     Ok(None)
 }
 
-/// Requires the signature of one of the `authorities` that have the name of the list's issuer.
-/// Without such an authority it returns `false`: the issuer can be an intermediate one, whose
-/// entries must count.
+/// Returns whether a listed authority has signed `list`. A list with the name of one needs its
+/// signature, or that of a related key with that name. Any other list can be from an intermediate
+/// authority, whose entries must count.
 fn check_signature(
     list: &CertificateRevocationList<'_>,
     name: &CanonicalName,
-    authorities: &[CertificateDer<'_>],
+    hierarchy: &Hierarchy<'_>,
 ) -> Result<bool, AnyError> {
-    let (issuer, mut is_issuer_known) = (list.issuer(), false);
+    let (issuer, listed) = (list.issuer(), hierarchy.get_listed());
     let (message, signature) = (list.tbs_cert_list.as_ref(), &list.signature_value.data);
-    for authority in authorities {
-        let (_, authority) = parse_x509_certificate(authority)?;
-        if CanonicalName::new(authority.subject()) != *name {
-            continue;
-        }
-        is_issuer_known = true;
-        if is_signed_by(&authority, message, signature) {
-            return Ok(true);
-        }
+    let has_name =
+        |authority: &X509Certificate<'_>| CanonicalName::new(authority.subject()) == *name;
+    let is_signer = |authority| has_name(authority) && is_signed_by(authority, message, signature);
+    if listed.iter().any(is_signer) {
+        return Ok(true);
     }
-    if is_issuer_known {
+    if listed.iter().any(has_name) && !hierarchy.list_related().into_iter().any(is_signer) {
         return Err(format!("no key of \"{issuer}\" in client_ca_file has signed it").into());
     }
     tracing::warn!(

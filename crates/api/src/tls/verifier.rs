@@ -11,12 +11,10 @@ use rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore,
     SignatureScheme,
 };
-use x509_parser::certificate::X509Certificate;
 use x509_parser::parse_x509_certificate;
 
-use super::ancestors::{check_ancestors, is_issued_by};
 use super::certificate::{AnyError, PROVIDER, ValidityPeriod};
-use super::name::CanonicalName;
+use super::hierarchy::{Hierarchy, IssuerGraph};
 use super::revocations::Revocations;
 
 /// One certificate of `client_ca_file`.
@@ -25,18 +23,6 @@ struct Authority {
     validity: ValidityPeriod,
     /// Verifies the paths to this authority. It checks neither the authority itself nor revocations.
     paths: Arc<dyn ClientCertVerifier>,
-    /// The listed authorities that issued this one, which for a root is itself.
-    issuer_indexes: Vec<usize>,
-}
-
-/// Returns the indexes of the certificates that have the name of `subject`'s issuer and whose key
-/// has signed it. If none has, the name alone counts.
-fn find_issuers(subject: &X509Certificate<'_>, listed: &[X509Certificate<'_>]) -> Vec<usize> {
-    let name = CanonicalName::new(subject.issuer());
-    let (signers, others): (Vec<_>, _) = (0..listed.len())
-        .filter(|index| CanonicalName::new(listed[*index].subject()) == name)
-        .partition(|index| is_issued_by(subject, &listed[*index]));
-    if signers.is_empty() { others } else { signers }
 }
 
 /// The content of `client_ca_file`.
@@ -48,10 +34,7 @@ pub(super) struct Authorities {
 impl Authorities {
     pub fn new(certificates: Vec<CertificateDer<'static>>) -> Result<Self, AnyError> {
         let (mut authorities, mut subjects) = (Vec::new(), Vec::new());
-        let parsed = (certificates.iter())
-            .map(|certificate| Ok(parse_x509_certificate(certificate)?.1))
-            .collect::<Result<Vec<_>, AnyError>>()?;
-        for (certificate, subject) in certificates.iter().cloned().zip(&parsed) {
+        for certificate in certificates {
             let mut roots = RootCertStore::empty();
             roots.add(certificate.clone())?;
             subjects.extend(roots.subjects());
@@ -60,7 +43,6 @@ impl Authorities {
                 paths: WebPkiClientVerifier::builder_with_provider(roots.into(), PROVIDER.clone())
                     .build()?,
                 certificate,
-                issuer_indexes: find_issuers(subject, &parsed),
             });
         }
         Ok(Self {
@@ -83,8 +65,10 @@ impl Authorities {
 pub(super) struct ClientVerifier {
     pub authorities: Arc<Authorities>,
     pub revocations: Revocations,
-    /// The authorities without a listed issuer of which an ancestor is revoked, or may be.
-    revoked_indexes: Vec<usize>,
+    /// Of the authorities, followed by the untrusted certificates.
+    graph: IssuerGraph,
+    /// By index in `graph`.
+    is_revoked: Vec<bool>,
 }
 
 impl ClientVerifier {
@@ -94,62 +78,40 @@ impl ClientVerifier {
         revocations: Revocations,
     ) -> (Self, Result<(), AnyError>) {
         let listed = authorities.list_certificates();
-        let parsed = [
-            &listed,
-            &revocations.certificates,
+        // A restart has only the current files.
+        let result =
+            Hierarchy::new(&listed, &revocations.certificates).check_completeness(&revocations);
+        let untrusted = [
+            &revocations.certificates[..],
             &revocations.kept_certificates,
         ]
-        .map(|encoded| {
-            Vec::from_iter(
-                encoded
-                    .iter()
-                    .filter_map(|certificate| Some(parse_x509_certificate(certificate).ok()?.1)),
-            )
-        });
-        let (current, known) = (parsed[..2].concat(), parsed.concat());
-        let (mut revoked_indexes, mut error) = (Vec::new(), None);
-        // Every listed certificate parses, so it keeps its index.
-        for (index, authority) in parsed[0].iter().enumerate() {
-            if !parsed[0]
-                .iter()
-                .any(|parent| is_issued_by(authority, parent))
-            {
-                let status = check_ancestors(authority, &known, &revocations);
-                revoked_indexes.extend(status.is_revoked.then_some(index));
-                // A restart has only the current files.
-                error = error.or(check_ancestors(authority, &current, &revocations).error);
-            }
-        }
+        .concat();
+        let hierarchy = Hierarchy::new(&listed, &untrusted);
         let verifier = Self {
+            is_revoked: hierarchy.mark_revoked(&revocations),
+            graph: hierarchy.graph,
             authorities,
             revocations,
-            revoked_indexes,
         };
-        (verifier, error.map_or(Ok(()), |error| Err(error.into())))
+        (verifier, result.map_err(Into::into))
     }
 
-    /// Requires that the authority `index`, and its listed issuers up to a root, are valid and not
-    /// revoked. A client can omit those from its chain. `descendants` ends a cycle of issuers.
-    fn check_authority(
-        &self,
-        index: usize,
-        descendants: &[usize],
-        now: UnixTime,
-    ) -> Result<(), Error> {
-        if descendants.contains(&index) {
-            return Ok(());
+    /// Requires a path from the authority `index` to a root, on which nothing is revoked and each
+    /// listed authority is valid. A client can omit that path from its chain.
+    fn check_authority(&self, index: usize, now: UnixTime) -> Result<(), CertificateError> {
+        let authorities = &self.authorities.authorities;
+        authorities[index].validity.check_time(now)?;
+        let is_valid = |index: usize| {
+            (authorities.get(index)).is_none_or(|listed| listed.validity.check_time(now).is_ok())
+        };
+        let is_unrevoked = |index: usize| !self.is_revoked[index];
+        if (self.graph).has_path(index, |index| is_unrevoked(index) && is_valid(index)) {
+            Ok(())
+        } else if self.graph.has_path(index, is_unrevoked) {
+            Err(CertificateError::Expired)
+        } else {
+            Err(CertificateError::Revoked)
         }
-        let authority = &self.authorities.authorities[index];
-        authority.validity.check_time(now)?;
-        self.check_revocation(&authority.certificate)?;
-        if self.revoked_indexes.contains(&index) {
-            return Err(CertificateError::Revoked.into());
-        }
-        let descendants = [descendants, &[index]].concat();
-        (authority.issuer_indexes.iter())
-            .map(|issuer_index| self.check_authority(*issuer_index, &descendants, now))
-            .reduce(Result::or)
-            .unwrap_or(Ok(()))
     }
 
     fn check_revocation(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
@@ -191,7 +153,7 @@ impl ClientCertVerifier for ClientVerifier {
     ) -> Result<ClientCertVerified, Error> {
         let verify_with = |index, authority: &Authority| {
             let verified = (authority.paths).verify_client_cert(leaf, intermediates, now)?;
-            self.check_authority(index, &[], now)?;
+            self.check_authority(index, now)?;
             (std::iter::once(leaf).chain(intermediates))
                 .try_for_each(|certificate| self.check_revocation(certificate))?;
             Ok(verified)

@@ -9,7 +9,7 @@ use delmora_api::{Limits, TlsConfig};
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer,
     CrlDistributionPoint, CrlIssuingDistributionPoint, DistinguishedName, DnType, DnValue, IsCa,
-    KeyIdMethod, KeyPair, RevokedCertParams, SanType,
+    Issuer, KeyIdMethod, KeyPair, RevokedCertParams, SanType, SigningKey,
 };
 use reqwest::{Certificate, Client, ClientBuilder, Identity};
 use tempfile::TempDir;
@@ -23,7 +23,7 @@ static NEXT_SERIAL_NUMBER: AtomicU64 = AtomicU64::new(1);
 /// A certificate followed by its key, in PEM.
 pub struct Credential {
     pub pem: String,
-    serial_number: u64,
+    pub serial_number: u64,
 }
 
 pub struct Authority {
@@ -52,6 +52,33 @@ pub fn build_distribution_point(name: &str) -> CrlDistributionPoint {
     CrlDistributionPoint {
         uris: vec![format!("http://crl.example/{name}.crl")],
     }
+}
+
+/// Returns a revocation list in PEM.
+pub fn sign_serial_numbers(
+    issuer: &Issuer<'_, impl SigningKey>,
+    now: SystemTime,
+    serial_numbers: impl Iterator<Item = u64>,
+    partition: Option<&str>,
+) -> String {
+    let build_entry = |serial_number: u64| RevokedCertParams {
+        serial_number: serial_number.into(),
+        revocation_time: now.into(),
+        reason_code: None,
+        invalidity_date: None,
+    };
+    let parameters = CertificateRevocationListParams {
+        this_update: (now - Duration::from_secs(60)).into(),
+        next_update: (now + YEAR).into(),
+        crl_number: 1.into(),
+        issuing_distribution_point: partition.map(|name| CrlIssuingDistributionPoint {
+            distribution_point: build_distribution_point(name),
+            scope: None,
+        }),
+        revoked_certs: serial_numbers.map(build_entry).collect(),
+        key_identifier_method: KeyIdMethod::Sha256,
+    };
+    parameters.signed_by(issuer).unwrap().pem().unwrap()
 }
 
 impl Authority {
@@ -166,24 +193,10 @@ impl Authority {
         credentials: &[&Credential],
         partition: Option<&str>,
     ) -> String {
-        let build_entry = |credential: &&Credential| RevokedCertParams {
-            serial_number: credential.serial_number.into(),
-            revocation_time: now.into(),
-            reason_code: None,
-            invalidity_date: None,
-        };
-        let parameters = CertificateRevocationListParams {
-            this_update: (now - Duration::from_secs(60)).into(),
-            next_update: (now + YEAR).into(),
-            crl_number: 1.into(),
-            issuing_distribution_point: partition.map(|name| CrlIssuingDistributionPoint {
-                distribution_point: build_distribution_point(name),
-                scope: None,
-            }),
-            revoked_certs: credentials.iter().map(build_entry).collect(),
-            key_identifier_method: KeyIdMethod::Sha256,
-        };
-        parameters.signed_by(&self.issuer).unwrap().pem().unwrap()
+        let serial_numbers = credentials
+            .iter()
+            .map(|credential| credential.serial_number);
+        sign_serial_numbers(&self.issuer, now, serial_numbers, partition)
     }
 
     /// Returns a builder that trusts this authority and has no certificate.

@@ -1,6 +1,5 @@
 //! Revocation fails closed, whatever the encoding of the lists and the chain that a client presents.
 
-use std::process::Command;
 use std::time::SystemTime;
 
 use rcgen::DnValue;
@@ -9,6 +8,7 @@ use rustls::pki_types::pem::PemObject;
 
 use crate::authority::{Authority, Credential, YEAR, replace_file};
 use crate::fixture::get_bind_error;
+use crate::openssl::{is_accepted_by_openssl, run_openssl, verify_with_openssl};
 use crate::revocation::Server;
 
 fn convert_to_der(list: &str) -> Vec<u8> {
@@ -84,35 +84,6 @@ async fn only_a_verified_list_of_the_same_partition_withdraws_a_revocation() {
     server.wait_until_served(&revoked, true).await;
 }
 
-fn is_accepted_by_openssl(
-    authorities: &[&Authority],
-    lists: &[String],
-    client: &Credential,
-) -> bool {
-    let directory = tempfile::tempdir().unwrap();
-    let authorities = String::from_iter(authorities.iter().map(|authority| authority.issuer.pem()));
-    for (name, content) in [
-        ("ca.pem", &authorities),
-        ("crl.pem", &lists.concat()),
-        ("client.pem", &client.pem),
-    ] {
-        std::fs::write(directory.path().join(name), content).unwrap();
-    }
-    let arguments = "verify -crl_check_all -CAfile ca.pem -CRLfile crl.pem client.pem";
-    let mut command = Command::new("openssl");
-    let output = command
-        .args(arguments.split(' '))
-        .current_dir(&directory)
-        .output();
-    let output = output.expect("this test needs openssl");
-    let errors = String::from_utf8_lossy(&output.stderr);
-    assert!(
-        output.status.success() || errors.contains("certificate revoked"),
-        "{errors}"
-    );
-    output.status.success()
-}
-
 /// The hierarchy is root, policy, issuing. Each has a client, which presents only its own certificate.
 #[tokio::test]
 async fn decisions_agree_with_openssl() {
@@ -144,7 +115,7 @@ async fn decisions_agree_with_openssl() {
             let server = Server::start(&root).await;
             for (client, is_expected) in clients.iter().zip(expected) {
                 assert_eq!(
-                    is_accepted_by_openssl(&authorities, &lists, client),
+                    is_accepted_by_openssl(&pem, &lists.concat(), &client.pem),
                     is_expected
                 );
                 assert_eq!(server.is_served(client).await, is_expected);
@@ -274,6 +245,65 @@ async fn an_older_list_withdraws_no_revocation() {
     assert!(!server.is_served(&revoked).await);
 }
 
+/// Returns the list with `number`, which is a delta list if it has a `base_number`.
+fn sign_numbered_list(
+    authority: &Authority,
+    number: u8,
+    base_number: Option<u8>,
+    entries: &[(&Credential, &str)],
+) -> String {
+    let extension = base_number.map_or(String::new(), |base_number| {
+        format!("2.5.29.27=critical,ASN1:INTEGER:{base_number}")
+    });
+    let config = format!(
+        "[ca]\ndefault_ca=ca\ndatabase=entries\ncrlnumber=number\ndefault_md=sha256\n\
+         crl_extensions=extensions\n[extensions]\n{extension}\n"
+    );
+    let entries = String::from_iter(entries.iter().map(|(credential, reason)| {
+        let serial = credential.serial_number;
+        format!("R\t490101000000Z\t250101000000Z,{reason}\t{serial:016X}\tunknown\t/CN={serial}\n")
+    }));
+    let signer = authority.issuer.pem() + &authority.issuer.key().serialize_pem();
+    let number = format!("{number:02X}");
+    let files = [
+        ("config", &*config),
+        ("entries", &entries),
+        ("number", &number),
+        ("ca.pem", &signer),
+    ];
+    run_openssl(
+        "ca -config config -cert ca.pem -keyfile ca.pem -gencrl -crldays 1",
+        &files,
+    )
+    .unwrap()
+}
+
+#[tokio::test]
+async fn a_delta_list_adds_to_its_base_and_withdraws_nothing_without_it() {
+    const REASON: &str = "keyCompromise";
+    let authority = Authority::new();
+    let [in_base, in_delta, held, probe] = [(); 4].map(|()| authority.issue_credential(&[]));
+    let server = Server::start(&authority).await;
+    let base = sign_numbered_list(&authority, 1, None, &[(&in_base, REASON)]);
+    let install_delta = |number, base_number, entries: &[_]| {
+        let delta = sign_numbered_list(&authority, number, Some(base_number), entries);
+        server.install_lists(&[delta, base.clone()]);
+    };
+    install_delta(2, 1, &[(&in_delta, REASON), (&held, "certificateHold")]);
+    server.wait_until_served(&held, false).await;
+    assert!(!server.is_served(&in_base).await && !server.is_served(&in_delta).await);
+
+    install_delta(3, 1, &[(&in_delta, REASON), (&held, "removeFromCRL")]);
+    server.wait_until_served(&held, true).await;
+    assert!(!server.is_served(&in_base).await && !server.is_served(&in_delta).await);
+
+    // The entry of `in_delta` has moved to the full list 4, which the file lacks.
+    install_delta(5, 4, &[(&probe, REASON)]);
+    server.wait_until_served(&probe, false).await;
+    assert!(!server.is_served(&in_base).await);
+    assert!(!server.is_served(&in_delta).await);
+}
+
 /// The same list is genuine after a key rollover: `journal/bugs/kb22-invalid-lists-keys-and-handshakes.md`.
 #[tokio::test]
 #[should_panic = "a forged list has revoked the client"]
@@ -283,6 +313,10 @@ async fn a_forged_list_of_an_unlisted_issuer_revokes_nothing() {
     let mut client = unlisted.issue_credential(&[]);
     client.pem += &certificate.pem;
     let forged = unlisted.create_with_same_name().sign_list(&[&client], None);
+    let authorities = root.issuer.pem() + &certificate.pem;
+    let lists = root.sign_list(&[], None) + &forged;
+    let error = verify_with_openssl(&authorities, &lists, &client.pem).unwrap_err();
+    assert!(error.contains("CRL"), "{error}");
     install_file(&root, &[forged.as_bytes()]);
     let server = Server::start(&root).await;
     assert!(
