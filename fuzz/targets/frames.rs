@@ -8,12 +8,17 @@ mod framing;
 const LIMIT_BYTES: usize = 300;
 
 /// Returns the payloads and whether the stream ended with an error.
-fn decode_stream(stream: &[u8], read_bytes: usize) -> (Vec<bytes::Bytes>, bool) {
+fn decode_stream(stream: &[u8], read_bytes: usize) -> (Vec<Vec<u8>>, bool) {
     let (mut decoder, mut payloads) = (framing::Decoder::default(), Vec::new());
+    let mut partial = Vec::new();
     for mut input in stream.chunks(read_bytes) {
         while !input.is_empty() {
-            match decoder.decode_message(&mut input, LIMIT_BYTES) {
-                Ok(payload) => payloads.extend(payload),
+            match decoder.decode_fragment(&mut input, LIMIT_BYTES) {
+                Ok(Some(fragment)) => {
+                    partial.extend(fragment.bytes);
+                    payloads.extend(fragment.is_last.then(|| std::mem::take(&mut partial)));
+                }
+                Ok(None) => {}
                 Err(_) => return (payloads, true),
             }
         }

@@ -233,16 +233,22 @@ struct Observations {
 }
 
 impl Observations {
-    fn record_event(&mut self, event: &Event, now_us: u64) {
+    fn record_event(&mut self, event: Event, now_us: u64) {
         match event {
-            Event::Message { payload, lane, .. } => {
+            Event::Message {
+                payload,
+                lane,
+                mut permit,
+                ..
+            } => {
+                let payload = payload.load_bytes(&mut permit).unwrap_or_default();
                 let sent_us = payload
                     .first_chunk()
                     .map_or(0, |bytes| u64::from_be_bytes(*bytes));
                 self.latencies_ms
                     .push(now_us.saturating_sub(sent_us) as f64 / 1e3);
                 self.received_bytes += payload.len();
-                if *lane == Lane::Consensus {
+                if lane == Lane::Consensus {
                     self.record_vote(now_us);
                     self.vote_latencies_ms.extend(self.latencies_ms.last());
                 }
@@ -286,7 +292,7 @@ fn run_validator(options: &Options, index: usize) -> Result<()> {
         let now_us = read_clock_us();
         if recorded_us.contains(&now_us) {
             events
-                .iter()
+                .into_iter()
                 .for_each(|event| recorder.lock().record_event(event, now_us));
         }
     };
@@ -304,6 +310,7 @@ fn run_validator(options: &Options, index: usize) -> Result<()> {
         &config,
         delmora_network::Topology::from_genesis(&dealt.genesis, own_index),
         key,
+        &std::env::temp_dir(),
         handler,
     )?;
     let read_cpu_clocks = || -> Result<_> {

@@ -4,15 +4,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use crate::adaptive_timeout::TIMEOUT_ROUND_TRIP_COUNT;
 use crate::framing::{Decoder, Encoder};
 use crate::greeting::Greeting;
 use crate::handle::SharedState;
 use crate::link::LinkId;
 use crate::liveness::{IdleCounts, RECEIVE_TIMEOUT_FACTOR};
-use crate::permit::ReceiveWindow;
+use crate::payload::PartialMessage;
+use crate::permit::{ReceiveWindow, SMALL_MESSAGE_BYTES};
 use crate::stream::Sink;
 use crate::tcp::TlsStream;
 use crate::warm_up::get_target_rate;
@@ -27,6 +26,7 @@ pub(crate) struct Connection {
     stream: TlsStream,
     encoder: Encoder,
     decoder: Decoder,
+    partial_message: Option<PartialMessage>,
     /// The own greeting, until it is written.
     unsent_greeting: Option<Greeting>,
     pub peer_greeting: Option<Greeting>,
@@ -45,6 +45,7 @@ impl Connection {
             stream,
             encoder: Encoder::default(),
             decoder: Decoder::default(),
+            partial_message: None,
             unsent_greeting: Some(greeting),
             peer_greeting: None,
             is_flushed: false,
@@ -67,9 +68,11 @@ impl Connection {
         buffer: &mut [u8],
         events: &mut Vec<Event>,
     ) -> io::Result<bool> {
+        window.check_loss()?;
         let mut sink = MessageSink {
             link: self.link,
             decoder: &mut self.decoder,
+            partial_message: &mut self.partial_message,
             idle_counts: &mut self.idle_counts,
             peer_greeting: &mut self.peer_greeting,
             shared,
@@ -179,6 +182,7 @@ impl Connection {
 struct MessageSink<'a> {
     link: LinkId,
     decoder: &'a mut Decoder,
+    partial_message: &'a mut Option<PartialMessage>,
     idle_counts: &'a mut IdleCounts,
     peer_greeting: &'a mut Option<Greeting>,
     shared: &'a SharedState,
@@ -187,9 +191,11 @@ struct MessageSink<'a> {
 }
 
 impl MessageSink<'_> {
-    fn accept_payload(&mut self, payload: Bytes) -> io::Result<()> {
+    fn accept_payload(&mut self, message: PartialMessage) -> io::Result<()> {
         let (LinkId { peer, lane }, shared) = (self.link, self.shared);
+        let (payload, mut permit) = message.complete_message();
         if self.peer_greeting.is_none() {
+            let payload = payload.load_bytes(&mut permit).unwrap_or_default();
             shared.record_greeting(
                 peer,
                 *self.peer_greeting.insert(Greeting::from_bytes(&payload)?),
@@ -199,8 +205,7 @@ impl MessageSink<'_> {
         shared.counters.lock_row(self.link).messages_received += 1;
         let counters = &mut shared.lock_peer(peer).counters;
         counters.messages_received += 1;
-        counters.bytes_received += payload.len() as u64;
-        let permit = self.window.acquire_permit(payload.len());
+        counters.bytes_received += payload.get_byte_count() as u64;
         self.events.push(Event::Message {
             peer,
             lane,
@@ -218,8 +223,22 @@ impl Sink for MessageSink<'_> {
 
     fn consume_plaintext(&mut self, plaintext: &mut &[u8]) -> io::Result<()> {
         self.idle_counts.without_input = 0;
-        let limit_bytes = self.shared.get_max_message_bytes(self.link.lane);
-        let message = self.decoder.decode_message(plaintext, limit_bytes)?;
-        message.map_or(Ok(()), |payload| self.accept_payload(payload))
+        let limit_bytes = match self.peer_greeting {
+            Some(_) => self.shared.get_max_message_bytes(self.link.lane),
+            None => SMALL_MESSAGE_BYTES,
+        };
+        let Some(fragment) = self.decoder.decode_fragment(plaintext, limit_bytes)? else {
+            return Ok(());
+        };
+        let message = self.partial_message.get_or_insert_with(|| {
+            PartialMessage::new(
+                fragment.payload_bytes,
+                self.window,
+                &self.shared.spill_store,
+            )
+        });
+        message.append_bytes(fragment.bytes, self.window);
+        let message = self.partial_message.take_if(|_| fragment.is_last);
+        message.map_or(Ok(()), |message| self.accept_payload(message))
     }
 }

@@ -74,17 +74,24 @@ impl Encoder {
     }
 }
 
-/// Reassembles messages from a byte stream. Each payload has an allocation of its own size, so
-/// retaining one does not retain others.
+/// The next bytes of a message.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Fragment<'a> {
+    pub bytes: &'a [u8],
+    /// Of the whole message.
+    pub payload_bytes: usize,
+    pub is_last: bool,
+}
+
+/// Splits a byte stream into the fragments of its messages.
 #[derive(Default)]
 pub(crate) struct Decoder {
     prefix: [u8; PREFIX_BYTES],
     prefix_length: usize,
-    payload: Vec<u8>,
     /// Of all complete padding frames.
     padding_bytes: usize,
-    /// Of the current padding frame's payload.
-    skipped_bytes: usize,
+    /// Of the current frame's payload.
+    consumed_bytes: usize,
     keepalive_count: u64,
     allowed_keepalive_count: u64,
 }
@@ -95,12 +102,12 @@ impl Decoder {
         self.allowed_keepalive_count += 1;
     }
 
-    /// Consumes `input` up to the end of the next message, and returns that message if complete.
-    pub fn decode_message(
+    /// Consumes `input` up to the end of the current frame, and returns what it had of a message.
+    pub fn decode_fragment<'a>(
         &mut self,
-        input: &mut &[u8],
+        input: &mut &'a [u8],
         limit_bytes: usize,
-    ) -> io::Result<Option<Bytes>> {
+    ) -> io::Result<Option<Fragment<'a>>> {
         self.prefix_length += io::Read::read(input, &mut self.prefix[self.prefix_length..])?;
         if self.prefix_length < PREFIX_BYTES {
             return Ok(None);
@@ -119,16 +126,22 @@ impl Decoder {
                 format!("message length {payload_bytes} exceeds the limit of {limit_bytes} bytes"),
             ));
         }
-        let missing_bytes = payload_bytes - self.payload.len();
-        let byte_count = missing_bytes.min(input.len());
-        self.payload.reserve_exact(missing_bytes);
-        self.payload.extend_from_slice(&input[..byte_count]);
-        input.advance(byte_count);
-        if byte_count < missing_bytes {
-            return Ok(None);
+        Ok(Some(self.take_fragment(input, payload_bytes)))
+    }
+
+    fn take_fragment<'a>(&mut self, input: &mut &'a [u8], payload_bytes: usize) -> Fragment<'a> {
+        let (bytes, rest) = input.split_at((payload_bytes - self.consumed_bytes).min(input.len()));
+        *input = rest;
+        self.consumed_bytes += bytes.len();
+        let is_last = self.consumed_bytes == payload_bytes;
+        if is_last {
+            (self.prefix_length, self.consumed_bytes) = (0, 0);
         }
-        self.prefix_length = 0;
-        Ok(Some(mem::take(&mut self.payload).into()))
+        Fragment {
+            bytes,
+            payload_bytes,
+            is_last,
+        }
     }
 
     fn skip_keepalive(&mut self) -> io::Result<()> {
@@ -152,11 +165,7 @@ impl Decoder {
                 ),
             ));
         }
-        let byte_count = (payload_bytes - self.skipped_bytes).min(input.len());
-        input.advance(byte_count);
-        self.skipped_bytes += byte_count;
-        if self.skipped_bytes == payload_bytes {
-            (self.prefix_length, self.skipped_bytes) = (0, 0);
+        if self.take_fragment(input, payload_bytes).is_last {
             self.padding_bytes = padding_bytes;
         }
         Ok(())
@@ -177,11 +186,11 @@ mod tests {
         for _ in 0..2 {
             let payload_bytes = MAX_PADDING_BYTES / 2 - PREFIX_BYTES;
             encoder.fill_padding(&mut chunk, payload_bytes).unwrap();
-            assert_eq!(decoder.decode_message(&mut &chunk[..], 0).unwrap(), None);
+            assert_eq!(decoder.decode_fragment(&mut &chunk[..], 0).unwrap(), None);
         }
         assert_eq!(encoder.fill_padding(&mut chunk, 1), None);
         let empty_frame = PADDING_FLAG.to_be_bytes();
-        assert!(decoder.decode_message(&mut &empty_frame[..], 0).is_err());
+        assert!(decoder.decode_fragment(&mut &empty_frame[..], 0).is_err());
     }
 
     #[test]
@@ -192,28 +201,9 @@ mod tests {
         );
         decoder.allow_keepalive();
         for _ in 0..=SPARE_KEEPALIVE_COUNT {
-            assert_eq!(decoder.decode_message(&mut &frame[..], 0).unwrap(), None);
+            assert_eq!(decoder.decode_fragment(&mut &frame[..], 0).unwrap(), None);
         }
-        assert!(decoder.decode_message(&mut &frame[..], 0).is_err());
-    }
-
-    /// Known issue: no budget covers the incomplete messages of all peers together.
-    #[test]
-    #[should_panic = "incomplete messages retain"]
-    fn incomplete_messages_of_faulty_peers_fit_the_memory_allowance() {
-        const ALLOWANCE_BYTES: usize = 80 << 20;
-        const FAULTY_PEER_COUNT: usize = 33;
-        const SYNC_MESSAGE_BYTES: usize = 6_200_000;
-        let mut frame = (SYNC_MESSAGE_BYTES as u32).to_be_bytes().to_vec();
-        frame.resize(PREFIX_BYTES + SYNC_MESSAGE_BYTES - 1, 1);
-        let mut decoder = Decoder::default();
-        let message = decoder.decode_message(&mut &frame[..], SYNC_MESSAGE_BYTES);
-        assert_eq!(message.unwrap(), None);
-        let byte_count = FAULTY_PEER_COUNT * decoder.payload.len();
-        assert!(
-            byte_count <= ALLOWANCE_BYTES,
-            "incomplete messages retain {byte_count} bytes"
-        );
+        assert!(decoder.decode_fragment(&mut &frame[..], 0).is_err());
     }
 
     proptest! {
@@ -226,7 +216,7 @@ mod tests {
         ) {
             let mut queue = payloads.iter().cloned().map(Bytes::from);
             let (mut encoder, mut decoder) = (Encoder::default(), Decoder::default());
-            let (mut chunk, mut decoded) = (Vec::new(), Vec::new());
+            let (mut chunk, mut partial, mut decoded) = (Vec::new(), Vec::<u8>::new(), Vec::new());
             while encoder.fill_chunk(&mut chunk, chunk_bytes, || queue.next()) > 0 || !chunk.is_empty() {
                 prop_assert!(chunk.len() < chunk_bytes + PREFIX_BYTES);
                 let mut padding = Vec::new();
@@ -235,7 +225,10 @@ mod tests {
                 chunk.extend(encoder.encode_keepalive().into_iter().flatten().filter(|_| padding_bytes % 2 == 1));
                 for mut input in chunk.chunks(read_bytes) {
                     while !input.is_empty() {
-                        decoded.extend(decoder.decode_message(&mut input, 39)?);
+                        if let Some(fragment) = decoder.decode_fragment(&mut input, 39)? {
+                            partial.extend(fragment.bytes);
+                            decoded.extend(fragment.is_last.then(|| mem::take(&mut partial)));
+                        }
                     }
                 }
             }

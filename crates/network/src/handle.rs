@@ -12,7 +12,9 @@ use crate::counters::CounterTable;
 use crate::greeting::Greeting;
 use crate::link::{LinkId, ReadyLinks};
 use crate::peer_state::{PeerCounters, PeerState};
+use crate::permit::LaneMemory;
 use crate::send_queue::{PushOutcome, SendQueue};
+use crate::spill::SpillStore;
 use crate::{Counters, Lane, Outgoing, Topology};
 
 const PAGE_PEER_COUNT: usize = 128;
@@ -40,6 +42,9 @@ pub(crate) struct SharedState {
     /// By lane.
     max_message_bytes: [AtomicUsize; Lane::ALL.len()],
     send_queue_bytes: AtomicUsize,
+    /// By lane.
+    pub receive_memory: [Arc<LaneMemory>; Lane::ALL.len()],
+    pub spill_store: SpillStore,
     pub ready_links: Arc<ReadyLinks>,
     pub counters: CounterTable,
     pub connected_peer_count: AtomicUsize,
@@ -50,12 +55,14 @@ pub(crate) struct SharedState {
 }
 
 impl SharedState {
-    pub fn new(topology: Topology, waker: Waker) -> Self {
+    pub fn new(topology: Topology, waker: Waker, spill_store: SpillStore) -> Self {
         Self {
             own_index: topology.own_index,
             max_message_bytes: Lane::ALL.map(|lane| topology.get_max_message_bytes(lane).into()),
             send_queue_bytes: topology.get_send_queue_bytes().into(),
             topology: Mutex::new(Arc::new(topology)),
+            receive_memory: Default::default(),
+            spill_store,
             ready_links: Arc::new(ReadyLinks::new(waker)),
             counters: CounterTable::new(),
             connected_peer_count: AtomicUsize::new(0),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use delmora_types::ValidatorIndex;
 
-use crate::Permit;
+use crate::{Payload, Permit};
 
 /// The memory charged for a queued message in addition to its payload.
 pub(crate) const MESSAGE_OVERHEAD_BYTES: usize = 128;
@@ -49,7 +49,7 @@ pub enum Event {
     Message {
         peer: ValidatorIndex,
         lane: Lane,
-        payload: Bytes,
+        payload: Payload,
         permit: Permit,
     },
     /// `peer` is connected and accepts messages, but earlier ones may have been lost: send it the

@@ -1,6 +1,7 @@
 //! Starts and stops the network thread.
 
 use std::net::TcpListener;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
@@ -12,6 +13,7 @@ use crate::connector::Connector;
 use crate::handle::SharedState;
 use crate::reactor::{Reactor, WAKER_TOKEN};
 use crate::resolver::{Resolver, create_system_lookup};
+use crate::spill::SpillStore;
 use crate::tls::TlsContext;
 use crate::{Config, Event, Handle, StartError, Topology, tcp};
 
@@ -24,13 +26,15 @@ pub struct Network {
 
 impl Network {
     /// Binds `config.listen` and connects to the peers of `topology`. Also raises the
-    /// process's soft limit on file descriptors to the hard limit.
+    /// process's soft limit on file descriptors to the hard limit. Messages that do not fit the
+    /// memory budgets go through temporary files in `spill_directory`.
     ///
     /// `handler` runs on the network thread and must not block. It may call [`Handle::send_messages`].
     pub fn start(
         config: &Config,
         topology: Topology,
         secret_key: &SecretKey,
+        spill_directory: &Path,
         handler: impl FnMut(Vec<Event>) + Send + 'static,
     ) -> Result<Self, StartError> {
         let listener = TcpListener::bind(config.listen).map_err(|cause| StartError::Bind {
@@ -38,7 +42,14 @@ impl Network {
             address: config.listen.to_string(),
             cause,
         })?;
-        Self::start_with_listener(listener, config, topology, secret_key, handler)
+        Self::start_with_listener(
+            listener,
+            config,
+            topology,
+            secret_key,
+            spill_directory,
+            handler,
+        )
     }
 
     /// Like [`Network::start`], but accepts on `listener` and ignores `config.listen`.
@@ -47,6 +58,7 @@ impl Network {
         config: &Config,
         topology: Topology,
         secret_key: &SecretKey,
+        spill_directory: &Path,
         handler: impl FnMut(Vec<Event>) + Send + 'static,
     ) -> Result<Self, StartError> {
         if let Some(ip) = config.source_ip {
@@ -71,7 +83,8 @@ impl Network {
                 create_system_lookup(config.source_ip),
             ),
         )?;
-        let shared = Arc::new(SharedState::new(topology, waker));
+        let spill_store = SpillStore::start(spill_directory.to_owned())?;
+        let shared = Arc::new(SharedState::new(topology, waker, spill_store));
         let reactor = Reactor::new(poll, connector, Arc::clone(&shared));
         let thread = thread::Builder::new()
             .name("network".into())

@@ -90,7 +90,11 @@ impl Reactor {
         for link in LinkId::iter_all(topology.get_index_count()).skip(self.links.len()) {
             self.links.push(Link {
                 connection: None,
-                window: ReceiveWindow::new(link, Arc::clone(&self.shared.ready_links)),
+                window: ReceiveWindow::new(
+                    link,
+                    Arc::clone(&self.shared.receive_memory[link.lane as usize]),
+                    Arc::clone(&self.shared.ready_links),
+                ),
                 dialed_at: None,
                 needs_reset: false,
                 has_timed_out: false,
@@ -128,7 +132,7 @@ impl Reactor {
                 self.serve_lane(lane_links);
                 for event in &self.events {
                     if let Event::Message { payload, .. } = event {
-                        self.warm_up.record_received_bytes(payload.len());
+                        self.warm_up.record_received_bytes(payload.get_byte_count());
                     }
                 }
                 if !self.events.is_empty() {

@@ -3,6 +3,7 @@
 mod backpressure;
 mod delivery;
 pub(crate) mod harness;
+mod memory;
 mod recovery;
 mod rejection;
 mod timeouts;

@@ -86,9 +86,15 @@ pub(crate) fn start_ingress(
 /// Returns the lane that handles `event`, and the size of its payload.
 fn describe_event(event: &Event) -> (delmora_network::Lane, usize) {
     match event {
-        Event::Message { lane, payload, .. } => (*lane, payload.len()),
+        Event::Message { lane, payload, .. } => (*lane, payload.get_byte_count()),
         Event::Reset { .. } | Event::Disconnected { .. } => (delmora_network::Lane::Consensus, 0),
     }
+}
+
+/// Loading a spilled message waits for the disk and for the permit of the previous one. So it is
+/// never handled on the network thread, and closes its group.
+fn is_spilled(event: &Event) -> bool {
+    matches!(event, Event::Message { payload, .. } if payload.is_spilled())
 }
 
 struct SharedWorker {
@@ -103,6 +109,7 @@ impl SharedWorker {
         let byte_count: usize = events.iter().map(|event| describe_event(event).1).sum();
         let mut arrivals = self.arrivals.lock();
         if byte_count <= get_max_inline_bytes(lane)
+            && !events.iter().any(is_spilled)
             && arrivals.is_empty()
             && let Some(mut worker) = self.worker.try_lock()
             && worker.queue.is_empty()
@@ -177,13 +184,17 @@ impl LaneWorker {
         let (mut messages, mut permits, mut inputs) = (Vec::new(), Vec::new(), Vec::new());
         let (mut link_input, mut group_bytes, mut is_full) = (None, 0, false);
         while !is_full && let Some(event) = self.queue.pop_item(now_ms) {
+            is_full = is_spilled(&event);
             match event {
                 Event::Message {
                     peer,
                     payload,
-                    permit,
+                    mut permit,
                     ..
                 } => {
+                    let Some(payload) = payload.load_bytes(&mut permit) else {
+                        continue;
+                    };
                     group_bytes += payload.len();
                     permits.push(permit);
                     match self.lane.decode_message(&payload) {
@@ -200,7 +211,7 @@ impl LaneWorker {
                     link_input = Some(Input::LinkClosed(peer));
                 }
             }
-            is_full = link_input.is_some()
+            is_full |= link_input.is_some()
                 || permits.len() >= MAX_GROUP_EVENT_COUNT
                 || group_bytes >= get_max_group_bytes(self.lane);
         }

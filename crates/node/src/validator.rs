@@ -115,6 +115,7 @@ impl Validator {
             &config.network,
             build_topology(replica.get_membership(), setup.index),
             keys.get_secret_key(),
+            &config.data_dir,
             handler,
         )?;
 

@@ -50,12 +50,17 @@ pub fn build_payload(sequence: u32, byte_count: usize) -> Bytes {
 pub struct Cluster {
     pub dealt: DealtNetwork,
     pub proxy: LinkProxy,
+    pub spill_directory: tempfile::TempDir,
     listeners: Vec<TcpListener>,
 }
 
 impl Cluster {
     pub fn new() -> Self {
-        let listeners: Vec<_> = (0..VALIDATOR_COUNT)
+        Self::with_validator_count(VALIDATOR_COUNT)
+    }
+
+    pub fn with_validator_count(validator_count: usize) -> Self {
+        let listeners: Vec<_> = (0..validator_count)
             .map(|_| TcpListener::bind("127.0.0.1:0").unwrap())
             .collect();
         let destinations = listeners
@@ -67,7 +72,7 @@ impl Cluster {
                 default_source: None,
             });
         let proxy = LinkProxy::start(&ProxyConfig {
-            node_count: VALIDATOR_COUNT,
+            node_count: validator_count,
             destinations: destinations.collect(),
             connection_count: 36,
             worker_command: None,
@@ -77,6 +82,7 @@ impl Cluster {
         Self {
             dealt: deal_test_network(1, proxy.get_listen_addresses()),
             proxy,
+            spill_directory: tempfile::tempdir().unwrap(),
             listeners,
         }
     }
@@ -112,6 +118,7 @@ impl Cluster {
             config,
             Topology::from_genesis(&dealt.genesis, ValidatorIndex(index as u16)),
             dealt.validator_keys[index].get_secret_key(),
+            self.spill_directory.path(),
             move |events| drop(sender.send(events)),
         )?;
         let index = ValidatorIndex(index as u16);
@@ -192,11 +199,12 @@ impl Validator {
             peer,
             lane,
             payload,
-            ..
+            mut permit,
         }) = self.receive_event(TIMEOUT)
         else {
             panic!("the next event is not a message");
         };
+        let payload = payload.load_bytes(&mut permit).unwrap();
         assert_eq!(
             (peer, lane, payload.len()),
             (expected_peer, expected_lane, expected.len())
@@ -244,9 +252,10 @@ pub fn exchange_on_all_lanes(left: &mut Validator, right: &mut Validator, state:
                         peer,
                         lane,
                         payload,
-                        ..
+                        mut permit,
                     } if peer == peers[side] => {
-                        is_received[side][lane as usize] |= payload == state;
+                        is_received[side][lane as usize] |=
+                            payload.load_bytes(&mut permit).unwrap() == state;
                     }
                     _ => {}
                 }

@@ -179,6 +179,7 @@ fn invalid_configuration_is_named() {
         &config,
         Topology::from_genesis(genesis, ValidatorIndex(0)),
         own_key,
+        cluster.spill_directory.path(),
         drop,
     )
     .unwrap_err();

@@ -14,11 +14,11 @@ use crate::{Event, Lane, Topology};
 
 /// Longer than the receive timeout.
 const IDLE_TIME: Duration = Duration::from_secs(21);
-const GREETING_0_3_1: &[u8] = b"\0\0\0\x0aprocess1\0\x01";
+pub const GREETING_0_3_1: &[u8] = b"\0\0\0\x0aprocess1\0\x01";
 const GREETING_WITH_KEEPALIVES: &[u8] = b"\0\0\0\x0bprocess1\0\x01\x01";
 
 /// Connects to validator 0 as `peer`, and sends only `greeting`.
-fn connect_silent_peer(
+pub fn connect_silent_peer(
     cluster: &Cluster,
     peer: usize,
     lane: Lane,

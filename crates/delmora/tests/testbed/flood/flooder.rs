@@ -136,9 +136,15 @@ impl Flooder {
         let handler = move |events: Vec<Event>| {
             for event in events {
                 // Bulk replies are read and discarded.
-                if let Event::Message { lane, payload, .. } = event
+                if let Event::Message {
+                    lane,
+                    payload,
+                    mut permit,
+                    ..
+                } = event
                     && (lane == delmora_network::Lane::Consensus || !has_block)
                 {
+                    let payload = payload.load_bytes(&mut permit).unwrap();
                     let message = borsh::from_slice(&payload).unwrap();
                     has_block |= find_block(&message).is_some();
                     drop(sender.try_send(message));
@@ -153,6 +159,7 @@ impl Flooder {
                     keys.find_index(&genesis).unwrap(),
                 ),
                 keys.get_secret_key(),
+                &std::env::temp_dir(),
                 handler.clone(),
             )
             .ok()

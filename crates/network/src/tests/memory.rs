@@ -1,0 +1,163 @@
+//! The memory that all peers together can occupy.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use super::harness::*;
+use super::timeouts::{GREETING_0_3_1, connect_silent_peer};
+use crate::permit::{LANE_MEMORY_BYTES, MIN_WINDOW_BYTES, SMALL_MESSAGE_BYTES};
+use crate::{Event, Lane};
+
+const FAULTY_PEER_COUNT: usize = 33;
+/// Two such messages use up a lane's budget.
+const LONG_MESSAGE_BYTES: usize = LANE_MEMORY_BYTES / 2 - 100;
+
+/// A sync lane to validator 0, on which no receive timeout applies.
+struct FaultyPeer(rustls::Connection, TcpStream);
+
+impl FaultyPeer {
+    /// Sends a long message without its last byte.
+    fn start_message(cluster: &Cluster, index: usize) -> Self {
+        let (session, socket) = connect_silent_peer(cluster, index, Lane::Sync, GREETING_0_3_1);
+        let mut peer = Self(session, socket);
+        peer.write_bytes(&(LONG_MESSAGE_BYTES as u32).to_be_bytes());
+        peer.write_bytes(&build_payload(index as u32, LONG_MESSAGE_BYTES - 1));
+        peer
+    }
+
+    fn write_bytes(&mut self, bytes: &[u8]) {
+        self.0.set_buffer_limit(None);
+        self.0.writer().write_all(bytes).unwrap();
+        while self.0.wants_write() {
+            self.0.write_tls(&mut self.1).unwrap();
+        }
+    }
+}
+
+/// Starts a receiver, an honest peer, and faulty peers from index 2 on that occupy the sync budget.
+fn start_with_faulty_peers(
+    cluster: &Cluster,
+    peer_count: usize,
+) -> ([Validator; 2], Vec<FaultyPeer>) {
+    let validators = cluster.start_connected();
+    let peers = (2..2 + peer_count).map(|index| FaultyPeer::start_message(cluster, index));
+    let peers = Vec::from_iter(peers);
+    wait_until("the incomplete messages are read", || {
+        validators[0].sum_counter(|row| row.bytes_received) as usize
+            > peer_count * LONG_MESSAGE_BYTES
+    });
+    (validators, peers)
+}
+
+/// Returns the size of this process's open files in the spill directory.
+fn measure_spilled_bytes(cluster: &Cluster) -> usize {
+    let directory = cluster.spill_directory.path().canonicalize().unwrap();
+    let sizes = std::fs::read_dir("/proc/self/fd")
+        .unwrap()
+        .filter_map(|entry| {
+            let path = entry.ok()?.path();
+            let is_spilled = path.read_link().ok()?.starts_with(&directory);
+            is_spilled.then_some(path.metadata().ok()?.len() as usize)
+        });
+    sizes.sum()
+}
+
+#[test]
+fn incomplete_messages_of_faulty_peers_fit_the_memory_allowance() {
+    let cluster = Cluster::with_validator_count(2 + FAULTY_PEER_COUNT);
+    let ([mut receiver, _honest], mut peers) = start_with_faulty_peers(&cluster, FAULTY_PEER_COUNT);
+    let memory = receiver.handle.0.receive_memory[Lane::Sync as usize].clone();
+    let assert_bounded = || {
+        let byte_count = memory.get_used_bytes();
+        let limit_bytes =
+            LANE_MEMORY_BYTES + FAULTY_PEER_COUNT * (MIN_WINDOW_BYTES + SMALL_MESSAGE_BYTES);
+        assert!(
+            byte_count <= limit_bytes,
+            "messages retain {byte_count} bytes"
+        );
+    };
+    assert_bounded();
+    wait_until("all but two messages are in files", || {
+        measure_spilled_bytes(&cluster) == (FAULTY_PEER_COUNT - 2) * (LONG_MESSAGE_BYTES - 1)
+    });
+
+    // Complete messages that wait for their turn take no more.
+    (peers.iter_mut().zip(2..)).for_each(|(peer, index)| peer.write_bytes(&[index]));
+    let events = Vec::from_iter(peers.iter().map(|_| receiver.receive_event(TIMEOUT)));
+    assert_bounded();
+    for event in events {
+        let Some(Event::Message {
+            peer,
+            payload,
+            mut permit,
+            ..
+        }) = event
+        else {
+            panic!("the next event is not a message");
+        };
+        let expected = build_payload(peer.0.into(), LONG_MESSAGE_BYTES);
+        assert!(payload.load_bytes(&mut permit) == Some(expected));
+    }
+    wait_until("the memory and the files are released", || {
+        memory.get_used_bytes() + measure_spilled_bytes(&cluster) == 0
+    });
+}
+
+#[test]
+fn faulty_peers_that_occupy_the_budget_block_no_message() {
+    let cluster = Cluster::new();
+    let ([mut receiver, honest], _peers) = start_with_faulty_peers(&cluster, 2);
+    let sizes = [
+        4,
+        SMALL_MESSAGE_BYTES,
+        SMALL_MESSAGE_BYTES + 1,
+        1000,
+        LONG_MESSAGE_BYTES,
+    ]
+    .repeat(3);
+    let payloads = Vec::from_iter(
+        (0..)
+            .zip(sizes)
+            .map(|(sequence, size)| build_payload(sequence, size)),
+    );
+    honest.send_messages(receiver.index, Lane::Sync, payloads.clone());
+    for payload in payloads {
+        receiver.expect_message(honest.index, Lane::Sync, &payload);
+    }
+}
+
+#[test]
+fn a_window_is_small_while_the_budget_is_used_up() {
+    let cluster = Cluster::new();
+    let ([mut receiver, sender], _peers) = start_with_faulty_peers(&cluster, 2);
+    let payloads = [0, 1].map(|sequence| build_payload(sequence, MIN_WINDOW_BYTES));
+    sender.send_messages(receiver.index, Lane::Sync, payloads.clone());
+    let unprocessed = receiver.receive_event(TIMEOUT).unwrap();
+    assert!(receiver.receive_event(SILENCE).is_none());
+    drop(unprocessed);
+    receiver.expect_message(sender.index, Lane::Sync, &payloads[1]);
+}
+
+#[test]
+fn a_message_that_cannot_be_spilled_is_followed_by_a_reset() {
+    let cluster = Cluster::new();
+    let ([mut receiver, mut sender], _peers) = start_with_faulty_peers(&cluster, 2);
+    std::fs::remove_dir(&cluster.spill_directory).unwrap();
+    sender.send_messages(
+        receiver.index,
+        Lane::Sync,
+        [build_payload(0, LONG_MESSAGE_BYTES)],
+    );
+    let Some(Event::Message {
+        payload,
+        mut permit,
+        ..
+    }) = receiver.receive_event(TIMEOUT)
+    else {
+        panic!("the next event is not a message");
+    };
+    assert!(payload.load_bytes(&mut permit).is_none());
+    drop(permit);
+    sender.wait_for_event(|event| matches!(event, Event::Reset { .. }));
+    exchange_on_all_lanes(&mut receiver, &mut sender, b"reconnected");
+}
