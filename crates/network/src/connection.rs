@@ -36,6 +36,8 @@ pub(crate) struct Connection {
     pub has_sent_messages: bool,
     /// The bytes read and written between the last two returns from [`Self::send_messages`].
     pub turn_bytes: usize,
+    /// The kernel's estimate at the last liveness check.
+    pub round_trip: Duration,
 }
 
 impl Connection {
@@ -52,6 +54,7 @@ impl Connection {
             idle_counts: IdleCounts::default(),
             has_sent_messages: false,
             turn_bytes: 0,
+            round_trip: Duration::ZERO,
         }
     }
 
@@ -134,7 +137,8 @@ impl Connection {
 
     /// Sets the acknowledgement timeout to `min_timeout`, or higher on a slow path, and returns it.
     fn update_timeout(&mut self, min_timeout: Duration) -> io::Result<Duration> {
-        let timeout = min_timeout.max(TIMEOUT_ROUND_TRIP_COUNT * self.stream.get_round_trip()?);
+        self.round_trip = self.stream.get_round_trip()?;
+        let timeout = min_timeout.max(TIMEOUT_ROUND_TRIP_COUNT * self.round_trip);
         self.stream.set_acknowledgement_timeout(timeout)?;
         Ok(timeout)
     }

@@ -16,6 +16,7 @@ use crate::adaptive_timeout::AdaptiveTimeout;
 use crate::handshake::{HANDSHAKE_TIMEOUT, Handshake};
 use crate::handshake_limit::HandshakeLimit;
 use crate::link::LinkId;
+use crate::path_state::PathState;
 use crate::resolver::Resolver;
 use crate::tcp::{TlsStream, start_connect};
 use crate::tls::TlsContext;
@@ -25,9 +26,6 @@ use crate::{Lane, Topology};
 pub(crate) const FIRST_HANDSHAKE_TOKEN: usize = 1 << 24;
 pub(crate) const LISTENER_TOKEN: Token = Token(usize::MAX - 1);
 
-/// The interval between overlapping connection attempts while a peer does not answer. The kernel
-/// would repeat a SYN only after 1 s.
-const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// The delay after a peer refuses an attempt. It can be long, because a starting peer dials.
 pub(crate) const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 /// The period of `run_timers` while a link is down or a handshake is pending.
@@ -68,6 +66,8 @@ pub(crate) struct Connector {
     dial_states: Vec<DialState>,
     /// Per peer: whether the last attempt failed. The other lanes then wait for the consensus lane.
     is_unreachable: Vec<bool>,
+    /// By peer.
+    pub paths: Vec<PathState>,
     /// The number of pending accepted handshakes per source address.
     accepted_counts: HashMap<IpAddr, usize>,
     max_accepted_count: usize,
@@ -106,6 +106,7 @@ impl Connector {
             handshake_limit: HandshakeLimit::new(0),
             dial_states: Vec::new(),
             is_unreachable: Vec::new(),
+            paths: Vec::new(),
             accepted_counts: HashMap::new(),
             period_accept_count: 0,
             has_accept_backlog: false,
@@ -118,6 +119,7 @@ impl Connector {
     pub fn set_topology(&mut self, topology: &Topology, is_up: impl Fn(LinkId) -> bool) {
         let index_count = topology.get_index_count().max(self.is_unreachable.len());
         self.is_unreachable.resize(index_count, false);
+        self.paths.resize(index_count, PathState::default());
         self.dial_states
             .resize(index_count * Lane::ALL.len(), DialState::default());
         self.max_accepted_count = topology.peers.len() * Lane::ALL.len() + SPARE_HANDSHAKE_COUNT;
@@ -241,7 +243,7 @@ impl Connector {
         let Some(address) = self.resolver.select_address(link.peer) else {
             return;
         };
-        state.next_dial_at = Some(now + DIAL_INTERVAL);
+        state.next_dial_at = Some(now + self.paths[link.peer.to_usize()].record_dial(now));
         let result = start_connect(address, self.source_ip).and_then(|socket| {
             self.insert_handshake(Handshake::new(
                 TlsStream::new(socket, Some(link.lane)),
@@ -393,6 +395,8 @@ impl Connector {
             started_at,
             ..
         } = self.remove_handshake(key);
+        let round_trip = stream.get_round_trip().unwrap_or_default();
+        self.paths[link.peer.to_usize()].record_connection(round_trip, Instant::now());
         let is_dialed = dialed_link.is_some();
         Some(Authenticated {
             link,

@@ -8,7 +8,7 @@ use crate::link::LinkId;
 use crate::tcp::TlsStream;
 use crate::tls::TlsContext;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Handshake {

@@ -18,6 +18,7 @@ mod link;
 mod liveness;
 mod message;
 mod network;
+mod path_state;
 mod payload;
 mod peer_state;
 mod permit;

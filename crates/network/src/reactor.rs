@@ -152,6 +152,9 @@ impl Reactor {
         }
         self.warm_up.run_due_step(now, self.links.len(), |id| {
             let connection = self.links[id.to_index()].connection.as_mut()?;
+            if self.connector.paths[id.peer.to_usize()].is_slow(now) {
+                return None;
+            }
             let byte_count = connection.write_padding()?;
             self.runnable_links.extend((byte_count > 0).then_some(id));
             Some(byte_count)
@@ -163,7 +166,9 @@ impl Reactor {
         let Some(connection) = &mut link.connection else {
             return;
         };
-        match connection.check_liveness(link.timeout.update_duration(now), &link.window) {
+        let result = connection.check_liveness(link.timeout.update_duration(now), &link.window);
+        self.connector.paths[id.peer.to_usize()].record_round_trip(connection.round_trip, now);
+        match result {
             Ok(false) => return,
             Ok(true) => {}
             Err(error) => self.fail_link(id, &error),
@@ -266,6 +271,7 @@ impl Reactor {
         )?;
         if connection.peer_greeting.is_some()
             && let Some(started_at) = link.round_trip_started_at.take()
+            && !self.connector.paths[id.peer.to_usize()].is_slow(Instant::now())
         {
             link.timeout.record_round_trip(started_at.elapsed());
         }

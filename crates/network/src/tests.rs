@@ -6,5 +6,6 @@ pub(crate) mod harness;
 mod memory;
 mod recovery;
 mod rejection;
+pub(crate) mod slow_listener;
 mod timeouts;
 mod topology;

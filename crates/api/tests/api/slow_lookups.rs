@@ -68,8 +68,8 @@ async fn the_retry_of_a_cancelled_lookup_makes_progress() {
 const CONFLICT_COUNT: usize = 300;
 const SKIPPED_BYTES: usize = CONFLICT_COUNT * size_of::<SkippedTransfer>();
 
-/// Finalizes a transfer in a batch of conflicts. Also returns a transfer of an older block.
-async fn start_with_conflicts() -> (Arc<Fixture>, Vec<Transfer>, Transfer) {
+/// Finalizes batches of conflicts and one transfer each. Also returns a transfer of an older block.
+async fn start_with_conflicts(batch_count: usize) -> (Arc<Fixture>, Vec<Transfer>, Transfer) {
     let fixture = Fixture::start().await;
     let ids = 0..CONFLICT_COUNT as u128;
     let mut used = fixture.sign_transfers(0, ids.clone());
@@ -80,9 +80,9 @@ async fn start_with_conflicts() -> (Arc<Fixture>, Vec<Transfer>, Transfer) {
             ..build_body(0, id)
         })
     }));
-    let paid = fixture.sign_transfers(0, [1000]);
-    let batch = Batch::from_transfers(&[conflicts, paid.clone()].concat());
-    fixture.execute_batches(vec![batch.unwrap()], View(0), 0);
+    let paid = fixture.sign_transfers(0, 1000..1000 + batch_count as u128);
+    let build_batch = |last| Batch::from_transfers(&[&conflicts[..], last].concat()).unwrap();
+    fixture.execute_batches(paid.chunks(1).map(build_batch).collect(), View(0), 0);
     // The first server's metrics would precede those of the second.
     fixture.backend.ledger.lock().registry = Default::default();
     (fixture.restart().await, paid, used.remove(0))
@@ -103,7 +103,7 @@ async fn wait_for_charge(fixture: &Fixture, transfers: &[Transfer], byte_count: 
 #[tokio::test]
 async fn each_copy_of_cached_paths_is_charged() {
     const COPY_COUNT: usize = delmora_types::api::MAX_KEYS_PER_LOOKUP - 1;
-    let (fixture, paid, older) = start_with_conflicts().await;
+    let (fixture, paid, older) = start_with_conflicts(1).await;
     // This lookup waits long enough to cache its paths.
     let guard = fixture.backend.archive_lock.write().await;
     let lookup = tokio::spawn(build_lookup(&fixture, &paid).send());
@@ -113,4 +113,16 @@ async fn each_copy_of_cached_paths_is_charged() {
 
     let transfers = [vec![paid[0].clone(); COPY_COUNT], vec![older]].concat();
     wait_for_charge(&fixture, &transfers, COPY_COUNT * (2048 + SKIPPED_BYTES)).await;
+}
+
+#[tokio::test]
+async fn the_shared_proof_of_each_batch_is_charged() {
+    const BATCH_COUNT: usize = 40;
+    let (fixture, paid, older) = start_with_conflicts(BATCH_COUNT).await;
+    // This lookup caches the newer block, and no paths that the next one needs.
+    let response = build_lookup(&fixture, &paid[..1]).send().await;
+    assert_eq!(response.unwrap().status(), 200);
+
+    let transfers = [&paid[1..], &[older]].concat();
+    wait_for_charge(&fixture, &transfers, 2 * (BATCH_COUNT - 1) * SKIPPED_BYTES).await;
 }

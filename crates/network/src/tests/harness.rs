@@ -51,7 +51,7 @@ pub struct Cluster {
     pub dealt: DealtNetwork,
     pub proxy: LinkProxy,
     pub spill_directory: tempfile::TempDir,
-    listeners: Vec<TcpListener>,
+    pub listeners: Vec<TcpListener>,
 }
 
 impl Cluster {

@@ -8,7 +8,8 @@ use delmora_types::ValidatorIndex;
 
 use super::harness::*;
 use super::rejection::connect_from;
-use crate::handshake::HANDSHAKE_TIMEOUT;
+use super::slow_listener::{defer_accepts, delay_connects};
+use crate::handshake::{CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT};
 use crate::tls::TlsContext;
 use crate::{Event, Lane, Topology};
 
@@ -24,11 +25,23 @@ pub fn connect_silent_peer(
     lane: Lane,
     greeting: &[u8],
 ) -> (rustls::Connection, TcpStream) {
+    connect_late_peer(cluster, peer, lane, greeting, Duration::ZERO)
+}
+
+/// Like [`connect_silent_peer`], with `delay` before the first byte.
+fn connect_late_peer(
+    cluster: &Cluster,
+    peer: usize,
+    lane: Lane,
+    greeting: &[u8],
+    delay: Duration,
+) -> (rustls::Connection, TcpStream) {
     let topology = Topology::from_genesis(&cluster.dealt.genesis, ValidatorIndex(peer as u16));
     let key = cluster.dealt.validator_keys[peer].get_secret_key();
     let context = TlsContext::new(&topology, key).unwrap();
     let mut session = context.create_client_session(lane).unwrap();
     let mut socket = connect_from(peer, cluster.get_direct_address(0));
+    std::thread::sleep(delay);
     session.writer().write_all(greeting).unwrap();
     session.complete_io(&mut socket).unwrap();
     (session, socket)
@@ -106,20 +119,54 @@ fn a_handshake_above_the_handshake_timeout_connects() {
     exchange_on_all_lanes(&mut left, &mut right, b"connected");
 }
 
-/// Keepalives and the receive timeout both count liveness checks, so speed has no effect.
+#[test]
+fn a_peer_is_reached_although_every_connect_exceeds_the_connect_timeout() {
+    let cluster = Cluster::new();
+    let delay = CONNECT_TIMEOUT + Duration::from_millis(500);
+    let _guards = [0, 1].map(|index| delay_connects(&cluster.listeners[index], delay));
+    let [mut left, mut right] = [0, 1].map(|index| {
+        let (mut config, peer) = (cluster.build_config(index), 1 - index);
+        config.peer_addresses = [(
+            peer.to_string(),
+            cluster.get_direct_address(peer).to_string(),
+        )]
+        .into();
+        cluster
+            .start_with_config(index, &config, &cluster.dealt)
+            .unwrap()
+    });
+    exchange_on_all_lanes(&mut left, &mut right, b"connected");
+}
+
+/// Connects with a first `round_trip`, and returns the keepalives until the receive timeout. Both
+/// count liveness checks, so speed has no effect.
+fn count_keepalives(cluster: &Cluster, lane: Lane, round_trip: Duration) -> usize {
+    let (mut session, mut socket) =
+        connect_late_peer(cluster, 1, lane, GREETING_WITH_KEEPALIVES, round_trip);
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    while session.read_tls(&mut socket).is_ok_and(|count| count > 0) {}
+    let state = session.process_new_packets().unwrap();
+    (state.plaintext_bytes_to_read() - GREETING_WITH_KEEPALIVES.len()) / size_of::<u32>()
+}
+
 #[test]
 fn an_earlier_expiry_does_not_lengthen_the_timeout_on_a_fast_path() {
     let cluster = Cluster::new();
     let _validator = cluster.start_validator(0);
     for _ in 0..2 {
-        let (mut session, mut socket) =
-            connect_silent_peer(&cluster, 1, Lane::Consensus, GREETING_WITH_KEEPALIVES);
-        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
-        while session.read_tls(&mut socket).is_ok_and(|count| count > 0) {}
-        let state = session.process_new_packets().unwrap();
-        let keepalive_bytes = state.plaintext_bytes_to_read() - GREETING_WITH_KEEPALIVES.len();
-        assert_eq!(keepalive_bytes / size_of::<u32>(), 3, "keepalives in 18 s");
+        let keepalive_count = count_keepalives(&cluster, Lane::Consensus, Duration::ZERO);
+        assert_eq!(keepalive_count, 3, "keepalives in 18 s");
     }
+}
+
+#[test]
+fn a_fast_handshake_does_not_shorten_the_timeout_on_a_slow_path() {
+    let cluster = Cluster::new();
+    defer_accepts(&cluster.listeners[0]);
+    let _validator = cluster.start_validator(0);
+    count_keepalives(&cluster, Lane::Sync, Duration::from_secs(2));
+    let keepalive_count = count_keepalives(&cluster, Lane::Sync, Duration::ZERO);
+    assert_eq!(keepalive_count, 7, "keepalives in 36 s");
 }
 
 #[test]
@@ -169,6 +216,17 @@ fn the_accept_timeout_is_not_extended_while_all_links_are_up() {
         exchange_on_all_lanes(&mut first, peer, b"connected");
     }
     assert_timeout_is_not_doubled(&cluster);
+}
+
+/// Until its first byte, this peer equals the idle host of the next test.
+#[test]
+fn a_peer_whose_first_byte_exceeds_the_accept_timeout_connects_at_its_next_attempt() {
+    let cluster = Cluster::new();
+    let mut validator = cluster.start_validator(0);
+    measure_idle_lifetime(&cluster);
+    let delay = HANDSHAKE_TIMEOUT + Duration::from_millis(500);
+    let _peer = connect_late_peer(&cluster, 1, Lane::Consensus, GREETING_0_3_1, delay);
+    validator.wait_for_event(|event| matches!(event, Event::Reset { .. }));
 }
 
 /// A limit: `journal/bugs/kb115-accept-timeout-growth.md`.

@@ -1,0 +1,57 @@
+//! What the dials and round trips to one peer show about its path.
+//!
+//! Four dials a second cause 2.5 kB/s of SYNs, SYN-ACKs and resets once their answers are late,
+//! which on a narrow path keeps them late. Such a path's queue can also be empty after a timeout, so
+//! that a new connection looks fast until padding or messages fill it again.
+
+use std::time::{Duration, Instant};
+
+use crate::handshake::{CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT};
+
+/// The interval between overlapping connection attempts while a peer does not answer. The kernel
+/// would repeat a SYN only after 1 s.
+const DIAL_INTERVAL: Duration = Duration::from_millis(250);
+/// Later attempts do not overlap. With the kernel's repeat, each second still has a SYN.
+const FAST_DIAL_COUNT: u32 = 48;
+/// Above the propagation delay of any path. A partition yields no such sample, only losses.
+const SLOW_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// How long a path counts as slow after its last slow sample.
+const SLOW_DURATION: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Default)]
+pub(crate) struct PathState {
+    /// Since the last authenticated connection, on all lanes.
+    dial_count: u32,
+    slow_until: Option<Instant>,
+}
+
+impl PathState {
+    /// Returns the interval until the link's next dial.
+    pub fn record_dial(&mut self, now: Instant) -> Duration {
+        self.dial_count = self.dial_count.saturating_add(1);
+        if self.is_slow(now) {
+            HANDSHAKE_TIMEOUT
+        } else if self.dial_count < FAST_DIAL_COUNT {
+            DIAL_INTERVAL
+        } else {
+            CONNECT_TIMEOUT
+        }
+    }
+
+    pub fn record_connection(&mut self, round_trip: Duration, now: Instant) {
+        self.dial_count = 0;
+        self.record_round_trip(round_trip, now);
+    }
+
+    /// Takes the kernel's smoothed `round_trip` of any lane.
+    pub fn record_round_trip(&mut self, round_trip: Duration, now: Instant) {
+        if round_trip >= SLOW_ROUND_TRIP {
+            self.slow_until = Some(now + SLOW_DURATION);
+        }
+    }
+
+    /// A slow path gets no padding, and keeps its doubled timeouts.
+    pub fn is_slow(&self, now: Instant) -> bool {
+        Some(now) < self.slow_until
+    }
+}
