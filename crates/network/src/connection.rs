@@ -12,6 +12,7 @@ use crate::link::LinkId;
 use crate::liveness::{IdleCounts, RECEIVE_TIMEOUT_FACTOR};
 use crate::payload::PartialMessage;
 use crate::permit::{ReceiveWindow, SMALL_MESSAGE_BYTES};
+use crate::send_spill::SpilledFrames;
 use crate::stream::Sink;
 use crate::tcp::TlsStream;
 use crate::warm_up::get_target_rate;
@@ -25,6 +26,8 @@ pub(crate) struct Connection {
     link: LinkId,
     stream: TlsStream,
     encoder: Encoder,
+    /// Precedes the queue. Its chunks end inside frames, so nothing else is written meanwhile.
+    spilled_output: Option<SpilledFrames>,
     decoder: Decoder,
     partial_message: Option<PartialMessage>,
     /// The own greeting, until it is written.
@@ -46,6 +49,7 @@ impl Connection {
             link,
             stream,
             encoder: Encoder::default(),
+            spilled_output: None,
             decoder: Decoder::default(),
             partial_message: None,
             unsent_greeting: Some(greeting),
@@ -91,11 +95,10 @@ impl Connection {
         if let Some(greeting) = self.unsent_greeting.take() {
             self.write_greeting(greeting, chunk)?;
         }
-        let mut message_count = 0;
+        let (mut message_count, mut has_more) = (0, false);
         self.is_flushed = self.stream.flush_output()?;
         if self.is_flushed {
-            let pop_message = || shared.lock_queue(self.link).pop_message();
-            message_count = self.encoder.fill_chunk(chunk, CHUNK_BYTES, pop_message);
+            (message_count, has_more) = self.fill_chunk(shared, chunk)?;
             if !chunk.is_empty() {
                 self.has_sent_messages = true;
                 self.idle_counts.without_output = 0;
@@ -110,7 +113,26 @@ impl Connection {
         counters.frames_sent += traffic.write_count;
         counters.bytes_sent += traffic.sent_bytes;
         counters.bytes_received += traffic.received_bytes;
-        Ok(self.is_flushed && chunk.len() >= CHUNK_BYTES)
+        Ok(self.is_flushed && has_more)
+    }
+
+    /// Replaces `chunk` with the next output. Returns the number of messages taken from the queue,
+    /// and whether more output may be available without a notification.
+    fn fill_chunk(&mut self, shared: &SharedState, chunk: &mut Vec<u8>) -> io::Result<(u64, bool)> {
+        if let Some(frames) = &mut self.spilled_output {
+            *chunk = frames.poll_chunk(self.link, &shared.ready_links)?;
+            let finished = self.spilled_output.take_if(|frames| frames.is_finished());
+            return Ok((0, finished.is_some()));
+        }
+        let pop_message = || shared.lock_queue(self.link).pop_message();
+        let message_count = self.encoder.fill_chunk(chunk, CHUNK_BYTES, pop_message);
+        let is_full = chunk.len() >= CHUNK_BYTES;
+        if !is_full && let Some(frames) = shared.lock_queue(self.link).take_spilled() {
+            self.has_sent_messages = true;
+            let frames = self.spilled_output.insert(frames);
+            return Ok((message_count + frames.message_count as u64, true));
+        }
+        Ok((message_count, is_full))
     }
 
     fn write_greeting(&mut self, greeting: Greeting, chunk: &mut Vec<u8>) -> io::Result<()> {
@@ -125,7 +147,7 @@ impl Connection {
         let target_rate = get_target_rate(self.link.lane)?;
         match self.peer_greeting {
             Some(greeting) if !greeting.accepts_padding => return None,
-            Some(_) if self.is_flushed => {}
+            Some(_) if self.is_flushed() => {}
             _ => return Some(0),
         }
         let payload_bytes = (self.stream).advance_warm_up(target_rate)?;
@@ -165,7 +187,7 @@ impl Connection {
             return Err(io::Error::new(io::ErrorKind::TimedOut, message));
         }
         let is_due = supports_keepalives == Some(true)
-            && self.is_flushed
+            && self.is_flushed()
             && self.idle_counts.is_keepalive_due();
         let Some(frame) = self.encoder.encode_keepalive().filter(|_| is_due) else {
             return Ok(false);
@@ -176,9 +198,9 @@ impl Connection {
         Ok(true)
     }
 
-    /// Returns whether the transport has accepted everything that was written.
+    /// Returns whether the transport has accepted everything that was taken from the queue.
     pub fn is_flushed(&self) -> bool {
-        self.is_flushed
+        self.is_flushed && self.spilled_output.is_none()
     }
 }
 

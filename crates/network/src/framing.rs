@@ -13,6 +13,10 @@ const KEEPALIVE_PREFIX: u32 = u32::MAX;
 /// The keepalives that a connection may carry beyond one per [`Decoder::allow_keepalive`].
 const SPARE_KEEPALIVE_COUNT: u64 = 1024;
 
+pub(crate) fn encode_prefix(payload: &[u8]) -> [u8; PREFIX_BYTES] {
+    (payload.len() as u32).to_be_bytes()
+}
+
 /// Serializes messages into chunks of bounded size.
 #[derive(Default)]
 pub(crate) struct Encoder {
@@ -39,7 +43,7 @@ impl Encoder {
                     break;
                 };
                 payload = next_payload;
-                chunk.extend_from_slice(&(payload.len() as u32).to_be_bytes());
+                chunk.extend_from_slice(&encode_prefix(&payload));
                 message_count += 1;
             }
             let byte_count = payload.len().min(limit_bytes.saturating_sub(chunk.len()));

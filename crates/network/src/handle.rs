@@ -14,9 +14,12 @@ use crate::link::{LinkId, ReadyLinks};
 use crate::peer_state::{PeerCounters, PeerState};
 use crate::permit::LaneMemory;
 use crate::send_queue::{PushOutcome, SendQueue};
+use crate::send_spill::SendMemory;
 use crate::spill::SpillStore;
 use crate::{Counters, Lane, Outgoing, Topology};
 
+/// The memory of all send queues, as a multiple of the capacity of a live one: that of one peer.
+const SEND_MEMORY_FACTOR: usize = 4;
 const PAGE_PEER_COUNT: usize = 128;
 const PAGE_COUNT: usize = (u16::MAX as usize + 1) / PAGE_PEER_COUNT;
 
@@ -44,6 +47,7 @@ pub(crate) struct SharedState {
     send_queue_bytes: AtomicUsize,
     /// By lane.
     pub receive_memory: [Arc<LaneMemory>; Lane::ALL.len()],
+    pub send_memory: SendMemory,
     pub spill_store: SpillStore,
     pub ready_links: Arc<ReadyLinks>,
     pub counters: CounterTable,
@@ -62,6 +66,7 @@ impl SharedState {
             send_queue_bytes: topology.get_send_queue_bytes().into(),
             topology: Mutex::new(Arc::new(topology)),
             receive_memory: Default::default(),
+            send_memory: SendMemory::default(),
             spill_store,
             ready_links: Arc::new(ReadyLinks::new(waker)),
             counters: CounterTable::new(),
@@ -151,14 +156,19 @@ impl Handle {
                 });
                 continue;
             }
+            let payload = shared.send_memory.charge_payload(payload);
+            let spill_store = (shared.send_memory.get_used_bytes()
+                > SEND_MEMORY_FACTOR * queue_bytes)
+                .then_some(&shared.spill_store);
             for peer in recipients {
                 if peer == shared.own_index {
                     continue;
                 }
                 let link = LinkId { lane, peer };
-                let outcome = shared
-                    .lock_queue(link)
-                    .push_message(lane, &payload, queue_bytes);
+                let outcome =
+                    shared
+                        .lock_queue(link)
+                        .push_message(lane, &payload, queue_bytes, spill_store);
                 match outcome {
                     PushOutcome::Scheduled => scheduled_links.push(link),
                     PushOutcome::Appended => {}

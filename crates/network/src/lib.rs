@@ -25,6 +25,7 @@ mod permit;
 mod reactor;
 mod resolver;
 mod send_queue;
+mod send_spill;
 mod spill;
 mod stream;
 mod tcp;

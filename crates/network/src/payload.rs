@@ -40,7 +40,7 @@ impl Payload {
             Content::Memory(bytes) => Some(bytes.into()),
             Content::File(file) => {
                 permit.acquire_load_lock();
-                let result = file.read_content(self.byte_count);
+                let result = file.start_read(0..self.byte_count, || {}).recv().ok()?;
                 result
                     .map(Bytes::from)
                     .map_err(|error| permit.report_loss(error))
@@ -75,7 +75,8 @@ impl PartialMessage {
         match &mut self.payload.content {
             Content::Memory(content) => content.extend_from_slice(bytes),
             Content::File(file) => {
-                file.append_bytes(bytes, window.reserve_memory(bytes.len()).charge_window())
+                let permit = window.reserve_memory(bytes.len()).charge_window();
+                file.append_bytes(Bytes::copy_from_slice(bytes), Some(permit));
             }
         }
     }

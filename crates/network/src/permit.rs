@@ -146,8 +146,7 @@ impl Permit {
 
     pub(crate) fn report_loss(&self, error: io::Error) {
         let window = &self.window;
-        tracing::warn!(peer = %window.link.peer, %error, "cannot store a message in a temporary file");
-        *window.loss.lock() = Some(io::Error::other(error));
+        *window.loss.lock() = Some(error);
         window.ready_links.add_links(&[window.link]);
     }
 }

@@ -7,6 +7,9 @@ use bytes::Bytes;
 
 use crate::Lane;
 use crate::message::MESSAGE_OVERHEAD_BYTES;
+use crate::permit::SMALL_MESSAGE_BYTES;
+use crate::send_spill::SpilledFrames;
+use crate::spill::SpillStore;
 
 /// The number of entries that an empty queue keeps allocated.
 const IDLE_CAPACITY: usize = 16;
@@ -26,6 +29,8 @@ pub(crate) enum PushOutcome {
 #[derive(Debug, Default)]
 pub(crate) struct SendQueue {
     messages: VecDeque<Bytes>,
+    /// The messages after `messages`.
+    spilled: Option<SpilledFrames>,
     queued_bytes: usize,
 
     is_open: bool,
@@ -33,11 +38,13 @@ pub(crate) struct SendQueue {
 }
 
 impl SendQueue {
+    /// With a `spill_store`, the queue keeps at most `SMALL_MESSAGE_BYTES` more in memory.
     pub fn push_message(
         &mut self,
         lane: Lane,
         payload: &Bytes,
         capacity_bytes: usize,
+        spill_store: Option<&SpillStore>,
     ) -> PushOutcome {
         let lane_factor = if lane == Lane::Sync { 2 } else { 1 };
         let queued_bytes = self.queued_bytes + payload.len() + MESSAGE_OVERHEAD_BYTES;
@@ -46,8 +53,15 @@ impl SendQueue {
             return PushOutcome::Dropped;
         }
         self.queued_bytes = queued_bytes;
-        self.messages.push_back(payload.clone());
-        if self.messages.len() == 1 {
+        let was_empty = self.is_empty();
+        if let Some(store) = spill_store.filter(|_| queued_bytes > SMALL_MESSAGE_BYTES) {
+            (self.spilled).get_or_insert_with(|| SpilledFrames::new(store.create_file()));
+        }
+        match &mut self.spilled {
+            Some(frames) => frames.append_message(payload),
+            None => self.messages.push_back(payload.clone()),
+        }
+        if was_empty {
             PushOutcome::Scheduled
         } else {
             PushOutcome::Appended
@@ -63,9 +77,20 @@ impl SendQueue {
         Some(payload)
     }
 
+    /// Removes the spilled messages, if no other precedes them.
+    pub fn take_spilled(&mut self) -> Option<SpilledFrames> {
+        let frames = self.spilled.take_if(|_| self.messages.is_empty())?;
+        self.queued_bytes = 0;
+        Some(frames)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.messages.is_empty() && self.spilled.is_none()
+    }
+
     /// Ends an overflow if the queue has drained, and returns whether it did.
     pub fn clear_overflow(&mut self) -> bool {
-        self.messages.is_empty() && mem::take(&mut self.has_overflowed)
+        self.is_empty() && mem::take(&mut self.has_overflowed)
     }
 
     pub fn open_queue(&mut self) {
@@ -78,5 +103,6 @@ impl SendQueue {
         self.has_overflowed = false;
         self.queued_bytes = 0;
         mem::take(&mut self.messages).len()
+            + self.spilled.take().map_or(0, |frames| frames.message_count)
     }
 }

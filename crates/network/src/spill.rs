@@ -1,22 +1,25 @@
-//! Temporary files for received messages that do not fit their lane's memory.
+//! Temporary files for messages that do not fit the memory budgets.
 //!
 //! One thread performs all file operations, so the network thread never waits for the disk.
-//! Permits bound its queue.
+//! Receive windows and send queue capacities bound its queue.
 
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 
+use bytes::Bytes;
+
 use crate::Permit;
 
 enum Operation {
-    Append(Vec<u8>, Permit),
-    Read(usize, Sender<io::Result<Vec<u8>>>),
+    Append(Bytes, Option<Permit>),
+    Read(Range<usize>, Box<dyn FnOnce(io::Result<Vec<u8>>) + Send>),
     Remove,
 }
 
@@ -56,20 +59,28 @@ pub(crate) struct SpillFile {
 
 impl SpillFile {
     fn send_operation(&self, operation: Operation) {
-        // Without the thread, `read_content` fails.
-        drop(self.sender.send((self.id, operation)));
+        (self.sender.send((self.id, operation))).expect("the thread outlives its files");
     }
 
     /// Returns at once, and releases `permit` after the write.
-    pub fn append_bytes(&self, bytes: &[u8], permit: Permit) {
-        self.send_operation(Operation::Append(bytes.to_vec(), permit));
+    pub fn append_bytes(&self, bytes: Bytes, permit: Option<Permit>) {
+        self.send_operation(Operation::Append(bytes, permit));
     }
 
-    /// Waits for the disk. Also reports the failure of an earlier write.
-    pub fn read_content(self, byte_count: usize) -> io::Result<Vec<u8>> {
+    /// Returns at once, and calls `notify` when the result is available. That also reports the
+    /// failure of an earlier write.
+    pub fn start_read(
+        &self,
+        range: Range<usize>,
+        notify: impl FnOnce() + Send + 'static,
+    ) -> Receiver<io::Result<Vec<u8>>> {
         let (sender, receiver) = mpsc::channel();
-        self.send_operation(Operation::Read(byte_count, sender));
-        receiver.recv().map_err(io::Error::other)?
+        let deliver = move |result| {
+            drop(sender.send(result));
+            notify();
+        };
+        self.send_operation(Operation::Read(range, Box::new(deliver)));
+        receiver
     }
 }
 
@@ -91,10 +102,18 @@ fn run_operations(directory: &Path, operations: Receiver<(u64, Operation)>) {
                     open_file().and_then(|mut file| file.write_all(&bytes).map(|()| file)),
                 );
             }
-            Operation::Read(byte_count, sender) => {
-                let mut content = vec![0; byte_count];
-                let result = open_file().and_then(|file| file.read_exact_at(&mut content, 0));
-                drop(sender.send(result.map(|()| content)));
+            Operation::Read(range, deliver) => {
+                let mut content = vec![0; range.len()];
+                let result = open_file().and_then(|file| {
+                    file.read_exact_at(&mut content, range.start as u64)?;
+                    files.insert(id, Ok(file));
+                    Ok(content)
+                });
+                if let Err(error) = &result {
+                    tracing::warn!(?directory, %error, "cannot store a message in a temporary file");
+                }
+                // The kind of a disk error must not count as that of a failed path.
+                deliver(result.map_err(io::Error::other));
             }
             Operation::Remove => {}
         }

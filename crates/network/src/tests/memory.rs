@@ -3,6 +3,8 @@
 use std::io::Write;
 use std::net::TcpStream;
 
+use delmora_types::ValidatorIndex;
+
 use super::harness::*;
 use super::timeouts::{GREETING_0_3_1, connect_silent_peer};
 use crate::permit::{LANE_MEMORY_BYTES, MIN_WINDOW_BYTES, SMALL_MESSAGE_BYTES};
@@ -107,6 +109,10 @@ fn incomplete_messages_of_faulty_peers_fit_the_memory_allowance() {
 fn faulty_peers_that_occupy_the_budget_block_no_message() {
     let cluster = Cluster::new();
     let ([mut receiver, honest], _peers) = start_with_faulty_peers(&cluster, 2);
+    assert_mixed_sizes_arrive(&honest, &mut receiver);
+}
+
+fn assert_mixed_sizes_arrive(sender: &Validator, receiver: &mut Validator) {
     let sizes = [
         4,
         SMALL_MESSAGE_BYTES,
@@ -120,9 +126,9 @@ fn faulty_peers_that_occupy_the_budget_block_no_message() {
             .zip(sizes)
             .map(|(sequence, size)| build_payload(sequence, size)),
     );
-    honest.send_messages(receiver.index, Lane::Sync, payloads.clone());
+    sender.send_messages(receiver.index, Lane::Sync, payloads.clone());
     for payload in payloads {
-        receiver.expect_message(honest.index, Lane::Sync, &payload);
+        receiver.expect_message(sender.index, Lane::Sync, &payload);
     }
 }
 
@@ -160,4 +166,31 @@ fn a_message_that_cannot_be_spilled_is_followed_by_a_reset() {
     drop(permit);
     sender.wait_for_event(|event| matches!(event, Event::Reset { .. }));
     exchange_on_all_lanes(&mut receiver, &mut sender, b"reconnected");
+}
+
+/// A peer's sync queue is open while its consensus lane is up.
+#[test]
+fn unread_replies_to_faulty_peers_fit_the_memory_allowance_and_block_no_message() {
+    const PEER_COUNT: usize = 8;
+    let cluster = Cluster::with_validator_count(2 + PEER_COUNT);
+    let [mut sender, mut honest] = cluster.start_connected();
+    let limit_bytes = 4 * sender.handle.0.topology.lock().get_send_queue_bytes();
+    let peers = Vec::from_iter((2..2 + PEER_COUNT).map(|index| {
+        let connection = connect_silent_peer(&cluster, index, Lane::Consensus, GREETING_0_3_1);
+        sender.wait_for_event(|event| matches!(event, Event::Reset { .. }));
+        let replies = (0..100).map(|sequence| build_payload(sequence, 100_000));
+        sender.send_messages(ValidatorIndex(index as u16), Lane::Sync, replies);
+        connection
+    }));
+    let memory = &sender.handle.0.send_memory;
+    wait_until("the replies beyond the budget are in files", || {
+        memory.get_used_bytes() <= limit_bytes && measure_spilled_bytes(&cluster) > 0
+    });
+    for _ in 0..3 {
+        assert_mixed_sizes_arrive(&sender, &mut honest);
+    }
+    drop(peers);
+    wait_until("the memory and the files are released", || {
+        memory.get_used_bytes() + measure_spilled_bytes(&cluster) == 0
+    });
 }
