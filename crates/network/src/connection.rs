@@ -4,15 +4,15 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use crate::adaptive_timeout::TIMEOUT_ROUND_TRIP_COUNT;
 use crate::framing::{Decoder, Encoder};
 use crate::greeting::Greeting;
 use crate::handle::SharedState;
 use crate::link::LinkId;
 use crate::liveness::{IdleCounts, RECEIVE_TIMEOUT_FACTOR};
-use crate::permit::ReceiveWindow;
+use crate::payload::PartialMessage;
+use crate::permit::{ReceiveWindow, SMALL_MESSAGE_BYTES};
+use crate::send_spill::SpilledFrames;
 use crate::stream::Sink;
 use crate::tcp::TlsStream;
 use crate::warm_up::get_target_rate;
@@ -26,7 +26,10 @@ pub(crate) struct Connection {
     link: LinkId,
     stream: TlsStream,
     encoder: Encoder,
+    /// Precedes the queue. Its chunks end inside frames, so nothing else is written meanwhile.
+    spilled_output: Option<SpilledFrames>,
     decoder: Decoder,
+    partial_message: Option<PartialMessage>,
     /// The own greeting, until it is written.
     unsent_greeting: Option<Greeting>,
     pub peer_greeting: Option<Greeting>,
@@ -36,6 +39,8 @@ pub(crate) struct Connection {
     pub has_sent_messages: bool,
     /// The bytes read and written between the last two returns from [`Self::send_messages`].
     pub turn_bytes: usize,
+    /// The kernel's estimate at the last liveness check.
+    pub round_trip: Duration,
 }
 
 impl Connection {
@@ -44,13 +49,16 @@ impl Connection {
             link,
             stream,
             encoder: Encoder::default(),
+            spilled_output: None,
             decoder: Decoder::default(),
+            partial_message: None,
             unsent_greeting: Some(greeting),
             peer_greeting: None,
             is_flushed: false,
             idle_counts: IdleCounts::default(),
             has_sent_messages: false,
             turn_bytes: 0,
+            round_trip: Duration::ZERO,
         }
     }
 
@@ -67,9 +75,11 @@ impl Connection {
         buffer: &mut [u8],
         events: &mut Vec<Event>,
     ) -> io::Result<bool> {
+        window.check_loss()?;
         let mut sink = MessageSink {
             link: self.link,
             decoder: &mut self.decoder,
+            partial_message: &mut self.partial_message,
             idle_counts: &mut self.idle_counts,
             peer_greeting: &mut self.peer_greeting,
             shared,
@@ -85,11 +95,10 @@ impl Connection {
         if let Some(greeting) = self.unsent_greeting.take() {
             self.write_greeting(greeting, chunk)?;
         }
-        let mut message_count = 0;
+        let (mut message_count, mut has_more) = (0, false);
         self.is_flushed = self.stream.flush_output()?;
         if self.is_flushed {
-            let pop_message = || shared.lock_queue(self.link).pop_message();
-            message_count = self.encoder.fill_chunk(chunk, CHUNK_BYTES, pop_message);
+            (message_count, has_more) = self.fill_chunk(shared, chunk)?;
             if !chunk.is_empty() {
                 self.has_sent_messages = true;
                 self.idle_counts.without_output = 0;
@@ -104,7 +113,26 @@ impl Connection {
         counters.frames_sent += traffic.write_count;
         counters.bytes_sent += traffic.sent_bytes;
         counters.bytes_received += traffic.received_bytes;
-        Ok(self.is_flushed && chunk.len() >= CHUNK_BYTES)
+        Ok(self.is_flushed && has_more)
+    }
+
+    /// Replaces `chunk` with the next output. Returns the number of messages taken from the queue,
+    /// and whether more output may be available without a notification.
+    fn fill_chunk(&mut self, shared: &SharedState, chunk: &mut Vec<u8>) -> io::Result<(u64, bool)> {
+        if let Some(frames) = &mut self.spilled_output {
+            *chunk = frames.poll_chunk(self.link, &shared.ready_links)?;
+            let finished = self.spilled_output.take_if(|frames| frames.is_finished());
+            return Ok((0, finished.is_some()));
+        }
+        let pop_message = || shared.lock_queue(self.link).pop_message();
+        let message_count = self.encoder.fill_chunk(chunk, CHUNK_BYTES, pop_message);
+        let is_full = chunk.len() >= CHUNK_BYTES;
+        if !is_full && let Some(frames) = shared.lock_queue(self.link).take_spilled() {
+            self.has_sent_messages = true;
+            let frames = self.spilled_output.insert(frames);
+            return Ok((message_count + frames.message_count as u64, true));
+        }
+        Ok((message_count, is_full))
     }
 
     fn write_greeting(&mut self, greeting: Greeting, chunk: &mut Vec<u8>) -> io::Result<()> {
@@ -119,7 +147,7 @@ impl Connection {
         let target_rate = get_target_rate(self.link.lane)?;
         match self.peer_greeting {
             Some(greeting) if !greeting.accepts_padding => return None,
-            Some(_) if self.is_flushed => {}
+            Some(_) if self.is_flushed() => {}
             _ => return Some(0),
         }
         let payload_bytes = (self.stream).advance_warm_up(target_rate)?;
@@ -131,7 +159,8 @@ impl Connection {
 
     /// Sets the acknowledgement timeout to `min_timeout`, or higher on a slow path, and returns it.
     fn update_timeout(&mut self, min_timeout: Duration) -> io::Result<Duration> {
-        let timeout = min_timeout.max(TIMEOUT_ROUND_TRIP_COUNT * self.stream.get_round_trip()?);
+        self.round_trip = self.stream.get_round_trip()?;
+        let timeout = min_timeout.max(TIMEOUT_ROUND_TRIP_COUNT * self.round_trip);
         self.stream.set_acknowledgement_timeout(timeout)?;
         Ok(timeout)
     }
@@ -158,7 +187,7 @@ impl Connection {
             return Err(io::Error::new(io::ErrorKind::TimedOut, message));
         }
         let is_due = supports_keepalives == Some(true)
-            && self.is_flushed
+            && self.is_flushed()
             && self.idle_counts.is_keepalive_due();
         let Some(frame) = self.encoder.encode_keepalive().filter(|_| is_due) else {
             return Ok(false);
@@ -169,9 +198,9 @@ impl Connection {
         Ok(true)
     }
 
-    /// Returns whether the transport has accepted everything that was written.
+    /// Returns whether the transport has accepted everything that was taken from the queue.
     pub fn is_flushed(&self) -> bool {
-        self.is_flushed
+        self.is_flushed && self.spilled_output.is_none()
     }
 }
 
@@ -179,6 +208,7 @@ impl Connection {
 struct MessageSink<'a> {
     link: LinkId,
     decoder: &'a mut Decoder,
+    partial_message: &'a mut Option<PartialMessage>,
     idle_counts: &'a mut IdleCounts,
     peer_greeting: &'a mut Option<Greeting>,
     shared: &'a SharedState,
@@ -187,9 +217,11 @@ struct MessageSink<'a> {
 }
 
 impl MessageSink<'_> {
-    fn accept_payload(&mut self, payload: Bytes) -> io::Result<()> {
+    fn accept_payload(&mut self, message: PartialMessage) -> io::Result<()> {
         let (LinkId { peer, lane }, shared) = (self.link, self.shared);
+        let (payload, mut permit) = message.complete_message();
         if self.peer_greeting.is_none() {
+            let payload = payload.load_bytes(&mut permit).unwrap_or_default();
             shared.record_greeting(
                 peer,
                 *self.peer_greeting.insert(Greeting::from_bytes(&payload)?),
@@ -199,8 +231,7 @@ impl MessageSink<'_> {
         shared.counters.lock_row(self.link).messages_received += 1;
         let counters = &mut shared.lock_peer(peer).counters;
         counters.messages_received += 1;
-        counters.bytes_received += payload.len() as u64;
-        let permit = self.window.acquire_permit(payload.len());
+        counters.bytes_received += payload.get_byte_count() as u64;
         self.events.push(Event::Message {
             peer,
             lane,
@@ -218,8 +249,22 @@ impl Sink for MessageSink<'_> {
 
     fn consume_plaintext(&mut self, plaintext: &mut &[u8]) -> io::Result<()> {
         self.idle_counts.without_input = 0;
-        let limit_bytes = self.shared.get_max_message_bytes(self.link.lane);
-        let message = self.decoder.decode_message(plaintext, limit_bytes)?;
-        message.map_or(Ok(()), |payload| self.accept_payload(payload))
+        let limit_bytes = match self.peer_greeting {
+            Some(_) => self.shared.get_max_message_bytes(self.link.lane),
+            None => SMALL_MESSAGE_BYTES,
+        };
+        let Some(fragment) = self.decoder.decode_fragment(plaintext, limit_bytes)? else {
+            return Ok(());
+        };
+        let message = self.partial_message.get_or_insert_with(|| {
+            PartialMessage::new(
+                fragment.payload_bytes,
+                self.window,
+                &self.shared.spill_store,
+            )
+        });
+        message.append_bytes(fragment.bytes, self.window);
+        let message = self.partial_message.take_if(|_| fragment.is_last);
+        message.map_or(Ok(()), |message| self.accept_payload(message))
     }
 }
