@@ -1,5 +1,6 @@
 """Bundles through real validators, and their files in both clients."""
 
+import json
 from dataclasses import replace
 
 import httpx
@@ -8,7 +9,7 @@ import pytest
 import delmora
 from delmora import Client, SignedTransfer, Transfer, VerificationError
 from delmora.codec import Reader
-from delmora.receipt_file import format_transfer
+from delmora.receipt_file import format_lines, format_transfer
 
 
 def sign_bundles(devnet, count):
@@ -41,6 +42,33 @@ def test_a_part_of_a_bundle_and_then_all_of_it_take_effect_once(devnet, tmp_path
         delmora.write_receipts(file, [result.get_proof() for result in results])
     assert [transfer for transfer, _ in delmora.read_receipts(devnet.genesis, path)] == signed
     devnet.run_command("verify", "--receipts", path)
+
+
+def test_a_saved_signature_is_the_proved_one_or_a_valid_one(devnet, tmp_path):
+    signed, path = [*sign_bundles(devnet, 4), devnet.sign_transfer()], tmp_path / "receipts.jsonl"
+    with Client(devnet.genesis, devnet.urls) as client:
+        receipts = [result.receipt for result in client.submit_transfers(signed)]
+
+    def write_like_release_0_3_1(proofs):
+        path.write_text("".join(json.dumps(line, separators=(",", ":")) + "\n" for line in format_lines(proofs)))
+
+    resigned = delmora.sign_transfers(devnet.genesis, [item.decode_body() for item in signed], devnet.secret_keys)
+    assert resigned != signed
+    write_like_release_0_3_1(proofs := list(zip(resigned, receipts, strict=True)))
+    assert list(delmora.read_receipts(devnet.genesis, path)) == proofs
+    assert devnet.run_command("verify", "--receipts", path).endswith("valid receipts: 5\n")
+
+    proofs = [(SignedTransfer(transfer.body, b"\x11" * 64), receipt) for transfer, receipt in proofs]
+    write_like_release_0_3_1(proofs)
+    reader = delmora.read_receipts(devnet.genesis, path)
+    yielded = [next(reader) for _ in proofs]
+    with pytest.raises(VerificationError, match=r"line 1: transfer\.signature"):
+        next(reader)
+    with path.open("w") as file:
+        delmora.write_receipts(file, proofs)
+    assert list(delmora.read_receipts(devnet.genesis, path)) == yielded
+    assert [transfer.signature for transfer, _ in yielded[-2:]] == [bytes(64), signed[-1].signature]
+    assert devnet.run_command("verify", "--receipts", path).endswith("valid receipts: 5\n")
 
 
 def test_json_requests_admit_only_validly_signed_bundles(devnet):

@@ -132,9 +132,6 @@ def test_a_later_attestation_confirms_that_of_an_ended_set(tmp_path: Path) -> No
         list(read_receipts(genesis, path))
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/kb122-unproved-content-in-saved-files.md", strict=True, raises=pytest.fail.Exception
-)
 def test_an_altered_transfer_signature_is_refused(tmp_path: Path) -> None:
     line = json.loads((SAMPLES / "v2/receipts.jsonl").read_text().splitlines()[0])
     line["transfer"]["signature"] = "11" * 64

@@ -199,7 +199,7 @@ pub async fn export_blocks(
     {
         (evidence.steps).splice(..0, omitted_blocks.into_iter().map(|omitted| omitted.step));
         if let (true, ChainProof::Checkpoint(checkpoint)) =
-            (range.waits_for_anchors, &evidence.proof)
+            (range.waits_for_anchors && !range.follow, &evidence.proof)
             && let Some(anchor) = AnchorSource::new(&client)
                 .fetch_anchor(checkpoint.slot)
                 .await
@@ -212,6 +212,8 @@ pub async fn export_blocks(
             );
             evidence.proof = anchor;
         }
+        let unanchored_slot =
+            (evidence.proof.get_minority_signatures()).map(|_| evidence.proof.get_signed_slot());
         buffer.clear();
         encoder.append_line(
             &Trailer {
@@ -222,6 +224,12 @@ pub async fn export_blocks(
             &mut buffer,
         )?;
         writer.write_all(&buffer)?;
+        if range.waits_for_anchors && range.follow {
+            let slots = unanchored_slot.into_iter().collect();
+            AnchorSource::new(&client)
+                .append_anchor_line(slots, encoder, &network.verifier, &mut writer)
+                .await?;
+        }
     }
     if format == ExportFormat::JsonLines && coverage.slots.is_none() {
         writer.write_all(EMPTY_EXPORT.as_bytes())?;

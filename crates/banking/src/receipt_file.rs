@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use delmora_types::Slot;
 
 pub(crate) use self::appender::ReceiptAppender;
-pub(crate) use self::line::{StoredLine, StoredReceipt};
+pub(crate) use self::line::{ABSENT_SIGNATURE, StoredLine, StoredReceipt};
 use self::reader::LINE_PREFIX;
 pub(crate) use self::reader::{iter_complete_lines, iter_lines};
 use crate::anchors::AnchorSource;

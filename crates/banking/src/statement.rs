@@ -2,13 +2,14 @@
 
 use std::io::Write;
 use std::pin::pin;
+use std::sync::Arc;
 
 use anyhow::Result;
 use delmora_client::{Client, StatementFollower};
 use delmora_types::api::{
     EvidenceVerifier, HeadProof, StatementFrame, StatementPart, StatementSlot, StatementStart,
 };
-use delmora_types::{Configuration, EncodedBody, MemberId, Slot, Transfer};
+use delmora_types::{Configuration, EncodedBody, MemberId, Slot, SlotProof, Transfer};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,30 @@ pub(crate) struct StatementLine<F> {
     pub frame: F,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub time_range: Option<TimeRange>,
+}
+
+/// The proofs on which a whole statement rests. The head of the last proof frame commits to every
+/// earlier transfer, so the earlier proof frames need no anchors.
+#[derive(Default)]
+pub(crate) struct BoundaryProofs {
+    start: Option<Arc<SlotProof>>,
+    head: Option<Arc<SlotProof>>,
+    end: Option<Arc<SlotProof>>,
+}
+
+impl BoundaryProofs {
+    pub fn record_frame(&mut self, frame: &StatementFrame) {
+        match frame {
+            StatementFrame::Start(start) => self.start = Some(start.slot_proof.clone()),
+            StatementFrame::Proof(head) => self.head = Some(head.slot_proof.clone()),
+            StatementFrame::End(proof) => self.end = Some(proof.clone()),
+            StatementFrame::Entries(_) | StatementFrame::Step(_) => {}
+        }
+    }
+
+    pub fn into_proofs(self) -> impl Iterator<Item = Arc<SlotProof>> {
+        [self.start, self.head, self.end].into_iter().flatten()
+    }
 }
 
 /// Yields consecutive parts that cover a [`Range`]. Near the ends of a time range, they also hold
@@ -138,7 +163,7 @@ pub async fn export_statement(
 ) -> Result<Coverage> {
     let client = network.start_client()?;
     let mut reader = StatementReader::open(&client, member, range).await?;
-    let mut anchors = AnchorSource::new(&client);
+    let (mut anchors, mut boundaries) = (AnchorSource::new(&client), BoundaryProofs::default());
     let (mut encoder, mut buffer) = (LineEncoder::default(), Vec::new());
     let (mut stop, mut last_frame) = (pin!(stop), None);
     if format == ExportFormat::Csv {
@@ -159,11 +184,13 @@ pub async fn export_statement(
                     | StatementFrame::Proof(HeadProof { slot_proof, .. })
                     | StatementFrame::End(slot_proof) = frame
                         && range.waits_for_anchors
+                        && !range.follow
                         && let Some(anchored) = anchors.anchor_slot_proof(slot_proof).await
                     {
                         network.verifier.verify_slot_proof(&anchored)?;
                         *slot_proof = anchored.into();
                     }
+                    boundaries.record_frame(frame);
                     let is_start = matches!(frame, StatementFrame::Start(_));
                     let time_range = range.get_time_range().filter(|_| is_start);
                     encoder.append_line(
@@ -202,6 +229,14 @@ pub async fn export_statement(
         _ => {}
     }
     writer.write_all(&buffer)?;
+    if range.waits_for_anchors && range.follow {
+        let slots = (boundaries.into_proofs())
+            .filter(|proof| proof.get_minority_signatures().is_some())
+            .map(|proof| proof.header.slot);
+        anchors
+            .append_anchor_line(slots.collect(), encoder, &network.verifier, &mut writer)
+            .await?;
+    }
     writer.flush()?;
     Ok(reader.coverage)
 }

@@ -9,7 +9,7 @@ mod statement;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use delmora_client::{ChainVerifier, ProofVerifier};
 use delmora_storage::ColdStoreConfig;
 use delmora_types::{
@@ -25,6 +25,7 @@ pub use self::proof_rebuild::rebuild_proofs;
 pub use self::receipts::{ReceiptReport, verify_receipts};
 use self::source::{Item, Source};
 pub use self::statement::{PaymentStatus, StatementReport, is_statement_file, verify_statement};
+use crate::anchors::verify_anchors;
 use crate::export::{Coverage, EMPTY_EXPORT, EXPORT_VERSIONS, OmittedBlock};
 use crate::output::{create_progress_bar, read_prefix};
 use crate::statement::EMPTY_STATEMENT;
@@ -187,12 +188,15 @@ impl<'a> Audit<'a> {
                         "slot {slot} is omitted, but is stamped within the export's time range"
                     );
                 }
-                ensure!(
-                    self.source.read_item(self.verifier)?.is_none(),
-                    "data follows the trailer"
-                );
+                let mut next_item = self.source.read_item(self.verifier)?;
+                if let Some(Item::Anchors(line)) = &next_item {
+                    (self.verifier).confirm_hashes(&verify_anchors(&line.anchors, self.verifier)?);
+                    next_item = self.source.read_item(self.verifier)?;
+                }
+                ensure!(next_item.is_none(), "data follows the trailer");
                 self.report.proved_slot = last_slot;
             }
+            Some(Item::Anchors(_)) => bail!("the anchors line precedes the trailer"),
             None => ensure!(
                 !matches!(self.source, Source::Export { .. }),
                 "the export ends after slot {last_slot} without its trailer, so it is truncated"

@@ -22,6 +22,7 @@ from .merkle import BATCH_TAG, TRANSFER_TAG, apply_path, hash_batch_leaf, hash_t
 from .receipt import Leaf, Receipt, read_path, read_slot_proof
 from .receipt_lines import append_line, is_torn_line, iterate_lines
 from .receipt_table import encode_table, read_table
+from .saved_signature import FALSE_SIGNATURE, SignatureChecker, replace_unproved_signature
 from .transfer import EXPIRY, SignedTransfer, Transfer
 
 INCLUSION_VERSION, SINGLE_VERSION, SHARED_VERSION = 1, 2, 3
@@ -113,7 +114,7 @@ def write_receipts(file: TextIO, proofs: Iterable[Proof]) -> None:
 
     The file verifies offline until the validator set changes. That of `Client.write_receipts` does so for ever.
     """
-    proof_count, remaining = 0, iter(proofs)
+    proof_count, remaining = 0, ((replace_unproved_signature(*proof), proof[1]) for proof in proofs)
     while collected := list(islice(remaining, MAX_COLLECTED_COUNT)):
         configuration_proofs = max((receipt.configuration_proofs for _, receipt in collected), key=len)
         for line in format_lines(collected):
@@ -227,9 +228,10 @@ def read_receipts(genesis: Genesis, path: str | PathLike[str]) -> Iterator[Proof
     """Yield each transfer and its receipt after verifying them offline, or raise VerificationError.
 
     A line of version 1 is not yielded. The error for one that no later line replaces follows the last receipt.
+    So does the error for a false `transfer.signature`, whose transfer is yielded without it.
     """
     unreplaced_lines: dict[bytes, int] = {}
-    replacements = ReplacementProofs(genesis, path)
+    replacements, signatures, false_signature_lines = ReplacementProofs(genesis, path), SignatureChecker(genesis), []
     for line_number, line in iterate_lines(path):
         if is_torn_line(line):
             logger.warning("%s: line %d is incomplete and was skipped", path, line_number)
@@ -241,6 +243,8 @@ def read_receipts(genesis: Genesis, path: str | PathLike[str]) -> Iterator[Proof
             if document["version"] == INCLUSION_VERSION:
                 verify_inclusion(genesis, transfer := parse_transfer(document["transfer"]), document["receipt"])
                 unreplaced_lines.setdefault(get_undated_body(transfer), line_number)
+                if signatures.has_false_signature(transfer, decode_hex(document["receipt"]["signature"], 64)):
+                    false_signature_lines.append(line_number)
             for anchor in document.get("anchors", ()):
                 require(anchor["type"] == "anchor", "a checkpoint is no anchor")
                 verify_chain_proof(genesis, Reader(CHAIN_PROOF.encode_json(anchor)))
@@ -249,6 +253,12 @@ def read_receipts(genesis: Genesis, path: str | PathLike[str]) -> Iterator[Proof
             raise VerificationError(f"{path}: line {line_number}: {error!r}") from error
         for transfer, receipt in proofs:
             unreplaced_lines.pop(get_undated_body(transfer), None)
-            yield transfer, replace(receipt, configuration_proofs=genesis.configuration_proofs)
+            saved_transfer = transfer
+            if signatures.has_false_signature(transfer, receipt.get_signature()):
+                false_signature_lines.append(line_number)
+                saved_transfer = replace_unproved_signature(transfer, receipt)
+            yield saved_transfer, replace(receipt, configuration_proofs=genesis.configuration_proofs)
+    if false_signature_lines:
+        raise VerificationError(f"{path}: line {false_signature_lines[0]}: {FALSE_SIGNATURE}")
     if unreplaced_lines:
         raise VerificationError(f"{path}: line {min(unreplaced_lines.values())}: {INCLUSION_ONLY}")

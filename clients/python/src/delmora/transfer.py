@@ -269,15 +269,17 @@ class SignedTransfer(EncodedBody):
         """Return the bytes to store for a retry."""
         return encode_transfers([self])
 
+    def is_signed_by(self, genesis: Genesis, public_key: bytes) -> bool:
+        network_id = genesis.network_id
+        message = self.bundle.build_signed_message(network_id) if self.bundle else DOMAIN + network_id + self.body
+        return is_signature_valid(public_key, message, (self.bundle or self).signature)
+
     def find_defect(self, genesis: Genesis) -> str | None:
         """Return why the latest proved configuration does not admit these bytes, if so. Another one may."""
         if cause := find_member_defect(genesis, self.debtor_member, self.creditor_member):
             return cause
-        configuration, message = genesis.configuration, DOMAIN + genesis.network_id + self.body
-        if self.bundle:
-            message = self.bundle.build_signed_message(genesis.network_id)
-        signature = (self.bundle or self).signature
-        if not is_signature_valid(configuration.member_keys[self.debtor_member], message, signature):
+        configuration = genesis.configuration
+        if not self.is_signed_by(genesis, configuration.member_keys[self.debtor_member]):
             return f"the signature is not by the current key of debtor_member {self.debtor_member}"
         if configuration.protocol_version > 1 and self.get_deadline_ms(genesis) is None:
             return "the transfer has no deadline; set expires_at_ms or use a UUIDv7 id"

@@ -12,7 +12,7 @@ use delmora_client::ProofVerifier;
 use delmora_types::governance::ConfigurationHistory;
 use delmora_types::{ChainProof, Hash, Receipt, Slot, Transfer};
 
-use super::line::{NewLine, StoredLine, StoredReceipt};
+use super::line::{NewLine, StoredLine, StoredReceipt, replace_unproved_signature};
 use super::reader::{is_torn_line, iter_receipt_lines};
 use crate::carried_proofs::LineEncoder;
 use crate::output::sync_parent_directory;
@@ -113,6 +113,7 @@ impl ReceiptAppender {
         if is_stored {
             return Ok(());
         }
+        let transfer = replace_unproved_signature(transfer, &receipt)?;
         self.collected.push((transfer, receipt));
         if self.collected.len() >= MAX_COLLECTED_COUNT {
             self.write_collected()
@@ -174,9 +175,41 @@ impl Drop for ReceiptAppender {
 mod tests {
     use std::fs;
 
-    use delmora_types::Genesis;
+    use delmora_types::{Genesis, Signature};
 
     use super::*;
+    use crate::verify::verify_receipts;
+
+    #[test]
+    fn a_false_transfer_signature_is_neither_verified_nor_saved() {
+        for name in ["v2", "receipts-v3"] {
+            let sample = Path::new(env!("CARGO_MANIFEST_DIR"))
+                .join("tests/samples")
+                .join(name);
+            let genesis = Genesis::load(sample.join("genesis.json")).unwrap();
+            let verifier = Arc::new(ProofVerifier::new(genesis));
+            let text = fs::read_to_string(sample.join("receipts.jsonl")).unwrap();
+            let stored = StoredLine::parse_line(text.lines().next().unwrap().as_bytes()).unwrap();
+            let [altered, saved] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
+            let [mut unchecked, mut appender] = [&altered, &saved]
+                .map(|file| ReceiptAppender::open(file.path(), verifier.clone()).unwrap());
+            for (transfer, receipt) in stored.into_receipts().unwrap() {
+                let StoredReceipt::Effect(receipt) = receipt else {
+                    panic!("{name} has version 1");
+                };
+                let body = transfer.as_ref().to_body();
+                let transfer = body.with_signature(Signature([0x11; 64])).unwrap();
+                unchecked
+                    .collected
+                    .push((transfer.clone(), receipt.clone()));
+                appender.append_receipt(transfer, receipt).unwrap();
+            }
+            drop((unchecked, appender));
+            let error = verify_receipts(&verifier, altered.path(), None).unwrap_err();
+            assert!(error.to_string().starts_with("line 1: transfer.signature"));
+            verify_receipts(&verifier, saved.path(), None).unwrap();
+        }
+    }
 
     /// The sample's second line has an attestation of an ended set, and its third one of the latest set.
     #[test]

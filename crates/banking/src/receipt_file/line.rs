@@ -26,6 +26,23 @@ pub(super) const MAX_SHARED_BYTES: usize = 16 << 20;
 /// The lengths of the slot proofs, the transfers, the batches and the rows.
 const EMPTY_RECEIPTS: [u8; 16] = [0; 16];
 
+/// The `transfer.signature` of a transfer that is saved without one.
+pub(crate) const ABSENT_SIGNATURE: Signature = Signature([0; 64]);
+
+/// Validators confirm the repeat of a paid body whatever its signature is, so only that of `receipt` is saved.
+pub(super) fn replace_unproved_signature(
+    transfer: Transfer,
+    receipt: &Receipt,
+) -> Result<Transfer> {
+    let signature = receipt.get_signature();
+    if transfer.as_ref().get_signature() == signature {
+        return Ok(transfer);
+    }
+    // A bundle tag cannot be encoded without its bundle.
+    let body = transfer.as_ref().to_body();
+    Ok((body.with_signature(signature)).or_else(|_| body.with_signature(ABSENT_SIGNATURE))?)
+}
+
 /// A line to write.
 #[derive(Serialize)]
 #[serde(untagged)]
@@ -201,4 +218,13 @@ pub(crate) enum StoredReceipt {
     },
     /// Later versions.
     Effect(Receipt),
+}
+
+impl StoredReceipt {
+    pub fn get_signature(&self) -> Signature {
+        match self {
+            Self::Inclusion { proof, .. } => proof.signature,
+            Self::Effect(receipt) => receipt.get_signature(),
+        }
+    }
 }

@@ -5,14 +5,15 @@ use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use delmora_client::ProofVerifier;
-use delmora_types::{Fingerprints, Transfer};
+use delmora_types::{Fingerprints, GenesisVerifier, Transfer, Verifier};
 
 use crate::amount::Totals;
+use crate::anchors::verify_anchors;
 use crate::carried_proofs::add_carried_proofs;
 use crate::export::{ExportFormat, write_csv_rows};
-use crate::receipt_file::{StoredLine, StoredReceipt, iter_complete_lines};
+use crate::receipt_file::{ABSENT_SIGNATURE, StoredLine, StoredReceipt, iter_complete_lines};
 use crate::results::{MAX_LISTED_ROW_COUNT, describe_content, describe_key};
 
 /// What a receipts file proves.
@@ -28,6 +29,20 @@ pub struct ReceiptReport {
     pub totals: Totals,
     /// Descriptions of the first payments.
     pub details: Vec<String>,
+}
+
+/// Returns whether the signature is valid in any known configuration. `key_verifiers` caches those by number.
+fn is_signed_by_debtor(
+    transfer: &Transfer,
+    verifier: &ProofVerifier,
+    key_verifiers: &mut Vec<GenesisVerifier>,
+) -> Result<bool> {
+    let last_number = key_verifiers.len() - 1;
+    for (number, proof) in (last_number..).zip(verifier.list_proofs(last_number as u64)) {
+        let configuration = proof.build_configuration(key_verifiers[number].get_configuration())?;
+        key_verifiers.push(GenesisVerifier::new(&configuration));
+    }
+    Ok((key_verifiers.iter().rev()).any(|keys| keys.verify_batch(&[], &[transfer.as_ref()])))
 }
 
 /// Verifies every line of a receipts file, and lists each payment once in `listing`, as CSV.
@@ -87,26 +102,36 @@ pub fn verify_receipts(
         anyhow::Ok(())
     };
     let mut anchored_hashes = BTreeSet::new();
-    let mut verify_line = |line: &[u8]| {
+    let mut key_verifiers = vec![GenesisVerifier::new(verifier.get_genesis())];
+    let mut false_signature_line = None;
+    let mut verify_line = |number: u64, line: &[u8]| {
         let line = StoredLine::parse_line(line)?;
         add_carried_proofs(&line.configuration_proofs, verifier)?;
-        for anchor in &line.anchors {
-            ensure!(
-                anchor.get_minority_signatures().is_none(),
-                "anchors: a checkpoint is no anchor"
-            );
-            anchored_hashes.insert(verifier.verify_chain_proof(anchor).context("anchors")?);
+        anchored_hashes.extend(verify_anchors(&line.anchors, verifier)?);
+        let receipts = line.into_receipts()?;
+        for (transfer, receipt) in &receipts {
+            let signature = transfer.as_ref().get_signature();
+            if ![receipt.get_signature(), ABSENT_SIGNATURE].contains(&signature)
+                && !is_signed_by_debtor(transfer, verifier, &mut key_verifiers)?
+            {
+                false_signature_line.get_or_insert(number);
+            }
         }
-        (line.into_receipts()?.into_iter()).try_for_each(&mut verify_receipt)
+        receipts.into_iter().try_for_each(&mut verify_receipt)
     };
     for item in iter_complete_lines(&File::open(path)?) {
         let (number, line) = item?;
-        verify_line(&line).with_context(|| format!("line {number}"))?;
+        verify_line(number, &line).with_context(|| format!("line {number}"))?;
     }
     ensure!(
         applied.len() + included.len() > 0,
         "the file has no receipts"
     );
+    if let Some(number) = false_signature_line {
+        bail!(
+            "line {number}: transfer.signature is neither receipt.signature nor a signature of the debtor; `delmora transfer status FILE --receipts NEW_FILE` fetches the receipts again"
+        );
+    }
     verifier.confirm_hashes(&anchored_hashes);
     for (_, undated) in &applied {
         included.remove(undated);

@@ -11,6 +11,7 @@ use delmora_types::size_limits::MAX_JSON_LINE_BYTES;
 use delmora_types::{FinalizedBlock, Genesis, Slot};
 use url::Url;
 
+use crate::anchors::AnchorLine;
 use crate::carried_proofs::{MAX_CARRIED_BYTES, accept_line};
 use crate::export::{BlockLine, OmittedBlock, Trailer};
 use crate::receipt_file::iter_lines;
@@ -28,6 +29,7 @@ pub(super) enum Item {
     /// A block, and the omitted ones directly before it.
     Block(FinalizedBlock, Vec<OmittedBlock>),
     Trailer(Trailer),
+    Anchors(AnchorLine),
 }
 
 pub(super) enum Source {
@@ -128,6 +130,9 @@ fn parse_item(line: &[u8], verifier: &ProofVerifier) -> Result<Item> {
         }
         Err(error) => error,
     };
+    if let Ok(anchors) = serde_json::from_slice(line) {
+        return accept_line(line, &anchors, verifier).map(|()| Item::Anchors(anchors));
+    }
     match serde_json::from_slice::<Trailer>(line) {
         Ok(trailer) => accept_line(line, &trailer, verifier).map(|()| Item::Trailer(trailer)),
         Err(error) if line.starts_with(b"{\"export_version\"") => Err(error.into()),

@@ -7,19 +7,20 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use delmora_client::{ProofVerifier, compute_horizon_ms};
-use delmora_types::api::{StatementFrame, StatementPart, StatementVerifier};
+use delmora_types::api::{EvidenceVerifier, StatementFrame, StatementPart, StatementVerifier};
 use delmora_types::{MemberId, Slot, TransferKey};
 use serde::Serialize;
 use uuid::Uuid;
 
 use super::source::iter_export_lines;
-use crate::carried_proofs::parse_line;
+use crate::anchors::{AnchorLine, verify_anchors};
+use crate::carried_proofs::{add_carried_proofs, parse_line};
 use crate::export::Coverage;
 use crate::input::Row;
 use crate::network::Network;
 use crate::output::{escape_cell, read_prefix};
 use crate::range::{Range, TimeMs, TimeRange};
-use crate::statement::{STATEMENT_OUTPUT, StatementLine, StatementReader};
+use crate::statement::{BoundaryProofs, STATEMENT_OUTPUT, StatementLine, StatementReader};
 
 /// What a statement proves about one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -164,7 +165,7 @@ pub fn verify_statement(
     else {
         bail!("the first line is not the start of a statement");
     };
-    let frames = lines.map(|item| {
+    let frames = lines.by_ref().map(|item| {
         let (number, line) = item?;
         let parse_frame = || {
             let StatementLine { frame, time_range } = parse_line(&line, verifier)?;
@@ -197,13 +198,19 @@ pub fn verify_statement(
     let mut times =
         TimeMs(earlier_slots.map_or(0, |commitment| commitment.window_start_ms.saturating_add(1)))
             ..TimeMs(0);
+    // It accepts the signatures of an ended set without confirmation, which only `boundaries` need.
+    let frame_verifier = verifier.create_file_verifier();
+    let mut boundaries = BoundaryProofs::default();
     for item in [Ok((number, StatementFrame::Start(start)))]
         .into_iter()
         .chain(frames)
     {
         let (number, frame) = item?;
+        let known_number = frame_verifier.get_history().get_latest().get_number();
+        add_carried_proofs(&verifier.list_proofs(known_number), &frame_verifier)?;
+        boundaries.record_frame(&frame);
         let Some(part) = statement
-            .accept_frame(frame, verifier)
+            .accept_frame(frame, &frame_verifier)
             .with_context(|| format!("line {number}"))?
         else {
             continue;
@@ -216,11 +223,26 @@ pub fn verify_statement(
         if !rows.is_empty() {
             record_paid_slots(&part, &mut paid_slots);
         }
+        if statement.is_complete() {
+            break;
+        }
     }
     ensure!(
         statement.is_complete(),
         "the statement has no end line, so it is truncated"
     );
+    for proof in boundaries.into_proofs() {
+        (verifier.verify_slot_proof(&proof))
+            .with_context(|| format!("slot {}", proof.header.slot))?;
+    }
+    if let Some((number, line)) = lines.next().transpose()? {
+        let AnchorLine { anchors } = parse_line(&line, verifier)
+            .with_context(|| format!("line {number} follows the end, and is no anchors line"))?;
+        let hashes =
+            verify_anchors(&anchors, verifier).with_context(|| format!("line {number}"))?;
+        verifier.confirm_hashes(&hashes);
+        ensure!(lines.next().is_none(), "data follows the anchors line");
+    }
     let configuration = verifier.get_configuration();
     let window_ms = configuration.get_parameters().get_deduplication_window_ms();
     let has_first_version_2_slot = listed_times_ms.start <= times.start.0

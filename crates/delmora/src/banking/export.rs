@@ -67,8 +67,7 @@ impl ExportArguments {
         export: impl AsyncFnOnce(Range, ExportFormat, &mut dyn Write) -> Result<Coverage>,
     ) -> Result<()> {
         let range = Range {
-            waits_for_anchors: !self.follow
-                && (self.output.is_some() || can_save_output(stdout().as_fd())),
+            waits_for_anchors: self.output.is_some() || can_save_output(stdout().as_fd()),
             ..self.range.into_range(self.follow)
         };
         let has_csv_extension = (self.output.as_ref().and_then(|path| path.extension()))

@@ -295,6 +295,16 @@ fn clients_and_saved_files_follow_a_set_that_shares_no_validator_with_the_genesi
         })
     };
     wait_for_entry(1);
+    for command in ["blocks", "statement"] {
+        let arguments =
+            format!("{command} --follow --output stopped-{command}.jsonl --config member.toml");
+        let process = BackgroundProcess::spawn_command(&mut build_command(path, &arguments));
+        wait_until("the followed file has three lines", || {
+            let text = fs::read_to_string(path.join(format!("stopped-{command}.jsonl"))).ok()?;
+            (text.lines().count() >= 3).then_some(())
+        });
+        assert!(process.stop_with(Signal::SIGINT));
+    }
     assert_prints(
         path,
         &approve_change(path, "replace", &operations, 0..3),
@@ -329,7 +339,8 @@ fn clients_and_saved_files_follow_a_set_that_shares_no_validator_with_the_genesi
     let text = wait_for_entry(3);
     let (start, rest) = text.split_once('\n').unwrap();
     let rest = String::from_iter(rest.lines().map(remove_proofs));
-    fs::write(path.join("followed.jsonl"), format!("{start}\n{rest}")).unwrap();
+    fs::write(path.join("stripped.jsonl"), format!("{start}\n{rest}")).unwrap();
+    let verify = "verify stripped.jsonl --genesis genesis.json";
     assert_fails_with(path, verify, "not in the known configuration");
     for slot in 2..=finality.slot.0 {
         assert_eq!(
@@ -369,6 +380,7 @@ fn clients_and_saved_files_follow_a_set_that_shares_no_validator_with_the_genesi
         "valid receipts: 2",
     );
     assert_ended_set_is_confirmed(path);
+    assert_followed_files_verify_offline(path);
     assert_trusted_configuration_is_required(path);
     assert_prints(
         path,
@@ -421,7 +433,7 @@ fn assert_ended_set_is_confirmed(path: &Path) {
     std::os::unix::fs::symlink(path.join("member-state"), path.join("home/delmora")).unwrap();
     assert!(verify_offline("receipts.jsonl").status.success());
 
-    // Earlier releases and the Python client write no anchors.
+    // Earlier releases write no anchors.
     let text = fs::read_to_string(path.join("receipts.jsonl")).unwrap();
     let lines = text
         .split_inclusive('\n')
@@ -444,6 +456,40 @@ fn assert_ended_set_is_confirmed(path: &Path) {
             &format!("transfer status unanchored.jsonl --receipts {file} --config member.toml"),
         );
         assert!(verify_offline(file).status.success(), "{file}");
+    }
+}
+
+/// `home` has stored the set that replaced all signers of the files' first lines.
+fn assert_followed_files_verify_offline(path: &Path) {
+    let verify_offline = |text: &str| {
+        fs::write(path.join("copy.jsonl"), text).unwrap();
+        let mut command = build_command(path, "verify copy.jsonl --genesis genesis.json");
+        let output = command
+            .env("XDG_STATE_HOME", path.join("home"))
+            .output()
+            .unwrap();
+        (output.status.success().then_some(())).ok_or(String::from_utf8(output.stderr).unwrap())
+    };
+    for name in ["stopped-blocks", "stopped-statement", "followed"] {
+        let text = fs::read_to_string(path.join(format!("{name}.jsonl"))).unwrap();
+        assert_eq!(verify_offline(&text), Ok(()), "{name}");
+        // A follower that lags by a window receives only anchored proofs.
+        let Some(offset) = text.find("{\"anchors\":") else {
+            continue;
+        };
+        let (unanchored, anchor_line) = text.split_at(offset);
+        let error = verify_offline(&[&text, anchor_line].concat()).unwrap_err();
+        assert!(error.contains("data follows"), "{name}: {error}");
+        if name == "followed" {
+            continue;
+        }
+        let line: serde_json::Value = serde_json::from_str(anchor_line).unwrap();
+        for index in 0..line["anchors"].as_array().unwrap().len() {
+            let mut line = line.clone();
+            line["anchors"].as_array_mut().unwrap().remove(index);
+            let error = verify_offline(&format!("{unanchored}{line}\n")).unwrap_err();
+            assert!(error.contains("set that has ended"), "{name}: {error}");
+        }
     }
 }
 
