@@ -10,7 +10,6 @@ from typing import Self, TextIO, TypeVar
 from uuid import UUID
 
 from . import follower, id_check, statement, tip
-from .anchors import fetch_anchors
 from .block import Block
 from .configuration import Configuration
 from .deadline import check_assumed_window, check_deadline, get_time_ms
@@ -133,7 +132,7 @@ class Client:
 
         An anchor exists 64 slots after its receipt. After an UnavailableError, the file has all receipts.
         """
-        write_anchored_receipts(self._genesis, file, proofs, partial(fetch_anchors, self._pool))
+        write_anchored_receipts(self._pool, file, proofs)
 
     def _confirm_window(self) -> None:
         """Release 0.2.0 could upgrade a network from protocol version 1 to any window."""

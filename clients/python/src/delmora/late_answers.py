@@ -35,7 +35,7 @@ def add_late_answers(pool: Pool, path: str, claims: list[bytes], lookups: list[M
             # httpx raises RuntimeError once the client is closed.
             with suppress(*VALIDATOR_ERRORS, RuntimeError):
                 response, _ = pool.fetch_response(endpoint, path, body, WaitBudget(pool.timeout_s, pool.timeout_s))
-                answers = decode_answers(response, len(indices), genesis.configuration_proofs)
+                answers = decode_answers(response, len(indices), pool.settings)
         finally:
             responses.put((endpoint, answers))
 
