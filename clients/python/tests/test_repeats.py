@@ -1,5 +1,6 @@
 """Repeats and new dates on a devnet whose deduplication window passes during the test."""
 
+import time
 from dataclasses import replace
 from datetime import UTC, datetime
 from types import SimpleNamespace
@@ -13,6 +14,7 @@ from delmora.deadline import get_time_ms
 from delmora.findings import MergedLookup
 from delmora.id_check import PROBE_RETRY_SLOTS, check_transfers, list_probe_expiries, wait_for_retry_slots
 from delmora.payment import BodyState
+from delmora.pool import SILENCE_TIMEOUT_S
 from delmora.response import Answer
 from delmora.tip import Tip
 from delmora.verdict import KEY_BYTES, verify_claim
@@ -142,11 +144,46 @@ def test_an_expired_transfer_is_open_only_in_a_halt(devnet, start_proxy, monkeyp
         monkeypatch.setattr("delmora.id_check.HALT_TIMEOUT_S", 600)
         assert client.check_transfers([expired])[0].status == Status.EXPIRED
         monkeypatch.setattr("delmora.id_check.HALT_TIMEOUT_S", 0)
-        monkeypatch.setattr("delmora.tip.find_tip", lambda _: Tip(1, get_time_ms() + 1))
+        monkeypatch.setattr("delmora.tip.find_tip", lambda *_: Tip(1, get_time_ms() + 1))
         assert client.check_transfers([expired])[0].status == Status.PENDING
     with Client(devnet.genesis, devnet.urls) as client:
-        monkeypatch.setattr("delmora.tip.find_tip", lambda _: Tip(1, get_time_ms() + 1))
+        monkeypatch.setattr("delmora.tip.find_tip", lambda *_: Tip(1, get_time_ms() + 1))
         assert client.check_transfers([expired])[0].status == Status.PENDING, "no listed validator holds the renewal"
+
+
+def state_lag(path: str) -> httpx.Response | None:
+    """Answer as a validator that has finalized no slot."""
+    if path.startswith("/v1/status"):
+        return httpx.Response(200, json={"finalized_slot": 0})
+    body = (1).to_bytes(4) + bytes([Status.UNKNOWN.value]) + bytes(19)
+    return httpx.Response(200, content=body) if path.startswith("/v1/lookups") else None
+
+
+@pytest.mark.parametrize("is_renewed", [False, True])
+def test_a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator(devnet, start_proxy, is_renewed):
+    def delay_request(path: str) -> None:
+        # The first request for a status follows the lookup of `expired`.
+        if is_renewed and path.startswith("/v1/status"):
+            other_client.submit_transfers([renewal])
+        time.sleep(SILENCE_TIMEOUT_S + 0.1)
+
+    renewal = devnet.sign_transfer(id=derive_transfer_id(f"slow-{is_renewed}"), expires_at_ms=get_time_ms() + 600_000)
+    expired = replace(renewal.decode_body(), expires_at_ms=devnet.genesis.genesis_time_ms - 1)
+    urls = [start_proxy(bytes, intercept_path=intercept_path) for intercept_path in (state_lag, delay_request)]
+    with Client(devnet.genesis, devnet.urls) as other_client, Client(devnet.genesis, urls) as client:
+        [check] = client.check_transfers([expired])
+    assert (check.status, check.transfer) == ((Status.FINALIZED, renewal) if is_renewed else (Status.EXPIRED, None))
+
+
+def test_a_check_ends_in_a_halt_with_a_hung_validator(devnet, start_proxy):
+    def delay_status(path: str) -> None:
+        if path.startswith("/v1/status"):
+            time.sleep(8)
+
+    expired = devnet.sign_transfer(expires_at_ms=devnet.genesis.genesis_time_ms - 1).decode_body()
+    urls = [start_proxy(bytes, intercept_path=intercept_path) for intercept_path in (state_lag, delay_status)]
+    with Client(devnet.genesis, urls, timeout_s=6) as client:
+        assert client.check_transfers([expired])[0].status == Status.PENDING
 
 
 @pytest.mark.parametrize(("current_slot", "expected"), [(1, (True, 9)), (20, (True, 28)), (1000, (False, 61))])
@@ -157,7 +194,7 @@ def test_the_wait_for_a_renewal_starts_at_a_current_slot(monkeypatch, current_sl
         "delmora.id_check.time", SimpleNamespace(sleep=delays_s.append, monotonic=lambda: sum(delays_s))
     )
 
-    def find_tip():
+    def find_tip(_retry_deadline=None):
         slot = len(delays_s) + 1
         return Tip(slot, get_time_ms() + 1000 if slot >= current_slot else 1)
 

@@ -13,7 +13,7 @@ use crate::pool::Pool;
 /// The timeout grows after a round, so that hung validators leave time for the others. In a long
 /// list it also grows after this many timeouts.
 const MAX_TIMEOUTS_PER_STEP: u32 = 6;
-const MAX_DOUBLINGS_PER_STEP: u32 = 2;
+pub(crate) const MAX_DOUBLINGS_PER_STEP: u32 = 2;
 
 /// A round tries every endpoint once.
 pub(crate) struct Attempts {

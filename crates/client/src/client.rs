@@ -278,7 +278,9 @@ impl Client {
     /// Returns the highest slot that a listed validator proves to be decided. It waits for each
     /// validator's answer or timeout, unless one proves a block that is stamped after the call.
     pub async fn get_finalized_slot(&self) -> Result<Slot, Error> {
-        Ok(tip::find_tip(&self.pool, get_unix_time_ms()).await?.slot)
+        Ok(tip::find_tip(&self.pool, get_unix_time_ms(), None)
+            .await?
+            .slot)
     }
 
     /// Waits, for at most `read_timeout`, for a decided slot whose block is stamped after the call. No

@@ -310,7 +310,8 @@ impl Client {
         let (started_at, start_ms) = (Instant::now(), get_unix_time_ms());
         let (mut highest_slot, mut advanced_at, mut last_slot) = (Slot(0), started_at, None);
         loop {
-            let tip = find_tip(&self.pool, get_unix_time_ms()).await?;
+            let retry_deadline = advanced_at.checked_add(self.pool.read_timeout);
+            let tip = find_tip(&self.pool, get_unix_time_ms(), retry_deadline).await?;
             if tip.slot > highest_slot {
                 (highest_slot, advanced_at) = (tip.slot, Instant::now());
             }

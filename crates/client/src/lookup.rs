@@ -189,10 +189,15 @@ async fn ask_others(
             apply_timeout(timeout, request_lookups(pool, endpoint, &open_keys)).await,
         )
     };
-    let ask_endpoint = |endpoint| ask_within(endpoint, timeout);
+    // A slow validator may have ended the wait for a renewal's slots, and be the only one that has them.
+    let is_required = |endpoint: EndpointIndex| asks_all && pool.is_slow.lock()[endpoint];
+    let ask_endpoint = |endpoint| match is_required(endpoint) {
+        true => ask_within(endpoint, timeout.max(pool.read_timeout)),
+        false => ask_within(endpoint, timeout),
+    };
     let mut late_endpoints = Vec::new();
     let mut alternatives = (pool.list_alternatives(first).into_iter())
-        .filter(|endpoint| !hung_endpoints.lock().contains(endpoint));
+        .filter(|endpoint| is_required(*endpoint) || !hung_endpoints.lock().contains(endpoint));
     let mut requests: FuturesUnordered<_> = alternatives
         .by_ref()
         .take(missing_count + missing_count.div_ceil(2))
@@ -224,6 +229,7 @@ async fn ask_others(
                 if matches!(error, RequestError::Timeout(_)) {
                     hung_endpoints.lock().push(endpoint);
                     late_endpoints.push(endpoint);
+                    pool.is_slow.lock()[endpoint] &= !asks_all;
                 }
                 requests.extend(alternatives.next().map(ask_endpoint));
             }

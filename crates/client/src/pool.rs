@@ -29,6 +29,8 @@ pub(crate) struct Pool {
     pub read_timeout: Duration,
     /// The endpoint that receives submissions.
     pub active_endpoint: AtomicUsize,
+    /// Whether each endpoint's last proof of its tip took longer than `REQUEST_TIMEOUT`.
+    pub is_slow: Mutex<Vec<bool>>,
     /// The failures of reads. They move no submission, since a validator may refuse only reads.
     ranking: Mutex<Ranking>,
     /// How often the timeouts of reads are doubled, because the latest ones needed that.
@@ -77,6 +79,7 @@ impl Pool {
             verifier,
             read_timeout: config.read_timeout,
             active_endpoint: AtomicUsize::new(HOME),
+            is_slow: Mutex::new(vec![false; config.endpoints.len()]),
             failures: Mutex::new(vec![None; config.endpoints.len()]),
         })
     }

@@ -11,11 +11,11 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
-use crate::attempts::Attempts;
+use crate::attempts::{Attempts, MAX_DOUBLINGS_PER_STEP};
 use crate::connection::apply_timeout;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
-use crate::failover::timing::REQUEST_TIMEOUT;
+use crate::failover::timing::{REQUEST_TIMEOUT, get_read_timeout};
 use crate::pool::Pool;
 use crate::slots::{request_chain_proof, request_proof, request_slot_proof};
 
@@ -66,11 +66,22 @@ async fn request_tip(pool: &Pool, endpoint: EndpointIndex) -> Result<Tip, Reques
 }
 
 /// Returns the highest tip once one is stamped after `start_ms`, or every endpoint has answered or failed.
-pub(crate) async fn find_tip(pool: &Pool, start_ms: u64) -> Result<Tip, Error> {
+///
+/// Until `retry_deadline`, a timeout is no failure: the only current validator may be slow, so it is
+/// asked again with a longer timeout.
+pub(crate) async fn find_tip(
+    pool: &Pool,
+    start_ms: u64,
+    retry_deadline: Option<Instant>,
+) -> Result<Tip, Error> {
     let slot_interval = Duration::from_millis(pool.verifier.get_parameters().slot_interval_ms);
     let ask_endpoint = async |endpoint: EndpointIndex, delay: Duration, timeout: Duration| {
         sleep(delay).await;
+        let sent_at = Instant::now();
         let result = apply_timeout(timeout, request_tip(pool, endpoint)).await;
+        if result.is_ok() {
+            pool.is_slow.lock()[endpoint] = sent_at.elapsed() > REQUEST_TIMEOUT;
+        }
         (endpoint, result)
     };
     let mut attempts = Attempts::start();
@@ -85,9 +96,21 @@ pub(crate) async fn find_tip(pool: &Pool, start_ms: u64) -> Result<Tip, Error> {
             && highest.is_none_or(|tip: Tip| tip.timestamp_ms <= start_ms)
             && let Some((endpoint, result)) = requests.next().await
         {
-            is_open[endpoint] = false;
+            let remaining_time = retry_deadline.map_or(Duration::ZERO, |deadline| {
+                deadline.saturating_duration_since(Instant::now())
+            });
             match result {
+                Err(error @ RequestError::Timeout(previous)) if !remaining_time.is_zero() => {
+                    pool.record_failure(endpoint, &error);
+                    let timeout = get_read_timeout(previous, MAX_DOUBLINGS_PER_STEP);
+                    requests.push(ask_endpoint(
+                        endpoint,
+                        Duration::ZERO,
+                        timeout.min(remaining_time),
+                    ));
+                }
                 Ok(tip) => {
+                    is_open[endpoint] = false;
                     highest = highest.max(Some(tip));
                     // Its next blocks can end the wait for an endpoint that hangs.
                     requests.push(ask_endpoint(endpoint, slot_interval / 2, timeout));
@@ -95,6 +118,11 @@ pub(crate) async fn find_tip(pool: &Pool, start_ms: u64) -> Result<Tip, Error> {
                 Err(error) => {
                     pool.record_failure(endpoint, &error);
                     failures.push((endpoint, error));
+                    is_open[endpoint] = false;
+                    if !remaining_time.is_zero() {
+                        // It may recover during the wait for an endpoint that hangs.
+                        requests.push(ask_endpoint(endpoint, REQUEST_TIMEOUT, timeout));
+                    }
                 }
             }
         }
@@ -108,8 +136,9 @@ pub(crate) async fn find_tip(pool: &Pool, start_ms: u64) -> Result<Tip, Error> {
 /// Implements [`crate::Client::wait_for_current_slot`].
 pub(crate) async fn wait_for_current_slot(pool: &Pool) -> Result<Slot, Error> {
     let (started_at, start_ms) = (Instant::now(), get_unix_time_ms());
+    let retry_deadline = started_at.checked_add(pool.read_timeout);
     loop {
-        let Tip { slot, timestamp_ms } = find_tip(pool, start_ms).await?;
+        let Tip { slot, timestamp_ms } = find_tip(pool, start_ms, retry_deadline).await?;
         if timestamp_ms > start_ms {
             return Ok(slot);
         }

@@ -242,5 +242,5 @@ class Client:
             return None if is_open else conclude_item(item)
 
         resolve_items(self._pool, path, queries, b"".join, evaluate_answer, conclude_item=conclude_item)
-        add_late_answers(self._pool, path, queries, lookups)
+        add_late_answers(self._pool, path, queries, lookups, asks_all=asks_all)
         return lookups

@@ -151,9 +151,13 @@ def follow_stream(
         failures.wait_for_retry(endpoint)
 
 
-def fetch_chain_proof(pool: Pool, genesis: Genesis, endpoint: int, slot: int) -> tuple[int, int]:
+def fetch_chain_proof(
+    pool: Pool, genesis: Genesis, endpoint: int, slot: int, timeout_s: float | None = None
+) -> tuple[int, int]:
     """Return the highest slot that the chain proof for `slot` shows to be decided, and its timestamp or 0."""
-    proof = json.loads(pool.fetch_body(endpoint, f"/v1/checkpoints/{slot}?timeout_ms={CHECKPOINT_TIMEOUT_MS}"))
+    proof = json.loads(
+        pool.fetch_body(endpoint, f"/v1/checkpoints/{slot}?timeout_ms={CHECKPOINT_TIMEOUT_MS}", timeout_s)
+    )
     proved_slot, _ = verify_chain_proof(genesis, Reader(CHAIN_PROOF.encode_json(proof)))
     if proof["type"] != "anchor":
         return proved_slot, 0

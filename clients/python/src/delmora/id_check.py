@@ -51,15 +51,16 @@ def look_up_probes(genesis: Genesis, look_up_claims: LookUpClaims, claims: list[
     return lookups
 
 
-def wait_for_retry_slots(genesis: Genesis, find_tip: Callable[[], Tip], timeout_s: float) -> bool:
+def wait_for_retry_slots(genesis: Genesis, find_tip: Callable[[float], Tip], timeout_s: float) -> bool:
     """Wait for a slot that is stamped after the call, and for PROBE_RETRY_SLOTS further ones.
 
     Return False if the chain is halted, or the listed validators lag by more than `timeout_s`.
+    `find_tip` receives its `retry_deadline`.
     """
     slot_interval_s, started_at, start_ms = genesis.slot_interval_ms / 1000, time.monotonic(), get_time_ms()
     highest_slot, advanced_at, last_slot = 0, started_at, None
     while True:
-        tip, now = find_tip(), time.monotonic()
+        tip, now = find_tip(advanced_at + timeout_s), time.monotonic()
         if tip.slot > highest_slot:
             highest_slot, advanced_at = tip.slot, now
         if last_slot is None and tip.timestamp_ms > start_ms:

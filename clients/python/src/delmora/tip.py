@@ -1,15 +1,19 @@
 """The latest decided slot. Any number of listed validators may lag, so only a timestamp shows that it is current."""
 
 import json
+import math
 import threading
+import time
 from contextlib import suppress
 from queue import SimpleQueue
 from typing import NamedTuple
 
+import httpx
+
 from .codec import JSON_ERRORS, VerificationError, require
 from .deadline import get_time_ms
 from .follower import fetch_chain_proof
-from .pool import VALIDATOR_ERRORS, FailureLog, Pool
+from .pool import MAX_DOUBLINGS_PER_STEP, SILENCE_TIMEOUT_S, VALIDATOR_ERRORS, FailureLog, Pool
 
 
 class Tip(NamedTuple):
@@ -18,51 +22,73 @@ class Tip(NamedTuple):
     timestamp_ms: int
 
 
-def fetch_certified_tip(pool: Pool, endpoint: int) -> Tip:
+def fetch_certified_tip(pool: Pool, endpoint: int, timeout_s: float) -> Tip:
     """Return the finalized slot that one validator states and proves. It reads no block, which a member may not."""
     genesis = pool.genesis
-    slot = json.loads(pool.fetch_body(endpoint, "/v1/status?peers=false"))["finalized_slot"]
+    slot = json.loads(pool.fetch_body(endpoint, "/v1/status?peers=false", timeout_s))["finalized_slot"]
     require(type(slot) is int and slot >= 0, f"finalized_slot is {slot!r}")
     if 0 < slot <= genesis.window:
         # These slots anchor no other, and in a halt the last ones have no checkpoint.
         with suppress(VerificationError):
-            return Tip(*fetch_chain_proof(pool, genesis, endpoint, slot))
-    return Tip(*fetch_chain_proof(pool, genesis, endpoint, max(slot - genesis.window, 1))) if slot else Tip(0, 0)
+            return Tip(*fetch_chain_proof(pool, genesis, endpoint, slot, timeout_s))
+    anchored_slot = max(slot - genesis.window, 1)
+    return Tip(*fetch_chain_proof(pool, genesis, endpoint, anchored_slot, timeout_s)) if slot else Tip(0, 0)
 
 
 def poll_tip(
-    pool: Pool, endpoint: int, answers: SimpleQueue[tuple[int, Tip | Exception]], is_done: threading.Event
+    pool: Pool,
+    endpoint: int,
+    retry_deadline: float,
+    answers: SimpleQueue[tuple[int, Tip | Exception]],
+    is_done: threading.Event,
 ) -> None:
-    """Report the tips of `endpoint` until it fails. Its next blocks can end the wait for an endpoint that hangs."""
-    while True:
-        known_number = pool.genesis.configuration.number
+    """Report the tips and failures of `endpoint`. Its next blocks can end the wait for an endpoint that hangs."""
+    timeout_s = pool.silence_timeout_s
+    while not is_done.is_set():
+        known_number, sent_at = pool.genesis.configuration.number, time.monotonic()
         try:
             try:
-                answers.put((endpoint, fetch_certified_tip(pool, endpoint)))
+                tip = fetch_certified_tip(pool, endpoint, timeout_s)
             except VALIDATOR_ERRORS as error:
                 if pool.explain_failure(endpoint, error, known_number):
                     continue
                 raise
         except Exception as error:
+            remaining_s = retry_deadline - time.monotonic()
+            if remaining_s > 0 and isinstance(error, httpx.TimeoutException):
+                timeout_s = min(timeout_s * (1 << MAX_DOUBLINGS_PER_STEP), remaining_s)
+                continue
             answers.put((endpoint, error))
-            return
-        if is_done.wait(pool.genesis.slot_interval_ms / 2000):
-            return
+            if remaining_s <= 0:
+                return
+            is_done.wait(SILENCE_TIMEOUT_S)
+            continue
+        if time.monotonic() - sent_at > SILENCE_TIMEOUT_S:
+            pool.slow_endpoints.add(endpoint)
+        else:
+            pool.slow_endpoints.discard(endpoint)
+        answers.put((endpoint, tip))
+        is_done.wait(pool.genesis.slot_interval_ms / 2000)
 
 
 def find_finalized_slot(pool: Pool) -> int:
     return find_tip(pool).slot
 
 
-def find_tip(pool: Pool) -> Tip:
-    """Return the highest tip once one is stamped after the call, or every endpoint has answered or failed."""
+def find_tip(pool: Pool, retry_deadline: float = -math.inf) -> Tip:
+    """Return the highest tip once one is stamped after the call, or every endpoint has answered or failed.
+
+    Until the monotonic time `retry_deadline`, a timeout is no failure: the only current validator may be slow, so it is
+    asked again with a longer timeout.
+    """
     failures, start_ms = FailureLog(pool), get_time_ms()
     while True:
         answers, is_done = SimpleQueue[tuple[int, Tip | Exception]](), threading.Event()
         open_endpoints, highest = set(range(len(pool.urls))), None
         try:
             for endpoint in range(len(pool.urls)):
-                threading.Thread(target=poll_tip, args=(pool, endpoint, answers, is_done), daemon=True).start()
+                arguments = (pool, endpoint, retry_deadline, answers, is_done)
+                threading.Thread(target=poll_tip, args=arguments, daemon=True).start()
             while open_endpoints and (highest is None or highest.timestamp_ms <= start_ms):
                 endpoint, answer = answers.get()
                 open_endpoints.discard(endpoint)

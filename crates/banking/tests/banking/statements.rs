@@ -319,6 +319,16 @@ async fn a_date_beyond_the_horizon_does_not_prove_a_paid_row_unpaid() {
     assert_eq!(get_status(None, 8 * window_ms).await, Paid);
     let status = get_status(Some(from_slot), window_ms).await;
     assert_eq!(status, NotPaidInPeriod);
+
+    // The network extends only a statement's end, so the payment before `from_slot` stays uncovered.
+    let range = Range {
+        from_slot: Some(from_slot),
+        ..Range::default()
+    };
+    let text = export_text(&network, range, ExportFormat::JsonLines).await;
+    let mut report = verify_text(&mock, &text, &parse_rows(window_ms)).unwrap();
+    report.extend_to_current_slot(&network).await.unwrap();
+    assert_eq!(report.rows[0].1, NotPaidInPeriod);
 }
 
 #[tokio::test]

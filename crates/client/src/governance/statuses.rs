@@ -49,7 +49,7 @@ async fn fetch_tip_statuses(
 ) -> Result<(Slot, Vec<(EndpointIndex, ChangeStatus)>), Error> {
     let started_at = Instant::now();
     loop {
-        let slot = find_tip(pool, get_unix_time_ms()).await?.slot;
+        let slot = find_tip(pool, get_unix_time_ms(), None).await?.slot;
         let statuses = fetch_plausible_statuses(pool, slot).await?;
         if !statuses.is_empty() {
             return Ok((slot, statuses));

@@ -42,6 +42,8 @@ pub enum Behavior {
     ForbiddenSubmissions,
     /// Follows the API, but never answers a lookup of more than this many keys.
     SlowLookups(usize),
+    /// Follows the API, and answers each request after this delay.
+    Delayed(Duration),
     /// Streams blocks that commit to another configuration, and no chain proof.
     FalseConfigurations,
     /// Follows the API as if earlier responses had carried every slot proof.
@@ -126,6 +128,10 @@ impl Validator {
     async fn wait_until_responsive(&self) -> Behavior {
         loop {
             let behavior = *self.behavior.lock();
+            if let Behavior::Delayed(delay) = behavior {
+                sleep(delay).await;
+                return Behavior::Honest;
+            }
             if behavior != Behavior::Silent {
                 return behavior;
             }

@@ -117,6 +117,68 @@ async fn a_lookup_of_a_past_deadline_waits_for_the_only_current_validator() {
     assert_eq!(lookup, Ok(Lookup::Expired));
 }
 
+/// Returns a client that lists a lagging validator, and a current one that exceeds the first timeout.
+async fn start_lagging_and_slow_validators() -> (MockNetwork, Client) {
+    let network = MockNetwork::start(4).await;
+    network.wait_for_block(Slot(20)).await;
+    network.set_behavior(0, Behavior::CutOff(Slot(0)));
+    network.set_behavior(1, Behavior::Delayed(Duration::from_millis(2600)));
+    let client = start_client_with(&network, |config| config.endpoints.truncate(2));
+    (network, client)
+}
+
+#[tokio::test]
+async fn the_wait_for_a_current_slot_includes_a_slow_validator() {
+    let (_network, client) = start_lagging_and_slow_validators().await;
+    assert!(client.wait_for_current_slot().await.unwrap() > Slot(20));
+}
+
+#[tokio::test]
+async fn a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator() {
+    let (network, client) = start_lagging_and_slow_validators().await;
+    let bodies = [build_body(), build_body()];
+    let expired = bodies.clone().map(|body| TransferBody {
+        expires_at_ms: 1,
+        ..body
+    });
+    let renewal = [sign_body(&network, &bodies[1])];
+    // This falls after the lookup of `expired`, and before the end of the wait for slots.
+    let finalize_renewal = async {
+        tokio::time::sleep(Duration::from_secs(12)).await;
+        network.finalize_transfers(&renewal).await;
+    };
+    let keys = expired.each_ref();
+    let lookups = tokio::join!(client.check_transfers(&keys), finalize_renewal)
+        .0
+        .unwrap();
+    assert!(
+        matches!(
+            lookups[..],
+            [
+                Lookup::Expired,
+                Lookup::Finalized { .. } | Lookup::OtherUse { .. }
+            ]
+        ),
+        "{lookups:?}"
+    );
+}
+
+#[tokio::test]
+async fn the_wait_for_a_current_slot_ends_in_a_halt_with_a_hung_validator() {
+    let network = MockNetwork::start(4).await;
+    network.set_behavior(0, Behavior::CutOff(Slot(0)));
+    network.set_behavior(1, Behavior::Silent);
+    let client = start_client_with(&network, |config| {
+        config.endpoints.truncate(2);
+        config.read_timeout = Duration::from_secs(5);
+    });
+    let result = timeout(Duration::from_secs(60), client.wait_for_current_slot()).await;
+    assert!(
+        matches!(result, Ok(Err(Error::Unavailable { .. }))),
+        "{result:?}"
+    );
+}
+
 /// A limit: `journal/bugs/kb91-slow-links.md`.
 #[tokio::test]
 #[should_panic = "the late answer is missed"]
