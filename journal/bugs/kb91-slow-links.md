@@ -15,7 +15,12 @@
 **A slow validator beside a lagging one.** Timeouts grow only if no validator answers in time, so a lookup missed a validator that needs over 2 s while another answered. With a lagging one, an expired row and the search for earlier uses then never got their proofs.
 A current validator always has an answer for a deadline that has passed. If none of those that answered has one, both clients now ask the others again with the call's whole timeout: `a_lookup_of_a_past_deadline_waits_for_the_only_current_validator`, in both languages.
 
+**The search for a current slot** had the same fault, which a model tester found: with a lagging validator and a current one at a round trip of 2.6 s, `verify --unpaid` gave only `not_paid_in_period`, `reconcile --compare` failed, and Python's `check_transfers` gave `PENDING`. `find_tip` returned the stale tip, and each repeat started with the first timeout.
+In a wait for a current slot or for a renewal's slots, it now asks a validator that timed out again with four times the timeout, until the call's timeout has passed without progress. Any current tip still ends it at once.
+That change alone gave a false `EXPIRED`: the slow validator ended the wait, and only the lagging one answered the lookup of renewals. So that lookup gives the call's whole timeout to each validator whose last tip was slow, until such a lookup times out.
+Tests: `the_wait_for_a_current_slot_includes_a_slow_validator`, and in both languages `a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator` and `*_ends_in_a_halt_with_a_hung_validator`.
+
 **Limit.** Before its deadline, `unknown` is the true answer for every new transfer, and a slow validator equals a hung one. Waiting would let one hung validator delay every payment by the whole timeout.
 Such a lookup claims no proof, and a repeated submission finds the receipt. `a_lookup_waits_for_the_only_current_validator_however_late_it_answers` is expected to fail.
 
-**Cost.** After an outage in which every validator timed out, one read can wait a third of its timeout for a hung validator. In a halt with a hung listed validator, each lookup of a deadline that has passed since the halt began waits for its whole timeout.
+**Cost.** After an outage in which every validator timed out, one read can wait a third of its timeout for a hung validator. In a halt with a hung listed validator, each lookup of a deadline that has passed since the halt began waits for its whole timeout. There, a check of an expired payment also answers `pending` after that timeout instead of about 5 s, or after two if the halt begins during the check.

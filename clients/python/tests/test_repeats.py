@@ -151,6 +151,16 @@ def test_an_expired_transfer_is_open_only_in_a_halt(devnet, start_proxy, monkeyp
         assert client.check_transfers([expired])[0].status == Status.PENDING, "no listed validator holds the renewal"
 
 
+@pytest.fixture
+def past_expiry_ms(devnet) -> int:
+    """An expiry before genesis, once it is older than a current validator can lag."""
+    genesis = devnet.genesis
+    settled_ms = genesis.genesis_time_ms + 1000 * SILENCE_TIMEOUT_S
+    with Client(genesis, devnet.urls) as client:
+        next(block for block in client.follow_blocks() if block.header.timestamp_ms > settled_ms)
+    return genesis.genesis_time_ms - 1
+
+
 def state_lag(path: str) -> httpx.Response | None:
     """Answer as a validator that has finalized no slot."""
     if path.startswith("/v1/status"):
@@ -160,7 +170,7 @@ def state_lag(path: str) -> httpx.Response | None:
 
 
 @pytest.mark.parametrize("is_renewed", [False, True])
-def test_a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator(devnet, start_proxy, is_renewed):
+def test_a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator(devnet, start_proxy, past_expiry_ms, is_renewed):
     def delay_request(path: str) -> None:
         # The first request for a status follows the lookup of `expired`.
         if is_renewed and path.startswith("/v1/status"):
@@ -168,19 +178,20 @@ def test_a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator(devnet, st
         time.sleep(SILENCE_TIMEOUT_S + 0.1)
 
     renewal = devnet.sign_transfer(id=derive_transfer_id(f"slow-{is_renewed}"), expires_at_ms=get_time_ms() + 600_000)
-    expired = replace(renewal.decode_body(), expires_at_ms=devnet.genesis.genesis_time_ms - 1)
+    expired = replace(renewal.decode_body(), expires_at_ms=past_expiry_ms)
     urls = [start_proxy(bytes, intercept_path=intercept_path) for intercept_path in (state_lag, delay_request)]
     with Client(devnet.genesis, devnet.urls) as other_client, Client(devnet.genesis, urls) as client:
         [check] = client.check_transfers([expired])
-    assert (check.status, check.transfer) == ((Status.FINALIZED, renewal) if is_renewed else (Status.EXPIRED, None))
+    assert check.status == (Status.INDETERMINATE if is_renewed else Status.EXPIRED)
+    assert (check.other_use and check.other_use[0]) == (renewal if is_renewed else None)
 
 
-def test_a_check_ends_in_a_halt_with_a_hung_validator(devnet, start_proxy):
+def test_a_check_ends_in_a_halt_with_a_hung_validator(devnet, start_proxy, past_expiry_ms):
     def delay_status(path: str) -> None:
         if path.startswith("/v1/status"):
             time.sleep(8)
 
-    expired = devnet.sign_transfer(expires_at_ms=devnet.genesis.genesis_time_ms - 1).decode_body()
+    expired = devnet.sign_transfer(expires_at_ms=past_expiry_ms).decode_body()
     urls = [start_proxy(bytes, intercept_path=intercept_path) for intercept_path in (state_lag, delay_status)]
     with Client(devnet.genesis, urls, timeout_s=6) as client:
         assert client.check_transfers([expired])[0].status == Status.PENDING
