@@ -182,6 +182,7 @@ def test_a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator(devnet, st
     urls = [start_proxy(bytes, intercept_path=intercept_path) for intercept_path in (state_lag, delay_request)]
     with Client(devnet.genesis, devnet.urls) as other_client, Client(devnet.genesis, urls) as client:
         [check] = client.check_transfers([expired])
+        assert client.get_finalized_slot() > 0
     assert check.status == (Status.INDETERMINATE if is_renewed else Status.EXPIRED)
     assert (check.other_use and check.other_use[0]) == (renewal if is_renewed else None)
 

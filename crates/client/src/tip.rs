@@ -77,10 +77,17 @@ pub(crate) async fn find_tip(
     let slot_interval = Duration::from_millis(pool.verifier.get_parameters().slot_interval_ms);
     let ask_endpoint = async |endpoint: EndpointIndex, delay: Duration, timeout: Duration| {
         sleep(delay).await;
-        let sent_at = Instant::now();
+        // Without a slow validator's answer, the result could fall behind an earlier one.
+        let (sent_at, was_slow) = (Instant::now(), pool.is_slow.lock()[endpoint]);
+        let timeout = match was_slow {
+            true => timeout.max(pool.read_timeout),
+            false => timeout,
+        };
         let result = apply_timeout(timeout, request_tip(pool, endpoint)).await;
-        if result.is_ok() {
-            pool.is_slow.lock()[endpoint] = sent_at.elapsed() > REQUEST_TIMEOUT;
+        match result {
+            Ok(_) => pool.is_slow.lock()[endpoint] = sent_at.elapsed() > REQUEST_TIMEOUT,
+            Err(RequestError::Timeout(_)) if was_slow => pool.is_slow.lock()[endpoint] = false,
+            Err(_) => {}
         }
         (endpoint, result)
     };

@@ -46,14 +46,18 @@ def poll_tip(
     timeout_s = pool.silence_timeout_s
     while not is_done.is_set():
         known_number, sent_at = pool.genesis.configuration.number, time.monotonic()
+        # Without a slow validator's answer, the result could fall behind an earlier one.
+        was_slow = endpoint in pool.slow_endpoints
         try:
             try:
-                tip = fetch_certified_tip(pool, endpoint, timeout_s)
+                tip = fetch_certified_tip(pool, endpoint, max(timeout_s, pool.timeout_s) if was_slow else timeout_s)
             except VALIDATOR_ERRORS as error:
                 if pool.explain_failure(endpoint, error, known_number):
                     continue
                 raise
         except Exception as error:
+            if was_slow and isinstance(error, httpx.TimeoutException):
+                pool.slow_endpoints.discard(endpoint)
             remaining_s = retry_deadline - time.monotonic()
             if remaining_s > 0 and isinstance(error, httpx.TimeoutException):
                 timeout_s = min(timeout_s * (1 << MAX_DOUBLINGS_PER_STEP), remaining_s)

@@ -130,7 +130,9 @@ async fn start_lagging_and_slow_validators() -> (MockNetwork, Client) {
 #[tokio::test]
 async fn the_wait_for_a_current_slot_includes_a_slow_validator() {
     let (_network, client) = start_lagging_and_slow_validators().await;
-    assert!(client.wait_for_current_slot().await.unwrap() > Slot(20));
+    let current_slot = client.wait_for_current_slot().await.unwrap();
+    assert!(current_slot > Slot(20));
+    assert!(client.get_finalized_slot().await.unwrap() >= current_slot);
 }
 
 #[tokio::test]
