@@ -7,7 +7,7 @@
 **Fix.** In both clients only a proof closes a body. Otherwise the row is `indeterminate`, and its reason names the other date. `not_sent` always exits with 3. The two kinds of unproved `unknown`, and the date record's exception to them, are deleted.
 
 For the second window, the commands and the Rust library read the debtor's statement from the slot of the use (`statement_absences.rs`). It lists every later use, so it proves the absence once the chain has passed the deadline. That also lets `--reuse-ids --previous-date` renew such a row, which was `not_sent` for ever.
-The advice for a separate payment whose deadline has passed is now that renewal, which finds another machine's, instead of a new id. Python has no result that claims non-payment beside `other_use`: it stays `INDETERMINATE`, and does not read the statement.
+The advice for a separate payment whose deadline has passed is now that renewal, which finds another machine's, instead of a new id. Python followed in KB162.
 
 | Rejected | Why |
 |---|---|

@@ -17,7 +17,7 @@ A current validator always has an answer for a deadline that has passed. If none
 
 **The search for a current slot** had the same fault, which a model tester found: with a lagging validator and a current one at a round trip of 2.6 s, `verify --unpaid` gave only `not_paid_in_period`, `reconcile --compare` failed, and Python's `check_transfers` gave `PENDING`. `find_tip` returned the stale tip, and each repeat started with the first timeout.
 In a wait for a current slot or for a renewal's slots, it now asks a validator that timed out again with four times the timeout, until the call's timeout has passed without progress. Any current tip still ends it at once.
-That change alone gave a false `EXPIRED`: the slow validator ended the wait, and only the lagging one answered the lookup of renewals. And `get_finalized_slot` then fell back to the stale tip, so a range to the current slot was refused. Both now give the call's whole timeout to each validator whose last tip was slow, until such a request times out.
+That change alone gave a false `EXPIRED`: the slow validator ended the wait, and only the lagging one answered the lookup of renewals. And `get_finalized_slot` then fell back to the stale tip, so a range to the current slot was refused. A first version kept a list of slow validators and gave them the call's whole timeout. It was deleted: the lookup of renewals now needs a proof (KB166), for which the rule above waits, and a client remembers its highest tip.
 Tests: `the_wait_for_a_current_slot_includes_a_slow_validator`, and in both languages `a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator` and `*_ends_in_a_halt_with_a_hung_validator`.
 
 **Limit.** Before its deadline, `unknown` is the true answer for every new transfer, and a slow validator equals a hung one. Waiting would let one hung validator delay every payment by the whole timeout.

@@ -3,6 +3,7 @@
 import time
 from dataclasses import replace
 from datetime import UTC, datetime
+from itertools import count
 from types import SimpleNamespace
 from uuid import UUID
 
@@ -12,12 +13,19 @@ import pytest
 from delmora import Client, SignedTransfer, Status, Transfer, compute_expiry_ms, derive_transfer_id, sign_transfers
 from delmora.deadline import get_time_ms
 from delmora.findings import MergedLookup
-from delmora.id_check import PROBE_RETRY_SLOTS, check_transfers, list_probe_expiries, wait_for_retry_slots
+from delmora.id_check import PROBE_RETRY_SLOTS, ChainReader, check_transfers, list_probe_expiries, wait_for_retry_slots
 from delmora.payment import BodyState
 from delmora.pool import SILENCE_TIMEOUT_S
 from delmora.response import Answer
+from delmora.statement_absences import StatementQuery
 from delmora.tip import Tip
 from delmora.verdict import KEY_BYTES, verify_claim
+
+
+def create_reader(genesis, look_up_claims) -> ChainReader:
+    """The chain advances, and its statements prove nothing."""
+    slots = count(1, PROBE_RETRY_SLOTS)
+    return ChainReader(genesis, look_up_claims, lambda _: Tip(next(slots), get_time_ms() + 1), lambda _: [], 60)
 
 
 def test_a_chosen_id_needs_a_date(devnet):
@@ -28,7 +36,7 @@ def test_a_chosen_id_needs_a_date(devnet):
 def test_probes_cover_every_window_since_an_old_deadline_and_that_of_a_uuid_v7():
     genesis = SimpleNamespace(deduplication_window_ms=80, genesis_time_ms=1)
     uuid_v7 = UUID("00000000-0064-7000-8000-000000000000")
-    expiries_ms = list_probe_expiries(genesis, uuid_v7.bytes, deadline_ms=1000, now_ms=1500)
+    expiries_ms = list_probe_expiries(genesis, uuid_v7.bytes, deadline_ms=1000, end_ms=1420)
     assert sorted(expiries_ms) == [170, 760, 840, 920, 1020, 1100, 1180, 1260, 1340, 1420]
 
 
@@ -52,14 +60,13 @@ def test_a_proof_of_absence_hides_no_renewal(devnet):
         [paid] = client.submit_transfers([renewed])
 
         def look_up_claims(claims):
-            return [
-                MergedLookup(uses=[paid.get_proof()]) if len(claim) == KEY_BYTES else MergedLookup(BodyState.ABSENT)
-                for claim in claims
-            ]
+            used, time_ms = MergedLookup(uses=[paid.get_proof()]), paid.receipt.header.timestamp_ms
+            expiries_ms = (int.from_bytes(claim[KEY_BYTES:]) for claim in claims)
+            return [used if expiry_ms >= time_ms else MergedLookup(BodyState.ABSENT) for expiry_ms in expiries_ms]
 
         expired = replace(renewed.decode_body(), expires_at_ms=get_time_ms() - 60_000)
-        [result] = check_transfers(devnet.genesis, look_up_claims, [expired])
-    assert (result.status, result.other_use) == (Status.INDETERMINATE, paid.get_proof())
+        [result] = check_transfers(create_reader(devnet.genesis, look_up_claims), [expired])
+    assert (result.status, result.other_use) == (Status.DUPLICATE, paid.get_proof())
 
 
 @pytest.mark.parametrize(
@@ -92,7 +99,7 @@ def test_an_unproved_probe_is_repeated(
             statuses[delayed_claim] = probe_status
         return [MergedLookup(statuses.get(claim, BodyState.ABSENT)) for claim in claims]
 
-    [result] = check_transfers(genesis, look_up_claims, [signed.decode_body()])
+    [result] = check_transfers(create_reader(genesis, look_up_claims), [signed.decode_body()])
     assert result.status == expected_status
     assert delays_s == [genesis.slot_interval_ms / 1000] * expected_slot_count
     assert requests.count([delayed_claim]) == expected_slot_count
@@ -183,7 +190,7 @@ def test_a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator(devnet, st
     with Client(devnet.genesis, devnet.urls) as other_client, Client(devnet.genesis, urls) as client:
         [check] = client.check_transfers([expired])
         assert client.get_finalized_slot() > 0
-    assert check.status == (Status.INDETERMINATE if is_renewed else Status.EXPIRED)
+    assert check.status == (Status.DUPLICATE if is_renewed else Status.EXPIRED)
     assert (check.other_use and check.other_use[0]) == (renewal if is_renewed else None)
 
 
@@ -210,8 +217,8 @@ def test_the_wait_for_a_renewal_starts_at_a_current_slot(monkeypatch, current_sl
         slot = len(delays_s) + 1
         return Tip(slot, get_time_ms() + 1000 if slot >= current_slot else 1)
 
-    has_advanced = wait_for_retry_slots(SimpleNamespace(slot_interval_ms=1000), find_tip, timeout_s=60)
-    assert (has_advanced, find_tip().slot) == expected
+    tip_ms = wait_for_retry_slots(SimpleNamespace(slot_interval_ms=1000), find_tip, timeout_s=60)
+    assert (tip_ms is not None, find_tip().slot) == expected
 
 
 def test_a_use_with_other_content_does_not_end_the_search(devnet, monkeypatch):
@@ -226,15 +233,30 @@ def test_a_use_with_other_content_does_not_end_the_search(devnet, monkeypatch):
             MergedLookup(uses=[proofs[int.from_bytes(claim[KEY_BYTES:]) != redated.expires_at_ms]]) for claim in claims
         ]
 
-    assert check_transfers(devnet.genesis, look_up_claims, [redated])[0].other_use == proofs[1]
+    assert check_transfers(create_reader(devnet.genesis, look_up_claims), [redated])[0].other_use == proofs[1]
 
 
-@pytest.mark.xfail(reason="An open bug: journal/bugs/kb162-python-stays-indeterminate.md", strict=True)
 def test_an_expired_transfer_in_the_second_window_after_a_use_gets_a_definite_status(short_window_devnet):
     devnet, window_ms = short_window_devnet, short_window_devnet.genesis.deduplication_window_ms
     paid = devnet.sign_transfer(id=derive_transfer_id("RENT"), expires_at_ms=get_time_ms() + window_ms * 7 // 8)
     with Client(devnet.genesis, devnet.urls) as client:
         deadline_ms = client.submit_transfers([paid])[0].get_proof()[1].header.timestamp_ms + window_ms + 1
         next(block for block in client.follow_blocks() if block.header.timestamp_ms > deadline_ms + 2000)
-        [result] = client.check_transfers([replace(paid.decode_body(), expires_at_ms=deadline_ms)])
-    assert result.status != Status.INDETERMINATE
+        expired = replace(paid.decode_body(), expires_at_ms=deadline_ms)
+        # The use itself excludes this deadline.
+        excluded = replace(expired, expires_at_ms=deadline_ms - 1, amount_minor=950)
+        results = client.check_transfers([expired, excluded])
+        assert [result.status for result in results] == [Status.DUPLICATE, Status.CONFLICT]
+        assert [result.other_use[0] for result in results] == [paid, paid]
+
+        arguments = [replace(expired, amount_minor=950)], get_time_ms() + window_ms * 7 // 8, devnet.secret_keys
+        [renewed] = client.renew_transfers(*arguments, reuse_ids=True)
+        assert client.submit_transfers([renewed])[0].status == Status.FINALIZED
+        assert client.renew_transfers(*arguments, reuse_ids=True)[0].transfer == renewed
+        [result] = client.check_transfers([excluded])
+        assert (result.status, result.other_use[0]) == (Status.DUPLICATE, renewed)
+
+
+def test_a_statement_proves_absence_only_in_a_covered_window_without_a_use():
+    queries = [StatementQuery(1, 100, b"", time_ms, False) for time_ms in (180, 181, 299, 300, 380, 381, 499, 500)]
+    assert [query.deadline_ms for query in queries if query.is_absent([100, 300], 500, 80)] == [181, 299, 381, 499]

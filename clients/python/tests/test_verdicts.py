@@ -37,7 +37,7 @@ def test_the_receipt_of_another_deadline_does_not_finalize_a_transfer(devnet):
             *client.look_up_transfers(0, [unpaid.id], expires_at_ms=unpaid.expires_at_ms),
             *client.check_transfers([unpaid]),
         ]
-    assert [result.status for result in results] == [Status.DUPLICATE, Status.INDETERMINATE, Status.INDETERMINATE]
+    assert [result.status for result in results] == [Status.DUPLICATE, Status.INDETERMINATE, Status.DUPLICATE]
     assert all(result.other_use[0] == first.transfer and result.receipt is None for result in results)
 
 

@@ -195,6 +195,14 @@ pub(crate) fn convert_result(
                 describe_date()
             ),
         ),
+        _ if result.has_unanswered_window => (
+            RowStatus::Indeterminate,
+            format!(
+                "its id paid {} at {time} under another date, {}; if the row is that payment, it is paid: pass that date as --date or --previous-date. Otherwise repeat this command later, because a further use of the id may be pending or lack a proof",
+                describe_content(applied),
+                describe_date()
+            ),
+        ),
         _ if payment
             .previous_expiry_ms
             .is_some_and(|time_ms| time_ms < expiry_ms) =>
@@ -229,9 +237,6 @@ pub(crate) fn convert_result(
                 ". The id also paid {content} under the date {date}; the row is separate only if it is not that payment either"
             );
         }
-        if result.has_unanswered_window {
-            reason += ". The validators did not answer for every window, so treat the row as separate only once a repeat of this command lacks this sentence";
-        }
     }
     let reason = match (row, reason.is_empty()) {
         (Some(_), _) => reason,
@@ -261,8 +266,12 @@ fn convert_unapplied(
         PaymentStatus::Expired => (RowStatus::Expired, describe_expiry(payment.key, parameters)),
         PaymentStatus::Pending => (RowStatus::Pending, String::new()),
         PaymentStatus::RenewalPending => {
-            let reason = match payment.renewal_expiries_ms.iter().copied().max().map(TimeMs) {
-                Some(deadline) => format!("it expired under this date, but its renewal can take effect until {deadline}"),
+            let sent_ms = (payment.renewal_expiries_ms.iter()).chain(&payment.searched_expiries_ms);
+            let reason = match (sent_ms.copied().max())
+                .filter(|time_ms| Some(*time_ms) > payment.key.expires_at_ms)
+                .map(TimeMs)
+            {
+                Some(deadline) => format!("it expired under this date, but its id was sent again, and that can take effect until {deadline}"),
                 None => "it expired under this date, but the chain is halted or the listed validators lag, so a renewal from another machine may be pending".into(),
             };
             (RowStatus::Pending, reason)

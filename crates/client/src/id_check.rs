@@ -4,6 +4,8 @@
 //! Each earlier window is covered by a *probe*: a lookup with an expiry at that window's end, whose
 //! absence certificate proves that the id did not take effect in it. Ids that f + 1 validators
 //! state to be unused need no certificate.
+//!
+//! A payment is reported as unpaid only if every window through a current block has such an answer.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,10 +21,10 @@ use crate::bulk_lookup::visit_lookups;
 use crate::lookup::{MergedLookup, look_up_keys};
 use crate::payment::Findings;
 use crate::pool::Pool;
-use crate::statement_absences::list_uses;
+use crate::statement_absences::prove_absences;
 use crate::tip::find_tip;
 use crate::unused_ids::{IdWindows, MAX_WINDOW_COUNT, confirm_unused_ids, run_searches};
-use crate::verdict::{BodyState, Evidence, decide_status};
+use crate::verdict::{BodyEvidence, BodyState, Evidence, decide_status};
 use crate::{
     Client, Error, Lookup, LookupKey, Payment, PaymentResult, PaymentStatus, sign_transfers,
 };
@@ -44,13 +46,15 @@ pub fn compute_horizon_ms(deadline_ms: u64, parameters: &Parameters) -> u64 {
 
 /// Returns the descending expiries of the probes for `payment`. They cover the windows:
 ///
-/// - since the first deadline that have left the index, since a renewal can lie in any of them;
+/// - since the first deadline, because a renewal can lie in any of them. They end at `tip_ms`, or without
+///   that one window ago, since the ledger skips a body for a later use;
 /// - unless ids are reused, those before the first validity, back to the horizon, and those of known
 ///   earlier dates, such as the deadline that a UUIDv7 implies.
 fn list_probe_expiries(
     payment: &Payment,
     evidence: &Evidence,
     now_ms: u64,
+    tip_ms: Option<u64>,
     parameters: &Parameters,
 ) -> Vec<u64> {
     let first = evidence.previous.unwrap_or(evidence.own);
@@ -60,7 +64,8 @@ fn list_probe_expiries(
     // Protocol version 1 forgets no id, but a validator can withhold the proof of the upgrade.
     let window_ms = parameters.get_deduplication_window_ms();
     let step_back = |end_ms: u64| move |count: u64| end_ms.checked_sub(count * window_ms);
-    let later = (1..).map_while(step_back(now_ms.max(own_ms)));
+    let end_ms = tip_ms.unwrap_or(now_ms.max(own_ms).saturating_sub(window_ms));
+    let later = (0..).map_while(step_back(end_ms));
     let mut expiries_ms = Vec::from_iter(later.take_while(|expiry_ms| *expiry_ms > first_ms));
     if !payment.reuses_ids {
         expiries_ms.extend((1..=PROBED_WINDOW_COUNT).filter_map(step_back(first_ms)));
@@ -74,24 +79,25 @@ fn list_probe_expiries(
     expiries_ms
 }
 
-/// Calls `visit` once for each of `probes`. One that gets no proof is repeated in the next slots,
-/// because a validator proves no absence of an id that another process has pending there.
-async fn visit_probes<E: From<Error>>(
+/// Calls `visit` once for each of `probes`. One that gets no proof is repeated for `retry_duration`: a
+/// validator proves no absence before its chain has passed the window, or while the id is pending there.
+async fn visit_probes(
     pool: &Arc<Pool>,
     probes: &[LookupKey],
-    mut visit: impl FnMut(usize, MergedLookup) -> Result<(), E>,
-) -> Result<(), E> {
+    retry_duration: Duration,
+    mut visit: impl FnMut(usize, MergedLookup),
+) -> Result<(), Error> {
     let slot_interval = Duration::from_millis(pool.verifier.get_parameters().slot_interval_ms);
-    let (mut indices, mut retry_deadline) = (Vec::from_iter(0..probes.len()), None);
+    let retry_duration = retry_duration.max(PROBE_RETRY_SLOTS * slot_interval);
+    let (mut indices, mut failed_at) = (Vec::from_iter(0..probes.len()), None::<Instant>);
     let hung_endpoints = Arc::default();
     loop {
-        let may_repeat = retry_deadline.is_none_or(|deadline| Instant::now() < deadline);
+        let may_repeat = failed_at.is_none_or(|time| time.elapsed() < retry_duration);
         let mut unproved_indices = Vec::new();
         let start_search = |chunk: &[usize]| {
             let keys = Vec::from_iter(chunk.iter().map(|index| probes[*index]));
             let (pool, hung_endpoints) = (pool.clone(), Arc::clone(&hung_endpoints));
-            let asks_all = keys.iter().any(|key| key.expires_at_ms.is_none());
-            let search = async move { look_up_keys(&pool, &keys, asks_all, &hung_endpoints).await };
+            let search = async move { look_up_keys(&pool, &keys, &hung_endpoints).await };
             async { tokio::spawn(search).await.unwrap_or(Err(Error::Closed)) }
         };
         let searches = indices
@@ -99,20 +105,19 @@ async fn visit_probes<E: From<Error>>(
             .map(start_search)
             .collect();
         for (index, probe) in indices.into_iter().zip(run_searches(searches).await?) {
-            let is_unproved = probes[index].expires_at_ms.is_some()
-                && probe.uses.is_empty()
+            let is_unproved = probe.uses.is_empty()
                 && !matches!(probe.state, BodyState::Absent | BodyState::Indeterminate);
             if is_unproved && may_repeat {
                 unproved_indices.push(index);
             } else {
-                visit(index, probe)?;
+                visit(index, probe);
             }
         }
         if unproved_indices.is_empty() {
             return Ok(());
         }
         indices = unproved_indices;
-        retry_deadline.get_or_insert(Instant::now() + PROBE_RETRY_SLOTS * slot_interval);
+        failed_at.get_or_insert_with(Instant::now);
         sleep(slot_interval).await;
     }
 }
@@ -131,39 +136,36 @@ fn discount_open_state(
     }
 }
 
-/// Returns the probes of the windows that statuses do not clear, and the index of each one's payment.
-async fn plan_probes(
-    pool: &Pool,
-    payments: &[Payment],
-    open_findings: &[Option<Box<Findings>>],
-) -> (Vec<LookupKey>, Vec<usize>) {
-    let (now_ms, parameters) = (get_unix_time_ms(), pool.verifier.get_parameters());
-    let (mut ids, mut id_indices) = (Vec::new(), Vec::new());
-    let (mut probes, mut owner_indices) = (Vec::new(), Vec::new());
-    for (index, (payment, findings)) in payments.iter().zip(open_findings).enumerate() {
-        let Some(findings) = findings else { continue };
-        let key = payment.key.key;
-        let mut ends_ms = list_probe_expiries(payment, &findings.evidence, now_ms, &parameters);
-        if let Some(uses) = &findings.listed_uses {
-            let window_ms = parameters.get_deduplication_window_ms();
-            ends_ms.retain(|end_ms| !uses.proves_absence(*end_ms, window_ms));
-        }
-        ids.extend(ends_ms.chunks(MAX_WINDOW_COUNT).map(|ends_ms| IdWindows {
+/// Calls `visit` for each window of `ids` that statuses do not clear, with the index that accompanies
+/// its id, its end and the answer to its probe.
+pub(crate) async fn visit_windows(
+    pool: &Arc<Pool>,
+    ids: Vec<(usize, IdWindows)>,
+    retry_duration: Duration,
+    mut visit: impl FnMut(usize, u64, MergedLookup),
+) -> Result<(), Error> {
+    let (mut parts, mut part_indices) = (Vec::new(), Vec::new());
+    for (index, IdWindows { key, ends_ms }) in ids {
+        parts.extend(ends_ms.chunks(MAX_WINDOW_COUNT).map(|ends_ms| IdWindows {
             key,
             ends_ms: ends_ms.to_vec(),
         }));
-        id_indices.resize(ids.len(), index);
+        part_indices.resize(parts.len(), index);
     }
-    let is_unused = confirm_unused_ids(pool, &ids).await;
-    for ((id, index), is_unused) in ids.into_iter().zip(id_indices).zip(is_unused) {
-        let expiries_ms = id.ends_ms.into_iter().filter(|_| !is_unused);
-        probes.extend(expiries_ms.map(|expiry_ms| LookupKey {
-            key: id.key,
-            expires_at_ms: Some(expiry_ms),
-        }));
-        owner_indices.resize(probes.len(), index);
+    let is_unused = confirm_unused_ids(pool, &parts).await;
+    let (mut probes, mut windows) = (Vec::new(), Vec::new());
+    for ((id, index), is_unused) in parts.into_iter().zip(part_indices).zip(is_unused) {
+        for end_ms in id.ends_ms.into_iter().filter(|_| !is_unused) {
+            probes.push(LookupKey {
+                key: id.key,
+                expires_at_ms: Some(end_ms),
+            });
+            windows.push((index, end_ms));
+        }
     }
-    (probes, owner_indices)
+    let visit_probe =
+        |position: usize, probe| visit(windows[position].0, windows[position].1, probe);
+    visit_probes(pool, &probes, retry_duration, visit_probe).await
 }
 
 /// The result of [`Client::renew_transfers`] for one body.
@@ -247,85 +249,95 @@ impl Client {
             indices.retain(|index| open_findings[*index].is_some());
         }
 
-        let (indices, queries): (Vec<_>, Vec<_>) = (open_findings.iter().enumerate())
-            .filter_map(|(index, findings)| {
-                let key = payments[index].key.key;
-                Some((
-                    index,
-                    findings.as_ref()?.build_statement_query(key, start_ms)?,
-                ))
-            })
-            .unzip();
-        for (index, uses) in indices.into_iter().zip(list_uses(self, &queries).await?) {
-            let findings = open_findings[index].as_mut().expect("it has a query");
-            let window_ms = (pool.verifier.get_parameters()).get_deduplication_window_ms();
-            findings.add_listed_uses(uses, window_ms);
-        }
-
-        // Another machine may have renewed an expired payment, at a validator that is unlisted or down.
-        // Nothing proves that it has not, so the chain must first have had the blocks to decide that body.
-        let expired_indices = Vec::from_iter((0..payments.len()).filter(|index| {
-            (open_findings[*index].as_ref())
-                .is_some_and(|findings| findings.evidence.own.state == BodyState::Absent)
-        }));
-        let is_halted = !expired_indices.is_empty() && !self.wait_for_retry_slots().await?;
-        let (mut probes, mut owner_indices) = plan_probes(pool, payments, &open_findings).await;
-        // The proof of an absence ends a lookup, so one validator could hide a renewal in the
-        // current window, for which no such proof exists yet.
-        probes.extend(
-            (expired_indices.iter()).map(|index| LookupKey::from(payments[*index].key.key)),
+        let mut open_payments = Vec::from_iter(
+            (open_findings.into_iter().enumerate())
+                .filter_map(|(index, findings)| Some((index, findings?))),
         );
-        owner_indices.extend(expired_indices);
-        visit_probes(pool, &probes, |probe_index, probe| {
-            let (index, parameters) = (owner_indices[probe_index], pool.verifier.get_parameters());
-            let findings = open_findings[index].as_mut().expect("its probes are open");
-            findings.has_unanswered_window |= probes[probe_index].expires_at_ms.is_some()
-                && probe.state != BodyState::Absent
-                && probe.uses.is_empty();
-            // Even a use that is ignored leaves the rest of the window unproved.
-            match probe.state {
-                _ if probes[probe_index].expires_at_ms.is_none() => {
-                    findings.evidence.has_undecided_body = is_halted;
-                }
-                BodyState::Absent => {}
-                BodyState::Indeterminate => findings.add_uncleared_window(&probe.reason),
-                _ => findings.add_uncleared_window("the validators gave no proof"),
-            }
-            let compare = |applied: TransferRef<'_>| has_same_content(index, applied);
-            findings.add_uses(probe.uses, &parameters, compare);
-            Ok::<_, E>(())
+        (self.search_other_uses(payments, &mut open_payments, has_same_content)).await?;
+        (open_payments.into_iter())
+            .try_for_each(|(index, findings)| visit(index, findings.into_result()))
+    }
+
+    /// Completes the findings of `open_payments`, each of which has its index in `payments`.
+    async fn search_other_uses(
+        &self,
+        payments: &[Payment],
+        open_payments: &mut [(usize, Box<Findings>)],
+        has_same_content: impl Fn(usize, TransferRef<'_>) -> bool,
+    ) -> Result<(), Error> {
+        // A payment that cannot take effect may have been sent under a new date, by another machine and to
+        // any validator. Nothing proves that it has not, so the chain must first have had the blocks to decide it.
+        let (pool, now_ms) = (&self.pool, get_unix_time_ms());
+        let needs_tip = |evidence: &Evidence| {
+            (evidence.own.deadline_ms)
+                .is_some_and(|time_ms| time_ms < now_ms || !evidence.is_body_open(&evidence.own))
+        };
+        let tip_ms = match (open_payments.iter()).any(|(_, findings)| needs_tip(&findings.evidence))
+        {
+            true => self.wait_for_retry_slots().await?,
+            false => None,
+        };
+
+        let (parameters, mut ids) = (pool.verifier.get_parameters(), Vec::new());
+        for (position, (index, findings)) in open_payments.iter_mut().enumerate() {
+            let (payment, evidence) = (&payments[*index], &mut findings.evidence);
+            let (key, tip_ms) = (payment.key.key, tip_ms.filter(|_| needs_tip(evidence)));
+            evidence.has_undecided_body = tip_ms.is_none();
+            let ends_ms = list_probe_expiries(payment, evidence, now_ms, tip_ms, &parameters);
+            ids.push((position, IdWindows { key, ends_ms }));
+        }
+        // The chain advances, so it passes `tip_ms`, although its slots may start late.
+        let retry_duration = tip_ms.map_or(Duration::ZERO, |_| pool.read_timeout);
+        visit_windows(pool, ids, retry_duration, |position, end_ms, probe| {
+            let (index, findings) = &mut open_payments[position];
+            let compare = |applied: TransferRef<'_>| has_same_content(*index, applied);
+            findings.add_probe(end_ms, probe, &pool.verifier.get_parameters(), compare);
         })
         .await?;
-        for (index, findings) in open_findings.into_iter().enumerate() {
-            findings.map_or(Ok(()), |findings| visit(index, findings.into_result()))?;
+
+        let (mut queries, mut positions) = (Vec::new(), Vec::new());
+        for (position, (index, findings)) in open_payments.iter_mut().enumerate() {
+            let (payment, evidence) = (&payments[*index], &mut findings.evidence);
+            evidence.has_undecided_body |= payment.searched_expiries_ms.iter().any(|time_ms| {
+                let (deadline_ms, state) = (Some(*time_ms), BodyState::Unknown);
+                deadline_ms > tip_ms && evidence.is_body_open(&BodyEvidence { deadline_ms, state })
+            });
+            queries.extend(findings.list_statement_queries(payment.key.key, now_ms, tip_ms));
+            positions.resize(queries.len(), position);
+        }
+        let is_absent = prove_absences(self, &queries).await?;
+        for index in (0..queries.len()).filter(|index| is_absent[*index]) {
+            (open_payments[positions[index]].1).add_absence(queries[index].deadline_ms);
         }
         Ok(())
     }
 
-    /// Waits for a slot that is stamped after the call, and for `PROBE_RETRY_SLOTS` further ones.
-    /// Returns `false` if the chain is halted, or the listed validators lag by more than `read_timeout`.
-    async fn wait_for_retry_slots(&self) -> Result<bool, Error> {
+    /// Waits for a slot that is stamped after the call and for `PROBE_RETRY_SLOTS` further ones, and returns
+    /// their latest timestamp. Returns `None` in a halt, or if the listed validators lag by more than `read_timeout`.
+    async fn wait_for_retry_slots(&self) -> Result<Option<u64>, Error> {
         let slot_interval =
             Duration::from_millis(self.pool.verifier.get_parameters().slot_interval_ms);
         let (started_at, start_ms) = (Instant::now(), get_unix_time_ms());
         let (mut highest_slot, mut advanced_at, mut last_slot) = (Slot(0), started_at, None);
+        let mut latest_ms = 0;
         loop {
             let retry_deadline = advanced_at.checked_add(self.pool.read_timeout);
             let tip = find_tip(&self.pool, get_unix_time_ms(), retry_deadline).await?;
             if tip.slot > highest_slot {
                 (highest_slot, advanced_at) = (tip.slot, Instant::now());
             }
+            latest_ms = latest_ms.max(tip.timestamp_ms);
             if tip.timestamp_ms > start_ms {
                 last_slot.get_or_insert(tip.slot + u64::from(PROBE_RETRY_SLOTS));
             }
             if last_slot.is_some_and(|slot| highest_slot >= slot) {
-                return Ok(true);
+                return Ok(Some(latest_ms));
             }
             if advanced_at.elapsed() >= slot_interval + HALT_TIMEOUT
                 || last_slot.is_none()
                     && started_at.elapsed() >= self.pool.read_timeout.max(HALT_TIMEOUT)
             {
-                return Ok(false);
+                return Ok(None);
             }
             sleep(slot_interval).await;
         }

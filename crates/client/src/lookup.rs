@@ -137,12 +137,10 @@ impl MergedLookup {
 
 /// Asks one validator, then up to f more about the keys that it did not prove, so that no faulty one can hide a transfer.
 /// About a deadline that has passed it asks all others, since a validator that lags has no proof yet.
-/// With `asks_all` it does so about every key, since a pending transfer is on only one validator.
 /// It adds those that time out to `hung_endpoints`, and does not wait for them again, unless they then answer.
 pub(crate) async fn look_up_keys(
     pool: &Pool,
     keys: &[LookupKey],
-    asks_all: bool,
     hung_endpoints: &Mutex<Vec<EndpointIndex>>,
 ) -> Result<Vec<MergedLookup>, Error> {
     pool.synchronize_configuration().await;
@@ -151,18 +149,7 @@ pub(crate) async fn look_up_keys(
     let read = |endpoint, part| request_lookups(pool, endpoint, part);
     while let Some((first, part, lookups)) = parts.read_next(pool, read).await? {
         let timeout = pool.scale_timeout(timeout);
-        merged.extend(
-            ask_others(
-                pool,
-                part,
-                first,
-                lookups,
-                timeout,
-                asks_all,
-                hung_endpoints,
-            )
-            .await,
-        );
+        merged.extend(ask_others(pool, part, first, lookups, timeout, hung_endpoints).await);
     }
     Ok(merged)
 }
@@ -174,7 +161,6 @@ async fn ask_others(
     first: EndpointIndex,
     mut lookups: Vec<MergedLookup>,
     timeout: Duration,
-    asks_all: bool,
     hung_endpoints: &Mutex<Vec<EndpointIndex>>,
 ) -> Vec<MergedLookup> {
     let open_indices: Vec<_> = (0..keys.len())
@@ -189,15 +175,10 @@ async fn ask_others(
             apply_timeout(timeout, request_lookups(pool, endpoint, &open_keys)).await,
         )
     };
-    // A slow validator may have ended the wait for a renewal's slots, and be the only one that has them.
-    let is_required = |endpoint: EndpointIndex| asks_all && pool.is_slow.lock()[endpoint];
-    let ask_endpoint = |endpoint| match is_required(endpoint) {
-        true => ask_within(endpoint, timeout.max(pool.read_timeout)),
-        false => ask_within(endpoint, timeout),
-    };
+    let ask_endpoint = |endpoint| ask_within(endpoint, timeout);
     let mut late_endpoints = Vec::new();
     let mut alternatives = (pool.list_alternatives(first).into_iter())
-        .filter(|endpoint| is_required(*endpoint) || !hung_endpoints.lock().contains(endpoint));
+        .filter(|endpoint| !hung_endpoints.lock().contains(endpoint));
     let mut requests: FuturesUnordered<_> = alternatives
         .by_ref()
         .take(missing_count + missing_count.div_ceil(2))
@@ -208,9 +189,9 @@ async fn ask_others(
         let deadline_ms = AbsenceClaim::from(*key).get_deadline_ms(&parameters);
         deadline_ms.is_some_and(|deadline_ms| deadline_ms < now_ms)
     };
-    while (keys.iter().zip(&lookups)).any(|(key, lookup)| {
-        !lookup.is_proved && (missing_count > 0 || asks_all || is_provable(key))
-    }) {
+    while (keys.iter().zip(&lookups))
+        .any(|(key, lookup)| !lookup.is_proved && (missing_count > 0 || is_provable(key)))
+    {
         if missing_count == 0 {
             requests.extend(alternatives.by_ref().map(ask_endpoint));
         }
@@ -229,7 +210,6 @@ async fn ask_others(
                 if matches!(error, RequestError::Timeout(_)) {
                     hung_endpoints.lock().push(endpoint);
                     late_endpoints.push(endpoint);
-                    pool.is_slow.lock()[endpoint] &= !asks_all;
                 }
                 requests.extend(alternatives.next().map(ask_endpoint));
             }
@@ -237,7 +217,7 @@ async fn ask_others(
     }
     // No current validator is without an answer for a deadline that has passed. So if those that
     // answered are, the only current one may be among those that timed out.
-    let settled_ms = now_ms.saturating_sub(REQUEST_TIMEOUT.as_millis() as u64);
+    let settled_ms = get_unix_time_ms().saturating_sub(REQUEST_TIMEOUT.as_millis() as u64);
     let has_only_lagging_answers = |(key, lookup): (&LookupKey, &MergedLookup)| {
         let deadline_ms = AbsenceClaim::from(*key).get_deadline_ms(&parameters);
         deadline_ms.is_some_and(|deadline_ms| deadline_ms < settled_ms)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use delmora_types::{AbsenceClaim, Parameters, Transfer, TransferKey, TransferRef};
 
 use crate::lookup::MergedLookup;
-use crate::statement_absences::{ListedUses, StatementQuery};
+use crate::statement_absences::StatementQuery;
 use crate::verdict::{BodyEvidence, BodyState, Evidence, IdUse, PaymentStatus, decide_status};
 use crate::{Finality, Lookup, LookupKey};
 
@@ -35,7 +35,7 @@ pub struct PaymentResult {
     pub applied: Option<(Transfer, Box<Finality>)>,
     /// The id's further proved uses, oldest first. The payment may be any of them under another date.
     pub other_uses: Vec<Transfer>,
-    /// Whether a searched window has neither a use nor a proof of absence, so `other_uses` may lack one.
+    /// Whether `other_uses` may lack a use, because a window has no proof or a later body may be pending.
     pub has_unanswered_window: bool,
     /// The cause of [`PaymentStatus::Indeterminate`].
     pub reason: String,
@@ -129,10 +129,8 @@ pub(crate) struct Findings {
     pub evidence: Evidence,
     /// The proofs of `evidence.uses`.
     uses: Vec<(Transfer, Box<Finality>)>,
-    /// The debtor's statement about the id, if it was read.
-    pub listed_uses: Option<ListedUses>,
-    /// See [`PaymentResult::has_unanswered_window`].
-    pub has_unanswered_window: bool,
+    /// The windows whose probes got no proof.
+    unproved_windows: Vec<BodyEvidence>,
     /// The last explanation of a missing proof.
     reason: String,
 }
@@ -160,8 +158,7 @@ impl Findings {
                 reuses_ids: payment.reuses_ids,
             },
             uses: Vec::new(),
-            listed_uses: None,
-            has_unanswered_window: false,
+            unproved_windows: Vec::new(),
             reason: String::new(),
         }
     }
@@ -201,10 +198,47 @@ impl Findings {
         }
     }
 
-    /// Returns the query for the open bodies whose deadlines precede `now_ms` and follow a use of `key`.
-    pub fn build_statement_query(&self, key: TransferKey, now_ms: u64) -> Option<StatementQuery> {
+    /// Adds the answer about the window that ends at `end_ms`.
+    pub fn add_probe(
+        &mut self,
+        end_ms: u64,
+        probe: MergedLookup,
+        parameters: &Parameters,
+        has_same_content: impl Fn(TransferRef<'_>) -> bool,
+    ) {
+        if !probe.is_proved {
+            let cause = match probe.state {
+                BodyState::Indeterminate => &probe.reason,
+                _ => "the validators gave no proof",
+            };
+            self.reason =
+                format!("cannot tell whether the id was used under another date: {cause}");
+            self.unproved_windows.push(BodyEvidence {
+                deadline_ms: Some(end_ms),
+                state: probe.state,
+            });
+        }
+        self.add_uses(probe.uses, parameters, has_same_content);
+    }
+
+    /// Iterates over the searched windows that may have a use that is not known.
+    pub fn iter_open_windows(&self) -> impl Iterator<Item = &BodyEvidence> {
+        (self.unproved_windows.iter()).filter(|window| self.evidence.is_body_open(window))
+    }
+
+    /// Returns a query for each open body and window that ends before `now_ms` and after a use of `key`.
+    /// The window that ends at `tip_ms` is the current one.
+    pub fn list_statement_queries(
+        &self,
+        key: TransferKey,
+        now_ms: u64,
+        tip_ms: Option<u64>,
+    ) -> Vec<StatementQuery> {
         let build_query = |body: &BodyEvidence| {
-            let deadline_ms = body.deadline_ms.filter(|time_ms| *time_ms < now_ms)?;
+            let is_current = body.deadline_ms == tip_ms
+                && (self.evidence.iter_open_bodies()).all(|open| open.deadline_ms != tip_ms);
+            let deadline_ms =
+                (body.deadline_ms).filter(|time_ms| is_current || *time_ms < now_ms)?;
             let (use_slot, use_time_ms) = (self.uses.iter())
                 .map(|(_, finality)| (finality.slot, finality.receipt.header.timestamp_ms))
                 .filter(|(_, time_ms)| *time_ms < deadline_ms)
@@ -214,30 +248,29 @@ impl Findings {
                 use_slot,
                 use_time_ms,
                 deadline_ms,
+                is_current,
             })
         };
-        let queries = || self.evidence.iter_open_bodies().filter_map(build_query);
-        Some(StatementQuery {
-            deadline_ms: queries().map(|query| query.deadline_ms).max()?,
-            ..queries().min_by_key(|query| query.use_slot)?
-        })
+        (self.evidence.iter_open_bodies())
+            .chain(self.iter_open_windows())
+            .filter_map(build_query)
+            .collect()
     }
 
-    pub fn add_listed_uses(&mut self, uses: ListedUses, window_ms: u64) {
-        for body in self.evidence.iter_bodies_mut() {
-            if (body.deadline_ms).is_some_and(|time_ms| uses.proves_absence(time_ms, window_ms)) {
+    /// Records that the id has no use in the window that ends at `deadline_ms`.
+    pub fn add_absence(&mut self, deadline_ms: u64) {
+        for body in (self.evidence.iter_bodies_mut()).chain(&mut self.unproved_windows) {
+            if body.deadline_ms == Some(deadline_ms) {
                 body.state = BodyState::Absent;
             }
         }
-        self.listed_uses = Some(uses);
-    }
-
-    pub fn add_uncleared_window(&mut self, cause: &str) {
-        self.evidence.has_uncleared_window = true;
-        self.reason = format!("cannot tell whether the id was used under another date: {cause}");
     }
 
     pub fn into_result(mut self) -> PaymentResult {
+        let has_open_window = self.iter_open_windows().next().is_some();
+        self.evidence.has_uncleared_window = has_open_window;
+        let has_unanswered_window = has_open_window
+            || self.evidence.has_undecided_body && !self.evidence.is_body_open(&self.evidence.own);
         let decision = decide_status(&self.evidence);
         let applied = decision.use_index.map(|index| self.uses.swap_remove(index));
         let applied_slot = applied.as_ref().map(|(_, finality)| finality.slot);
@@ -257,7 +290,7 @@ impl Findings {
             status: decision.status,
             applied,
             other_uses: other_uses.into_values().collect(),
-            has_unanswered_window: self.has_unanswered_window,
+            has_unanswered_window,
             reason,
             blocks_file: decision.blocks_file,
         }

@@ -16,6 +16,7 @@ use crate::error::RequestError;
 use crate::failover::ranking::Ranking;
 use crate::failover::timing::{REQUEST_TIMEOUT, get_read_timeout};
 use crate::failover::{EndpointIndex, Failure, HOME};
+use crate::tip::Tip;
 use crate::tls::TlsClient;
 use crate::{ClientConfig, Error, ProofVerifier};
 
@@ -29,8 +30,8 @@ pub(crate) struct Pool {
     pub read_timeout: Duration,
     /// The endpoint that receives submissions.
     pub active_endpoint: AtomicUsize,
-    /// Whether each endpoint's last proof of its tip took longer than `REQUEST_TIMEOUT`.
-    pub is_slow: Mutex<Vec<bool>>,
+    /// The highest tip that any endpoint has proved.
+    pub highest_tip: Mutex<Tip>,
     /// The failures of reads. They move no submission, since a validator may refuse only reads.
     ranking: Mutex<Ranking>,
     /// How often the timeouts of reads are doubled, because the latest ones needed that.
@@ -79,7 +80,7 @@ impl Pool {
             verifier,
             read_timeout: config.read_timeout,
             active_endpoint: AtomicUsize::new(HOME),
-            is_slow: Mutex::new(vec![false; config.endpoints.len()]),
+            highest_tip: Mutex::default(),
             failures: Mutex::new(vec![None; config.endpoints.len()]),
         })
     }

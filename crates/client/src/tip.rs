@@ -77,18 +77,7 @@ pub(crate) async fn find_tip(
     let slot_interval = Duration::from_millis(pool.verifier.get_parameters().slot_interval_ms);
     let ask_endpoint = async |endpoint: EndpointIndex, delay: Duration, timeout: Duration| {
         sleep(delay).await;
-        // Without a slow validator's answer, the result could fall behind an earlier one.
-        let (sent_at, was_slow) = (Instant::now(), pool.is_slow.lock()[endpoint]);
-        let timeout = match was_slow {
-            true => timeout.max(pool.read_timeout),
-            false => timeout,
-        };
         let result = apply_timeout(timeout, request_tip(pool, endpoint)).await;
-        match result {
-            Ok(_) => pool.is_slow.lock()[endpoint] = sent_at.elapsed() > REQUEST_TIMEOUT,
-            Err(RequestError::Timeout(_)) if was_slow => pool.is_slow.lock()[endpoint] = false,
-            Err(_) => {}
-        }
         (endpoint, result)
     };
     let mut attempts = Attempts::start();
@@ -134,7 +123,12 @@ pub(crate) async fn find_tip(
             }
         }
         match highest {
-            Some(tip) => return Ok(tip),
+            Some(tip) => {
+                // The validator that proved an earlier result may have timed out in this call.
+                let mut highest_tip = pool.highest_tip.lock();
+                *highest_tip = tip.max(*highest_tip);
+                return Ok(*highest_tip);
+            }
             None => attempts.handle_failures(pool, &failures).await?,
         }
     }

@@ -70,7 +70,7 @@ pub(crate) struct Evidence {
     /// Whether a searched window may have a use that is not in `uses`.
     #[serde(default)]
     pub has_uncleared_window: bool,
-    /// Whether the chain produced too few blocks to decide a renewal that another machine may have sent.
+    /// Whether the id may be pending under a later deadline, as in a halt.
     #[serde(default)]
     pub has_undecided_body: bool,
     /// Whether uses before the validity of the first date are ignored.
@@ -142,17 +142,21 @@ impl Evidence {
             || (self.iter_bodies()).any(|body| body.deadline_ms == Some(deadline_ms))
     }
 
-    /// Iterates over the bodies that may have taken effect, or may still do so.
-    pub fn iter_open_bodies(&self) -> impl Iterator<Item = &BodyEvidence> {
-        self.iter_bodies().filter(|body| {
-            !matches!(body.state, BodyState::Absent | BodyState::Skipped)
-                && !self.uses.iter().any(|id_use| id_use.excludes_body(body))
-        })
+    /// Returns whether `body` may still take effect, or may have done so without being in `uses`.
+    pub fn is_body_open(&self, body: &BodyEvidence) -> bool {
+        !matches!(body.state, BodyState::Absent | BodyState::Skipped)
+            && !self.uses.iter().any(|id_use| id_use.excludes_body(body))
     }
 
-    /// Returns whether no body of this payment took effect, and none that was sent still can.
+    pub fn iter_open_bodies(&self) -> impl Iterator<Item = &BodyEvidence> {
+        self.iter_bodies().filter(|body| self.is_body_open(body))
+    }
+
+    /// Returns whether no body of this payment can take effect, and `uses` lacks none that it may be.
     fn is_unpaid(&self) -> bool {
-        !self.has_undecided_body && self.iter_open_bodies().next().is_none()
+        !self.has_undecided_body
+            && !self.has_uncleared_window
+            && self.iter_open_bodies().next().is_none()
     }
 }
 

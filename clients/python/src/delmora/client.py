@@ -22,6 +22,7 @@ from .late_answers import add_late_answers
 from .pool import Pool, UnavailableError
 from .receipt_file import Proof, write_anchored_receipts
 from .response import Answer, Status
+from .statement_absences import prove_absences
 from .transfer import SignedTransfer, Transfer, encode_transfers
 from .verdict import KEY_BYTES, Result, verify_submission
 
@@ -114,19 +115,27 @@ class Client:
         forgotten, so only such a transfer is safe to submit under a date that may be new.
         """
         self._confirm_window()
-        return id_check.check_transfers(self._genesis, self._search_claims, list(transfers))
+        return id_check.check_transfers(self._create_reader(), list(transfers))
 
     def renew_transfers(
-        self, transfers: Iterable[Transfer], expires_at_ms: int, secret_keys: Mapping[int, bytes]
+        self,
+        transfers: Iterable[Transfer],
+        expires_at_ms: int,
+        secret_keys: Mapping[int, bytes],
+        *,
+        reuse_ids: bool = False,
     ) -> list[SignedTransfer | Result]:
         """Sign each transfer again with the later `expires_at_ms`, if it provably expired and its id is unused.
 
         Any other transfer gets the result that prevents that. Repeating the call with the same `transfers` never pays
         twice, whatever `expires_at_ms` is. So keep the expiry of a payment's first submission in them.
+        `reuse_ids` ignores the uses of an id before the window that ends at that expiry.
         """
         self.fetch_configuration()
         check_assumed_window(self._genesis)
-        return id_check.renew_transfers(self._genesis, self._search_claims, list(transfers), expires_at_ms, secret_keys)
+        return id_check.renew_transfers(
+            self._create_reader(), list(transfers), expires_at_ms, secret_keys, reuses_ids=reuse_ids
+        )
 
     def write_receipts(self, file: TextIO, proofs: Iterable[Proof]) -> None:
         """Write and flush the receipts, then append their anchors, which keep them valid under later validator sets.
@@ -141,20 +150,20 @@ class Client:
             self.fetch_configuration()
         check_assumed_window(self._genesis)
 
-    def _search_claims(self, queries: list[bytes]) -> list[MergedLookup]:
-        """The lookups of `id_check`, whose keys without an expiry are the ids of expired payments."""
-        if not queries or len(queries[0]) > KEY_BYTES:
-            return self._look_up_claims(queries)
-        # The other validators may lag, and nothing proves the absence of a renewal.
-        look_up_claims = partial(self._look_up_claims, asks_all=True)
-        find_tip = partial(tip.find_tip, self._pool)
-        wait_for_slots = partial(id_check.wait_for_retry_slots, self._genesis, find_tip, self._pool.timeout_s)
-        return id_check.look_up_renewals(look_up_claims, wait_for_slots, queries)
+    def _create_reader(self) -> id_check.ChainReader:
+        pool = self._pool
+        return id_check.ChainReader(
+            self._genesis,
+            self._look_up_claims,
+            partial(tip.find_tip, pool),
+            partial(prove_absences, pool),
+            pool.timeout_s,
+        )
 
-    def _look_up_claims(self, queries: list[bytes], *, asks_all: bool = False) -> list[MergedLookup]:
+    def _look_up_claims(self, queries: list[bytes]) -> list[MergedLookup]:
         """`queries` are keys, either all with or all without an expiry."""
         path = "/v1/lookups?deadlines=true&" if queries and len(queries[0]) > KEY_BYTES else "/v1/lookups?"
-        look_up_chunk = partial(self._look_up_chunk, path + "receipts=true", asks_all)
+        look_up_chunk = partial(self._look_up_chunk, path + "receipts=true")
         if len(queries) <= CHUNK_SIZE:
             return look_up_chunk(queries)
         # A validator reads a whole block to build a receipt, so each request should cover few slots.
@@ -225,7 +234,7 @@ class Client:
         """Return the slot that one validator states for each query, unverified, or 0."""
         return resolve_items(self._pool, path, queries, b"".join, lambda _item, _endpoint, answer: answer.slot)
 
-    def _look_up_chunk(self, path: str, asks_all: bool, queries: list[bytes]) -> list[MergedLookup]:
+    def _look_up_chunk(self, path: str, queries: list[bytes]) -> list[MergedLookup]:
         genesis, lookups = self._genesis, [MergedLookup() for _ in queries]
 
         def conclude_item(item: int) -> MergedLookup | None:
@@ -238,9 +247,9 @@ class Client:
             # A validator that lags has no proof yet of a deadline that has passed, so all others are asked.
             deadline_ms = compute_claim_deadline_ms(genesis, queries[item])
             is_provable = deadline_ms is not None and deadline_ms < get_time_ms()
-            is_open = asks_all or is_provable or len(lookups[item].endpoints) <= genesis.max_faults
+            is_open = is_provable or len(lookups[item].endpoints) <= genesis.max_faults
             return None if is_open else conclude_item(item)
 
         resolve_items(self._pool, path, queries, b"".join, evaluate_answer, conclude_item=conclude_item)
-        add_late_answers(self._pool, path, queries, lookups, asks_all=asks_all)
+        add_late_answers(self._pool, path, queries, lookups)
         return lookups

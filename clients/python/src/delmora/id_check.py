@@ -2,16 +2,20 @@
 
 The ledger itself skips a body if its id took effect in the window before the body's deadline. Each earlier window is
 covered by a probe: a lookup with an expiry at that window's end, whose proof of absence covers that window.
+
+A payment is reported as unpaid only if every window through a current block has a proved answer.
 """
 
 import time
 from collections.abc import Callable, Mapping
-from dataclasses import replace
+from dataclasses import dataclass, replace
+from itertools import compress
 
 from .deadline import check_deadline, compute_deadline_ms, get_time_ms
 from .findings import Findings, MergedLookup
 from .genesis import Genesis
-from .payment import BodyState, PaymentStatus, decide_status
+from .payment import BodyState, Evidence, PaymentStatus
+from .statement_absences import StatementQuery
 from .tip import Tip
 from .transfer import EncodedBody, SignedTransfer, Transfer, sign_transfers
 from .verdict import KEY_BYTES, Result
@@ -25,131 +29,145 @@ HALT_TIMEOUT_S = 5
 LookUpClaims = Callable[[list[bytes]], list[MergedLookup]]
 
 
-def list_probe_expiries(genesis: Genesis, id: bytes, deadline_ms: int, now_ms: int) -> list[int]:
-    """Cover the windows before the validity, all from `deadline_ms` until a window before `now_ms`, and a UUIDv7's."""
+@dataclass(frozen=True, slots=True)
+class ChainReader:
+    """The verified reads that a search needs."""
+
+    genesis: Genesis
+    look_up_claims: LookUpClaims
+    # It receives its `retry_deadline`.
+    find_tip: Callable[[float], Tip]
+    prove_absences: Callable[[list[StatementQuery]], list[bool]]
+    timeout_s: float
+
+
+def list_probe_expiries(genesis: Genesis, id: bytes, deadline_ms: int, end_ms: int) -> list[int]:
+    """Cover the windows before the validity, all from `deadline_ms` through `end_ms`, and a UUIDv7's."""
     # Protocol version 1 forgets no id, but a validator can withhold the proof of the upgrade.
     window_ms = genesis.deduplication_window_ms
     expiries_ms = [deadline_ms - count * window_ms for count in range(1, PROBED_WINDOW_COUNT + 1)]
     if (implied_ms := compute_deadline_ms(genesis, id, 0)) and implied_ms < expiries_ms[-1]:
         expiries_ms.append(implied_ms)
-    expiries_ms += range(now_ms - window_ms, max(deadline_ms, genesis.genesis_time_ms - 1), -window_ms)
+    expiries_ms += range(end_ms, max(deadline_ms, genesis.genesis_time_ms - 1), -window_ms)
     return [expiry_ms for expiry_ms in expiries_ms if expiry_ms >= genesis.genesis_time_ms]
 
 
-def look_up_probes(genesis: Genesis, look_up_claims: LookUpClaims, claims: list[bytes]) -> list[MergedLookup]:
-    """Repeat each probe that gets no proof: a validator proves no absence of an id that another process has pending."""
-    lookups, slot_interval_s = look_up_claims(claims), genesis.slot_interval_ms / 1000
-    retry_deadline = time.monotonic() + PROBE_RETRY_SLOTS * slot_interval_s
+def look_up_probes(reader: ChainReader, claims: list[bytes], retry_duration_s: float) -> list[MergedLookup]:
+    """Repeat each probe that gets no proof, as before a validator has passed its window or while its id is pending."""
+    lookups, slot_interval_s = reader.look_up_claims(claims), reader.genesis.slot_interval_ms / 1000
+    retry_deadline = time.monotonic() + max(retry_duration_s, PROBE_RETRY_SLOTS * slot_interval_s)
     final_states = (BodyState.ABSENT, BodyState.INDETERMINATE)
     while time.monotonic() < retry_deadline:
         indices = [index for index, lookup in enumerate(lookups) if not (lookup.uses or lookup.state in final_states)]
         if not indices:
             break
         time.sleep(slot_interval_s)
-        for index, lookup in zip(indices, look_up_claims([claims[index] for index in indices]), strict=True):
+        for index, lookup in zip(indices, reader.look_up_claims([claims[index] for index in indices]), strict=True):
             lookups[index] = lookup
     return lookups
 
 
-def wait_for_retry_slots(genesis: Genesis, find_tip: Callable[[float], Tip], timeout_s: float) -> bool:
-    """Wait for a slot that is stamped after the call, and for PROBE_RETRY_SLOTS further ones.
+def wait_for_retry_slots(genesis: Genesis, find_tip: Callable[[float], Tip], timeout_s: float) -> int | None:
+    """Wait for a slot that is stamped after the call and PROBE_RETRY_SLOTS further ones. Return their latest timestamp.
 
-    Return False if the chain is halted, or the listed validators lag by more than `timeout_s`.
-    `find_tip` receives its `retry_deadline`.
+    Return None if the chain is halted, or the listed validators lag by more than `timeout_s`.
     """
     slot_interval_s, started_at, start_ms = genesis.slot_interval_ms / 1000, time.monotonic(), get_time_ms()
-    highest_slot, advanced_at, last_slot = 0, started_at, None
+    highest_slot, advanced_at, last_slot, latest_ms = 0, started_at, None, 0
     while True:
         tip, now = find_tip(advanced_at + timeout_s), time.monotonic()
         if tip.slot > highest_slot:
             highest_slot, advanced_at = tip.slot, now
+        latest_ms = max(latest_ms, tip.timestamp_ms)
         if last_slot is None and tip.timestamp_ms > start_ms:
             last_slot = tip.slot + PROBE_RETRY_SLOTS
         if last_slot is not None and highest_slot >= last_slot:
-            return True
+            return latest_ms
         is_lagging = last_slot is None and now - started_at >= max(timeout_s, HALT_TIMEOUT_S)
         if is_lagging or now - advanced_at >= slot_interval_s + HALT_TIMEOUT_S:
-            return False
+            return None
         time.sleep(slot_interval_s)
 
 
-def look_up_renewals(
-    look_up_claims: LookUpClaims, wait_for_slots: Callable[[], bool], keys: list[bytes]
-) -> list[MergedLookup]:
-    """Look up the ids of expired payments, once the chain has had the blocks to decide another machine's renewal.
+def search_other_uses(reader: ChainReader, open_findings: list[Findings]) -> None:
+    genesis, now_ms, tip_ms = reader.genesis, get_time_ms(), None
 
-    That may be at a validator that is unlisted or down, so in a halt each id is PENDING. A stated PENDING has no proof.
-    """
-    state = BodyState.UNKNOWN if wait_for_slots() else BodyState.PENDING
-    return [replace(lookup, state=state) for lookup in look_up_claims(keys)]
+    def needs_tip(evidence: Evidence) -> bool:
+        return (evidence.own.deadline_ms or 0) < now_ms or not evidence.is_body_open(evidence.own)
+
+    # A payment that cannot take effect may have been sent under a new date, by another machine and to any validator.
+    # Nothing proves that it has not, so the chain must first have had the blocks to decide it.
+    if any(needs_tip(findings.evidence) for findings in open_findings):
+        tip_ms = wait_for_retry_slots(genesis, reader.find_tip, reader.timeout_s)
+    probes = []
+    for findings in open_findings:
+        evidence, key = findings.evidence, findings.claims[0][:KEY_BYTES]
+        first_ms, end_ms = evidence.list_bodies()[0].deadline_ms or 0, tip_ms if needs_tip(evidence) else None
+        evidence.has_undecided_body = end_ms is None
+        # The ledger skips an open body for a use in the last window.
+        end_ms = end_ms or max(now_ms, evidence.own.deadline_ms or 0) - genesis.deduplication_window_ms
+        expiries_ms = list_probe_expiries(genesis, key[4:], first_ms, end_ms)
+        probes += [(findings, key, time_ms) for time_ms in expiries_ms if time_ms > first_ms or not evidence.reuses_ids]
+    claims = [key + time_ms.to_bytes(8) for _, key, time_ms in probes]
+    # The chain advances, so it passes `tip_ms`, although its slots may start late.
+    lookups = look_up_probes(reader, claims, reader.timeout_s if tip_ms else 0)
+    for (findings, _, time_ms), lookup in zip(probes, lookups, strict=True):
+        findings.add_probe(time_ms, lookup)
+
+    queries = [(item, query) for item in open_findings for query in item.list_statement_queries(now_ms, tip_ms)]
+    for findings, query in compress(queries, reader.prove_absences([query for _, query in queries])):
+        findings.add_absence(query.deadline_ms)
 
 
-def collect_findings(
-    genesis: Genesis, look_up_claims: LookUpClaims, payments: list[tuple[Transfer, ...]]
-) -> list[Findings]:
+def collect_findings(reader: ChainReader, payments: list[tuple[Transfer, ...]], *, reuses_ids: bool) -> list[Findings]:
     """Look up the bodies of each payment, starting with that of its first date, and search its id's other uses."""
-    all_findings = []
+    genesis, all_findings = reader.genesis, []
     for transfers in payments:
         bodies = [EncodedBody(transfer.encode()) for transfer in transfers]
         for transfer in transfers:
             transfer.require_deadline_ms(genesis)
         all_findings.append(Findings(genesis, [body.get_claim() for body in bodies], bodies[0]))
+        all_findings[-1].evidence.reuses_ids = reuses_ids
     open_findings = all_findings
     for index in range(max(map(len, payments), default=0)):
-        lookups = look_up_claims([findings.claims[index] for findings in open_findings])
+        lookups = reader.look_up_claims([findings.claims[index] for findings in open_findings])
         for findings, lookup in zip(open_findings, lookups, strict=True):
             # Before the deadline no history is read, so this status must not stop a payment.
             deadline_ms = findings.evidence.list_bodies()[index].deadline_ms or 0
             if lookup.state == BodyState.INDETERMINATE and deadline_ms > get_time_ms():
                 lookup.state = BodyState.UNKNOWN
             findings.add_body_lookup(index, lookup)
-        open_findings = [item for item in open_findings if decide_status(item.evidence)[0] != PaymentStatus.FINALIZED]
+        open_findings = [item for item in open_findings if item.decide_status()[0] != PaymentStatus.FINALIZED]
 
     # After a use under another deadline the search goes on, since a further one may be this payment.
-    open_findings = [item for item in open_findings if decide_status(item.evidence)[0] != PaymentStatus.CONFLICT]
-    # A proof of absence ends a lookup, so one validator could hide a renewal in the current window, which has none yet.
-    expired = [findings for findings in open_findings if findings.evidence.own.state == BodyState.ABSENT]
-    for findings, lookup in zip(expired, look_up_claims([item.claims[0][:KEY_BYTES] for item in expired]), strict=True):
-        findings.add_uses(lookup)
-        findings.evidence.has_undecided_body = lookup.state == BodyState.PENDING
-    now_ms, probes = get_time_ms(), list[tuple[Findings, bytes]]()
-    for findings in open_findings:
-        key, deadlines_ms = (
-            findings.claims[0][:KEY_BYTES],
-            [body.deadline_ms or 0 for body in findings.evidence.list_bodies()],
-        )
-        expiries_ms = list_probe_expiries(genesis, key[4:], deadlines_ms[0], max(now_ms, deadlines_ms[-1]))
-        probes += [(findings, key + expiry_ms.to_bytes(8)) for expiry_ms in expiries_ms]
-    probe_lookups = look_up_probes(genesis, look_up_claims, [claim for _, claim in probes])
-    for (findings, _), lookup in zip(probes, probe_lookups, strict=True):
-        findings.add_uses(lookup)
-        if lookup.state != BodyState.ABSENT:
-            findings.add_uncleared_window(lookup.reason or "the validators gave no proof")
+    search_other_uses(reader, [item for item in open_findings if item.decide_status()[0] != PaymentStatus.CONFLICT])
     return all_findings
 
 
-def check_transfers(genesis: Genesis, look_up_claims: LookUpClaims, transfers: list[Transfer]) -> list[Result]:
+def check_transfers(reader: ChainReader, transfers: list[Transfer]) -> list[Result]:
     """Implements `Client.check_transfers`."""
-    all_findings = collect_findings(genesis, look_up_claims, [(transfer,) for transfer in transfers])
+    all_findings = collect_findings(reader, [(transfer,) for transfer in transfers], reuses_ids=False)
     return [findings.build_result() for findings in all_findings]
 
 
 def renew_transfers(
-    genesis: Genesis,
-    look_up_claims: LookUpClaims,
+    reader: ChainReader,
     transfers: list[Transfer],
     expires_at_ms: int,
     secret_keys: Mapping[int, bytes],
+    *,
+    reuses_ids: bool,
 ) -> list[SignedTransfer | Result]:
     """Implements `Client.renew_transfers`."""
+    genesis = reader.genesis
     check_deadline(genesis, expires_at_ms)
     renewed = [replace(transfer, expires_at_ms=expires_at_ms) for transfer in transfers]
-    all_findings = collect_findings(genesis, look_up_claims, list(zip(transfers, renewed, strict=True)))
+    all_findings = collect_findings(reader, list(zip(transfers, renewed, strict=True)), reuses_ids=reuses_ids)
     results: list[SignedTransfer | Result] = [findings.build_result() for findings in all_findings]
     payable = {
         index: renewed[index]
         for index, findings in enumerate(all_findings)
-        if decide_status(findings.evidence)[0] in (PaymentStatus.UNKNOWN, PaymentStatus.PENDING)
+        if findings.decide_status()[0] in (PaymentStatus.UNKNOWN, PaymentStatus.PENDING)
     }
     for index, signed in zip(payable, sign_transfers(genesis, payable.values(), secret_keys), strict=True):
         results[index] = signed

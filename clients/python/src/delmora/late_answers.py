@@ -12,20 +12,14 @@ from .response import Answer, decode_answers
 from .sockets import WaitBudget
 
 
-def add_late_answers(
-    pool: Pool, path: str, claims: list[bytes], lookups: list[MergedLookup], *, asks_all: bool
-) -> None:
+def add_late_answers(pool: Pool, path: str, claims: list[bytes], lookups: list[MergedLookup]) -> None:
     """Ask the endpoints without an answer again, with all of `timeout_s`, about the deadlines that have passed.
 
     No current validator is without an answer for those, so the only current one may be among these endpoints.
-    With `asks_all` it asks `pool.slow_endpoints` about every claim without a use instead: one of them may have ended
-    the wait for a renewal's slots, and be the only one that has them.
     """
     genesis, settled_ms = pool.genesis, get_time_ms() - 1000 * SILENCE_TIMEOUT_S
 
     def has_only_lagging_answers(index: int) -> bool:
-        if asks_all:
-            return not lookups[index].uses
         if lookups[index].state != BodyState.UNKNOWN or lookups[index].uses:
             return False
         deadline_ms = compute_claim_deadline_ms(genesis, claims[index])
@@ -33,8 +27,6 @@ def add_late_answers(
 
     indices = list(filter(has_only_lagging_answers, range(len(claims))))
     endpoints = {item for index in indices for item in range(len(pool.urls)) if item not in lookups[index].endpoints}
-    if asks_all:
-        endpoints &= pool.slow_endpoints
     body, responses = b"".join(claims[index] for index in indices), SimpleQueue[tuple[int, list[Answer]]]()
 
     def ask_endpoint(endpoint: int) -> None:
@@ -53,8 +45,6 @@ def add_late_answers(
         endpoint, answers = responses.get()
         if answers:
             pool.synchronize_configuration()
-        elif asks_all:
-            pool.slow_endpoints.discard(endpoint)
         with suppress(*VALIDATOR_ERRORS):
             for index, answer in zip(indices, answers, strict=False):
                 lookups[index].add_answer(genesis, claims[index], endpoint, answer)

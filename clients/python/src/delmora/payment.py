@@ -69,19 +69,27 @@ class Evidence:
     uses: list[IdUse] = field(default_factory=list)
     # Whether a searched window may have a use that is not in `uses`.
     has_uncleared_window: bool = False
-    # Whether the chain produced too few blocks to decide a renewal that another machine may have sent.
+    # Whether the id may be pending under a later deadline, as in a halt.
     has_undecided_body: bool = False
+    # Whether uses before the validity of the first date are ignored.
+    reuses_ids: bool = False
 
     def list_bodies(self) -> list[BodyEvidence]:
         """Return the bodies, starting with that of the first date."""
         return [self.previous, self.own] if self.previous else [self.own]
 
+    def is_body_open(self, body: BodyEvidence) -> bool:
+        """Return whether `body` may still take effect, or may have done so without being in `uses`."""
+        return body.state != BodyState.ABSENT and not any(use.excludes_body(body) for use in self.uses)
+
 
 def decide_status(evidence: Evidence) -> tuple[PaymentStatus, int | None]:
     """Return the status, and the index of the use on which it rests. No unproved state outranks a receipt."""
-    own, uses, bodies = evidence.own, evidence.uses, evidence.list_bodies()
+    own, bodies = evidence.own, evidence.list_bodies()
+    start_ms = (bodies[0].deadline_ms or 0) if evidence.reuses_ids else 0
+    uses = {index: use for index, use in enumerate(evidence.uses) if use.excluded_deadlines_ms[1] >= start_ms}
     named_ms = [None, *(body.deadline_ms for body in bodies)]
-    if named := [index for index, use in enumerate(uses) if own.deadline_ms is None or use.deadline_ms in named_ms]:
+    if named := [index for index, use in uses.items() if own.deadline_ms is None or use.deadline_ms in named_ms]:
         index = min(named, key=lambda i: (uses[i].deadline_ms != own.deadline_ms, not uses[i].has_same_content))
         if uses[index].has_same_content:
             return PaymentStatus.FINALIZED, index
@@ -90,10 +98,8 @@ def decide_status(evidence: Evidence) -> tuple[PaymentStatus, int | None]:
 
     if uses:
         # The use that is most likely this payment under another date.
-        _, deadline_ms, index = max((use.has_same_content, use.deadline_ms or 0, i) for i, use in enumerate(uses))
-        if evidence.has_undecided_body or not all(
-            body.state == BodyState.ABSENT or any(use.excludes_body(body) for use in uses) for body in bodies
-        ):
+        _, deadline_ms, index = max((use.has_same_content, use.deadline_ms or 0, i) for i, use in uses.items())
+        if evidence.has_undecided_body or evidence.has_uncleared_window or any(map(evidence.is_body_open, bodies)):
             return PaymentStatus.INDETERMINATE, index
         if not uses[index].has_same_content:
             return PaymentStatus.ID_IN_USE, index

@@ -117,8 +117,8 @@ class Pool:
         self._trial_timer, self._return_timer = BackoffTimer(AVOIDANCE_BACKOFF), BackoffTimer(RETURN_BACKOFF)
         # It is above SILENCE_TIMEOUT_S while the latest requests needed that.
         self.silence_timeout_s: float = SILENCE_TIMEOUT_S
-        # The endpoints whose last proof of their tip took longer than SILENCE_TIMEOUT_S.
-        self.slow_endpoints: set[int] = set()
+        # The slot and timestamp of the highest tip that any endpoint has proved.
+        self.highest_tip, self.tip_lock = (0, 0), threading.Lock()
         self.uplink = Uplink()
         # When a submitted transfer last got its result.
         self.resolved_at = -math.inf

@@ -20,6 +20,7 @@ HEAD = struct.Struct(">QQ32s")
 # The slot, its timestamp, the number of transfers and their hash.
 STEP = struct.Struct(">QQI32s")
 STATEMENTS_ROOT = slice(32, 64)
+NEXT_START_MS = slice(SUMMARY_SIZE - 8, SUMMARY_SIZE)
 # The frames between two proofs may be this many times the block size, plus the constant.
 MAX_UNPROVED_BLOCK_COUNT = 128
 MAX_UNPROVED_EXTRA_BYTES = 16 << 20
@@ -41,6 +42,8 @@ class StatementPart:
 
     slots: list[StatementSlot]
     last_slot: int
+    # No later block is stamped before this time.
+    next_start_ms: int = 0
 
 
 def read_entries(frame: Reader) -> tuple[StatementSlot, bytes]:
@@ -63,8 +66,8 @@ def append_step(head: bytes, step: bytes) -> bytes:
 
 
 class StatementStream(FrameStream):
-    # That of the last proved block.
-    timestamp_ms = 0
+    # Those of the last proved block.
+    timestamp_ms = next_start_ms = 0
 
     def _verify_summary(self, frame: Reader) -> tuple[int, bytes]:
         """Return the slot and the summary that the rest of `frame` proves."""
@@ -72,7 +75,7 @@ class StatementStream(FrameStream):
         frame.require_end()
         summary, slot = verify_slot_proof(self._genesis, *proof), proof[0].slot
         require(len(summary) == SUMMARY_SIZE, f"slot {slot} ran protocol version 1, which has no statements")
-        self.timestamp_ms = proof[0].timestamp_ms
+        self.timestamp_ms, self.next_start_ms = proof[0].timestamp_ms, int.from_bytes(summary[NEXT_START_MS])
         return slot, summary
 
     def _read_start_head(self, member: int, from_slot: int, to_slot: int | None) -> bytes:
@@ -118,7 +121,7 @@ class StatementStream(FrameStream):
                 if (last_slot := min(slot, end_slot)) == end_slot:
                     self._verify_end(end_slot)
                 self._add_credit((last_slot + 1 - from_slot) * self._genesis.slot_interval_ms / 1000)
-                yield StatementPart(slots, last_slot)
+                yield StatementPart(slots, last_slot, self.next_start_ms)
                 from_slot, previous_slot, slots, byte_count = last_slot + 1, slot, [], 0
                 continue
             if tag == ENTRIES_FRAME:

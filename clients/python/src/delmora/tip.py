@@ -45,19 +45,15 @@ def poll_tip(
     """Report the tips and failures of `endpoint`. Its next blocks can end the wait for an endpoint that hangs."""
     timeout_s = pool.silence_timeout_s
     while not is_done.is_set():
-        known_number, sent_at = pool.genesis.configuration.number, time.monotonic()
-        # Without a slow validator's answer, the result could fall behind an earlier one.
-        was_slow = endpoint in pool.slow_endpoints
+        known_number = pool.genesis.configuration.number
         try:
             try:
-                tip = fetch_certified_tip(pool, endpoint, max(timeout_s, pool.timeout_s) if was_slow else timeout_s)
+                tip = fetch_certified_tip(pool, endpoint, timeout_s)
             except VALIDATOR_ERRORS as error:
                 if pool.explain_failure(endpoint, error, known_number):
                     continue
                 raise
         except Exception as error:
-            if was_slow and isinstance(error, httpx.TimeoutException):
-                pool.slow_endpoints.discard(endpoint)
             remaining_s = retry_deadline - time.monotonic()
             if remaining_s > 0 and isinstance(error, httpx.TimeoutException):
                 timeout_s = min(timeout_s * (1 << MAX_DOUBLINGS_PER_STEP), remaining_s)
@@ -67,10 +63,6 @@ def poll_tip(
                 return
             is_done.wait(SILENCE_TIMEOUT_S)
             continue
-        if time.monotonic() - sent_at > SILENCE_TIMEOUT_S:
-            pool.slow_endpoints.add(endpoint)
-        else:
-            pool.slow_endpoints.discard(endpoint)
         answers.put((endpoint, tip))
         is_done.wait(pool.genesis.slot_interval_ms / 2000)
 
@@ -105,6 +97,9 @@ def find_tip(pool: Pool, retry_deadline: float = -math.inf) -> Tip:
         finally:
             is_done.set()
         if highest:
-            return highest
+            # The validator that proved an earlier result may have timed out in this call.
+            with pool.tip_lock:
+                pool.highest_tip = max(pool.highest_tip, highest)
+                return Tip(*pool.highest_tip)
         failures.check_timeout()
         failures.wait_for_retry(pool.preferred_endpoint)

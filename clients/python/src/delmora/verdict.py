@@ -20,7 +20,8 @@ class Result:
     """`transfer` and `receipt` are present, and verified, exactly if `status` is FINALIZED.
 
     `transfer` is the body that took effect. It has the submitted deadline, or an `expires_at_ms` of 0.
-    `other_use` proves that the id took effect under another deadline. DUPLICATE has it, and INDETERMINATE can.
+    `other_use` proves that the id took effect under another deadline. DUPLICATE has it, and CONFLICT and
+    INDETERMINATE can.
     """
 
     status: Status

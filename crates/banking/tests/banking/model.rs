@@ -1,6 +1,8 @@
 //! Seeded sequences of dates, renewals, repeats, edits, halts and faulty validators, for payments that
 //! share one id. The windows pass in real time, and no assertion depends on a command's speed.
 
+mod advice;
+
 use std::collections::HashMap;
 use std::mem::replace;
 use std::time::Duration;
@@ -76,7 +78,12 @@ impl Model {
     }
 
     fn parse_rows(&self, amount_minor: u64, date_ms: u64) -> Vec<Row> {
-        let text = format!("id,creditor_member,amount_minor,currency\nA,1,{amount_minor},EUR\n");
+        self.parse_reference_rows("A", amount_minor, date_ms)
+    }
+
+    fn parse_reference_rows(&self, reference: &str, amount_minor: u64, date_ms: u64) -> Vec<Row> {
+        let text =
+            format!("id,creditor_member,amount_minor,currency\n{reference},1,{amount_minor},EUR\n");
         let options = InputOptions {
             date_ms: Some(date_ms),
             ..get_default_options()

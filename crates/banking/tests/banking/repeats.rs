@@ -1,5 +1,7 @@
 //! Repeated and re-dated files on a mock chain whose timestamps cross deduplication windows.
 
+mod other_uses;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
