@@ -1,19 +1,22 @@
-# KB4: the libraries pay an id again under a new date
+# KB4: the libraries paid an id again under a new date
 
-A model tester submitted one id with two dates, over a window apart, through each library's plain submission. Both were paid. **This is open.**
+A model tester submitted one id with two dates, over a window apart, through each library's plain submission. Both were paid.
 
-The ledger remembers an id for one window, and a plain submission signs the deadline that it is given. Three fixes were considered:
+**Cause.** The ledger remembers an id for one window, and only `check_transfers` and `renew_transfers` searched the earlier ones.
 
-| Option | Result |
+**Fix.** Both libraries now probe the three windows before a transfer's validity before they send it. They send it if the id has no use there, or if a proof already decides the transfer, so a repeat still gets its receipt.
+Beside a use it is `Indeterminate`, since another process may have sent the same bytes. Without an answer it is not sent. A UUIDv7 whose time is within the validity did not exist earlier, and is sent at once.
+
+A recurring payment under one reference has the same bytes as a mistaken new date. That was first taken to mean that no fix exists. It only means that the caller has to say which it is, and the default was the unsafe one.
+`ClientConfig::reuses_ids` and Python's `reuse_ids` now say so, like `--reuse-ids`. The commands set it after their own search, and the load generator because it generates its ids.
+
+| Rejected | Why |
 |---|---|
-| Search before each submission | Three history queries for each transfer at every validator, unless the bank lists `f + 1`. KB3 has the measured cost. Beyond the horizon it still pays |
-| Search only for ids that are not UUIDv7 | Those are the banks' references, so the same cost |
-| Remember ids in the client | It grows without bound, and fails on another machine |
+| Calling `check_transfers` | It also looks up each new transfer at `f + 1` validators, so one hung validator would delay every payment |
+| Remembering ids in the client | It grows without bound, and fails on another machine |
+| Searching beyond the horizon, as in KB5 | A stream of single transfers would make 122 probes for each transfer and year |
 
-Within the window, the second date is now a `Duplicate` instead of a false confirmation (KB40). The default id, a UUIDv7 without an expiry, has only one deadline. `check_transfers` and `renew_transfers` make the search.
+**Tests.** `a_plain_submission_under_a_new_date_does_not_pay_an_id_again`, in both languages, and `only_a_new_uuid_v7_is_sent_without_an_answer_about_earlier_windows`.
 
-`a_plain_submission_under_a_new_date_does_not_pay_an_id_again` shows the bug, and is expected to fail. The tester's script still shows it.
-
-**Why it stays open.** A plain submission receives only signed bytes. The bytes of a mistaken new date equal those of a recurring payment under one reference, which the protocol defines as a new payment, and which `--reuse-ids` sends through this same call.
-Whatever the search finds, refusing one refuses the other. So a fix is possible only by withdrawing that rule, which breaks programs that rely on it, and then only up to the horizon (KB5).
-The commands' record of sent ids (KB5) cannot serve either: it would refuse the same recurring payments, and a library client need not have a directory.
+**Cost.** On a chain that is older than one window, a transfer with a reference or a random id waits for one more round of requests, and for 2 s more when that goes to a hung validator.
+The search has the [limits of the commands](../../docs/client-speed.md#on-an-old-chain): at the full load, with history in a cold store, 80 to 140 such transfers a second (calculated). A bank that needs more uses UUIDv7 ids or the option. The benchmarks do not include the search.

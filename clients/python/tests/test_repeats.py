@@ -140,6 +140,25 @@ def test_only_an_expired_transfer_gets_a_new_date(short_window_devnet):
         assert verify_claim(genesis, replay, first.transfer.get_claim()).status == Status.FINALIZED
 
 
+def test_a_plain_submission_under_a_new_date_does_not_pay_an_id_again(short_window_devnet):
+    devnet, window_ms = short_window_devnet, short_window_devnet.genesis.deduplication_window_ms
+
+    def sign_reference(reference: str) -> SignedTransfer:
+        return devnet.sign_transfer(id=derive_transfer_id(reference), expires_at_ms=get_time_ms() + window_ms * 7 // 8)
+
+    with Client(devnet.genesis, devnet.urls) as client:
+        paid, receipt = client.submit_transfers([sign_reference("A")])[0].get_proof()
+        end_ms = receipt.header.timestamp_ms + window_ms + 1000
+        next(block for block in client.follow_blocks() if block.header.timestamp_ms > end_ms)
+        redated = sign_reference("A")
+        refused, unused = client.submit_transfers([redated, sign_reference("B")])
+        assert (refused.status, unused.status) == (Status.INDETERMINATE, Status.FINALIZED)
+        assert refused.other_use[0] == paid
+        assert client.look_up_transfers(0, [paid.id], expires_at_ms=redated.expires_at_ms)[0].transfer is None
+        for reuse_ids in (True, False):
+            assert client.submit_transfers([redated], reuse_ids=reuse_ids)[0].transfer == redated
+
+
 def test_an_expired_transfer_is_open_only_in_a_halt(devnet, start_proxy, monkeypatch):
     def state_pending(path):
         body = (1).to_bytes(4) + bytes([Status.PENDING.value]) + bytes(19)

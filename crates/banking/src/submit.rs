@@ -102,6 +102,8 @@ pub async fn submit_rows(
     let max_pending_bytes = OPEN_CHUNK_COUNT * CHUNK_ROW_COUNT * Transfer::MAX_BYTE_SIZE;
     let client = network.start_client_with(ClientConfig {
         max_pending_bytes,
+        // `select_payable_rows` makes the search.
+        reuses_ids: true,
         ..network.client_config.clone()
     })?;
     let start_slot =

@@ -17,6 +17,7 @@ use crate::failover::timing::{REQUEST_TIMEOUT, RETRY_BACKOFF, get_read_timeout};
 use crate::payment::convert_lookup;
 use crate::pool::Pool;
 use crate::signing::{check_date, check_transfer, compute_dated_deadline_ms, encode_unsigned};
+use crate::submission_check::{list_window_ends, run_checks};
 use crate::submitter::{Callback, Entry, SharedState, Submitter};
 use crate::{
     BlockFollower, ClientConfig, Error, Finality, Lookup, LookupKey, ProofVerifier, Resolution,
@@ -47,6 +48,8 @@ pub struct Client {
     shared: Arc<SharedState>,
     /// Bounded in bytes by `pending_bytes`.
     submissions: mpsc::UnboundedSender<Entry>,
+    /// Leads to `submissions` after a search. It is `None` with [`ClientConfig::reuses_ids`].
+    checks: Option<mpsc::UnboundedSender<Entry>>,
     pending_bytes: Arc<Semaphore>,
     max_pending_bytes: usize,
 }
@@ -63,11 +66,22 @@ impl Client {
         tokio::spawn(
             Submitter::new(pool.clone(), shared.clone(), &config).run_until_closed(receiver),
         );
+        let checks = (!config.reuses_ids).then(|| {
+            let (checks, receiver) = mpsc::unbounded_channel();
+            tokio::spawn(run_checks(
+                pool.clone(),
+                config.submit_timeout,
+                receiver,
+                submissions.clone(),
+            ));
+            checks
+        });
         let max_pending_bytes = config.max_pending_bytes.min(Semaphore::MAX_PERMITS);
         Ok(Self {
             pool,
             shared,
             submissions,
+            checks,
             pending_bytes: Arc::new(Semaphore::new(max_pending_bytes)),
             max_pending_bytes,
         })
@@ -128,6 +142,7 @@ impl Client {
     /// Queues `transfer` at once and returns a future of its outcome. Dropping the future cancels nothing.
     ///
     /// Concurrent submissions share requests. Retries send the same signed bytes, so they never pay twice.
+    /// An id that took effect under another date since [`crate::compute_horizon_ms`] is not paid again.
     pub fn submit_transfer(
         &self,
         transfer: Transfer,
@@ -197,7 +212,8 @@ impl Client {
         secret_key: Option<SecretKey>,
         callback: Callback,
     ) {
-        if let Err(error) = check_transfer(&transfer, &self.get_configuration()) {
+        let configuration = self.get_configuration();
+        if let Err(error) = check_transfer(&transfer, &configuration) {
             return callback(None, Err(error));
         }
         let byte_size = transfer.as_ref().get_charged_size();
@@ -220,9 +236,13 @@ impl Client {
             submitted_at: Instant::now(),
             permit,
         };
-        if let Err(mpsc::error::SendError(entry)) = self.submissions.send(entry) {
-            return (entry.callback)(None, Err(Error::Closed));
+        if let Some(checks) = &self.checks
+            && !list_window_ends((&entry.transfer).into(), configuration.get_parameters())
+                .is_empty()
+        {
+            return entry.send_to(checks);
         }
+        entry.send_to(&self.submissions);
         self.shared.add_unsent_bytes(byte_size);
     }
 

@@ -46,6 +46,10 @@ pub struct ClientConfig {
     pub read_timeout: Duration,
     /// The bound on unresolved transfers, past which submissions end with [`Error::QueueFull`]. Default: 64 MB.
     pub max_pending_bytes: usize,
+    /// Submits without the search for earlier uses, so an id that the ledger has forgotten is paid again
+    /// under a new date. It saves three history lookups for each id that is not a new UUIDv7. Set it for ids
+    /// that recur on purpose or never repeat (`journal/bugs/kb4-plain-submission-pays-a-new-date.md`).
+    pub reuses_ids: bool,
     /// Has no effect.
     pub failover_strategy: FailoverStrategy,
 }
@@ -60,6 +64,7 @@ impl ClientConfig {
             submit_timeout: Duration::from_secs(60),
             read_timeout: Duration::from_secs(30),
             max_pending_bytes: 64_000_000,
+            reuses_ids: false,
             failover_strategy: FailoverStrategy::default(),
         }
     }

@@ -13,7 +13,8 @@ use std::time::Duration;
 use delmora_types::api::{EvidenceVerifier, MAX_KEYS_PER_LOOKUP};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
-    AbsenceClaim, MemberId, Parameters, SecretKey, Slot, Transfer, TransferBody, TransferRef,
+    AbsenceClaim, MemberId, Parameters, SecretKey, Slot, Transfer, TransferBody, TransferKey,
+    TransferRef,
 };
 use tokio::time::{Instant, sleep};
 
@@ -44,12 +45,36 @@ pub fn compute_horizon_ms(deadline_ms: u64, parameters: &Parameters) -> u64 {
         .max(parameters.genesis_time_ms)
 }
 
+/// Returns the descending ends of the windows before the validity of `deadline_ms`: those back to the
+/// horizon, and beyond it those of `searched_ms` and of the deadline that a UUIDv7 implies.
+pub(crate) fn list_earlier_expiries(
+    key: TransferKey,
+    deadline_ms: u64,
+    searched_ms: &[u64],
+    parameters: &Parameters,
+) -> Vec<u64> {
+    // Protocol version 1 forgets no id, but a validator can withhold the proof of the upgrade.
+    let window_ms = parameters.get_deduplication_window_ms();
+    let last_ms = deadline_ms.saturating_sub(PROBED_WINDOW_COUNT * window_ms);
+    let mut expiries_ms = Vec::from_iter(
+        (searched_ms.iter().copied())
+            .chain(key.get_deadline_ms(0, window_ms))
+            .filter(|expiry_ms| *expiry_ms < last_ms)
+            .chain(
+                (1..=PROBED_WINDOW_COUNT)
+                    .map(|count| deadline_ms.saturating_sub(count * window_ms)),
+            )
+            .filter(|expiry_ms| *expiry_ms >= parameters.genesis_time_ms.max(1)),
+    );
+    expiries_ms.sort_unstable_by(|a, b| b.cmp(a));
+    expiries_ms
+}
+
 /// Returns the descending expiries of the probes for `payment`. They cover the windows:
 ///
 /// - since the first deadline, because a renewal can lie in any of them. They end at `tip_ms`, or without
 ///   that one window ago, since the ledger skips a body for a later use;
-/// - unless ids are reused, those before the first validity, back to the horizon, and those of known
-///   earlier dates, such as the deadline that a UUIDv7 implies.
+/// - unless ids are reused, those of [`list_earlier_expiries`].
 fn list_probe_expiries(
     payment: &Payment,
     evidence: &Evidence,
@@ -61,21 +86,19 @@ fn list_probe_expiries(
     let Some((first_ms, own_ms)) = first.deadline_ms.zip(evidence.own.deadline_ms) else {
         return Vec::new();
     };
-    // Protocol version 1 forgets no id, but a validator can withhold the proof of the upgrade.
     let window_ms = parameters.get_deduplication_window_ms();
-    let step_back = |end_ms: u64| move |count: u64| end_ms.checked_sub(count * window_ms);
     let end_ms = tip_ms.unwrap_or(now_ms.max(own_ms).saturating_sub(window_ms));
-    let later = (0..).map_while(step_back(end_ms));
-    let mut expiries_ms = Vec::from_iter(later.take_while(|expiry_ms| *expiry_ms > first_ms));
+    let later_ms = first_ms.saturating_add(1).max(parameters.genesis_time_ms)..=end_ms;
+    let mut expiries_ms = Vec::from_iter(later_ms.rev().step_by(window_ms as usize));
     if !payment.reuses_ids {
-        expiries_ms.extend((1..=PROBED_WINDOW_COUNT).filter_map(step_back(first_ms)));
-        let known = (payment.searched_expiries_ms.iter().copied())
-            .chain(payment.key.key.get_deadline_ms(0, window_ms));
-        let last_ms = first_ms.saturating_sub(PROBED_WINDOW_COUNT * window_ms);
-        expiries_ms.extend(known.filter(|expiry_ms| *expiry_ms < last_ms));
+        let (key, searched_ms) = (payment.key.key, &payment.searched_expiries_ms);
+        expiries_ms.extend(list_earlier_expiries(
+            key,
+            first_ms,
+            searched_ms,
+            parameters,
+        ));
     }
-    expiries_ms.retain(|expiry_ms| *expiry_ms >= parameters.genesis_time_ms.max(1));
-    expiries_ms.sort_unstable_by(|a, b| b.cmp(a));
     expiries_ms
 }
 

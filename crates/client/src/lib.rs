@@ -56,6 +56,7 @@ mod signing;
 mod slots;
 mod statement;
 mod statement_absences;
+mod submission_check;
 mod submit_request;
 mod submitter;
 mod tip;

@@ -222,8 +222,14 @@ impl Findings {
     }
 
     /// Iterates over the searched windows that may have a use that is not known.
-    pub fn iter_open_windows(&self) -> impl Iterator<Item = &BodyEvidence> {
+    fn iter_open_windows(&self) -> impl Iterator<Item = &BodyEvidence> {
         (self.unproved_windows.iter()).filter(|window| self.evidence.is_body_open(window))
+    }
+
+    /// Returns whether the own body can take effect although its id may have another use.
+    pub fn may_pay_again(&self) -> bool {
+        self.evidence.is_body_open(&self.evidence.own)
+            && (!self.uses.is_empty() || self.iter_open_windows().next().is_some())
     }
 
     /// Returns a query for each open body and window that ends before `now_ms` and after a use of `key`.

@@ -38,6 +38,19 @@ pub(crate) struct Entry {
     pub permit: OwnedSemaphorePermit,
 }
 
+impl Entry {
+    pub fn send_to(self, channel: &mpsc::UnboundedSender<Self>) {
+        if let Err(mpsc::error::SendError(entry)) = channel.send(self) {
+            (entry.callback)(None, Err(Error::Closed));
+        }
+    }
+
+    pub fn report_result(self, result: Result<Resolution, Error>) {
+        drop(self.permit);
+        (self.callback)(self.secret_key.is_none().then_some(self.transfer), result);
+    }
+}
+
 /// What the task shares with the client's handles.
 #[derive(Default)]
 pub(crate) struct SharedState {
@@ -169,8 +182,7 @@ impl Submitter {
     fn finish_entry(&mut self, id: TransferId, result: Result<Resolution, Error>) {
         let entry = self.entries.remove(&id).expect("each transfer ends once");
         self.declines.remove(&id);
-        drop(entry.permit);
-        (entry.callback)(entry.secret_key.is_none().then_some(entry.transfer), result);
+        entry.report_result(result);
     }
 
     fn perform_action(&mut self, action: Action) {

@@ -23,6 +23,7 @@ from .pool import Pool, UnavailableError
 from .receipt_file import Proof, write_anchored_receipts
 from .response import Answer, Status
 from .statement_absences import prove_absences
+from .submission_check import find_refusals
 from .transfer import SignedTransfer, Transfer, encode_transfers
 from .verdict import KEY_BYTES, Result, verify_submission
 
@@ -79,8 +80,12 @@ class Client:
     def close(self) -> None:
         self._pool.close()
 
-    def submit_transfers(self, transfers: Iterable[SignedTransfer]) -> list[Result]:
-        """Wait until each transfer is proved FINALIZED, DUPLICATE, CONFLICT or EXPIRED, or is INDETERMINATE."""
+    def submit_transfers(self, transfers: Iterable[SignedTransfer], *, reuse_ids: bool = False) -> list[Result]:
+        """Wait until each transfer is proved FINALIZED, DUPLICATE, CONFLICT or EXPIRED, or is INDETERMINATE.
+
+        It first searches three windows for earlier uses of each id that is not a new UUIDv7. `reuse_ids` omits that, so
+        an id that the ledger has forgotten is paid again (journal/bugs/kb4-plain-submission-pays-a-new-date.md).
+        """
         transfers = list(transfers)
         # Version 1 allowed any expiry, so such a transfer may already have taken effect.
         if self._genesis.configuration.protocol_version > 1:
@@ -88,7 +93,10 @@ class Client:
             check_deadline(self._genesis, max(deadlines_ms, default=0))
         try:
             self._confirm_window()
-            return map_chunks(self._submit_chunk, transfers, SUBMISSION_THREAD_COUNT)
+            refusals = {} if reuse_ids else find_refusals(self._create_reader(), transfers)
+            payable = [transfer for index, transfer in enumerate(transfers) if index not in refusals]
+            results = iter(map_chunks(self._submit_chunk, payable, SUBMISSION_THREAD_COUNT))
+            return [refusals.get(index) or next(results) for index in range(len(transfers))]
         except UnavailableError as error:
             error.transfers = transfers
             raise

@@ -123,6 +123,15 @@ class Findings:
         self.evidence.has_uncleared_window = any(map(self.evidence.is_body_open, self._unproved_windows))
         return decide_status(self.evidence)
 
+    def build_refusal(self) -> Result | None:
+        """Return a result if the own body can take effect although its id may have another use."""
+        if not self.evidence.is_body_open(self.evidence.own):
+            return None
+        if self._uses:
+            detail = ", so this call did not send it; pass reuse_ids=True only if it is a separate payment"
+            return build_other_use(Status.INDETERMINATE, *self._uses[self.decide_status()[1] or 0], detail)
+        return Result(Status.INDETERMINATE, reason=self._reason) if self._unproved_windows else None
+
     def build_result(self) -> Result:
         status, index = self.decide_status()
         if index is None:

@@ -52,8 +52,12 @@ def list_probe_expiries(genesis: Genesis, id: bytes, deadline_ms: int, end_ms: i
     return [expiry_ms for expiry_ms in expiries_ms if expiry_ms >= genesis.genesis_time_ms]
 
 
-def look_up_probes(reader: ChainReader, claims: list[bytes], retry_duration_s: float) -> list[MergedLookup]:
-    """Repeat each probe that gets no proof, as before a validator has passed its window or while its id is pending."""
+def probe_windows(reader: ChainReader, probes: list[tuple[Findings, int]], retry_duration_s: float) -> None:
+    """Add to the findings of each of `probes` the answer about the window that ends at its time.
+
+    A probe without a proof is repeated: none exists before the chain has passed the window, or while the id is pending.
+    """
+    claims = [findings.claims[0][:KEY_BYTES] + end_ms.to_bytes(8) for findings, end_ms in probes]
     lookups, slot_interval_s = reader.look_up_claims(claims), reader.genesis.slot_interval_ms / 1000
     retry_deadline = time.monotonic() + max(retry_duration_s, PROBE_RETRY_SLOTS * slot_interval_s)
     final_states = (BodyState.ABSENT, BodyState.INDETERMINATE)
@@ -64,7 +68,8 @@ def look_up_probes(reader: ChainReader, claims: list[bytes], retry_duration_s: f
         time.sleep(slot_interval_s)
         for index, lookup in zip(indices, reader.look_up_claims([claims[index] for index in indices]), strict=True):
             lookups[index] = lookup
-    return lookups
+    for (findings, end_ms), lookup in zip(probes, lookups, strict=True):
+        findings.add_probe(end_ms, lookup)
 
 
 def wait_for_retry_slots(genesis: Genesis, find_tip: Callable[[float], Tip], timeout_s: float) -> int | None:
@@ -107,12 +112,9 @@ def search_other_uses(reader: ChainReader, open_findings: list[Findings]) -> Non
         # The ledger skips an open body for a use in the last window.
         end_ms = end_ms or max(now_ms, evidence.own.deadline_ms or 0) - genesis.deduplication_window_ms
         expiries_ms = list_probe_expiries(genesis, key[4:], first_ms, end_ms)
-        probes += [(findings, key, time_ms) for time_ms in expiries_ms if time_ms > first_ms or not evidence.reuses_ids]
-    claims = [key + time_ms.to_bytes(8) for _, key, time_ms in probes]
+        probes += [(findings, time_ms) for time_ms in expiries_ms if time_ms > first_ms or not evidence.reuses_ids]
     # The chain advances, so it passes `tip_ms`, although its slots may start late.
-    lookups = look_up_probes(reader, claims, reader.timeout_s if tip_ms else 0)
-    for (findings, _, time_ms), lookup in zip(probes, lookups, strict=True):
-        findings.add_probe(time_ms, lookup)
+    probe_windows(reader, probes, reader.timeout_s if tip_ms else 0)
 
     queries = [(item, query) for item in open_findings for query in item.list_statement_queries(now_ms, tip_ms)]
     for findings, query in compress(queries, reader.prove_absences([query for _, query in queries])):

@@ -1,5 +1,7 @@
+use std::time::Duration;
+
 use delmora_client::mock::Behavior;
-use delmora_client::{Lookup, Renewal, compute_expiry_ms};
+use delmora_client::{Error, Lookup, Renewal, compute_expiry_ms};
 use delmora_types::Parameters;
 use delmora_types::clock::get_unix_time_ms;
 
@@ -158,21 +160,59 @@ async fn no_expiry_is_computed_from_outdated_parameters_or_a_future_date() {
     }
 }
 
-/// A known issue: only `check_transfers` searches the windows that the ledger has forgotten.
 #[tokio::test]
-#[should_panic = "the id is paid again"]
 async fn a_plain_submission_under_a_new_date_does_not_pay_an_id_again() {
     let (network, paid, expires_at_ms) = start_network_with_old_payment().await;
-    let redated = sign_body(
-        &network,
-        &TransferBody {
+    let client = start_client(&network);
+    let build_body = |id| TransferBody {
+        id,
+        expires_at_ms,
+        ..paid.clone()
+    };
+    let (redated, secret_key) = (build_body(paid.id), &network.keys.member_keys[0].secret_key);
+    let (signed, unsigned, unused) = tokio::join!(
+        client.submit_transfer(sign_body(&network, &redated)),
+        client.submit_body(&redated, secret_key),
+        client.submit_body(&build_body([2; 16]), secret_key),
+    );
+    for result in [signed, unsigned] {
+        assert!(
+            matches!(&result, Err(Error::Indeterminate { reason }) if reason.contains("reuses_ids")),
+            "{result:?}"
+        );
+    }
+    expect_finality(unused);
+    assert_eq!(client.look_up_transfer(&redated).await, Ok(Lookup::Unknown));
+
+    let reusing_client = start_client_with(&network, |config| config.reuses_ids = true);
+    let finality = expect_finality(reusing_client.submit_body(&redated, secret_key).await);
+    let repeat = expect_finality(client.submit_body(&redated, secret_key).await);
+    assert_eq!(repeat.slot, finality.slot);
+}
+
+#[tokio::test]
+async fn only_a_new_uuid_v7_is_sent_without_an_answer_about_earlier_windows() {
+    let (network, paid, expires_at_ms) = start_network_with_old_payment().await;
+    let sign_id = |id| {
+        let body = TransferBody {
+            id,
             expires_at_ms,
-            ..paid
-        },
-    );
-    let resolution = start_client(&network).submit_transfer(redated).await;
-    assert!(
-        !matches!(resolution, Ok(Resolution::Finalized(_))),
-        "the id is paid again"
-    );
+            ..paid.clone()
+        };
+        sign_body(&network, &body)
+    };
+    (0..4).for_each(|index| network.set_behavior(index, Behavior::SlowLookups(0)));
+    let client = start_client_with(&network, |config| {
+        config.submit_timeout = Duration::from_millis(300);
+    });
+    let result = client.submit_transfer(sign_id(paid.id)).await;
+    assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
+    assert!((0..4).all(|index| network.count_submissions(index).1 == 0));
+
+    let client = start_client(&network);
+    let withheld = client.submit_transfer(sign_id([2; 16]));
+    let new_id = delmora_client::generate_transfer_id();
+    expect_finality(client.submit_transfer(sign_id(new_id)).await);
+    (0..4).for_each(|index| network.set_behavior(index, Behavior::Honest));
+    expect_finality(withheld.await);
 }

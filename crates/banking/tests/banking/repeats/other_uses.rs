@@ -8,7 +8,7 @@ fn format_file(amount: u64) -> String {
 
 /// A payment of 100 at age 18 excludes the row of 950 at age 17, which is then paid at age 3.
 async fn start_with_redated_row() -> (Fixture, Slot) {
-    let fixture = Fixture::start_empty(4, 100).await;
+    let fixture = Fixture::start_empty(4, 18).await;
     fixture.pay_text(&format_file(100), 18).await;
     let slot = fixture.mock.get_finalized_slot();
     fixture.pay_text(&format_file(950), 3).await;
