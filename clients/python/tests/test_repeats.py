@@ -240,6 +240,23 @@ def test_the_wait_for_a_renewal_starts_at_a_current_slot(monkeypatch, current_sl
     assert (tip_ms is not None, find_tip().slot) == expected
 
 
+def test_a_check_finds_a_use_beyond_the_horizon(devnet, monkeypatch):
+    age_ms = 120 * devnet.genesis.deduplication_window_ms
+    paid = devnet.sign_transfer(id=derive_transfer_id("OLD"), expires_at_ms=get_time_ms() + 600_000)
+    with Client(devnet.genesis, devnet.urls) as client:
+        used = MergedLookup(uses=[client.submit_transfers([paid])[0].get_proof()])
+    redated = replace(paid.decode_body(), expires_at_ms=paid.expires_at_ms + age_ms)
+    monkeypatch.setattr("delmora.id_check.get_time_ms", lambda: get_time_ms() + age_ms)
+    monkeypatch.setattr("delmora.deadline.get_time_ms", lambda: get_time_ms() + age_ms)
+    lookups = {paid.get_claim(): used, paid.get_key() + redated.expires_at_ms.to_bytes(8): MergedLookup()}
+
+    def look_up_claims(claims):
+        return [lookups.get(claim, MergedLookup(BodyState.ABSENT)) for claim in claims]
+
+    [result] = check_transfers(create_reader(devnet.genesis, look_up_claims), [redated])
+    assert (result.status, result.other_use) == (Status.INDETERMINATE, used.uses[0])
+
+
 def test_a_use_with_other_content_does_not_end_the_search(devnet, monkeypatch):
     other, same = (devnet.sign_transfer(expires_at_ms=get_time_ms() + 600_000) for _ in range(2))
     with Client(devnet.genesis, devnet.urls) as client:

@@ -32,6 +32,8 @@ use crate::{
 
 /// The windows that probes cover. A deadline is at most one window ahead, so they reach this many back.
 const PROBED_WINDOW_COUNT: u64 = 3;
+/// The windows beyond the horizon that one call searches, over all its ids.
+const MAX_OLD_WINDOW_COUNT: usize = 10_000;
 /// A probe without a proof is repeated for this many slots, in which a block decides a pending transfer.
 const PROBE_RETRY_SLOTS: u32 = 8;
 /// The chain counts as halted if a slot is this late.
@@ -100,6 +102,36 @@ fn list_probe_expiries(
         ));
     }
     expiries_ms
+}
+
+/// Returns the windows from the horizon back to genesis, for as many evenly spaced payments as
+/// `MAX_OLD_WINDOW_COUNT` admits. One paid id reveals a file that has a new date.
+fn sample_old_windows(
+    payments: &[Payment],
+    open_payments: &[(usize, Box<Findings>)],
+    parameters: &Parameters,
+) -> Vec<(usize, IdWindows)> {
+    let (window_ms, now_ms) = (parameters.get_deduplication_window_ms(), get_unix_time_ms());
+    let iter_ends = |(_, findings): &(usize, Box<Findings>)| {
+        let evidence = &findings.evidence;
+        let first_ms = (evidence.previous.unwrap_or(evidence.own).deadline_ms)
+            .filter(|_| !evidence.reuses_ids);
+        let last_ms = (first_ms.unwrap_or(0)).saturating_sub((PROBED_WINDOW_COUNT + 1) * window_ms);
+        let ends_ms = parameters.genesis_time_ms.max(1)..=last_ms.min(now_ms);
+        (ends_ms.rev().step_by(window_ms as usize)).take(MAX_OLD_WINDOW_COUNT)
+    };
+    let window_count: usize = (open_payments
+        .iter()
+        .map(|item| iter_ends(item).size_hint().0))
+    .sum();
+    let build_id = |(position, item): (usize, &(usize, _))| {
+        let (key, ends_ms) = (payments[item.0].key.key, iter_ends(item).collect());
+        (position, IdWindows { key, ends_ms })
+    };
+    (open_payments.iter().enumerate())
+        .step_by(window_count.div_ceil(MAX_OLD_WINDOW_COUNT).max(1))
+        .map(build_id)
+        .collect()
 }
 
 /// Calls `visit` once for each of `probes`. One that gets no proof is repeated for `retry_duration`: a
@@ -309,6 +341,14 @@ impl Client {
             let ends_ms = list_probe_expiries(payment, evidence, now_ms, tip_ms, &parameters);
             ids.push((position, IdWindows { key, ends_ms }));
         }
+        // These need no proof, so that a gap in old history stops no payment.
+        let old_ids = sample_old_windows(payments, open_payments, &parameters);
+        visit_windows(pool, old_ids, Duration::ZERO, |position, _, probe| {
+            let (index, findings) = &mut open_payments[position];
+            let compare = |applied: TransferRef<'_>| has_same_content(*index, applied);
+            findings.add_uses(probe.uses, &pool.verifier.get_parameters(), compare);
+        })
+        .await?;
         // The chain advances, so it passes `tip_ms`, although its slots may start late.
         let retry_duration = tip_ms.map_or(Duration::ZERO, |_| pool.read_timeout);
         visit_windows(pool, ids, retry_duration, |position, end_ms, probe| {

@@ -6,6 +6,7 @@ covered by a probe: a lookup with an expiry at that window's end, whose proof of
 A payment is reported as unpaid only if every window through a current block has a proved answer.
 """
 
+import math
 import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
@@ -22,6 +23,8 @@ from .verdict import KEY_BYTES, Result
 
 # A deadline is at most one window ahead, so the probes reach this many windows back.
 PROBED_WINDOW_COUNT = 3
+# The windows beyond the horizon that one call searches, over all its ids.
+MAX_OLD_WINDOW_COUNT = 10_000
 # A probe without a proof is repeated for this many slots, in which a block decides a pending transfer.
 PROBE_RETRY_SLOTS = 8
 # The chain counts as halted if a slot is this late.
@@ -52,12 +55,16 @@ def list_probe_expiries(genesis: Genesis, id: bytes, deadline_ms: int, end_ms: i
     return [expiry_ms for expiry_ms in expiries_ms if expiry_ms >= genesis.genesis_time_ms]
 
 
+def list_claims(probes: list[tuple[Findings, int]]) -> list[bytes]:
+    return [findings.claims[0][:KEY_BYTES] + end_ms.to_bytes(8) for findings, end_ms in probes]
+
+
 def probe_windows(reader: ChainReader, probes: list[tuple[Findings, int]], retry_duration_s: float) -> None:
     """Add to the findings of each of `probes` the answer about the window that ends at its time.
 
     A probe without a proof is repeated: none exists before the chain has passed the window, or while the id is pending.
     """
-    claims = [findings.claims[0][:KEY_BYTES] + end_ms.to_bytes(8) for findings, end_ms in probes]
+    claims = list_claims(probes)
     lookups, slot_interval_s = reader.look_up_claims(claims), reader.genesis.slot_interval_ms / 1000
     retry_deadline = time.monotonic() + max(retry_duration_s, PROBE_RETRY_SLOTS * slot_interval_s)
     final_states = (BodyState.ABSENT, BodyState.INDETERMINATE)
@@ -94,6 +101,25 @@ def wait_for_retry_slots(genesis: Genesis, find_tip: Callable[[float], Tip], tim
         time.sleep(slot_interval_s)
 
 
+def search_old_windows(reader: ChainReader, open_findings: list[Findings]) -> None:
+    """Search from the horizon back to genesis, for as many evenly spaced payments as MAX_OLD_WINDOW_COUNT admits.
+
+    These windows need no proof, so that a gap in old history stops no payment.
+    """
+    window_ms, now_ms = reader.genesis.deduplication_window_ms, get_time_ms()
+
+    def list_ends(evidence: Evidence) -> range:
+        first_ms = 0 if evidence.reuses_ids else evidence.list_bodies()[0].deadline_ms or 0
+        last_ms = min(first_ms - (PROBED_WINDOW_COUNT + 1) * window_ms, now_ms)
+        return range(last_ms, reader.genesis.genesis_time_ms - 1, -window_ms)[:MAX_OLD_WINDOW_COUNT]
+
+    step = math.ceil(sum(len(list_ends(item.evidence)) for item in open_findings) / MAX_OLD_WINDOW_COUNT) or 1
+    probes = [(findings, end_ms) for findings in open_findings[::step] for end_ms in list_ends(findings.evidence)]
+    lookups = reader.look_up_claims(list_claims(probes))
+    for (findings, _), lookup in zip(probes, lookups, strict=True):
+        findings.add_uses(lookup)
+
+
 def search_other_uses(reader: ChainReader, open_findings: list[Findings]) -> None:
     genesis, now_ms, tip_ms = reader.genesis, get_time_ms(), None
 
@@ -113,6 +139,7 @@ def search_other_uses(reader: ChainReader, open_findings: list[Findings]) -> Non
         end_ms = end_ms or max(now_ms, evidence.own.deadline_ms or 0) - genesis.deduplication_window_ms
         expiries_ms = list_probe_expiries(genesis, key[4:], first_ms, end_ms)
         probes += [(findings, time_ms) for time_ms in expiries_ms if time_ms > first_ms or not evidence.reuses_ids]
+    search_old_windows(reader, open_findings)
     # The chain advances, so it passes `tip_ms`, although its slots may start late.
     probe_windows(reader, probes, reader.timeout_s if tip_ms else 0)
 

@@ -21,6 +21,8 @@ use super::*;
 
 const HEADER: &str = "id,creditor_member,amount,currency\n";
 const BATCH_HEADER: &str = "creditor_member,amount,currency\n";
+/// On a chain of this age, only the first of two rows is searched beyond the horizon.
+const SAMPLED_CHAIN_AGE: u64 = 51_000;
 
 /// Ages are in tenths of a deduplication window before `now_ms`.
 struct Fixture {
@@ -251,7 +253,9 @@ async fn the_statuses_of_f_listed_validators_clear_no_id() {
 #[tokio::test]
 async fn a_file_that_this_machine_paid_is_refused_under_a_new_date_beyond_the_horizon() {
     let text = format!("{HEADER}A,1,5,EUR\nB,1,7,EUR");
-    let mut fixture = Fixture::start(&text, 60).await;
+    let mut fixture = Fixture::start_empty(4, SAMPLED_CHAIN_AGE).await;
+    fixture.pay_text(&text, 60).await;
+    fixture.mock.set_lag_ms(0).await;
     let key = |row: &Row| [&0_u32.to_be_bytes()[..], &row.get_key().id].concat();
     let rows = fixture.parse_rows(&text, 60);
     let mut keys = Vec::from_iter(rows.iter().map(key));
@@ -282,8 +286,9 @@ async fn a_file_that_this_machine_paid_is_refused_under_a_new_date_beyond_the_ho
     }
     assert_open_beside_use(&fixture, &fixture.look_up_text(&reordered, 0).await, 2, 60);
 
-    // Without the record the file is a new one, whose submission is recorded in the same format.
+    // A new submission is recorded in the same format.
     std::fs::remove_file(&path).unwrap();
+    fixture.options.reuses_ids = true;
     fixture.options.previous_date_ms = None;
     assert_counts(
         &fixture.submit_text(&text, 0).await.unwrap(),
@@ -325,25 +330,50 @@ async fn an_id_that_this_machine_paid_is_refused_in_another_file_beyond_the_hori
         fixture.now_ms = get_unix_time_ms();
         fixture.options.previous_date_ms = Some(first_date_ms);
     }
-    tokio::time::sleep(Duration::from_millis(5 * window_ms)).await;
+    tokio::time::sleep(Duration::from_millis(6 * window_ms)).await;
     (fixture.now_ms, fixture.options.previous_date_ms) = (get_unix_time_ms(), None);
     let sent_count = fixture.count_sent_transfers();
+    // The sample for the search beyond the horizon omits the second of so many rows.
+    let new_rows = String::from_iter((0..5000).map(|index| format!("N{index},1,5,EUR\n")));
     let summary = fixture
-        .submit_text(&format!("{HEADER}B,1,7,EUR\nC,1,9,EUR"), 0)
+        .submit_text(&format!("{HEADER}C,1,9,EUR\nB,1,7,EUR\n{new_rows}"), 0)
         .await
         .unwrap();
-    assert_eq!(summary.count_unfinalized(), 2, "{summary}");
+    assert_eq!(summary.count_unfinalized(), 5002, "{summary}");
+    assert!(summary.to_string().contains(" in slot "), "{summary}");
     assert_eq!(fixture.count_sent_transfers(), sent_count);
 }
 
-/// A known issue: beyond the horizon, only this machine's record reveals a payment.
+#[tokio::test]
+async fn an_id_that_another_machine_paid_is_refused_beyond_the_horizon() {
+    for (row_count, age) in [(1, 60), (200, 1220)] {
+        let rows = String::from_iter((0..row_count).map(|index| format!("N{index},1,5,EUR\n")));
+        let text = format!("{HEADER}{rows}");
+        let fixture = Fixture::start(&text, age).await;
+        let summary = fixture.submit_text(&text, 0).await.unwrap();
+        assert_eq!(summary.count_unfinalized(), row_count, "{summary}");
+        assert_eq!(fixture.count_sent_transfers(), 0);
+    }
+}
+
+/// A limit: `journal/bugs/kb5-new-date-beyond-the-horizon.md`.
 #[tokio::test]
 #[should_panic = "the id is paid again"]
-async fn an_id_that_another_machine_paid_is_refused_beyond_the_horizon() {
-    let text = format!("{HEADER}A,1,5,EUR");
-    let fixture = Fixture::start(&text, 60).await;
+async fn a_paid_id_outside_the_sample_is_refused_beyond_the_horizon() {
+    let fixture = Fixture::start_empty(4, SAMPLED_CHAIN_AGE).await;
+    fixture.pay_text(&format!("{HEADER}A,1,5,EUR"), 60).await;
+    fixture.mock.set_lag_ms(0).await;
+    let text = format!("{HEADER}B,1,5,EUR\nA,1,5,EUR");
     let summary = fixture.submit_text(&text, 0).await.unwrap();
-    assert_eq!(summary.count_unfinalized(), 1, "the id is paid again");
+    assert_eq!(summary.count_unfinalized(), 2, "the id is paid again");
+}
+
+#[tokio::test]
+async fn an_unedited_row_reveals_an_edited_batch_beyond_the_horizon() {
+    let fixture = Fixture::start(&format!("{BATCH_HEADER}1,5,EUR\n1,7,EUR"), 60).await;
+    let edited = format!("{BATCH_HEADER}1,6,EUR\n1,7,EUR");
+    let summary = fixture.submit_text(&edited, 0).await.unwrap();
+    assert_counts(&summary, &[(Indeterminate, 1), (NotSent, 1)], true);
 }
 
 #[tokio::test]
