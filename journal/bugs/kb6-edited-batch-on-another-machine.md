@@ -4,11 +4,12 @@ A model tester corrected a paid row of a file without ids, and submitted it with
 
 The search of the debtor's statement began at the file's date. It now begins at the horizon, like the search for ids, unless `--reuse-ids` is given.
 
-**What remains.** An original that was paid before the horizon, or that is still pending from another machine, cannot be seen: no proof exists that something is not pending. Rows with ids, or a shared `state_directory`, avoid both.
+It ends eight slots after a current block. Before, an edited file that waited through a halt was sent after the first block, although the original was decided a few blocks later.
+Beyond the horizon, the ids of the unedited rows reveal the batch (KB5).
 
-Test: `an_edited_batch_with_a_new_date_is_refused_without_a_local_record`. The tester's script passes.
+Tests: `an_edited_batch_with_a_new_date_is_refused_without_a_local_record`, `an_edited_batch_is_refused_if_its_original_is_decided_a_few_blocks_after_a_halt`, `an_unedited_row_reveals_an_edited_batch_beyond_the_horizon`. The tester's script passes.
 
-**Cost.** Each new batch reads at least three windows of its debtor's statement, nine days by default. With 603,000 transfers in it, in the set-up of KB3:
+**Cost.** Each new batch waits for those slots, 2 s by default, which the table excludes. It reads at least three windows of its debtor's statement, nine days by default. With 603,000 transfers in it, in the set-up of KB3:
 
 | Client | 1 row | 1,000 rows | 200,000 rows |
 |---|---|---|---|
@@ -17,6 +18,14 @@ Test: `an_edited_batch_with_a_new_date_is_refused_without_a_local_record`. The t
 
 That is about 300,000 transfers of the statement a second. A statement of days, or from a cold store, was not measured.
 
-**Why the rest stays open.** An original that is signed on another machine, and not yet in a block, changes no answer that this machine can request: its ids derive from content that the edited file lacks. The ledger cannot refuse it either, since a body does not name its batch. No fix is possible for that case.
-For the same reason, a paid original can be found only by hashing every transfer of the debtor's statement. From the first slot, that is 4.4 hours for each new batch and year at 150 transfers a second (calculated from the rate above). That is possible, but unusable.
-Waiting eight blocks before the search, as for an expired row (KB47), only moves the race: two machines that start together both wait, find nothing and send.
+**What remains,** without a shared `state_directory`:
+
+- *The original is still undecided after those blocks.* No block has it, and its edited row's id derives from content that this machine lacks. So every proved answer equals that of a run without an original, in which the file must be sent. The ledger cannot refuse it, since a body does not name its batch.
+- *The file has a new date beyond the horizon, and every sampled row is edited.* The original shows only by hashing each transfer of the debtor's statement, and an unread slot may hold it. From the first slot that takes 4.4 hours for each new batch and year at 150 transfers a second (calculated from the rate above), without bound. `an_edited_batch_that_another_machine_paid_is_refused_beyond_the_horizon` is expected to fail.
+
+Both arguments assume that a command sends only its file's rows, under their present ids. The two designs that drop this were rejected:
+
+| Design | Why not |
+|---|---|
+| Ids from the batch and the line number | It changes the ids of paid rows, and a reordered file becomes a conflict or pays twice |
+| A transfer of zero as a lock, whose id derives from the batch | Statements and reconciliations get a transfer that no file has. Its 4 kB cannot list the rows, which distinguishing an edit from an extension needs, and earlier releases take no lock |

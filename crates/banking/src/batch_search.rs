@@ -1,10 +1,11 @@
 //! Finds what the ledger paid for a batch under other ids than the file's, with no local record.
 
 use std::collections::{BTreeSet, HashSet};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use delmora_client::{Client, Lookup, LookupKey, compute_horizon_ms};
-use delmora_types::{MemberId, TransferBody};
+use delmora_client::{Client, Lookup, LookupKey, PROBE_RETRY_SLOTS, compute_horizon_ms};
+use delmora_types::{MemberId, Slot, TransferBody};
 
 use crate::batch_record::EDIT_REMEDY;
 use crate::input::{Row, compute_expiry_ms, iter_content_ids};
@@ -12,6 +13,18 @@ use crate::range::{Range, TimeMs};
 use crate::results::{InvalidInput, OutcomeOpen, describe_content};
 use crate::statement::{StatementReader, list_unsigned_transfers};
 use crate::submit::SubmitOptions;
+
+/// Returns a slot through which blocks have decided the rows that another machine sent before the call.
+async fn wait_for_pending_rows(client: &Client) -> Result<Slot> {
+    let mut slot = client.wait_for_current_slot().await?;
+    let last_slot = slot + u64::from(PROBE_RETRY_SLOTS);
+    let slot_interval_ms = client.get_genesis().get_parameters().slot_interval_ms;
+    while slot < last_slot {
+        tokio::time::sleep(Duration::from_millis(slot_interval_ms)).await;
+        slot = client.wait_for_current_slot().await?;
+    }
+    Ok(slot)
+}
 
 /// Fails if a transfer of `batch_id` that `rows` lack took effect since their horizon, or since their
 /// date if ids are reused.
@@ -22,7 +35,7 @@ pub(crate) async fn check_paid_batch(
     options: &SubmitOptions,
 ) -> Result<()> {
     let finalized_slot =
-        (client.wait_for_current_slot().await).with_context(OutcomeOpen::before_sending)?;
+        (wait_for_pending_rows(client).await).with_context(OutcomeOpen::before_sending)?;
     // Protocol version 1 has no statements.
     let last_version_1_slot = client.get_configuration().get_last_version_1_slot();
     if last_version_1_slot >= finalized_slot {

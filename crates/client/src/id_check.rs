@@ -35,7 +35,7 @@ const PROBED_WINDOW_COUNT: u64 = 3;
 /// The windows beyond the horizon that one call searches, over all its ids.
 const MAX_OLD_WINDOW_COUNT: usize = 10_000;
 /// A probe without a proof is repeated for this many slots, in which a block decides a pending transfer.
-const PROBE_RETRY_SLOTS: u32 = 8;
+pub const PROBE_RETRY_SLOTS: u32 = 8;
 /// The chain counts as halted if a slot is this late.
 const HALT_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -71,7 +71,7 @@ pub use devnet::{Devnet, fetch_genesis};
 pub use error::Error;
 pub use follower::BlockFollower;
 pub use governance::Activation;
-pub use id_check::{Renewal, compute_horizon_ms};
+pub use id_check::{PROBE_RETRY_SLOTS, Renewal, compute_horizon_ms};
 pub use lookup::{Lookup, LookupKey};
 pub use payment::{Payment, PaymentResult};
 pub use proof_verifier::ProofVerifier;

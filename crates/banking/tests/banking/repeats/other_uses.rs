@@ -53,3 +53,40 @@ async fn a_row_is_open_while_this_machine_has_its_id_pending_under_a_later_date(
     assert_counts(&summary, &[(Indeterminate, 1)], true);
     assert!(!summary.details[0].contains("new id"), "{summary}");
 }
+
+#[tokio::test]
+async fn a_separate_payment_of_this_machine_does_not_confirm_a_renewal_to_its_date() {
+    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
+    let summary = fixture.submit_text(&format_file(900), 1).await.unwrap();
+    assert_counts(&summary, &[(Finalized, 1)], false);
+    fixture.options.previous_date_ms = Some(fixture.get_date_ms(60));
+    let text = format_file(900) + "\nB,1,7,EUR";
+    for expected in [Finalized, AlreadyFinalized] {
+        let summary = fixture.submit_text(&text, 1).await.unwrap();
+        assert_counts(&summary, &[(expected, 1), (PaidAfterDate, 1)], false);
+    }
+}
+
+#[tokio::test]
+async fn an_edited_batch_is_refused_if_its_original_is_decided_a_few_blocks_after_a_halt() {
+    let mut fixture = Fixture::start_empty(4, 1).await;
+    fixture.options.batch_id = Some("payroll".into());
+    fixture.mock.set_lag_ms(0).await;
+    fixture.mock.set_halted(true);
+    let rows = fixture.parse_rows(&format!("{BATCH_HEADER}1,5,EUR"), 0);
+    let (body, keys) = (rows[0].unsigned.as_ref().to_body(), &fixture.mock.keys);
+    let original = sign_transfers([body], &keys.genesis, |_| &keys.member_keys[0].secret_key);
+    let original = [original[0].clone().unwrap()];
+    let resume_chain = async {
+        for _ in 0..6 {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            fixture.mock.finalize_with_lags(&[0]);
+        }
+        let resume = async { fixture.mock.set_halted(false) };
+        tokio::join!(fixture.mock.finalize_transfers(&original), resume);
+    };
+    let edited = format!("{BATCH_HEADER}1,6,EUR");
+    let (result, ()) = tokio::join!(fixture.submit_text(&edited, 0), resume_chain);
+    let error = result.unwrap_err();
+    assert!(error.to_string().contains("an edited row"), "{error:#}");
+}
