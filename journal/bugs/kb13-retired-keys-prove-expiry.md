@@ -14,4 +14,18 @@ Retired keys can also sign a false outcome for a transfer that a block of their 
 
 **Cost.** One request to each endpoint a minute. A hung endpoint adds 2 s (2.5 s in Python) to that call, and to the start of each command.
 
-**Remains.** A client can accept a set's signatures for a minute after that set has ended. If no honest endpoint answers in time, or a quorum of retired keys is used against a client that lists none, only `trusted_configuration` helps: such a client sees nothing that differs from a true chain.
+**Without an honest endpoint** that still failed, and it was thought that such a client sees nothing that differs from a true chain. It does: `f + 1` keys cannot certify a header, and each header anchors the slot that names the last configuration that can be in force.
+Before it accepts the absence of a transfer, a client now needs such an anchor from the last minute, for a configuration that it knows (`current_set.rs`, `current_set.py`). Otherwise a lookup is `unknown`, and a submission is retried. A recent certificate alone does not suffice, because retired keys can co-sign a true header.
+Tests: `test_retired_keys_prove_no_expiry_without_an_honest_endpoint` and `an_expiry_needs_a_recent_block_of_the_known_validators`.
+Cost: three requests a minute while transfers expire. No `expired` is given after a minute of a halt, or to a client whose clock is over a minute ahead.
+
+**What remains.** A client that reaches no honest validator cannot distinguish a halt under the old set from a replay of that set's blocks. Whatever it accepts in a halt, retired keys can therefore forge:
+
+| Accepted | Why it is not refused |
+|---|---|
+| An absence, for a minute after the set ended | Every proof is older than its delivery, so some interval is unavoidable. A shorter one must still cover the client's clock error and slow links. That case of the Python test is expected to fail |
+| A false outcome for a transfer that a block of the set skipped | No receipt of the last 64 slots would be available in a halt (KB100) |
+| An absence in the search for earlier uses | No payment could be sent in a halt, or with a clock that is ahead |
+| Any absence, if the latest known configuration has protocol version 1 | Its slots commit to no configuration |
+
+A quorum of retired keys can forge a whole chain. `trusted_configuration` or a stored state excludes all of these.

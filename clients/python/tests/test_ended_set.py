@@ -8,9 +8,10 @@ import pytest
 from conftest import run_devnet
 from nacl.signing import SigningKey
 
-from delmora import Client, Genesis, Status, VerificationError, read_receipts, write_receipts
+from delmora import Client, Genesis, Status, UnavailableError, VerificationError, read_receipts, write_receipts
 from delmora.certificate import verify_chain_proof
 from delmora.codec import Reader, SignerError, compute_domain_hash, encode_text, require
+from delmora.deadline import get_time_ms
 from delmora.genesis import ENDED_SET
 from delmora.merkle import hash_absence_leaf
 
@@ -49,8 +50,14 @@ def forge_expiry(devnet, transfer):
     return (1).to_bytes(4) + result + bytes(4) + (1).to_bytes(4) + signatures
 
 
-def start_lying_proxy(devnet, start_proxy, transfer):
+def start_lying_proxy(devnet, start_proxy, transfer, stated_slot=None):
+    """It serves the true proofs of slots, but states `stated_slot` as its last if that is given."""
+
     def forge_response(path):
+        if path.startswith("/v1/status") and stated_slot:
+            return httpx.Response(200, json={"finalized_slot": stated_slot})
+        if path.startswith(("/v1/status", "/v1/slots/", "/v1/checkpoints/")):
+            return None
         if path.startswith("/v1/configuration/proofs"):
             return httpx.Response(200, json={"proofs": [], "has_more": False})
         return httpx.Response(200, content=forge_expiry(devnet, transfer))
@@ -58,7 +65,9 @@ def start_lying_proxy(devnet, start_proxy, transfer):
     return start_proxy(bytes, intercept_path=forge_response)
 
 
-def test_retired_keys_prove_no_expiry_to_a_client_without_state(devnet, start_proxy):
+def test_retired_keys_prove_no_expiry_to_a_client_without_state(devnet, start_proxy, monkeypatch):
+    # The set has only just ended.
+    monkeypatch.setattr("delmora.current_set.fetch_confirmation", lambda *_: get_time_ms())
     transfer = devnet.sign_transfer()
     with Client(devnet.genesis, devnet.urls[:4]) as client:
         assert client.submit_transfers([transfer])[0].status == Status.FINALIZED
@@ -97,15 +106,26 @@ def test_anchors_keep_a_receipt_valid_after_its_signers_have_left(devnet, monkey
         list(read_receipts(genesis, path))
 
 
-@pytest.mark.xfail(reason="An open bug: journal/bugs/kb13-retired-keys-prove-expiry.md", strict=False)
-def test_retired_keys_prove_no_expiry_without_an_honest_endpoint(devnet, start_proxy):
+KB13 = pytest.mark.xfail(reason="A limit: journal/bugs/kb13-retired-keys-prove-expiry.md", strict=True)
+
+
+@pytest.mark.parametrize(
+    ("stated_slot", "is_recent"), [(None, False), (1, False), (65, False), pytest.param(1, True, marks=KB13)]
+)
+def test_retired_keys_prove_no_expiry_without_an_honest_endpoint(
+    devnet, start_proxy, monkeypatch, stated_slot, is_recent
+):
+    """With `is_recent`, the blocks of the ended set are less than a minute old."""
+    now_ms = devnet.genesis.genesis_time_ms if is_recent else get_time_ms() + 60_000
+    monkeypatch.setattr("delmora.current_set.get_time_ms", lambda: now_ms)
     transfer = devnet.sign_transfer()
     with Client(devnet.genesis, devnet.urls[:4]) as client:
         assert client.submit_transfers([transfer])[0].status == Status.FINALIZED
 
-    lying_urls = [start_lying_proxy(devnet, start_proxy, transfer) for _ in range(3)]
-    with Client(Genesis.load(devnet.directory / "genesis.json"), lying_urls) as client:
-        assert client.submit_transfers([transfer])[0].status != Status.EXPIRED
+    lying_urls = [start_lying_proxy(devnet, start_proxy, transfer, stated_slot) for _ in range(3)]
+    with Client(Genesis.load(devnet.directory / "genesis.json"), lying_urls, timeout_s=3) as client:
+        with pytest.raises(UnavailableError):
+            client.submit_transfers([transfer])
 
 
 @pytest.mark.parametrize(

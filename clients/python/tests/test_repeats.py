@@ -25,7 +25,9 @@ from delmora.verdict import KEY_BYTES, verify_claim
 def create_reader(genesis, look_up_claims) -> ChainReader:
     """The chain advances, and its statements prove nothing."""
     slots = count(1, PROBE_RETRY_SLOTS)
-    return ChainReader(genesis, look_up_claims, lambda _: Tip(next(slots), get_time_ms() + 1), lambda _: [], 60)
+    return ChainReader(
+        genesis, look_up_claims, look_up_claims, lambda _: Tip(next(slots), get_time_ms() + 1), lambda _: [], 60
+    )
 
 
 def test_a_chosen_id_needs_a_date(devnet):
@@ -213,7 +215,10 @@ def test_a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator(devnet, st
     assert (check.other_use and check.other_use[0]) == (renewal if is_renewed else None)
 
 
-def test_a_check_ends_in_a_halt_with_a_hung_validator(devnet, start_proxy, past_expiry_ms):
+def test_a_check_ends_in_a_halt_with_a_hung_validator(devnet, start_proxy, past_expiry_ms, monkeypatch):
+    # The halt has only just begun.
+    monkeypatch.setattr("delmora.current_set.fetch_confirmation", lambda *_: get_time_ms())
+
     def delay_status(path: str) -> None:
         if path.startswith("/v1/status"):
             time.sleep(8)
@@ -287,7 +292,7 @@ def test_an_expired_transfer_in_the_second_window_after_a_use_gets_a_definite_st
 
         arguments = [replace(expired, amount_minor=950)], get_time_ms() + window_ms * 7 // 8, devnet.secret_keys
         [renewed] = client.renew_transfers(*arguments, reuse_ids=True)
-        assert client.submit_transfers([renewed])[0].status == Status.FINALIZED
+        assert client.submit_transfers([renewed], reuse_ids=True)[0].status == Status.FINALIZED
         assert client.renew_transfers(*arguments, reuse_ids=True)[0].transfer == renewed
         [result] = client.check_transfers([excluded])
         assert (result.status, result.other_use[0]) == (Status.DUPLICATE, renewed)

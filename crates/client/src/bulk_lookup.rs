@@ -86,7 +86,7 @@ async fn look_up_indices<E: From<Error>>(
     let hung_endpoints = Arc::default();
     let mut responses = request_in_chunks(pool, keys, indices, move |pool, keys| {
         let hung_endpoints = Arc::clone(&hung_endpoints);
-        async move { look_up_keys(&pool, &keys, &hung_endpoints).await }
+        async move { look_up_keys(&pool, &keys, false, &hung_endpoints).await }
     });
     let mut remaining_indices = indices.iter();
     while let Some(lookups) = responses.try_next().await? {

@@ -15,7 +15,7 @@ use crate::failover::EndpointIndex;
 use crate::failover::timing::REQUEST_TIMEOUT;
 use crate::pool::Pool;
 
-const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(60);
+pub(crate) const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Returns whether `result` has a proof whose signers may have retired over [`SYNCHRONIZATION_INTERVAL`]
 /// ago. A quorum certifies a receipt's timestamp, whereas an absence has none.

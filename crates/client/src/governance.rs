@@ -3,7 +3,7 @@
 //! Statuses only select what is sent. Success needs a proved configuration with the effect, and a
 //! proof that nothing which was executed before the call replaces that configuration.
 
-mod effect;
+pub(crate) mod effect;
 mod statuses;
 
 use std::time::Duration;

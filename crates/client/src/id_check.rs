@@ -152,7 +152,7 @@ async fn visit_probes(
         let start_search = |chunk: &[usize]| {
             let keys = Vec::from_iter(chunk.iter().map(|index| probes[*index]));
             let (pool, hung_endpoints) = (pool.clone(), Arc::clone(&hung_endpoints));
-            let search = async move { look_up_keys(&pool, &keys, &hung_endpoints).await };
+            let search = async move { look_up_keys(&pool, &keys, true, &hung_endpoints).await };
             async { tokio::spawn(search).await.unwrap_or(Err(Error::Closed)) }
         };
         let searches = indices

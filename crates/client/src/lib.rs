@@ -36,6 +36,7 @@ mod client;
 mod config;
 mod configuration;
 mod connection;
+mod current_set;
 mod devnet;
 mod error;
 pub mod failover;

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use self::parts::Parts;
 use crate::connection::apply_timeout;
+use crate::current_set::remove_unconfirmed_absences;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
 use crate::failover::timing::{REQUEST_TIMEOUT, get_lookup_timeout};
@@ -138,18 +139,31 @@ impl MergedLookup {
 /// Asks one validator, then up to f more about the keys that it did not prove, so that no faulty one can hide a transfer.
 /// About a deadline that has passed it asks all others, since a validator that lags has no proof yet.
 /// It adds those that time out to `hung_endpoints`, and does not wait for them again, unless they then answer.
+/// With `is_probe`, an absence needs no current block, so that a halt or a wrong clock stops no payment.
 pub(crate) async fn look_up_keys(
     pool: &Pool,
     keys: &[LookupKey],
+    is_probe: bool,
     hung_endpoints: &Mutex<Vec<EndpointIndex>>,
 ) -> Result<Vec<MergedLookup>, Error> {
     pool.synchronize_configuration().await;
     let (mut parts, mut merged) = (Parts::new(keys), Vec::new());
     let timeout = get_lookup_timeout(keys.len());
-    let read = |endpoint, part| request_lookups(pool, endpoint, part);
+    let read = |endpoint, part| request_lookups(pool, endpoint, part, is_probe);
     while let Some((first, part, lookups)) = parts.read_next(pool, read).await? {
         let timeout = pool.scale_timeout(timeout);
-        merged.extend(ask_others(pool, part, first, lookups, timeout, hung_endpoints).await);
+        merged.extend(
+            ask_others(
+                pool,
+                part,
+                first,
+                lookups,
+                timeout,
+                is_probe,
+                hung_endpoints,
+            )
+            .await,
+        );
     }
     Ok(merged)
 }
@@ -161,6 +175,7 @@ async fn ask_others(
     first: EndpointIndex,
     mut lookups: Vec<MergedLookup>,
     timeout: Duration,
+    is_probe: bool,
     hung_endpoints: &Mutex<Vec<EndpointIndex>>,
 ) -> Vec<MergedLookup> {
     let open_indices: Vec<_> = (0..keys.len())
@@ -172,7 +187,11 @@ async fn ask_others(
     let ask_within = async |endpoint, timeout| {
         (
             endpoint,
-            apply_timeout(timeout, request_lookups(pool, endpoint, &open_keys)).await,
+            apply_timeout(
+                timeout,
+                request_lookups(pool, endpoint, &open_keys, is_probe),
+            )
+            .await,
         )
     };
     let ask_endpoint = |endpoint| ask_within(endpoint, timeout);
@@ -259,8 +278,12 @@ async fn request_lookups(
     pool: &Pool,
     endpoint: EndpointIndex,
     keys: &[LookupKey],
+    is_probe: bool,
 ) -> Result<Vec<MergedLookup>, RequestError> {
     let mut results = request_results(pool, endpoint, keys, true).await?;
+    if !is_probe {
+        remove_unconfirmed_absences(pool, endpoint, &mut results, TransferStatus::Unknown).await;
+    }
     let verify_results = || -> delmora_types::Result<Vec<_>> {
         (keys.iter().zip(&mut results))
             .map(|(key, result)| pool.verifier.accept_result((*key).into(), None, result))

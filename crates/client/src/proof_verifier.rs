@@ -41,6 +41,8 @@ pub struct ProofVerifier {
     attested_roots: Mutex<BTreeMap<(Slot, Hash), bool>>,
     /// When a client last asked all its endpoints for configurations. It stays locked while one does.
     pub(crate) synchronized_at: tokio::sync::Mutex<Option<tokio::time::Instant>>,
+    /// The latest block timestamp at which a known configuration provably was in force.
+    pub(crate) confirmed_at_ms: std::sync::atomic::AtomicU64,
 }
 
 impl ProofVerifier {
@@ -58,6 +60,7 @@ impl ProofVerifier {
             unconfirmed_hashes: None,
             attested_roots: Mutex::default(),
             synchronized_at: Default::default(),
+            confirmed_at_ms: Default::default(),
         }
     }
 

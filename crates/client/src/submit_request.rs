@@ -6,6 +6,7 @@ use http::StatusCode;
 
 use crate::configuration::may_be_from_ended_set;
 use crate::connection::parse_retry_after;
+use crate::current_set::remove_unconfirmed_absences;
 use crate::error::RequestError;
 use crate::failover::timing::POLL_TIMEOUT;
 use crate::failover::{Answer, EndpointIndex, Response};
@@ -120,6 +121,7 @@ async fn verify_results(
     if results.iter().any(may_be_from_ended_set) {
         pool.synchronize_configuration().await;
     }
+    remove_unconfirmed_absences(pool, endpoint, results, TransferStatus::Overloaded).await;
     let verdicts = pool.verify_response(endpoint, || verify(results)).await?;
     let is_declined = |(verdict, result): (&Option<Verdict>, &TransferResult)| {
         verdict.is_none()

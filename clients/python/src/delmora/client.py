@@ -163,15 +163,16 @@ class Client:
         return id_check.ChainReader(
             self._genesis,
             self._look_up_claims,
+            partial(self._look_up_claims, is_probe=True),
             partial(tip.find_tip, pool),
             partial(prove_absences, pool),
             pool.timeout_s,
         )
 
-    def _look_up_claims(self, queries: list[bytes]) -> list[MergedLookup]:
+    def _look_up_claims(self, queries: list[bytes], *, is_probe: bool = False) -> list[MergedLookup]:
         """`queries` are keys, either all with or all without an expiry."""
         path = "/v1/lookups?deadlines=true&" if queries and len(queries[0]) > KEY_BYTES else "/v1/lookups?"
-        look_up_chunk = partial(self._look_up_chunk, path + "receipts=true")
+        look_up_chunk = partial(self._look_up_chunk, path + "receipts=true", is_probe)
         if len(queries) <= CHUNK_SIZE:
             return look_up_chunk(queries)
         # A validator reads a whole block to build a receipt, so each request should cover few slots.
@@ -242,7 +243,7 @@ class Client:
         """Return the slot that one validator states for each query, unverified, or 0."""
         return resolve_items(self._pool, path, queries, b"".join, lambda _item, _endpoint, answer: answer.slot)
 
-    def _look_up_chunk(self, path: str, queries: list[bytes]) -> list[MergedLookup]:
+    def _look_up_chunk(self, path: str, is_probe: bool, queries: list[bytes]) -> list[MergedLookup]:
         genesis, lookups = self._genesis, [MergedLookup() for _ in queries]
 
         def conclude_item(item: int) -> MergedLookup | None:
@@ -258,6 +259,8 @@ class Client:
             is_open = is_provable or len(lookups[item].endpoints) <= genesis.max_faults
             return None if is_open else conclude_item(item)
 
-        resolve_items(self._pool, path, queries, b"".join, evaluate_answer, conclude_item=conclude_item)
-        add_late_answers(self._pool, path, queries, lookups)
+        resolve_items(
+            self._pool, path, queries, b"".join, evaluate_answer, conclude_item=conclude_item, is_probe=is_probe
+        )
+        add_late_answers(self._pool, path, queries, lookups, is_probe)
         return lookups

@@ -11,6 +11,7 @@ import httpx
 
 from .backoff import MOVE_BACKOFF
 from .codec import JSON_ERRORS
+from .current_set import remove_unconfirmed_absences
 from .deadline import get_time_ms
 from .follower import fetch_chain_proof
 from .pool import SILENCE_TIMEOUT_S, SYNCHRONIZATION_INTERVAL_S, VALIDATOR_ERRORS, FailureLog, OverloadedError, Pool
@@ -108,19 +109,31 @@ def resolve_items(
     evaluate_answer: AnswerEvaluator[R],
     submission: Submission | None = None,
     conclude_item: Callable[[int], R | None] | None = None,
+    is_probe: bool = False,
 ) -> list[R]:
     """A failure, or an answer that is no result, moves the items on at once, unless `submission` keeps them.
 
     Once every endpoint has answered or failed, `conclude_item` can give an item's result without a further answer.
+    With `is_probe`, an absence needs no current block, so that a halt or a wrong clock stops no payment.
     """
     results: dict[int, R] = {}
     # The items that remain to be asked for, the next ones last.
-    parts = [list(range(len(items)))]
+    parts = [list(range(len(items)))] if items else []
     while parts:
         failures = FailureLog(pool)
         # A part that is split keeps its deadline, which only results renew.
         while unresolved := resolve_part(
-            pool, path, items, parts.pop(), encode_items, evaluate_answer, submission, conclude_item, results, failures
+            pool,
+            path,
+            items,
+            parts.pop(),
+            encode_items,
+            evaluate_answer,
+            submission,
+            conclude_item,
+            is_probe,
+            results,
+            failures,
         ):
             size = math.ceil(len(unresolved) / PART_COUNT)
             parts += reversed([unresolved[start : start + size] for start in range(0, len(unresolved), size)])
@@ -136,6 +149,7 @@ def resolve_part(
     evaluate_answer: AnswerEvaluator[R],
     submission: Submission | None,
     conclude_item: Callable[[int], R | None] | None,
+    is_probe: bool,
     results: dict[int, R],
     failures: FailureLog,
 ) -> list[int]:
@@ -156,6 +170,9 @@ def resolve_part(
             answers = decode_answers(response, len(unresolved), pool.genesis.configuration_proofs)
             if any(map(may_be_from_ended_set, answers)):
                 pool.synchronize_configuration()
+            if not is_probe:
+                open_status = Status.OVERLOADED if submission else Status.UNKNOWN
+                answers = remove_unconfirmed_absences(pool, endpoint, answers, open_status, failures.get_timeout_s())
             if any(answer.status == Status.REJECTED for answer in answers):
                 pool.update_configuration(endpoint)
             for item, answer in zip(unresolved, answers, strict=True):

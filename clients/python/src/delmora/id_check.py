@@ -38,6 +38,7 @@ class ChainReader:
 
     genesis: Genesis
     look_up_claims: LookUpClaims
+    look_up_probes: LookUpClaims
     # It receives its `retry_deadline`.
     find_tip: Callable[[float], Tip]
     prove_absences: Callable[[list[StatementQuery]], list[bool]]
@@ -65,7 +66,7 @@ def probe_windows(reader: ChainReader, probes: list[tuple[Findings, int]], retry
     A probe without a proof is repeated: none exists before the chain has passed the window, or while the id is pending.
     """
     claims = list_claims(probes)
-    lookups, slot_interval_s = reader.look_up_claims(claims), reader.genesis.slot_interval_ms / 1000
+    lookups, slot_interval_s = reader.look_up_probes(claims), reader.genesis.slot_interval_ms / 1000
     retry_deadline = time.monotonic() + max(retry_duration_s, PROBE_RETRY_SLOTS * slot_interval_s)
     final_states = (BodyState.ABSENT, BodyState.INDETERMINATE)
     while time.monotonic() < retry_deadline:
@@ -73,7 +74,7 @@ def probe_windows(reader: ChainReader, probes: list[tuple[Findings, int]], retry
         if not indices:
             break
         time.sleep(slot_interval_s)
-        for index, lookup in zip(indices, reader.look_up_claims([claims[index] for index in indices]), strict=True):
+        for index, lookup in zip(indices, reader.look_up_probes([claims[index] for index in indices]), strict=True):
             lookups[index] = lookup
     for (findings, end_ms), lookup in zip(probes, lookups, strict=True):
         findings.add_probe(end_ms, lookup)
@@ -115,7 +116,7 @@ def search_old_windows(reader: ChainReader, open_findings: list[Findings]) -> No
 
     step = math.ceil(sum(len(list_ends(item.evidence)) for item in open_findings) / MAX_OLD_WINDOW_COUNT) or 1
     probes = [(findings, end_ms) for findings in open_findings[::step] for end_ms in list_ends(findings.evidence)]
-    lookups = reader.look_up_claims(list_claims(probes))
+    lookups = reader.look_up_probes(list_claims(probes))
     for (findings, _), lookup in zip(probes, lookups, strict=True):
         findings.add_uses(lookup)
 

@@ -4,15 +4,16 @@ import threading
 from contextlib import suppress
 from queue import SimpleQueue
 
+from .current_set import remove_unconfirmed_absences
 from .deadline import get_time_ms
 from .findings import MergedLookup, compute_claim_deadline_ms
 from .payment import BodyState
 from .pool import SILENCE_TIMEOUT_S, VALIDATOR_ERRORS, Pool
-from .response import Answer, decode_answers
+from .response import Answer, Status, decode_answers
 from .sockets import WaitBudget
 
 
-def add_late_answers(pool: Pool, path: str, claims: list[bytes], lookups: list[MergedLookup]) -> None:
+def add_late_answers(pool: Pool, path: str, claims: list[bytes], lookups: list[MergedLookup], is_probe: bool) -> None:
     """Ask the endpoints without an answer again, with all of `timeout_s`, about the deadlines that have passed.
 
     No current validator is without an answer for those, so the only current one may be among these endpoints.
@@ -35,7 +36,10 @@ def add_late_answers(pool: Pool, path: str, claims: list[bytes], lookups: list[M
             # httpx raises RuntimeError once the client is closed.
             with suppress(*VALIDATOR_ERRORS, RuntimeError):
                 response, _ = pool.fetch_response(endpoint, path, body, WaitBudget(pool.timeout_s, pool.timeout_s))
-                answers = decode_answers(response, len(indices), genesis.configuration_proofs)
+                decoded = decode_answers(response, len(indices), genesis.configuration_proofs)
+                if not is_probe:
+                    decoded = remove_unconfirmed_absences(pool, endpoint, decoded, Status.UNKNOWN, pool.timeout_s)
+                answers = decoded
         finally:
             responses.put((endpoint, answers))
 

@@ -119,6 +119,8 @@ class Pool:
         self.silence_timeout_s: float = SILENCE_TIMEOUT_S
         # The slot and timestamp of the highest tip that any endpoint has proved.
         self.highest_tip, self.tip_lock = (0, 0), threading.Lock()
+        # The latest block timestamp at which a known configuration provably was in force.
+        self.confirmed_at_ms = 0
         self.uplink = Uplink()
         # When a submitted transfer last got its result.
         self.resolved_at = -math.inf

@@ -22,11 +22,15 @@ class Tip(NamedTuple):
     timestamp_ms: int
 
 
-def fetch_certified_tip(pool: Pool, endpoint: int, timeout_s: float) -> Tip:
-    """Return the finalized slot that one validator states and proves. It reads no block, which a member may not."""
-    genesis = pool.genesis
+def fetch_stated_slot(pool: Pool, endpoint: int, timeout_s: float) -> int:
     slot = json.loads(pool.fetch_body(endpoint, "/v1/status?peers=false", timeout_s))["finalized_slot"]
     require(type(slot) is int and slot >= 0, f"finalized_slot is {slot!r}")
+    return int(slot)
+
+
+def fetch_certified_tip(pool: Pool, endpoint: int, timeout_s: float) -> Tip:
+    """Return the finalized slot that one validator states and proves. It reads no block, which a member may not."""
+    genesis, slot = pool.genesis, fetch_stated_slot(pool, endpoint, timeout_s)
     if 0 < slot <= genesis.window:
         # These slots anchor no other, and in a halt the last ones have no checkpoint.
         with suppress(VerificationError):

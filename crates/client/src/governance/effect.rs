@@ -76,7 +76,7 @@ fn is_overridden(operation: &Operation, later: &Operation) -> bool {
 }
 
 /// Returns the proved configurations, from that of the genesis on.
-pub(super) fn list_configurations(verifier: &ProofVerifier) -> Vec<Configuration> {
+pub(crate) fn list_configurations(verifier: &ProofVerifier) -> Vec<Configuration> {
     let mut history = ConfigurationHistory::new(verifier.get_genesis());
     let mut configurations = vec![history.get_latest().clone()];
     for proof in verifier.list_proofs(0) {

@@ -216,3 +216,21 @@ async fn only_a_new_uuid_v7_is_sent_without_an_answer_about_earlier_windows() {
     (0..4).for_each(|index| network.set_behavior(index, Behavior::Honest));
     expect_finality(withheld.await);
 }
+
+#[tokio::test]
+async fn an_expiry_needs_a_recent_block_of_the_known_validators() {
+    let network = MockNetwork::start_in_past(4, 3_600_000).await;
+    network.set_lag_ms(3_600_000).await;
+    let expired = TransferBody {
+        expires_at_ms: 1,
+        ..build_body()
+    };
+    let client = start_client_with(&network, |config| {
+        config.submit_timeout = Duration::from_secs(1);
+    });
+    assert_eq!(client.look_up_transfer(&expired).await, Ok(Lookup::Unknown));
+    let result = client.submit_transfer(sign_body(&network, &expired)).await;
+    assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
+    network.set_lag_ms(0).await;
+    assert_eq!(client.look_up_transfer(&expired).await, Ok(Lookup::Expired));
+}
