@@ -18,6 +18,6 @@ A window is answered by an absence certificate, `f + 1` statuses, the receipt of
 | Never advising a new id | The ledger skips the old id for 72 hours, and a later separate payment prevents a renewal for ever |
 
 **Tests.** `following_every_advice_pays_nothing_twice` is a seeded bank with three payments under one id. It repeats earlier commands on two machines, in halts and with faulty validators, and does what each reason says. An advice that it cannot parse fails it. Before the fix it reproduced the tester's sequence in seed 22. One run after it followed 108 advices of all four kinds.
-`repeats/other_uses.rs` has the gaps, `verdict_cases.json` the rule, and Python's `test_an_expired_transfer_in_the_second_window_after_a_use_gets_a_definite_status` the sequence on a devnet.
+`repeats/other_uses.rs` has the gaps, `verdict_cases.json` the rule, and Python's `test_an_expired_transfer_in_the_second_window_after_a_use_gets_a_definite_status` the sequence on a devnet. With the commands on a devnet, the repeat was `id_in_use` before the fix, and `paid_after_date` with both uses after it.
 
 **Cost.** Those three statuses take eight more slots, and are `indeterminate` in a halt. Each unpaid row needs one more probe. A command that finds a use reads the debtor's statement for up to two windows after it, or longer if skipped repeats extended the id's retention.

@@ -12,7 +12,8 @@ Cost: 24 bytes for each sent row, in 256 files. A command reads, and a submissio
 
 **Another machine** has no such record. Both clients therefore also search from the horizon back to genesis, for as many evenly spaced rows as 10,000 windows admit. One paid row stops its file, so this finds a single transfer or a whole file with a new date at any age, for a cost that does not grow.
 Those windows need no answer, because one lost segment of old history would otherwise stop every payment for ever.
-Tests: `an_id_that_another_machine_paid_is_refused_beyond_the_horizon`, and Python's `test_a_check_finds_a_use_beyond_the_horizon`.
+Tests: `an_id_that_another_machine_paid_is_refused_beyond_the_horizon`, and Python's `test_a_check_finds_a_use_beyond_the_horizon`. The tester's script passes with a new `state_directory` for each command, and a control that expects the status of KB118.
+On an idle devnet of 41 windows, 1,000 new rows took 0.49 to 0.50 s with and without this search, in three runs each.
 
 **What remains.** Beyond the horizon and without the record, an id is paid again if it is outside the sample of a file whose sampled rows are new, or if a library submits it without `check_transfers`. `a_paid_id_outside_the_sample_is_refused_beyond_the_horizon` is expected to fail.
 
