@@ -139,11 +139,24 @@ impl<'a> BatchRecord<'a> {
         Ok(())
     }
 
-    /// Durably adds `rows`, which are about to be sent.
-    pub fn append_rows(mut self, rows: &[&Row]) -> Result<()> {
+    /// For a file with new rows, fails if the record lacks one of `paid_rows`, which protocol version 1
+    /// paid. That version has no statements, so only the record can show the batch's other rows.
+    pub fn check_version_1_rows(&self, paid_rows: &[&Row]) -> Result<()> {
+        let unrecorded = paid_rows.iter().filter(|row| !self.contains_id(row));
+        if let Some(line) = unrecorded.map(|row| row.line).min() {
+            bail!(InvalidInput(format!(
+                "the file has new rows, and line {line} was paid under --batch-id {:?} in protocol version 1, whose batches cannot be listed: {EDIT_REMEDY}",
+                self.batch_id
+            )));
+        }
+        Ok(())
+    }
+
+    /// Durably adds `rows`, which are paid or about to be sent.
+    pub fn append_rows(mut self, rows: &[&Row], get_date_ms: fn(&Row) -> u64) -> Result<()> {
         let mut bytes = Vec::new();
         for row in rows {
-            let (id, date_ms) = (row.get_key().id, row.date_ms.unwrap_or(0));
+            let (id, date_ms) = (row.get_key().id, get_date_ms(row));
             if !matches!(self.dates.get(&id), Some(RecordedDate::Exactly(recorded_ms)) if *recorded_ms == date_ms)
             {
                 bytes.extend(id.into_iter().chain(date_ms.to_be_bytes()));

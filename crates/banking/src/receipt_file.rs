@@ -35,6 +35,7 @@ pub fn read_receipt_rows(path: &Path) -> Result<Option<Vec<Row>>> {
             line,
             reference: "".into(),
             date_ms: None,
+            stated_expiry_ms: unsigned.as_ref().get_expires_at_ms(),
             unsigned,
         }));
     }

@@ -23,6 +23,7 @@ type ExpiriesById = HashMap<[u8; ID_BYTES], Vec<u64>>;
 /// The renewals that this machine has sent.
 pub struct RenewalRecord {
     parameters: Parameters,
+    genesis_parameters: Parameters,
     directory: PathBuf,
     /// The entries of each file. They are `None` until it is read.
     files: HashMap<String, Option<ExpiriesById>>,
@@ -34,7 +35,10 @@ impl RenewalRecord {
         let configuration = network.get_configuration();
         let directory = (network.state_directory.join("renewals"))
             .join(configuration.get_network_id().to_string());
-        Self::open_directory(directory, configuration.get_parameters().clone())
+        Ok(Self {
+            genesis_parameters: network.verifier.get_genesis().get_parameters().clone(),
+            ..Self::open_directory(directory, configuration.get_parameters().clone())?
+        })
     }
 
     fn open_directory(directory: PathBuf, parameters: Parameters) -> Result<Self> {
@@ -49,6 +53,7 @@ impl RenewalRecord {
                 .collect::<io::Result<_>>(),
         };
         Ok(Self {
+            genesis_parameters: parameters.clone(),
             parameters,
             files: list_files().with_context(|| describe_failure("read", &directory))?,
             directory,
@@ -57,17 +62,27 @@ impl RenewalRecord {
 
     /// Returns the payment that `row` stands for.
     pub fn build_payment(&mut self, row: &Row) -> Result<Payment> {
-        self.build_key_payment(row.get_lookup_key(), row.date_ms)
+        self.build_key_payment(row.get_lookup_key(), row.date_ms, row.stated_expiry_ms)
     }
 
     /// Returns the payment with `key`, whose expiry follows from `date_ms` or replaces that one.
+    /// Protocol version 1 applied `stated_ms` however distant it was, and knew only the default window.
     pub(crate) fn build_key_payment(
         &mut self,
         key: LookupKey,
         date_ms: Option<u64>,
+        stated_ms: u64,
     ) -> Result<Payment> {
         let mut payment = Payment::from(key);
         self.add_date(&mut payment, key.expires_at_ms, date_ms)?;
+        if let Some(date_ms) = date_ms {
+            let former_ms = [
+                stated_ms,
+                compute_expiry_ms(date_ms, 0, &self.genesis_parameters),
+            ];
+            let is_other = |time_ms: &u64| *time_ms > 0 && Some(*time_ms) != key.expires_at_ms;
+            (payment.implied_expiries_ms).extend(former_ms.into_iter().filter(is_other));
+        }
         Ok(payment)
     }
 
@@ -189,5 +204,28 @@ mod tests {
             open_record().list_renewals(key, 1000).unwrap(),
             [2000, 3000, 4000]
         );
+    }
+
+    #[test]
+    fn a_date_names_its_deadline_under_the_window_of_the_genesis() {
+        let [genesis_parameters, parameters] = [None, Some(20_000)].map(|window_ms| Parameters {
+            deduplication_window_ms: window_ms,
+            ..Parameters::new(0)
+        });
+        let mut record = RenewalRecord {
+            parameters,
+            genesis_parameters,
+            directory: PathBuf::new(),
+            files: HashMap::new(),
+        };
+        let key = LookupKey {
+            key: TransferKey {
+                debtor_member: MemberId(7),
+                id: [9; ID_BYTES],
+            },
+            expires_at_ms: Some(17_500),
+        };
+        let payment = record.build_key_payment(key, Some(0), 0).unwrap();
+        assert_eq!(payment.implied_expiries_ms, [63 * 3_600_000]);
     }
 }

@@ -39,16 +39,19 @@ pub(crate) async fn select_payable_rows<'a>(
     // A concurrent run writes in the other order, so each renewal in `dates` is also in `renewals`.
     let mut renewals = RenewalRecord::open(network).with_context(OutcomeOpen::before_sending)?;
     let checking = check_rows(client, rows, options, &mut renewals, &dates, writer);
-    let (payable_rows, payments): (Vec<_>, Vec<_>) = (checking
-        .await
-        .with_context(OutcomeOpen::before_sending)?
-        .into_iter())
-    .unzip();
+    let checked = checking.await.with_context(OutcomeOpen::before_sending)?;
+    let (payable_rows, payments): (Vec<_>, Vec<_>) = checked.payable.into_iter().unzip();
     if let Some((record, batch_id)) = record.zip(options.batch_id.as_deref()) {
         if !payable_rows.iter().all(|row| record.contains_id(row)) {
+            record.check_version_1_rows(&checked.version_1_rows)?;
             check_paid_batch(client, batch_id, rows, options).await?;
         }
-        (record.append_rows(&payable_rows)).with_context(OutcomeOpen::before_sending)?;
+        match checked.version_1_rows.len() == rows.len() {
+            // Protocol version 1 forgets no id, so these rows are valid under any date.
+            true => record.append_rows(&checked.version_1_rows, |_| u64::MAX),
+            false => record.append_rows(&payable_rows, |row| row.date_ms.unwrap_or(0)),
+        }
+        .with_context(OutcomeOpen::before_sending)?;
     }
     (renewals.append_payments(payments.iter())).with_context(OutcomeOpen::before_sending)?;
     let window_ms = client
@@ -75,7 +78,11 @@ pub(crate) fn build_payment(
     renewals: &mut RenewalRecord,
     parameters: &Parameters,
 ) -> Result<Payment> {
-    let mut payment = renewals.build_key_payment(LookupKey::from(&row.unsigned), row.date_ms)?;
+    let mut payment = renewals.build_key_payment(
+        LookupKey::from(&row.unsigned),
+        row.date_ms,
+        row.stated_expiry_ms,
+    )?;
     payment.reuses_ids = options.reuses_ids;
     if let Some(date_ms) = options.previous_date_ms {
         let previous_row = row.with_date(date_ms, parameters)?;
@@ -103,7 +110,14 @@ fn find_unrenewable_payment(
     Ok(Some(payment).filter(|payment| !payment.renewal_expiries_ms.contains(&expiry_ms)))
 }
 
-/// Reports each of `rows` that must not be sent. Returns the others, or none if a row blocks the file.
+struct CheckedRows<'a> {
+    /// The rows to send. There are none if a row blocks the file.
+    payable: Vec<(&'a Row, Payment)>,
+    /// The rows that slots of protocol version 1 paid.
+    version_1_rows: Vec<&'a Row>,
+}
+
+/// Reports each of `rows` that must not be sent.
 async fn check_rows<'a>(
     client: &Client,
     rows: &'a [Row],
@@ -111,7 +125,7 @@ async fn check_rows<'a>(
     renewals: &mut RenewalRecord,
     dates: &DateRecord,
     writer: &mut ResultWriter,
-) -> Result<Vec<(&'a Row, Payment)>> {
+) -> Result<CheckedRows<'a>> {
     let (configuration, now_ms) = (client.get_configuration(), get_unix_time_ms());
     let parameters = configuration.get_parameters();
     let (mut due_rows, mut payments) = (Vec::new(), Vec::new());
@@ -140,6 +154,10 @@ async fn check_rows<'a>(
     }
 
     let (mut payable_statuses, mut blocking_line) = (vec![None; due_rows.len()], None);
+    let mut checked = CheckedRows {
+        payable: Vec::new(),
+        version_1_rows: Vec::new(),
+    };
     let compare =
         |index: usize, applied: TransferRef<'_>| has_same_content(due_rows[index], applied);
     let visit_result = |index: usize, mut result: PaymentResult| {
@@ -161,6 +179,9 @@ async fn check_rows<'a>(
         let mut result = convert_result(Some(row), &payments[index], result, parameters);
         if result.status == RowStatus::Finalized {
             result.status = RowStatus::AlreadyFinalized;
+            if result.slot <= Some(configuration.get_last_version_1_slot()) {
+                checked.version_1_rows.push(row);
+            }
         }
         writer.write_row(row, result)
     };
@@ -171,7 +192,8 @@ async fn check_rows<'a>(
     let payable = (due_rows.into_iter().zip(payments).zip(payable_statuses))
         .filter_map(|(item, status)| Some((item, status?)));
     let Some(line) = blocking_line else {
-        return Ok(payable.map(|(item, _)| item).collect());
+        checked.payable = payable.map(|(item, _)| item).collect();
+        return Ok(checked);
     };
     for ((row, _), status) in payable {
         let reason = format!("this run sent nothing, because of line {line}");
@@ -181,5 +203,5 @@ async fn check_rows<'a>(
         };
         writer.write_row(row, RowResult::new(status, reason))?;
     }
-    Ok(Vec::new())
+    Ok(checked)
 }

@@ -21,7 +21,14 @@ pub async fn look_up_key(
     date_ms: Option<u64>,
     mut writer: ResultWriter,
 ) -> Result<Summary> {
-    let payment = RenewalRecord::open(network)?.build_key_payment(key, date_ms)?;
+    let (configuration, stated_ms) = (network.get_configuration(), key.expires_at_ms.unwrap_or(0));
+    let apply_date =
+        |date_ms| compute_expiry_ms(date_ms, stated_ms, configuration.get_parameters());
+    let key = LookupKey {
+        expires_at_ms: date_ms.map(apply_date).or(key.expires_at_ms),
+        ..key
+    };
+    let payment = RenewalRecord::open(network)?.build_key_payment(key, date_ms, stated_ms)?;
     let write_result = |_, result| writer.write_result(1, reference, key.key, result);
     visit_results(network, vec![payment], |_| None, write_result).await?;
     writer.finish()
@@ -70,7 +77,11 @@ async fn visit_results<'a>(
             && result.status != PaymentStatus::Pending
         {
             let expires_at_ms = Some(0);
-            dated_payments.push(record.build_key_payment(LookupKey { key, expires_at_ms }, None)?);
+            dated_payments.push(record.build_key_payment(
+                LookupKey { key, expires_at_ms },
+                None,
+                0,
+            )?);
             dated_indices.push(index);
             return Ok(());
         }

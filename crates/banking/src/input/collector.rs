@@ -148,6 +148,7 @@ impl<'a> RowCollector<'a> {
             self.columns.insert(column);
         }
         let mut body = self.parse_body(&fields)?;
+        let stated_expiry_ms = body.expires_at_ms;
         let date_ms = self.determine_date(&fields)?;
         body.id = self.determine_id(&fields, &body, date_ms)?;
         if let Some(date_ms) = date_ms {
@@ -172,6 +173,7 @@ impl<'a> RowCollector<'a> {
             line,
             reference: fields.get_text(Column::Id).into(),
             date_ms,
+            stated_expiry_ms,
             unsigned,
         });
         Ok(())

@@ -17,6 +17,8 @@ pub struct Row {
     pub reference: Box<str>,
     /// The time before which the row is not sent.
     pub date_ms: Option<u64>,
+    /// The `expires_at_ms` value as written, or 0.
+    pub stated_expiry_ms: u64,
     /// The row's content, with the expiry that follows from its date. The signature is meaningless.
     pub unsigned: Transfer,
 }

@@ -234,3 +234,26 @@ async fn an_expiry_needs_a_recent_block_of_the_known_validators() {
     network.set_lag_ms(0).await;
     assert_eq!(client.look_up_transfer(&expired).await, Ok(Lookup::Expired));
 }
+
+#[tokio::test]
+async fn a_search_that_starts_in_an_outage_ends_in_a_receipt() {
+    let (network, paid, expires_at_ms) = start_network_with_old_payment().await;
+    let client = start_client_with(&network, |config| {
+        config.read_timeout = Duration::from_millis(100);
+    });
+    let no_proof = Behavior::FixedStatus(delmora_types::api::TransferStatus::Indeterminate);
+    for (id, behavior) in (2..).zip([Behavior::Honest, Behavior::Unavailable, no_proof]) {
+        network.set_halted(true);
+        (0..4).for_each(|index| network.set_behavior(index, behavior));
+        let body = TransferBody {
+            id: [id; 16],
+            expires_at_ms,
+            ..paid.clone()
+        };
+        let resolution = client.submit_transfer(sign_body(&network, &body));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        (0..4).for_each(|index| network.set_behavior(index, Behavior::Honest));
+        network.set_halted(false);
+        expect_finality(resolution.await);
+    }
+}

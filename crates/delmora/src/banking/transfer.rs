@@ -7,8 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use delmora_banking::input::{
-    Column, InputOptions, Row, TransferFile, UnknownMemberError, check_totals, compute_expiry_ms,
-    parse_id,
+    Column, InputOptions, Row, TransferFile, UnknownMemberError, check_totals, parse_id,
 };
 use delmora_banking::network::Network;
 use delmora_banking::range::TimeMs;
@@ -425,17 +424,7 @@ fn prepare_query(arguments: StatusArguments) -> Result<(Network, Query, ResultWr
         id: parse_id(reference, options.ignores_leading_zeros)
             .map_err(|reason| anyhow!(InvalidInput(format!("--id: {reason}"))))?,
     };
-    let apply_date = |date_ms| {
-        compute_expiry_ms(
-            date_ms,
-            expires_at_ms.unwrap_or(0),
-            network.get_configuration().get_parameters(),
-        )
-    };
-    let key = LookupKey {
-        key,
-        expires_at_ms: options.date_ms.map(apply_date).or(expires_at_ms),
-    };
+    let key = LookupKey { key, expires_at_ms };
     let writer = ResultWriter::create(&network, &result_paths, 1)?;
     let query = Query::Key {
         reference: reference.into(),

@@ -371,3 +371,30 @@ fn files_of_version_2_stay_valid_across_the_switch_to_version_3() {
     );
     network.assert_applied_count(3);
 }
+
+#[test]
+fn an_edited_batch_of_version_1_is_refused_without_a_record() {
+    let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
+    let path = network.directory.path();
+    let write_batch = |rows: &str| {
+        let text = format!("creditor_member,amount,currency\n1,10,EUR\n{rows}");
+        fs::write(path.join("batch.csv"), text).unwrap();
+    };
+    let submit = format!(
+        "transfer submit batch.csv --batch-id salaries --date {} --config member.toml",
+        jiff::Timestamp::now()
+    );
+    write_batch("1,20,EUR\n");
+    assert_prints(path, &submit, "finalized: 2");
+    // Release 0.1.0 wrote no record.
+    fs::remove_dir_all(path.join("member-state")).unwrap();
+    network.switch_to_version_2();
+    for _ in 0..2 {
+        write_batch("1,21,EUR\n");
+        assert_fails_with(path, &submit, "an edited row");
+        write_batch("1,20,EUR\n");
+        assert_prints(path, &submit, "already_finalized: 2");
+    }
+    write_batch("1,20,EUR\n1,30,EUR\n");
+    assert_prints(path, &submit, "finalized: 1");
+}
