@@ -1,5 +1,8 @@
 """Repeats and new dates on a devnet whose deduplication window passes during the test."""
 
+import os
+import signal
+import threading
 import time
 from dataclasses import replace
 from datetime import UTC, datetime
@@ -10,7 +13,16 @@ from uuid import UUID
 import httpx
 import pytest
 
-from delmora import Client, SignedTransfer, Status, Transfer, compute_expiry_ms, derive_transfer_id, sign_transfers
+from delmora import (
+    Client,
+    SignedTransfer,
+    Status,
+    Transfer,
+    UnavailableError,
+    compute_expiry_ms,
+    derive_transfer_id,
+    sign_transfers,
+)
 from delmora.deadline import get_time_ms
 from delmora.findings import MergedLookup
 from delmora.id_check import PROBE_RETRY_SLOTS, ChainReader, check_transfers, list_probe_expiries, wait_for_retry_slots
@@ -159,6 +171,24 @@ def test_a_plain_submission_under_a_new_date_does_not_pay_an_id_again(short_wind
         assert client.look_up_transfers(0, [paid.id], expires_at_ms=redated.expires_at_ms)[0].transfer is None
         for reuse_ids in (True, False):
             assert client.submit_transfers([redated], reuse_ids=reuse_ids)[0].transfer == redated
+
+
+def test_a_search_that_starts_in_a_halt_ends_in_a_receipt(devnet, monkeypatch):
+    def signal_peers(number: int) -> None:
+        for pid in devnet.pids[1:]:
+            os.kill(pid, number)
+
+    monkeypatch.setattr(devnet.genesis, "genesis_time_ms", 1)
+    transfer = devnet.sign_transfer(id=derive_transfer_id("HALT"), expires_at_ms=get_time_ms() + 600_000)
+    signal_peers(signal.SIGSTOP)
+    try:
+        with Client(devnet.genesis, devnet.urls[:1], timeout_s=8) as client, pytest.raises(UnavailableError):
+            client.submit_transfers([transfer])
+        threading.Timer(8, signal_peers, [signal.SIGCONT]).start()
+        with Client(devnet.genesis, devnet.urls[:1]) as client:
+            assert client.submit_transfers([transfer])[0].status == Status.FINALIZED
+    finally:
+        signal_peers(signal.SIGCONT)
 
 
 def test_an_expired_transfer_is_open_only_in_a_halt(devnet, start_proxy, monkeypatch):
