@@ -148,13 +148,20 @@ impl Archive {
         result.map(|()| true)
     }
 
+    /// Logs each object of another chain once, because the step's error names only one.
     fn find_conflict(&self, store: &ColdStore, number: u64) -> Result<Option<ObjectConflict>> {
-        match self.find_foreign_object(store, number) {
+        let conflict = match self.find_foreign_object(store, number) {
             Err(StorageError::ColdStore { reason }) => {
-                Ok(Some(ObjectConflict::Unreadable { reason }))
+                return Ok(Some(ObjectConflict::Unreadable { reason }));
             }
-            result => Ok(result?.map(|name| ObjectConflict::OtherChain { name })),
+            result => result?.map(|name| ObjectConflict::OtherChain { name }),
+        };
+        if let Some(conflict) = &conflict
+            && self.state.lock().logged_foreign_segments.insert(number)
+        {
+            tracing::error!("{}", conflict.to_error());
         }
+        Ok(conflict)
     }
 
     /// Returns the name of an object of segment `number` with a link that this archive contradicts.

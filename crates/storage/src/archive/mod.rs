@@ -62,6 +62,8 @@ struct State {
     catalog: Catalog,
     /// Segments with a damaged slot, whose other slots are checked ahead of the scrub.
     suspect_segments: BTreeSet<u64>,
+    /// Segments whose object of another chain the log has named.
+    logged_foreign_segments: BTreeSet<u64>,
     /// The first slot of a gap that is being filled from this validator's own storage.
     adopting_slot: Option<Slot>,
     /// Restored bytes that exceed the local budget, or that no eviction step has measured yet.

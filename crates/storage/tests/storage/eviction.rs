@@ -10,6 +10,7 @@ use delmora_types::{FinalizedBlock, MemberId, Parameters, Slot};
 use strum::VariantArray;
 
 use crate::fixture::assert_corrupt;
+use crate::full_disk::run_in_child_process;
 use crate::simulated::{
     CATALOG_PATHS, CHAIN, Machine, ModelChain, OTHER_CHAIN, SLOTS_PER_SEGMENT, TABLE_BYTES,
     get_object_name, get_segment_path, invert_byte, list_block_gaps, read_file, run_tasks,
@@ -424,6 +425,26 @@ fn prepare_cold_store_of_fork() -> Machine {
     machine.fill_ledger(40);
     (machine.chain, machine.disk) = (&CHAIN, MemoryFileSystem::new(2));
     machine
+}
+
+#[test]
+fn each_object_of_a_fork_is_logged_once() {
+    run_in_child_process(|| {
+        let log_file = tempfile::NamedTempFile::new().unwrap();
+        let writer = log_file.reopen().unwrap();
+        tracing_subscriber::fmt().with_writer(writer).init();
+        let mut ledger = prepare_cold_store_of_fork().open_ledger().unwrap();
+        CHAIN.append_through(&mut ledger, 80).unwrap();
+        ledger.sync_archive().unwrap();
+        while ledger.run_step(BackgroundTask::IndexMaintain).unwrap() {}
+        (0..3).for_each(|_| _ = ledger.run_step(BackgroundTask::ArchiveEvict));
+        let log = std::fs::read_to_string(log_file.path()).unwrap();
+        let counts = [1, 9, 17].map(|slot| {
+            let message = format!("object {} holds blocks of another", get_object_name(slot));
+            log.matches(&message).count()
+        });
+        assert_eq!(counts, [1; 3]);
+    });
 }
 
 /// Returns a ledger whose slots 1 to 40 are a gap below `last_cold_slot`.
