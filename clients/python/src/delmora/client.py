@@ -10,7 +10,6 @@ from typing import Self, TextIO, TypeVar
 from uuid import UUID
 
 from . import follower, id_check, statement, tip
-from .anchors import fetch_anchors
 from .block import Block
 from .configuration import Configuration
 from .deadline import check_assumed_window, check_deadline, get_time_ms
@@ -22,6 +21,8 @@ from .late_answers import add_late_answers
 from .pool import Pool, UnavailableError
 from .receipt_file import Proof, write_anchored_receipts
 from .response import Answer, Status
+from .statement_absences import prove_absences
+from .submission_check import find_refusals
 from .transfer import SignedTransfer, Transfer, encode_transfers
 from .verdict import KEY_BYTES, Result, verify_submission
 
@@ -78,8 +79,12 @@ class Client:
     def close(self) -> None:
         self._pool.close()
 
-    def submit_transfers(self, transfers: Iterable[SignedTransfer]) -> list[Result]:
-        """Wait until each transfer is proved FINALIZED, DUPLICATE, CONFLICT or EXPIRED, or is INDETERMINATE."""
+    def submit_transfers(self, transfers: Iterable[SignedTransfer], *, reuse_ids: bool = False) -> list[Result]:
+        """Wait until each transfer is proved FINALIZED, DUPLICATE, CONFLICT or EXPIRED, or is INDETERMINATE.
+
+        It first searches three windows for earlier uses of each id that is not a new UUIDv7. `reuse_ids` omits that, so
+        an id that the ledger has forgotten is paid again (journal/bugs/kb4-plain-submission-pays-a-new-date.md).
+        """
         transfers = list(transfers)
         # Version 1 allowed any expiry, so such a transfer may already have taken effect.
         if self._genesis.configuration.protocol_version > 1:
@@ -87,7 +92,10 @@ class Client:
             check_deadline(self._genesis, max(deadlines_ms, default=0))
         try:
             self._confirm_window()
-            return map_chunks(self._submit_chunk, transfers, SUBMISSION_THREAD_COUNT)
+            refusals = {} if reuse_ids else find_refusals(self._create_reader(), transfers)
+            payable = [transfer for index, transfer in enumerate(transfers) if index not in refusals]
+            results = iter(map_chunks(self._submit_chunk, payable, SUBMISSION_THREAD_COUNT))
+            return [refusals.get(index) or next(results) for index in range(len(transfers))]
         except UnavailableError as error:
             error.transfers = transfers
             raise
@@ -114,26 +122,34 @@ class Client:
         forgotten, so only such a transfer is safe to submit under a date that may be new.
         """
         self._confirm_window()
-        return id_check.check_transfers(self._genesis, self._search_claims, list(transfers))
+        return id_check.check_transfers(self._create_reader(), list(transfers))
 
     def renew_transfers(
-        self, transfers: Iterable[Transfer], expires_at_ms: int, secret_keys: Mapping[int, bytes]
+        self,
+        transfers: Iterable[Transfer],
+        expires_at_ms: int,
+        secret_keys: Mapping[int, bytes],
+        *,
+        reuse_ids: bool = False,
     ) -> list[SignedTransfer | Result]:
         """Sign each transfer again with the later `expires_at_ms`, if it provably expired and its id is unused.
 
         Any other transfer gets the result that prevents that. Repeating the call with the same `transfers` never pays
         twice, whatever `expires_at_ms` is. So keep the expiry of a payment's first submission in them.
+        `reuse_ids` ignores the uses of an id before the window that ends at that expiry.
         """
         self.fetch_configuration()
         check_assumed_window(self._genesis)
-        return id_check.renew_transfers(self._genesis, self._search_claims, list(transfers), expires_at_ms, secret_keys)
+        return id_check.renew_transfers(
+            self._create_reader(), list(transfers), expires_at_ms, secret_keys, reuses_ids=reuse_ids
+        )
 
     def write_receipts(self, file: TextIO, proofs: Iterable[Proof]) -> None:
         """Write and flush the receipts, then append their anchors, which keep them valid under later validator sets.
 
         An anchor exists 64 slots after its receipt. After an UnavailableError, the file has all receipts.
         """
-        write_anchored_receipts(self._genesis, file, proofs, partial(fetch_anchors, self._pool))
+        write_anchored_receipts(self._pool, file, proofs)
 
     def _confirm_window(self) -> None:
         """Release 0.2.0 could upgrade a network from protocol version 1 to any window."""
@@ -141,20 +157,21 @@ class Client:
             self.fetch_configuration()
         check_assumed_window(self._genesis)
 
-    def _search_claims(self, queries: list[bytes]) -> list[MergedLookup]:
-        """The lookups of `id_check`, whose keys without an expiry are the ids of expired payments."""
-        if not queries or len(queries[0]) > KEY_BYTES:
-            return self._look_up_claims(queries)
-        # The other validators may lag, and nothing proves the absence of a renewal.
-        look_up_claims = partial(self._look_up_claims, asks_all=True)
-        find_tip = partial(tip.find_tip, self._pool)
-        wait_for_slots = partial(id_check.wait_for_retry_slots, self._genesis, find_tip, self._pool.timeout_s)
-        return id_check.look_up_renewals(look_up_claims, wait_for_slots, queries)
+    def _create_reader(self) -> id_check.ChainReader:
+        pool = self._pool
+        return id_check.ChainReader(
+            self._genesis,
+            self._look_up_claims,
+            partial(self._look_up_claims, is_probe=True),
+            partial(tip.find_tip, pool),
+            partial(prove_absences, pool),
+            pool.timeout_s,
+        )
 
-    def _look_up_claims(self, queries: list[bytes], *, asks_all: bool = False) -> list[MergedLookup]:
+    def _look_up_claims(self, queries: list[bytes], *, is_probe: bool = False) -> list[MergedLookup]:
         """`queries` are keys, either all with or all without an expiry."""
         path = "/v1/lookups?deadlines=true&" if queries and len(queries[0]) > KEY_BYTES else "/v1/lookups?"
-        look_up_chunk = partial(self._look_up_chunk, path + "receipts=true", asks_all)
+        look_up_chunk = partial(self._look_up_chunk, path + "receipts=true", is_probe)
         if len(queries) <= CHUNK_SIZE:
             return look_up_chunk(queries)
         # A validator reads a whole block to build a receipt, so each request should cover few slots.
@@ -225,7 +242,7 @@ class Client:
         """Return the slot that one validator states for each query, unverified, or 0."""
         return resolve_items(self._pool, path, queries, b"".join, lambda _item, _endpoint, answer: answer.slot)
 
-    def _look_up_chunk(self, path: str, asks_all: bool, queries: list[bytes]) -> list[MergedLookup]:
+    def _look_up_chunk(self, path: str, is_probe: bool, queries: list[bytes]) -> list[MergedLookup]:
         genesis, lookups = self._genesis, [MergedLookup() for _ in queries]
 
         def conclude_item(item: int) -> MergedLookup | None:
@@ -238,9 +255,11 @@ class Client:
             # A validator that lags has no proof yet of a deadline that has passed, so all others are asked.
             deadline_ms = compute_claim_deadline_ms(genesis, queries[item])
             is_provable = deadline_ms is not None and deadline_ms < get_time_ms()
-            is_open = asks_all or is_provable or len(lookups[item].endpoints) <= genesis.max_faults
+            is_open = is_provable or len(lookups[item].endpoints) <= genesis.max_faults
             return None if is_open else conclude_item(item)
 
-        resolve_items(self._pool, path, queries, b"".join, evaluate_answer, conclude_item=conclude_item)
-        add_late_answers(self._pool, path, queries, lookups)
+        resolve_items(
+            self._pool, path, queries, b"".join, evaluate_answer, conclude_item=conclude_item, is_probe=is_probe
+        )
+        add_late_answers(self._pool, path, queries, lookups, is_probe)
         return lookups
