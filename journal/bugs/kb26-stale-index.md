@@ -16,7 +16,7 @@ Only the anchor detected these, up to one window later.
 | Trigger | Fix | Test |
 |---|---|---|
 | The index of a fork is ahead of the archive | The index records only its last link, so every index that is ahead is discarded. A flush follows the archive's fsync, so no crash and no atomic backup leaves one | `index_of_a_fork_that_is_ahead_of_the_archive_is_discarded` |
-| An index of version 1 has a stale page | That version only inserts, so such a page lacks entries. One start compares their counts with the applied outcomes, and reloads the slots that differ | `index_of_version_1_is_migrated_unless_it_has_a_stale_page` |
+| An index of version 1 has a stale page | That version only inserts, so such a page lacks entries. The migration compares their counts with the applied outcomes, and reloads the slots that differ | `index_of_version_1_is_migrated_unless_it_has_a_stale_page` |
 
 Earlier links in the manifest would keep most of an index that is ahead, but not its history, and need a new format. Rebuilding every index of version 1 would read all batches too.
 
@@ -25,15 +25,20 @@ Earlier links in the manifest would keep most of an index that is ahead, but not
 ## An unreadable block, and an earlier migration
 
 The first comparison counted the old database, so it missed an index that an earlier release had migrated. It was also omitted if a block was unreadable.
-It now counts the distinct entries of the migrated tables for each 256 slots, and a group that its blocks do not confirm becomes a live gap. `index/v2-migration.checked` follows the manifest's save, so an interrupted start compares again.
+It now counts the distinct entries of the migrated tables for each 256 slots, and a group that differs from its blocks becomes a live gap.
+A start that migrates runs it up to the first unreadable block. A background task does the rest, and saves its progress in `index/v2-migration.progress`.
 
 | Option | Result |
 |---|---|
-| Rebuild the index if a block is missing | One damaged block would cost a read of the whole chain |
-| Look up every applied key in the background | Outcomes can be wrong until the pass ends, and it takes one read a transfer |
-| Make gaps of the slots whose read fails | A short outage of the cold store would reload all its blocks. The start fails instead |
+| Finish the comparison before every start | Built, and it passed the expected failure. Dropped: an upgraded validator did not start during an outage of its cold store, and otherwise waited for one request a slot |
+| Make gaps of unreadable slots | Execution would wait for the cold store too, and then reload all its blocks |
+| Look up every applied key | It reads all batches, and one page of the index for each transfer |
 
-Tests: `stale_page_of_version_1_is_found_without_the_cold_store`, which was the expected failure, and `stale_page_that_an_earlier_release_migrated_is_found`. Both fail without the fix.
-The test of an interrupted migration opened the ledger without its cold store, and so required the bug. It now has the store, and requires that no cold block is replayed.
+Test: `stale_page_that_a_migration_missed_is_found_in_the_background`.
 
-Cost, only for an index that release 0.1.0 created: one start reads all live tables and one record for each slot of protocol version 1, and needs the cold store. A missing block of those slots delays execution until peers restore it.
+Cost, only for an index that release 0.1.0 created: one background read for each slot of protocol version 1, and one of all live tables after each start until that is done.
+
+## What remains
+
+Until the comparison reaches a missing entry, a repeat of its id gets a wrong outcome, as it would have under release 0.1.0. Only the blocks show that the entry is missing.
+So a validator that executes while they are unreadable acts alike with a stale and an intact index. `stale_page_of_version_1_is_found_without_the_cold_store` is the expected failure.

@@ -1,106 +1,160 @@
-//! Compares a migrated index with the blocks, once. A stale page of version 1 has a valid checksum
+//! Compares a migrated index with the blocks, in steps. A stale page of version 1 has a valid checksum
 //! and lacks entries (`journal/bugs/kb26-stale-index.md`).
 
 use delmora_types::Slot;
 
-use super::DiskIndex;
 use super::entry::{EntrySorter, PERMANENT_MS};
 use super::gap::Gap;
 use super::interval::Interval;
 use super::manifest::Manifest;
 use super::merge::{Cursor, RANGE_ENTRY_COUNT};
+use super::{DiskIndex, KeyListSource};
 use crate::Result;
+use crate::checksum::{decode_checked, encode_checked};
 use crate::file_system::OpenMode;
 
-/// This empty file states that the saved manifest has the result of the comparison.
-const MARKER_NAME: &str = "v2-migration.checked";
+/// It holds the last slot whose result the saved manifest has, or `COMPLETE`.
+const PROGRESS_NAME: &str = "v2-migration.progress";
+const COMPLETE: u64 = u64::MAX;
 const SLOTS_PER_GROUP: u64 = 256;
+const RANGES_PER_STEP: usize = 256;
 
-impl Manifest {
-    /// Only a migration and a prefill write tables from slot 0, and merges keep that bound.
-    fn has_migrated_table(&self) -> bool {
-        (self.tree.iter_tables()).any(|table| {
-            let slots = table.descriptor.bounds.slots;
-            slots.first == 0 && slots.last > 0
-        })
-    }
+#[derive(Default)]
+pub(super) struct MigrationCheck {
+    is_complete: bool,
+    comparison: Option<Comparison>,
+}
 
-    /// Returns the number of distinct entries in each group of slots through `last_slot`. An
-    /// unreadable table lowers the counts, so its slots become gaps.
-    fn count_entries(&self, last_slot: Slot) -> Vec<u64> {
-        let mut counts = vec![0; last_slot.0.div_ceil(SLOTS_PER_GROUP) as usize];
-        let tables = self.tree.iter_tables();
+/// Each process first counts the entries, and then continues with the blocks after `checked_slot`.
+struct Comparison {
+    /// The positions whose entries are not counted yet, and the tables that have some.
+    ranges: Box<dyn Iterator<Item = Interval> + Send>,
+    cursors: Vec<(Interval, Cursor)>,
+    sorter: EntrySorter,
+    /// For each group of slots, its distinct entries minus its applied transfers through `checked_slot`.
+    differences: Vec<i64>,
+    checked_slot: u64,
+    last_slot: u64,
+}
+
+fn get_group_index(slot: u64) -> usize {
+    ((slot - 1) / SLOTS_PER_GROUP) as usize
+}
+
+impl Comparison {
+    fn new(manifest: &Manifest, checked_slot: u64, last_slot: u64) -> Self {
+        let tables = manifest.tree.iter_tables();
         let entry_count: u64 = tables
             .clone()
             .map(|table| table.descriptor.entry_count)
             .sum();
-        let mut cursors = Vec::from_iter(
-            tables.map(|table| (table.descriptor.bounds.positions, Cursor::new(table, 0))),
-        );
-        let mut sorter = EntrySorter::new(self.tip.window_ms);
-        for range in Interval::FULL.split_evenly(entry_count.div_ceil(RANGE_ENTRY_COUNT)) {
+        Self {
+            ranges: Box::new(Interval::FULL.split_evenly(entry_count.div_ceil(RANGE_ENTRY_COUNT))),
+            cursors: Vec::from_iter(
+                tables.map(|table| (table.descriptor.bounds.positions, Cursor::new(table, 0))),
+            ),
+            sorter: EntrySorter::new(manifest.tip.window_ms),
+            differences: vec![0; last_slot.div_ceil(SLOTS_PER_GROUP) as usize],
+            checked_slot,
+            last_slot,
+        }
+    }
+
+    /// Returns whether all entries are counted. After an error the comparison must be dropped.
+    fn count_entries(&mut self) -> Result<bool> {
+        for _ in 0..RANGES_PER_STEP {
+            let Some(range) = self.ranges.next() else {
+                return Ok(true);
+            };
             let mut entries = Default::default();
-            cursors.retain_mut(|(positions, cursor)| {
-                positions.first > range.last
-                    || (cursor.read_entries(range.last, &mut entries).is_ok()
-                        && positions.last > range.last)
-            });
-            for entry in sorter.sort_entries(&entries[0], range) {
-                if (1..=last_slot.0).contains(&entry.get_slot()) {
-                    counts[((entry.get_slot() - 1) / SLOTS_PER_GROUP) as usize] += 1;
+            for (positions, cursor) in &mut self.cursors {
+                if positions.overlaps(range) {
+                    cursor.read_entries(range.last, &mut entries)?;
+                }
+            }
+            (self.cursors).retain(|(positions, _)| positions.last > range.last);
+            for entry in self.sorter.sort_entries(&entries[0], range) {
+                if (1..=self.last_slot).contains(&entry.get_slot()) {
+                    self.differences[get_group_index(entry.get_slot())] += 1;
                 }
             }
         }
-        counts
+        Ok(false)
     }
 }
 
 impl DiskIndex {
-    /// Adds a gap for each group of slots through `last_slot`, the last flushed one of protocol
-    /// version 1, whose entries are not as many as its applied transfers. `count_applied` returns
-    /// `None` for a missing block, whose group becomes a gap too. After an error the next start
-    /// repeats the comparison.
-    pub(crate) fn check_migrated_entries(
+    /// Makes a gap of the next group of slots if its entries are not as many as its applied
+    /// transfers. It waits while `count_applied` fails, or returns `None` for a missing block.
+    /// Returns whether the next step is due at once.
+    pub(crate) fn run_migration_check_step(
         &self,
-        last_slot: Slot,
+        source: &dyn KeyListSource,
         count_applied: impl Fn(Slot) -> Result<Option<u64>>,
-    ) -> Result<()> {
-        let (directory, manifest) = (&self.context.directory, self.get_manifest());
-        if last_slot == Slot(0)
-            || !manifest.has_migrated_table()
-            || directory.find_file(MARKER_NAME, OpenMode::Read)?.is_some()
-        {
-            return Ok(());
+    ) -> Result<bool> {
+        let mut check = self.migration_check.lock();
+        if !check.is_complete && check.comparison.is_none() {
+            *check = self.start_migration_check(source)?;
         }
-        tracing::info!(%last_slot, "comparing the migrated transfer index with the blocks, also those in the cold store");
-        let mut gaps = Vec::new();
-        for (index, entry_count) in (0..).zip(manifest.count_entries(last_slot)) {
-            let first = index * SLOTS_PER_GROUP + 1;
-            let last = last_slot.0.min(first + SLOTS_PER_GROUP - 1);
-            let applied_count: Result<Option<u64>> =
-                (first..=last).map(Slot).map(&count_applied).sum();
-            if applied_count? != Some(entry_count) {
-                gaps.push(Gap {
-                    slots: Interval { first, last },
-                    positions: Interval::FULL,
-                    retention: Interval::starting_at(PERMANENT_MS),
-                });
-            }
+        let Some(mut comparison) = check.comparison.take() else {
+            return Ok(false);
+        };
+        let is_counted = comparison.count_entries()?;
+        let comparison = check.comparison.insert(comparison);
+        if !is_counted {
+            return Ok(true);
         }
-        if let Some(gap) = gaps.first() {
-            tracing::error!(
-                first_slot = gap.slots.first,
-                group_count = gaps.len(),
-                "the blocks do not confirm the migrated transfer index; restoring its entries from them"
-            );
+        let index = get_group_index(comparison.checked_slot + 1);
+        let first = index as u64 * SLOTS_PER_GROUP + 1;
+        let last = comparison.last_slot.min(first + SLOTS_PER_GROUP - 1);
+        while comparison.checked_slot < last {
+            let Some(count) = count_applied(Slot(comparison.checked_slot + 1))? else {
+                return Ok(false);
+            };
+            comparison.differences[index] -= count as i64;
+            comparison.checked_slot += 1;
         }
         let mut maintenance = self.lock_maintenance();
-        maintenance.change_manifest(|manifest| manifest.add_gaps(gaps));
-        let result =
-            (maintenance.save_manifest()).and_then(|()| directory.replace_file(MARKER_NAME, &[]));
-        if let Err(error) = result {
-            tracing::warn!(%error, "failed to write {MARKER_NAME}, so the next start compares again");
+        if comparison.differences[index] != 0 {
+            tracing::error!(
+                first_slot = first,
+                last_slot = last,
+                "the migrated transfer index is stale; restoring its entries from the blocks"
+            );
+            let gap = Gap {
+                slots: Interval { first, last },
+                positions: Interval::FULL,
+                retention: Interval::starting_at(PERMANENT_MS),
+            };
+            maintenance.change_manifest(|manifest| manifest.add_gaps([gap]));
         }
-        Ok(())
+        check.is_complete = (check.comparison.take_if(|done| done.last_slot == last)).is_some();
+        maintenance.save_manifest()?;
+        drop(maintenance);
+        let progress = if check.is_complete { COMPLETE } else { last };
+        (self.context.directory).replace_file(PROGRESS_NAME, &encode_checked(&progress))?;
+        Ok(!check.is_complete)
+    }
+
+    /// Starts nothing while a live gap would lower the counts.
+    fn start_migration_check(&self, source: &dyn KeyListSource) -> Result<MigrationCheck> {
+        let manifest = self.get_manifest();
+        let last_slot = source.find_last_permanent_slot(manifest.tip.link.slot).0;
+        // Only a migration and a prefill write tables from slot 0, and merges keep that bound.
+        let is_migrated = (manifest.tree.iter_tables())
+            .map(|table| table.descriptor.bounds.slots)
+            .any(|slots| slots.first == 0 && slots.last > 0);
+        let mut checked_slot = if is_migrated { 0 } else { COMPLETE };
+        if checked_slot < last_slot
+            && let Some(file) = (self.context.directory).find_file(PROGRESS_NAME, OpenMode::Read)?
+        {
+            checked_slot = decode_checked(&file.read_all()?).unwrap_or(0);
+        }
+        let is_complete = checked_slot >= last_slot;
+        Ok(MigrationCheck {
+            is_complete,
+            comparison: (!is_complete && !manifest.has_live_gap())
+                .then(|| Comparison::new(&manifest, checked_slot, last_slot)),
+        })
     }
 }

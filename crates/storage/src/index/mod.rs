@@ -46,11 +46,13 @@ use load::PartialLoad;
 use lookup::LookupCache;
 use maintenance::MaintenanceState;
 use manifest::{Manifest, ManifestFiles};
+use migration_check::MigrationCheck;
 pub use options::{IndexConfig, IndexOptions};
 use parking_lot::{FairMutex, Mutex, MutexGuard};
 pub use statistics::IndexStatistics;
 use table::Table;
 pub use tip::IndexTip;
+pub(crate) use version_1::has_version_1_database;
 
 use crate::file_system::Directory;
 use crate::{ColdStore, Result, StorageError};
@@ -97,6 +99,10 @@ impl State {
                 self.cache = LookupCache::default();
             }
         }
+        // A result from before the gap of a stale page can be the absence of a missing entry.
+        if self.manifest.has_live_gap() {
+            self.cache = LookupCache::default();
+        }
         self.manifest = Arc::new(manifest);
         self.freeze_full_memtable(context);
     }
@@ -105,6 +111,7 @@ impl State {
 /// The applied transfers of one chain. [`crate::Ledger`] owns one. Locks are taken in field order.
 pub struct DiskIndex {
     context: Arc<Context>,
+    migration_check: Mutex<MigrationCheck>,
     /// Held by a prefetch or an execution while it reads, so that they never read one key twice.
     read_lock: FairMutex<()>,
     uploads: Mutex<UploadState>,
@@ -143,6 +150,7 @@ impl DiskIndex {
         let manifest =
             stored.convert_tables(|descriptor| Table::open(&context, descriptor.clone(), None))?;
         let index = Self {
+            migration_check: Mutex::default(),
             read_lock: FairMutex::default(),
             uploads: Mutex::default(),
             loads: Mutex::default(),

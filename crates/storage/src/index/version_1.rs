@@ -166,6 +166,13 @@ fn read_entries(
     Ok(Some(state.complete_link))
 }
 
+/// Returns whether [`DiskIndex::open`] would migrate `directory`.
+pub(crate) fn has_version_1_database(directory: &Directory) -> Result<bool> {
+    Ok(directory
+        .find_file(DATABASE_NAME, OpenMode::Read)?
+        .is_some())
+}
+
 /// Returns once each part of the file `name` has been read, or has a bad sector.
 fn wait_until_readable(directory: &Directory, name: &str) -> Result<()> {
     const PART_BYTES: usize = 4 << 20;

@@ -19,7 +19,7 @@ pub enum BackgroundTask {
     /// Makes the appended blocks durable.
     ArchiveSync,
     /// Fills gaps from this validator's own files and cold store, and reads every block after a
-    /// change of the validator set.
+    /// change of the validator set or a migration of the index.
     ArchiveAdopt,
     /// Moves segments and their statement index to the cold store.
     ArchiveEvict,
@@ -98,7 +98,7 @@ impl Shared {
             BackgroundTask::ArchiveSync => _ = self.sync_archive()?,
             BackgroundTask::ArchiveAdopt => {
                 archive.adopt_stored_blocks(|slot| self.find_chain_hash(slot))?;
-                return self.verify_archive();
+                return Ok(self.verify_archive()? | self.check_migrated_index()?);
             }
             // A start replays the slots after the flushed one, which must not wait for the cold store.
             BackgroundTask::ArchiveEvict => {

@@ -71,11 +71,10 @@ impl Shared {
         }
     }
 
-    /// Runs [`DiskIndex::check_migrated_entries`] on the aligned index.
-    pub fn check_migrated_index(&self) -> Result<()> {
-        let last_slot = self.find_last_permanent_slot(self.index.get_flushed_slot());
+    /// Runs [`DiskIndex::run_migration_check_step`], which can wait for the cold store.
+    pub fn check_migrated_index(&self) -> Result<bool> {
         let count_applied = |slot| self.archive.reader.count_applied_transfers(slot);
-        self.index.check_migrated_entries(last_slot, count_applied)
+        self.index.run_migration_check_step(self, count_applied)
     }
 
     /// Flushes in the calling thread if the background flush has fallen behind.

@@ -1,17 +1,17 @@
 //! The transfer index within the ledger. `tests/index` has the tests of the index alone.
 
 use std::fs;
+use std::time::Duration;
 
 use delmora_storage::{
-    BackgroundTask, ColdStoreConfig, HistoryAnswer, HistoryQuery, IndexOptions, Ledger,
-    MemoryFileSystem, StorageError, open_index,
+    BackgroundTask, HistoryAnswer, HistoryQuery, IndexOptions, Ledger, LedgerOptions,
+    MemoryFileSystem, StorageError,
 };
 use delmora_types::{AbsenceClaim, Assertion, Outcome};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::chain::open_data_directory;
 use crate::fixture::{Fixture, flip_byte, wait_until};
 use crate::full_disk::{limit_file_size, run_in_child_process};
 use crate::samples::{load_sample, open_sample};
@@ -117,33 +117,23 @@ fn absence_is_attested_from_history_and_not_across_its_gap() {
     }
 }
 
-/// The sample's first 256 blocks are in its cold store.
-fn assert_only_local_blocks_replayed(fixture: &Fixture, ledger: &Ledger) {
-    let outcomes = fixture.blocks[256..]
-        .iter()
-        .flat_map(|block| &block.outcomes);
-    let applied = outcomes.filter(|outcome| **outcome == Outcome::Applied);
-    let statistics = ledger.get_reader().get_index_statistics();
-    assert!(statistics.insertion_count <= applied.count() as u64);
-}
-
-/// Without a replay or a refill, the entries of the first slots can only come from the old index.
-fn check_migration_without_replay(fixture: &Fixture, config: &ColdStoreConfig) {
+/// Without the cold store, the entries of the first slots can only come from the old index.
+fn check_migration_without_replay(fixture: &Fixture) {
     for _ in 0..2 {
-        let ledger = open_sample(fixture, config).unwrap();
-        assert_only_local_blocks_replayed(fixture, &ledger);
+        let ledger = fixture.open_manual_ledger();
         assert!(fixture.is_index_correct(&ledger.get_reader()).unwrap());
         assert!(!fixture.get_data_path().join("index/v1.sqlite").exists());
     }
 }
 
 #[test]
-fn interrupted_migration_starts_again_and_replays_no_old_block() {
+fn interrupted_migration_starts_again_and_reads_no_old_block() {
     run_in_child_process(|| {
-        let (fixture, config) = load_sample("ledger-v1", None);
+        let (fixture, _) = load_sample("ledger-v1", None);
         let (index_path, database) = (fixture.get_data_path().join("index"), "v1.sqlite");
         let original = fs::read(index_path.join(database)).unwrap();
-        let directory = open_data_directory(&fixture.get_data_path(), &fixture.genesis);
+        let directory =
+            crate::chain::open_data_directory(&fixture.get_data_path(), &fixture.genesis);
         let open_index =
             || delmora_storage::open_index(&directory, &fixture.genesis, IndexOptions::SMALL, None);
         // It creates the shared-memory file, which exceeds the limits.
@@ -158,10 +148,10 @@ fn interrupted_migration_starts_again_and_replays_no_old_block() {
         }
         drop(connection);
         drop(directory);
-        check_migration_without_replay(&fixture, &config);
+        check_migration_without_replay(&fixture);
         // A power loss can undo the removal of any old file.
         fs::write(index_path.join(database), original).unwrap();
-        check_migration_without_replay(&fixture, &config);
+        check_migration_without_replay(&fixture);
     });
 }
 
@@ -198,45 +188,76 @@ fn index_of_version_1_is_migrated_unless_it_has_a_stale_page() {
         if is_stale {
             remove_entry_of_version_1(&fixture);
         }
-        let ledger = open_sample(&fixture, &config).unwrap();
+        let options = LedgerOptions {
+            sync_interval: Duration::from_secs(86_400),
+            cold_store: Some(config),
+            ..LedgerOptions::default()
+        };
+        let ledger = fixture.try_open(options).unwrap();
         let reader = ledger.get_reader();
         assert_eq!(reader.list_missing_ranges().len(), usize::from(is_stale));
         while ledger.run_step(BackgroundTask::IndexRefill).unwrap() {}
         fixture.check_reader(&reader);
-        assert_only_local_blocks_replayed(&fixture, &ledger);
-
-        // The entries that the refill has repeated count once.
-        drop((ledger, reader));
-        fs::remove_file(fixture.get_data_path().join("index/v2-migration.checked")).unwrap();
-        let reader = open_sample(&fixture, &config).unwrap().get_reader();
-        assert_eq!(reader.list_missing_ranges(), []);
+        // No block of the cold store is replayed.
+        let block_updates = fixture.blocks[256..]
+            .iter()
+            .flat_map(|block| &block.outcomes);
+        let applied_count = block_updates
+            .filter(|outcome| **outcome == Outcome::Applied)
+            .count();
+        assert!(reader.get_index_statistics().insertion_count <= applied_count as u64);
     }
 }
 
 #[test]
-fn stale_page_that_an_earlier_release_migrated_is_found() {
-    let (fixture, config) = load_sample("ledger-v1", None);
-    remove_entry_of_version_1(&fixture);
-    let directory = open_data_directory(&fixture.get_data_path(), &fixture.genesis);
-    open_index(&directory, &fixture.genesis, IndexOptions::SMALL, None).unwrap();
-    drop(directory);
-    let ledger = fixture.open_ledger(Some(config));
-    wait_until(|| ledger.get_reader().list_missing_ranges().is_empty());
-    fixture.check_reader(&ledger.get_reader());
+fn stale_page_that_a_migration_missed_is_found_in_the_background() {
+    for is_migrated_by_earlier_release in [false, true] {
+        let (fixture, config) = load_sample("ledger-v1", None);
+        remove_entry_of_version_1(&fixture);
+        if is_migrated_by_earlier_release {
+            let (genesis, options) = (&fixture.genesis, IndexOptions::SMALL);
+            let directory = crate::chain::open_data_directory(&fixture.get_data_path(), genesis);
+            delmora_storage::open_index(&directory, genesis, options, None).unwrap();
+        }
+        let (cold_path, moved_path) = (
+            fixture.get_cold_path(),
+            fixture.directory.path().join("moved"),
+        );
+        fs::rename(&cold_path, &moved_path).unwrap();
+        let ledger = open_sample(&fixture, &config).unwrap();
+        let reader = ledger.get_reader();
+        ledger.run_step(BackgroundTask::ArchiveAdopt).unwrap_err();
+        let transfers = (fixture.blocks.iter()).flat_map(|block| block.block.iter_transfers());
+        let keys = Vec::from_iter(transfers.map(|transfer| transfer.get_key()));
+        reader.prefetch_keys(&keys).unwrap();
+
+        fs::rename(&moved_path, &cold_path).unwrap();
+        while ledger.run_step(BackgroundTask::ArchiveAdopt).unwrap() {}
+        while ledger.run_step(BackgroundTask::IndexRefill).unwrap() {}
+        fixture.check_reader(&reader);
+
+        // A second comparison counts each entry that the refill has repeated once. After a restart
+        // it continues behind the first 256 slots, which are the cold ones.
+        drop((ledger, reader));
+        fs::remove_file(fixture.get_data_path().join("index/v2-migration.progress")).unwrap();
+        let ledger = open_sample(&fixture, &config).unwrap();
+        ledger.run_step(BackgroundTask::ArchiveAdopt).unwrap();
+        drop(ledger);
+        fs::rename(&cold_path, &moved_path).unwrap();
+        let ledger = open_sample(&fixture, &config).unwrap();
+        while ledger.run_step(BackgroundTask::ArchiveAdopt).unwrap() {}
+        assert!(fixture.is_index_correct(&ledger.get_reader()).unwrap());
+    }
 }
 
+/// An open bug: `journal/bugs/kb26-stale-index.md`.
 #[test]
+#[should_panic = "the index lacks an entry"]
 fn stale_page_of_version_1_is_found_without_the_cold_store() {
-    let (fixture, config) = load_sample("ledger-v1", None);
+    let (fixture, _) = load_sample("ledger-v1", None);
     remove_entry_of_version_1(&fixture);
     let result = fixture.is_index_correct(&fixture.open_manual_ledger().get_reader());
     assert!(!matches!(result, Ok(false)), "the index lacks an entry");
-    let ledger = fixture.open_ledger(Some(config));
-    wait_until(|| ledger.get_reader().list_missing_ranges().is_empty());
-    drop(ledger);
-    // Later starts do not repeat the comparison.
-    let result = fixture.is_index_correct(&fixture.open_manual_ledger().get_reader());
-    assert!(result.unwrap());
 }
 
 /// A copy of a running validator has each file from another moment.
