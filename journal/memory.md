@@ -59,3 +59,18 @@ Eight validators of one network then ran different allocators, at 15,000 transfe
 - The three settings of jemalloc are within the noise. A fixed number of arenas keeps the memory independent of the core count, and the background thread returns the pages of an idle validator.
 - CPU time was the same within the noise, about 0.3 cores. On one machine with 32 cores and load averages of 45 to 56, four validators at 38,000 a second took 2.15, 2.38 and 2.22 cores with mimalloc,
   and alternately 2.25, 2.40 and 1.99 with jemalloc. Their peaks were 214, 221 and 204 MB against 156, 140 and 144, and the p99 826, 760 and 786 ms against 1,113, 651 and 778.
+
+## Under a memory cap
+
+Four validators of a release build ran under `prlimit --data`, which makes the kernel refuse private writable memory beyond the limit. Two were paused, and the first got the clients of all memory cases together, over TLS:
+20 members that fill the pending quota and send each request twice, 18 unread responses to requests of 8 MB with long invalid strings, 18 HTTP/2 connections with 1,500 heads of 440 fields each, and 32 slow or stalled block streams.
+It was then restarted eight times in the halt, by SIGTERM and SIGKILL in turn, with those clients after each start. One run each; peaks in MiB.
+
+| Limit | Phase | Pending | Charged to clients | Data segment | Resident | Result |
+|---|---|---|---|---|---|---|
+| 1,024 | The halt | 31 | 238 | 446 | 296 | Runs |
+| 1,024 | Each of eight restarts | 31 | 197 to 201 | 171 to 177 | 91 to 92 | Runs. It answers submissions with 503, so this load is lighter |
+| 1,024 | 45 s after the halt | 0 | 198 | 213 | 126 | Runs |
+| 320, the control | The halt | | | 312 | 205 | Aborts: `memory allocation of 386 bytes failed` |
+
+This limit counts neither socket buffers nor the page cache. A control group would, but the machine's memory groups were not ours to change. The chain was new, so the index used little of its 365 MiB, and no peer was faulty.

@@ -9,4 +9,4 @@
 - **Cost.** A path that is fast during each handshake and later stalls for over 6 s reconnects at each stall, as in release 0.3.1.
 - **A lead that did not reproduce.** A model tester suspected that the reverted doubling keeps closing a narrow link whose greeting is fast. Two pairs of validators were joined by lossless queues, and given 300 kB of transfers.
   At 20, 8 and 4 kB/s, TCP links closed only in the first minute, and the chain advanced. At 4 kB/s, 0.3.1 closed them throughout and advanced by one slot in seven minutes.
-  At 2 kB/s, and at 20 kB/s with QUIC, they closed once and did not connect again within seven and three minutes. The cause was not isolated; the queues had no limit, and dials repeat every 250 ms.
+  At 2 kB/s, and at 20 kB/s with QUIC, they closed once and did not connect again within seven and three minutes. That is [KB186](kb186-dials-congest-a-narrow-link.md).

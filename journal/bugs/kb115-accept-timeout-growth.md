@@ -9,5 +9,7 @@
 - **Limit.** While a link is down, a host that keeps opening idle connections raises the timeout, by at most the time that it has spent. The limit of `3n + 64` pending handshakes bounds their resources.
   Until its last handshake message, the missing peer looks like that host: a stranger can send a ClientHello, the source address may be translated, and a proxy hides the round trip.
 - **Also rejected.** One extended handshake at a time: the dialer's one long attempt might never get it. A timeout from this validator's own dials: some peers are only accepted.
+- **No fix exists for that limit.** Suppose that a connection without input is always closed after some time T. Behind a proxy that connects at once and delays data by more than T, a peer produces the same packets, so it never connects.
+  `a_peer_whose_first_byte_exceeds_the_accept_timeout_connects_at_its_next_attempt` is that history. The host gains nothing either: under a fixed timeout it holds the same `3n + 64` connections by reopening them, and it displaces only its own.
 - **Tests.** `idle_connections_do_not_extend_the_timeouts_of_pending_handshakes` and `the_accept_timeout_is_not_extended_while_all_links_are_up`. `the_accept_timeout_is_not_extended_while_a_link_is_down` is expected to fail.
 - **Cost.** Handshakes that need over 10 s can take more attempts until the timeout has grown.

@@ -7,7 +7,7 @@
 - **Fix.** The limit is two measured round trips, from 1 s to Linux's maximum of 120 s. Peer links update it once a second; the API and the client set it from the handshake's round trip.
 - **Second cause.** Over 50 s no link connected. Dials then reach the peer about every 250 s, and its accept timeout, doubled to 20 s, decayed after 200 s.
   No timeout now decays while its link is down, and the accept timeout is at least two of the kernel's round trips.
-- **Tests.** `the_time_while_the_decay_is_paused_does_not_count`, and `the_backoff_limit_exceeds_the_round_trip` in `delmora-tcp`. `TCP_DEFER_ACCEPT` gives a loopback socket a long round trip without a privilege.
+- **Tests.** `the_accept_timeout_is_at_least_two_round_trips`, `the_accept_timeout_does_not_decay_while_a_link_is_down`, `the_time_while_the_decay_is_paused_does_not_count`, and `the_backoff_limit_exceeds_the_round_trip` in `delmora-tcp`. `TCP_DEFER_ACCEPT` gives a loopback socket a long round trip without a privilege.
 - **Cost.** None up to a round trip of 500 ms. An accept timeout that a stranger has raised stays while a link is down (KB115).
 
 One run each, with four validators. The delay starts on connected links.

@@ -7,8 +7,8 @@ use delmora_core::{
 use delmora_persistence::MAX_GROUP_BYTES;
 use delmora_storage::LedgerOptions;
 
-/// Code, stacks, logs, metrics, the buffers of 300 peer links and one send queue of each lane. This
-/// one is an allowance, not a limit.
+/// Code, stacks, logs, metrics, the buffers of 300 peer links and the network's message budgets.
+/// This one is an allowance, not a limit.
 const FIXED_BYTES: usize = 80 << 20;
 
 /// Returns each component's name and bound.
