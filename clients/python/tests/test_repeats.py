@@ -1,7 +1,9 @@
 """Repeats and new dates on a devnet whose deduplication window passes during the test."""
 
+import time
 from dataclasses import replace
 from datetime import UTC, datetime
+from itertools import count
 from types import SimpleNamespace
 from uuid import UUID
 
@@ -11,11 +13,21 @@ import pytest
 from delmora import Client, SignedTransfer, Status, Transfer, compute_expiry_ms, derive_transfer_id, sign_transfers
 from delmora.deadline import get_time_ms
 from delmora.findings import MergedLookup
-from delmora.id_check import PROBE_RETRY_SLOTS, check_transfers, list_probe_expiries, wait_for_retry_slots
+from delmora.id_check import PROBE_RETRY_SLOTS, ChainReader, check_transfers, list_probe_expiries, wait_for_retry_slots
 from delmora.payment import BodyState
+from delmora.pool import SILENCE_TIMEOUT_S
 from delmora.response import Answer
+from delmora.statement_absences import StatementQuery
 from delmora.tip import Tip
 from delmora.verdict import KEY_BYTES, verify_claim
+
+
+def create_reader(genesis, look_up_claims) -> ChainReader:
+    """The chain advances, and its statements prove nothing."""
+    slots = count(1, PROBE_RETRY_SLOTS)
+    return ChainReader(
+        genesis, look_up_claims, look_up_claims, lambda _: Tip(next(slots), get_time_ms() + 1), lambda _: [], 60
+    )
 
 
 def test_a_chosen_id_needs_a_date(devnet):
@@ -26,7 +38,7 @@ def test_a_chosen_id_needs_a_date(devnet):
 def test_probes_cover_every_window_since_an_old_deadline_and_that_of_a_uuid_v7():
     genesis = SimpleNamespace(deduplication_window_ms=80, genesis_time_ms=1)
     uuid_v7 = UUID("00000000-0064-7000-8000-000000000000")
-    expiries_ms = list_probe_expiries(genesis, uuid_v7.bytes, deadline_ms=1000, now_ms=1500)
+    expiries_ms = list_probe_expiries(genesis, uuid_v7.bytes, deadline_ms=1000, end_ms=1420)
     assert sorted(expiries_ms) == [170, 760, 840, 920, 1020, 1100, 1180, 1260, 1340, 1420]
 
 
@@ -50,14 +62,13 @@ def test_a_proof_of_absence_hides_no_renewal(devnet):
         [paid] = client.submit_transfers([renewed])
 
         def look_up_claims(claims):
-            return [
-                MergedLookup(uses=[paid.get_proof()]) if len(claim) == KEY_BYTES else MergedLookup(BodyState.ABSENT)
-                for claim in claims
-            ]
+            used, time_ms = MergedLookup(uses=[paid.get_proof()]), paid.receipt.header.timestamp_ms
+            expiries_ms = (int.from_bytes(claim[KEY_BYTES:]) for claim in claims)
+            return [used if expiry_ms >= time_ms else MergedLookup(BodyState.ABSENT) for expiry_ms in expiries_ms]
 
         expired = replace(renewed.decode_body(), expires_at_ms=get_time_ms() - 60_000)
-        [result] = check_transfers(devnet.genesis, look_up_claims, [expired])
-    assert (result.status, result.other_use) == (Status.INDETERMINATE, paid.get_proof())
+        [result] = check_transfers(create_reader(devnet.genesis, look_up_claims), [expired])
+    assert (result.status, result.other_use) == (Status.DUPLICATE, paid.get_proof())
 
 
 @pytest.mark.parametrize(
@@ -90,7 +101,7 @@ def test_an_unproved_probe_is_repeated(
             statuses[delayed_claim] = probe_status
         return [MergedLookup(statuses.get(claim, BodyState.ABSENT)) for claim in claims]
 
-    [result] = check_transfers(genesis, look_up_claims, [signed.decode_body()])
+    [result] = check_transfers(create_reader(genesis, look_up_claims), [signed.decode_body()])
     assert result.status == expected_status
     assert delays_s == [genesis.slot_interval_ms / 1000] * expected_slot_count
     assert requests.count([delayed_claim]) == expected_slot_count
@@ -131,6 +142,25 @@ def test_only_an_expired_transfer_gets_a_new_date(short_window_devnet):
         assert verify_claim(genesis, replay, first.transfer.get_claim()).status == Status.FINALIZED
 
 
+def test_a_plain_submission_under_a_new_date_does_not_pay_an_id_again(short_window_devnet):
+    devnet, window_ms = short_window_devnet, short_window_devnet.genesis.deduplication_window_ms
+
+    def sign_reference(reference: str) -> SignedTransfer:
+        return devnet.sign_transfer(id=derive_transfer_id(reference), expires_at_ms=get_time_ms() + window_ms * 7 // 8)
+
+    with Client(devnet.genesis, devnet.urls) as client:
+        paid, receipt = client.submit_transfers([sign_reference("A")])[0].get_proof()
+        end_ms = receipt.header.timestamp_ms + window_ms + 1000
+        next(block for block in client.follow_blocks() if block.header.timestamp_ms > end_ms)
+        redated = sign_reference("A")
+        refused, unused = client.submit_transfers([redated, sign_reference("B")])
+        assert (refused.status, unused.status) == (Status.INDETERMINATE, Status.FINALIZED)
+        assert refused.other_use[0] == paid
+        assert client.look_up_transfers(0, [paid.id], expires_at_ms=redated.expires_at_ms)[0].transfer is None
+        for reuse_ids in (True, False):
+            assert client.submit_transfers([redated], reuse_ids=reuse_ids)[0].transfer == redated
+
+
 def test_an_expired_transfer_is_open_only_in_a_halt(devnet, start_proxy, monkeypatch):
     def state_pending(path):
         body = (1).to_bytes(4) + bytes([Status.PENDING.value]) + bytes(19)
@@ -142,11 +172,61 @@ def test_an_expired_transfer_is_open_only_in_a_halt(devnet, start_proxy, monkeyp
         monkeypatch.setattr("delmora.id_check.HALT_TIMEOUT_S", 600)
         assert client.check_transfers([expired])[0].status == Status.EXPIRED
         monkeypatch.setattr("delmora.id_check.HALT_TIMEOUT_S", 0)
-        monkeypatch.setattr("delmora.tip.find_tip", lambda _: Tip(1, get_time_ms() + 1))
+        monkeypatch.setattr("delmora.tip.find_tip", lambda *_: Tip(1, get_time_ms() + 1))
         assert client.check_transfers([expired])[0].status == Status.PENDING
     with Client(devnet.genesis, devnet.urls) as client:
-        monkeypatch.setattr("delmora.tip.find_tip", lambda _: Tip(1, get_time_ms() + 1))
+        monkeypatch.setattr("delmora.tip.find_tip", lambda *_: Tip(1, get_time_ms() + 1))
         assert client.check_transfers([expired])[0].status == Status.PENDING, "no listed validator holds the renewal"
+
+
+@pytest.fixture
+def past_expiry_ms(devnet) -> int:
+    """An expiry before genesis, once it is older than a current validator can lag."""
+    genesis = devnet.genesis
+    settled_ms = genesis.genesis_time_ms + 1000 * SILENCE_TIMEOUT_S
+    with Client(genesis, devnet.urls) as client:
+        next(block for block in client.follow_blocks() if block.header.timestamp_ms > settled_ms)
+    return genesis.genesis_time_ms - 1
+
+
+def state_lag(path: str) -> httpx.Response | None:
+    """Answer as a validator that has finalized no slot."""
+    if path.startswith("/v1/status"):
+        return httpx.Response(200, json={"finalized_slot": 0})
+    body = (1).to_bytes(4) + bytes([Status.UNKNOWN.value]) + bytes(19)
+    return httpx.Response(200, content=body) if path.startswith("/v1/lookups") else None
+
+
+@pytest.mark.parametrize("is_renewed", [False, True])
+def test_a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator(devnet, start_proxy, past_expiry_ms, is_renewed):
+    def delay_request(path: str) -> None:
+        # The first request for a status follows the lookup of `expired`.
+        if is_renewed and path.startswith("/v1/status"):
+            other_client.submit_transfers([renewal])
+        time.sleep(SILENCE_TIMEOUT_S + 0.1)
+
+    renewal = devnet.sign_transfer(id=derive_transfer_id(f"slow-{is_renewed}"), expires_at_ms=get_time_ms() + 600_000)
+    expired = replace(renewal.decode_body(), expires_at_ms=past_expiry_ms)
+    urls = [start_proxy(bytes, intercept_path=intercept_path) for intercept_path in (state_lag, delay_request)]
+    with Client(devnet.genesis, devnet.urls) as other_client, Client(devnet.genesis, urls) as client:
+        [check] = client.check_transfers([expired])
+        assert client.get_finalized_slot() > 0
+    assert check.status == (Status.DUPLICATE if is_renewed else Status.EXPIRED)
+    assert (check.other_use and check.other_use[0]) == (renewal if is_renewed else None)
+
+
+def test_a_check_ends_in_a_halt_with_a_hung_validator(devnet, start_proxy, past_expiry_ms, monkeypatch):
+    # The halt has only just begun.
+    monkeypatch.setattr("delmora.current_set.fetch_confirmation", lambda *_: get_time_ms())
+
+    def delay_status(path: str) -> None:
+        if path.startswith("/v1/status"):
+            time.sleep(8)
+
+    expired = devnet.sign_transfer(expires_at_ms=past_expiry_ms).decode_body()
+    urls = [start_proxy(bytes, intercept_path=intercept_path) for intercept_path in (state_lag, delay_status)]
+    with Client(devnet.genesis, urls, timeout_s=6) as client:
+        assert client.check_transfers([expired])[0].status == Status.PENDING
 
 
 @pytest.mark.parametrize(("current_slot", "expected"), [(1, (True, 9)), (20, (True, 28)), (1000, (False, 61))])
@@ -157,12 +237,29 @@ def test_the_wait_for_a_renewal_starts_at_a_current_slot(monkeypatch, current_sl
         "delmora.id_check.time", SimpleNamespace(sleep=delays_s.append, monotonic=lambda: sum(delays_s))
     )
 
-    def find_tip():
+    def find_tip(_retry_deadline=None):
         slot = len(delays_s) + 1
         return Tip(slot, get_time_ms() + 1000 if slot >= current_slot else 1)
 
-    has_advanced = wait_for_retry_slots(SimpleNamespace(slot_interval_ms=1000), find_tip, timeout_s=60)
-    assert (has_advanced, find_tip().slot) == expected
+    tip_ms = wait_for_retry_slots(SimpleNamespace(slot_interval_ms=1000), find_tip, timeout_s=60)
+    assert (tip_ms is not None, find_tip().slot) == expected
+
+
+def test_a_check_finds_a_use_beyond_the_horizon(devnet, monkeypatch):
+    age_ms = 120 * devnet.genesis.deduplication_window_ms
+    paid = devnet.sign_transfer(id=derive_transfer_id("OLD"), expires_at_ms=get_time_ms() + 600_000)
+    with Client(devnet.genesis, devnet.urls) as client:
+        used = MergedLookup(uses=[client.submit_transfers([paid])[0].get_proof()])
+    redated = replace(paid.decode_body(), expires_at_ms=paid.expires_at_ms + age_ms)
+    monkeypatch.setattr("delmora.id_check.get_time_ms", lambda: get_time_ms() + age_ms)
+    monkeypatch.setattr("delmora.deadline.get_time_ms", lambda: get_time_ms() + age_ms)
+    lookups = {paid.get_claim(): used, paid.get_key() + redated.expires_at_ms.to_bytes(8): MergedLookup()}
+
+    def look_up_claims(claims):
+        return [lookups.get(claim, MergedLookup(BodyState.ABSENT)) for claim in claims]
+
+    [result] = check_transfers(create_reader(devnet.genesis, look_up_claims), [redated])
+    assert (result.status, result.other_use) == (Status.INDETERMINATE, used.uses[0])
 
 
 def test_a_use_with_other_content_does_not_end_the_search(devnet, monkeypatch):
@@ -177,15 +274,30 @@ def test_a_use_with_other_content_does_not_end_the_search(devnet, monkeypatch):
             MergedLookup(uses=[proofs[int.from_bytes(claim[KEY_BYTES:]) != redated.expires_at_ms]]) for claim in claims
         ]
 
-    assert check_transfers(devnet.genesis, look_up_claims, [redated])[0].other_use == proofs[1]
+    assert check_transfers(create_reader(devnet.genesis, look_up_claims), [redated])[0].other_use == proofs[1]
 
 
-@pytest.mark.xfail(reason="An open bug: journal/bugs/kb162-python-stays-indeterminate.md", strict=True)
 def test_an_expired_transfer_in_the_second_window_after_a_use_gets_a_definite_status(short_window_devnet):
     devnet, window_ms = short_window_devnet, short_window_devnet.genesis.deduplication_window_ms
     paid = devnet.sign_transfer(id=derive_transfer_id("RENT"), expires_at_ms=get_time_ms() + window_ms * 7 // 8)
     with Client(devnet.genesis, devnet.urls) as client:
         deadline_ms = client.submit_transfers([paid])[0].get_proof()[1].header.timestamp_ms + window_ms + 1
         next(block for block in client.follow_blocks() if block.header.timestamp_ms > deadline_ms + 2000)
-        [result] = client.check_transfers([replace(paid.decode_body(), expires_at_ms=deadline_ms)])
-    assert result.status != Status.INDETERMINATE
+        expired = replace(paid.decode_body(), expires_at_ms=deadline_ms)
+        # The use itself excludes this deadline.
+        excluded = replace(expired, expires_at_ms=deadline_ms - 1, amount_minor=950)
+        results = client.check_transfers([expired, excluded])
+        assert [result.status for result in results] == [Status.DUPLICATE, Status.CONFLICT]
+        assert [result.other_use[0] for result in results] == [paid, paid]
+
+        arguments = [replace(expired, amount_minor=950)], get_time_ms() + window_ms * 7 // 8, devnet.secret_keys
+        [renewed] = client.renew_transfers(*arguments, reuse_ids=True)
+        assert client.submit_transfers([renewed], reuse_ids=True)[0].status == Status.FINALIZED
+        assert client.renew_transfers(*arguments, reuse_ids=True)[0].transfer == renewed
+        [result] = client.check_transfers([excluded])
+        assert (result.status, result.other_use[0]) == (Status.DUPLICATE, renewed)
+
+
+def test_a_statement_proves_absence_only_in_a_covered_window_without_a_use():
+    queries = [StatementQuery(1, 100, b"", time_ms, False) for time_ms in (180, 181, 299, 300, 380, 381, 499, 500)]
+    assert [query.deadline_ms for query in queries if query.is_absent([100, 300], 500, 80)] == [181, 299, 381, 499]

@@ -1,0 +1,92 @@
+//! A row is reported as unpaid only after a complete search for the other uses of its id.
+
+use super::*;
+
+fn format_file(amount: u64) -> String {
+    format!("{HEADER}RENT,1,{amount},EUR")
+}
+
+/// A payment of 100 at age 18 excludes the row of 950 at age 17, which is then paid at age 3.
+async fn start_with_redated_row() -> (Fixture, Slot) {
+    let fixture = Fixture::start_empty(4, 18).await;
+    fixture.pay_text(&format_file(100), 18).await;
+    let slot = fixture.mock.get_finalized_slot();
+    fixture.pay_text(&format_file(950), 3).await;
+    fixture.mock.set_lag_ms(0).await;
+    (fixture, slot)
+}
+
+#[tokio::test]
+async fn a_row_that_an_older_use_excludes_names_its_payment_in_the_current_window() {
+    let (fixture, slot) = start_with_redated_row().await;
+    for behavior in [
+        Behavior::Honest,
+        Behavior::CutOff(slot),
+        Behavior::FirstUses,
+    ] {
+        fixture.mock.set_behavior(0, behavior);
+        let summary = fixture.submit_text(&format_file(950), 17).await.unwrap();
+        assert_counts(&summary, &[(PaidAfterDate, 1)], false);
+        let expected = format!("a later date, {};", TimeMs(fixture.get_date_ms(3)));
+        assert!(summary.details[0].contains(&expected), "{summary}");
+    }
+}
+
+#[tokio::test]
+async fn a_window_without_a_proof_keeps_a_row_open_and_without_advice_to_pay() {
+    let (fixture, _) = start_with_redated_row().await;
+    (0..4).for_each(|index| fixture.mock.set_behavior(index, Behavior::FirstUses));
+    let summary = fixture.look_up_text(&format_file(950), 17).await;
+    assert_counts(&summary, &[(Indeterminate, 1)], true);
+    assert!(!summary.details[0].contains("new id"), "{summary}");
+}
+
+#[tokio::test]
+async fn a_row_is_open_while_this_machine_has_its_id_pending_under_a_later_date() {
+    let mut fixture = Fixture::start(&format_file(100), 18).await;
+    fixture.options.reuses_ids = true;
+    fixture.network.client_config.submit_timeout = Duration::from_millis(300);
+    (0..4).for_each(|index| fixture.mock.set_behavior(index, Behavior::Withholding));
+    let summary = fixture.submit_text(&format_file(950), 0).await.unwrap();
+    assert_counts(&summary, &[(Pending, 1)], true);
+    let summary = fixture.look_up_text(&format_file(950), 17).await;
+    assert_counts(&summary, &[(Indeterminate, 1)], true);
+    assert!(!summary.details[0].contains("new id"), "{summary}");
+}
+
+#[tokio::test]
+async fn a_separate_payment_of_this_machine_does_not_confirm_a_renewal_to_its_date() {
+    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
+    let summary = fixture.submit_text(&format_file(900), 1).await.unwrap();
+    assert_counts(&summary, &[(Finalized, 1)], false);
+    fixture.options.previous_date_ms = Some(fixture.get_date_ms(60));
+    let text = format_file(900) + "\nB,1,7,EUR";
+    for expected in [Finalized, AlreadyFinalized] {
+        let summary = fixture.submit_text(&text, 1).await.unwrap();
+        assert_counts(&summary, &[(expected, 1), (PaidAfterDate, 1)], false);
+    }
+}
+
+#[tokio::test]
+async fn an_edited_batch_is_refused_if_its_original_is_decided_a_few_blocks_after_a_halt() {
+    let mut fixture = Fixture::start_empty(4, 1).await;
+    fixture.options.batch_id = Some("payroll".into());
+    fixture.mock.set_lag_ms(0).await;
+    fixture.mock.set_halted(true);
+    let rows = fixture.parse_rows(&format!("{BATCH_HEADER}1,5,EUR"), 0);
+    let (body, keys) = (rows[0].unsigned.as_ref().to_body(), &fixture.mock.keys);
+    let original = sign_transfers([body], &keys.genesis, |_| &keys.member_keys[0].secret_key);
+    let original = [original[0].clone().unwrap()];
+    let resume_chain = async {
+        for _ in 0..6 {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            fixture.mock.finalize_with_lags(&[0]);
+        }
+        let resume = async { fixture.mock.set_halted(false) };
+        tokio::join!(fixture.mock.finalize_transfers(&original), resume);
+    };
+    let edited = format!("{BATCH_HEADER}1,6,EUR");
+    let (result, ()) = tokio::join!(fixture.submit_text(&edited, 0), resume_chain);
+    let error = result.unwrap_err();
+    assert!(error.to_string().contains("an edited row"), "{error:#}");
+}
