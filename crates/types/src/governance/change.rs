@@ -1,6 +1,6 @@
 //! What operators approve (G1).
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -168,6 +168,20 @@ impl Change {
         Ok(())
     }
 
+    /// Refuses a member key that one of the `participants` of a key generation has, which would block
+    /// later changes. Like [`Self::check_upgrade_window`], it is no part of execution.
+    pub(super) fn check_member_keys(&self, participants: &[Participant]) -> Result<()> {
+        self.operations
+            .iter()
+            .try_for_each(|operation| match *operation {
+                Operation::AddMember { id, public_key }
+                | Operation::SetMemberKey { id, public_key } => {
+                    check_distinct_keys([(id, public_key)], participants)
+                }
+                _ => Ok(()),
+            })
+    }
+
     /// Returns the bytes that an operator signs with its validator's key.
     pub fn build_approval_message(&self, network_id: &Hash) -> Vec<u8> {
         build_signed_message("delmora/v2/approval", &[&self.compute_hash(network_id).0])
@@ -271,19 +285,8 @@ impl Change {
         let mut participants: Vec<_> = contents.validators.iter().map(Participant::from).collect();
         let changes_validators = !added.is_empty() || !removed.is_empty();
         participants.append(&mut added);
-        let mut distinct_keys = HashSet::new();
-        let member_keys = contents.members.iter().map(|member| member.public_key);
-        for key in member_keys.chain(
-            participants
-                .iter()
-                .map(|participant| participant.public_key),
-        ) {
-            ensure!(
-                distinct_keys.insert(key),
-                "public_key",
-                "{key} is already in use"
-            );
-        }
+        let member_keys = (contents.members.iter()).map(|member| (member.id, member.public_key));
+        check_distinct_keys(member_keys, &participants)?;
         participants.retain(|participant| !removed.contains(&participant.index));
         participants.sort_by_key(|participant| participant.index);
         check_range(
@@ -304,6 +307,32 @@ impl Change {
             participants: changes_validators.then_some(participants),
         })
     }
+}
+
+fn check_distinct_keys(
+    member_keys: impl IntoIterator<Item = (MemberId, PublicKey)>,
+    participants: &[Participant],
+) -> Result<()> {
+    let members = (member_keys.into_iter()).map(|(id, key)| (key, "member", id.0));
+    let validators = (participants.iter()).map(|participant| {
+        (
+            participant.public_key,
+            "validator",
+            participant.index.0.into(),
+        )
+    });
+    let mut owners = HashMap::new();
+    for (key, role, number) in members.chain(validators) {
+        if let Some((first_role, first_number)) = owners.insert(key, (role, number)) {
+            return Err(Error::reject_field(
+                "public_key",
+                format_args!(
+                    "{key} is already in use: {first_role} {first_number} and {role} {number} cannot share it; give one of them another key in this change, which for an existing member is --set-member-key"
+                ),
+            ));
+        }
+    }
+    Ok(())
 }
 
 impl ConfigurationContents {

@@ -225,9 +225,12 @@ impl Governance {
         Executor::new(self, slot, start_ms, version)
     }
 
-    /// Refuses the changes that a protocol version before 3 executes although they are wrong.
+    /// Refuses the changes that are wrong, although execution accepts them in some protocol version.
     fn check_admission(&self, change: &Change) -> Result<()> {
         change.check_upgrade_window()?;
+        if let Some(validator_change) = self.get_validator_change() {
+            change.check_member_keys(validator_change.get_participants())?;
+        }
         self.state.check_cancellation(change)
     }
 

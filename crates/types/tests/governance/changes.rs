@@ -264,3 +264,35 @@ fn an_upgrade_to_another_window_is_not_admitted() {
         [Ok(()), Ok(())]
     );
 }
+
+#[test]
+fn a_member_is_not_admitted_with_the_key_of_a_joining_validator() {
+    let mut chain = Chain::with_version(3);
+    chain.change_validators(0, 1);
+    let (id, public_key) = (MemberId(7), chain.keys[4].get_public_key());
+    let replacement = Operation::SetMemberKey {
+        id: MemberId(0),
+        public_key,
+    };
+    let records = [Operation::AddMember { id, public_key }, replacement]
+        .map(|operation| chain.approve_change(vec![operation]));
+    for record in &records {
+        assert_error_contains(chain.ledger.state.check_record(record), "and validator 4");
+    }
+
+    // Release 0.3.1 executes that change, and skips later ones until the member has its own key.
+    chain.append_block(vec![records[0].to_batch()]);
+    while chain.get_governance().get_validator_change().is_some() {
+        chain.append_actions(|_, _| true);
+    }
+    let suspension = Operation::SuspendMember { id: MemberId(0) };
+    chain.assert_skipped(
+        &chain.approve_change(vec![suspension.clone()]),
+        "member 7 and validator 4 cannot share it; give one of them another key in this change",
+    );
+    let public_key = chain.keys[8].get_public_key();
+    let record = chain.approve_change(vec![suspension, Operation::SetMemberKey { id, public_key }]);
+    assert_eq!(chain.ledger.state.check_record(&record), Ok(()));
+    chain.append_block(vec![record.to_batch()]);
+    assert_eq!(chain.get_governance().get_change_count(), 3);
+}
