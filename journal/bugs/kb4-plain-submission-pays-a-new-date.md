@@ -16,7 +16,7 @@ A recurring payment under one reference has the same bytes as a mistaken new dat
 | Remembering ids in the client | It grows without bound, and fails on another machine |
 | Searching beyond the horizon, as in KB5 | A stream of single transfers would make 122 probes for each transfer and year |
 
-**Tests.** `a_plain_submission_under_a_new_date_does_not_pay_an_id_again`, in both languages, and `only_a_new_uuid_v7_is_sent_without_an_answer_about_earlier_windows`. The tester's script passes, after its driver was adapted to the current types.
+**Tests.** `a_plain_submission_under_a_new_date_does_not_pay_an_id_again` and `a_search_that_starts_in_*_ends_in_a_receipt`, in both languages, and `only_a_new_uuid_v7_is_sent_without_an_answer_about_earlier_windows`. The tester's script passes, after its driver was adapted to the current types.
 
 **Cost.** On a chain that is older than one window, a transfer with a reference or a random id waits for one more round of requests, and for 2 s more when that goes to a hung validator. On an idle devnet of 41 windows, Python's calls with 1 and 1,000 transfers ended within one slot of 250 ms with and without it, in three runs each.
 The search has the [limits of the commands](../../docs/client-speed.md#on-an-old-chain): at the full load, with history in a cold store, 80 to 140 such transfers a second (calculated). A bank that needs more uses UUIDv7 ids or the option. The benchmarks do not include the search.

@@ -179,7 +179,7 @@ async fn check_rows<'a>(
         let mut result = convert_result(Some(row), &payments[index], result, parameters);
         if result.status == RowStatus::Finalized {
             result.status = RowStatus::AlreadyFinalized;
-            if result.slot <= Some(configuration.get_last_version_1_slot()) {
+            if (result.proof.iter()).any(|(_, receipt)| receipt.get_commitment().is_none()) {
                 checked.version_1_rows.push(row);
             }
         }

@@ -398,3 +398,36 @@ fn an_edited_batch_of_version_1_is_refused_without_a_record() {
     write_batch("1,20,EUR\n1,30,EUR\n");
     assert_prints(path, &submit, "finalized: 1");
 }
+
+#[test]
+fn a_new_batch_is_not_sent_without_the_proof_of_the_switch() {
+    let mut network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
+    network.switch_to_version_2();
+    let path = network.directory.path();
+    for validator in network.validators.drain(..) {
+        assert!(validator.stop_with(Signal::SIGTERM));
+    }
+    for index in 0..4 {
+        fs::remove_dir_all(path.join(format!("data-{index}/configurations"))).unwrap();
+        let arguments = format!("validator --config validator-{index}.toml --log-filter warn");
+        let mut command = build_command(path, &arguments);
+        (network.validators).push(BackgroundProcess::spawn_command(&mut command));
+    }
+    for address in &network.api_addresses {
+        wait_for_response_text(address, "/readyz", "200 OK");
+    }
+    fs::remove_dir_all(path.join("member-state")).unwrap();
+    fs::write(
+        path.join("batch.csv"),
+        "creditor_member,amount,currency\n1,10,EUR\n",
+    )
+    .unwrap();
+    let submit = format!(
+        "transfer submit batch.csv --batch-id salaries --date {} --config member.toml",
+        jiff::Timestamp::now()
+    );
+    let output = build_command(path, &submit).output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(3), "{stderr}");
+    assert!(stderr.contains("has left protocol version 1"), "{stderr}");
+}
