@@ -22,17 +22,17 @@ The tester's script passes. It took the leaving validator from the files' last l
 
 **Standard output and Python.** `blocks` and `statement` also wait if standard output is a file or a pipe; `a_failing_output_stream_gives_the_documented_exit_status` checks the trailer. Python's `Client.write_receipts` appends anchors: `test_a_receipt_from_write_receipts_stays_valid_after_its_signers_have_left`.
 
-**Remains.** These files have no anchors, and need `verify --config`, or the remedy of KB59:
+**Followed files.** A followed file cannot be all of: valid at once after SIGINT, readable by release 0.3.1, and only appended to. The second was given up: the file ends as before, and an anchors line follows up to 16 s later. Release 0.3.1 needs that line removed.
+A statement needs at most three anchors at any length, because its last head commits to all entries. Earlier proofs still need valid signatures, but their set may have ended. Test: `assert_followed_files_verify_offline`, which also removes each anchor.
 
-| Writer | Why |
+| Rejected | Why |
 |---|---|
-| The function `delmora.write_receipts` | It has no connection, and a fresh receipt's anchor does not exist yet. That case of the test is expected to fail |
-| `statement --follow` | Each line's proof is written 64 slots before its anchor exists. Waiting delays every transfer by 16 s, and readers of 0.3.1 refuse a statement with added lines |
-| `blocks --follow` | Only the trailer needs an anchor, so waiting is possible. It was rejected: a supervisor that kills the command within 16 s of SIGINT would leave a file without a trailer, which never verifies |
-
-A followed file cannot be all of: valid at once after SIGINT, readable by release 0.3.1, and only appended to. The first two put the last line before its anchor exists. These ways around the third were considered, and not built:
-
-| Option | Why not |
-|---|---|
+| Wait before the last line | A supervisor that kills the command within 16 s of SIGINT leaves a file that never verifies |
+| Wait before each line | It delays every transfer by 16 s |
 | Write an anchored copy after SIGINT, and rename it over the file | A consumer that follows the path, like `tail -F`, reads every transfer again |
-| Overwrite the last line in place | A crash during the write destroys the only trailer. A statement also needs an anchor in its first line |
+| Overwrite the last line in place | A crash during the write destroys the only trailer |
+
+**The function `delmora.write_receipts`.** The docs of 0.3.1 call it after the client has closed, so a receipt keeps its client's endpoints, and the function connects again. A call with fresh receipts now waits up to 64 slots.
+An outage only logs a warning, since existing callers expect no network error. A background thread was rejected: it would append to a file that the program has closed, and perhaps copied.
+
+**Limit.** An anchor does not exist for 64 slots, so a writer that is killed or meets a halt in that time cannot save it.

@@ -12,6 +12,10 @@ The samples verify, and so do fresh receipts, statements and exports of releases
 
 **Cost.** Each line of a receipts file is encoded once more, and adjacent single receipts no longer share the parse of their slot's proof. It was not measured.
 
-**Remains.** `transfer.signature` in a receipts file is the submitted signature, and no proof covers it; `receipt.signature` is the proved one. They differ if a body is sent again in another bundle.
-Requiring a valid signature of the debtor was rejected: in one run each, validators of 0.2.0 and 0.3.1 confirmed the repeat of a paid body whose signature has a flipped bit, and the client returns that signature for saving. So genuine files can hold any value there.
-`test_an_altered_transfer_signature_is_refused` is expected to fail.
+**`transfer.signature`** was the submitted signature, which no proof covers. It differs from `receipt.signature` if a body is sent again in another bundle.
+Writers now save the proved one, or zeros if that is the tag of a bundle that they lack. Readers accept those two, and a signature of the debtor that is valid in any known configuration, as earlier releases saved.
+
+In one run each, validators of 0.2.0 and 0.3.1 confirmed the repeat of a paid body whose signature has a flipped bit. A file with such a repeat equals an altered one, so it is refused too, after its last receipt.
+It still opens: Python first yields every receipt, and `transfer status FILE --receipts NEW_FILE` writes a valid file.
+
+Tests: `a_false_transfer_signature_is_neither_verified_nor_saved`, `test_an_altered_transfer_signature_is_refused`, `test_a_saved_signature_is_the_proved_one_or_a_valid_one`.

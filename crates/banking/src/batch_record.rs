@@ -48,7 +48,7 @@ impl<'a> BatchRecord<'a> {
     pub async fn open(network: &Network, batch_id: &'a str, rows: &[Row]) -> Result<Self> {
         ensure!(
             !batch_id.trim().is_empty(),
-            "an empty --batch-id only looks up a file that was paid without one; to pay the rest of that file, submit its --dry-run output"
+            InvalidInput("an empty --batch-id only looks up a file that was paid without one; to pay the rest of that file, submit its --dry-run output".into())
         );
         let directory = network.state_directory.join("batches");
         let lowest_debtor = rows.iter().map(|row| row.get_key().debtor_member.0).min();

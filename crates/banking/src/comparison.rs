@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::io::Write;
 
 use anyhow::Result;
-use delmora_client::{LookupKey, Payment};
+use delmora_client::Payment;
 use delmora_types::{MemberId, Parameters, Slot, TransferKey, TransferRef};
 use uuid::Uuid;
 
@@ -57,7 +57,7 @@ pub struct Comparison<'a> {
     includes_incoming: bool,
     /// A column that the file lacks is not compared.
     columns: Vec<Column>,
-    unmatched_rows: HashMap<TransferKey, (&'a Row, Payment)>,
+    unmatched_rows: HashMap<TransferKey, Vec<(&'a Row, Payment)>>,
     parameters: Parameters,
     writer: csv::Writer<&'a mut dyn Write>,
     counts: ComparisonCounts,
@@ -91,20 +91,12 @@ impl<'a> Comparison<'a> {
             .filter(|column| *column == Column::AmountMinor || file.columns.contains(column))
             .collect();
         let mut renewals = RenewalRecord::open(network)?;
-        let has_dates = [Column::Date, Column::ExpiresAtMs]
-            .iter()
-            .any(|column| file.columns.contains(column));
-        // `--date` is the date of the member's own file. Other debtors have signed theirs.
-        let mut build_payment = |row: &Row| match includes_incoming
-            && !has_dates
-            && row.get_key().debtor_member != member
-        {
-            true => Ok(LookupKey::from(row.get_key()).into()),
-            false => renewals.build_payment(row),
-        };
-        let unmatched_rows = (file.rows.iter())
-            .map(|row| Ok((row.get_key(), (row, build_payment(row)?))))
-            .collect::<Result<_>>()?;
+        let mut unmatched_rows = HashMap::new();
+        for row in &file.rows {
+            (unmatched_rows.entry(row.get_key()))
+                .or_insert_with(|| Vec::with_capacity(1))
+                .push((row, renewals.build_payment(row)?));
+        }
         Ok(Self {
             member,
             includes_incoming,
@@ -120,14 +112,23 @@ impl<'a> Comparison<'a> {
     pub(crate) fn is_within_statement(&self, member: MemberId) -> bool {
         self.unmatched_rows
             .values()
+            .flatten()
             .all(|(row, _)| row.has_party(member))
     }
 
+    /// Of several rows that name `transfer`, it takes the one with its expiry, or else the first.
+    fn take_matching_row(&mut self, transfer: TransferRef<'_>) -> Option<&'a Row> {
+        let rows = self.unmatched_rows.get_mut(&transfer.get_key())?;
+        let (index, _) = (rows.iter().enumerate())
+            .filter(|(_, (_, payment))| payment.names_transfer(transfer, &self.parameters))
+            .min_by_key(|(_, (row, _))| {
+                row.unsigned.as_ref().get_expires_at_ms() != transfer.get_expires_at_ms()
+            })?;
+        Some(rows.remove(index).0)
+    }
+
     pub(crate) fn add_transfer(&mut self, slot: Slot, transfer: TransferRef<'_>) -> Result<()> {
-        let key = transfer.get_key();
-        let unmatched = (self.unmatched_rows.get(&key))
-            .filter(|(_, payment)| payment.names_transfer(transfer, &self.parameters));
-        let Some(&(row, _)) = unmatched else {
+        let Some(row) = self.take_matching_row(transfer) else {
             if transfer.get_debtor_member() == self.member
                 || (self.includes_incoming && transfer.get_creditor_member() == self.member)
             {
@@ -136,7 +137,6 @@ impl<'a> Comparison<'a> {
             }
             return Ok(());
         };
-        self.unmatched_rows.remove(&key);
         let mut is_different = false;
         if !row.unsigned.as_ref().is_same_payment(transfer) {
             for (column, file_value, ledger_value) in iter_differences(
@@ -163,6 +163,7 @@ impl<'a> Comparison<'a> {
     pub(crate) fn finish(mut self) -> Result<ComparisonCounts> {
         let mut missing_rows: Vec<_> = std::mem::take(&mut self.unmatched_rows)
             .into_values()
+            .flatten()
             .map(|(row, _)| row)
             .collect();
         missing_rows.sort_unstable_by_key(|row| row.line);

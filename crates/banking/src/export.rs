@@ -38,6 +38,16 @@ pub enum ExportFormat {
 }
 
 impl ExportFormat {
+    /// Writes the whole output of a run that is stopped before a validator has answered.
+    pub(crate) fn write_empty_output(
+        self,
+        [json, csv]: [&str; 2],
+        mut writer: impl Write,
+    ) -> Result<()> {
+        writer.write_all(if self == Self::Csv { csv } else { json }.as_bytes())?;
+        Ok(writer.flush()?)
+    }
+
     /// Returns the type of a file in this format.
     pub fn get_output_kind(self) -> OutputKind {
         match self {
@@ -145,8 +155,15 @@ pub async fn export_blocks(
     stop: impl Future,
 ) -> Result<Coverage> {
     let client = network.start_client()?;
-    let mut reader = RangeReader::open(&client, range).await?;
     let (mut coverage, mut stop) = (Coverage::default(), pin!(stop));
+    let mut reader = tokio::select! {
+        biased;
+        reader = RangeReader::open(&client, range) => reader?,
+        _ = &mut stop => {
+            format.write_empty_output([EMPTY_EXPORT, CSV_HEADER], writer)?;
+            return Ok(coverage);
+        }
+    };
     if format == ExportFormat::Csv {
         writer.write_all(format.get_output_kind().prefix.as_bytes())?;
     }

@@ -8,6 +8,7 @@ mod date;
 mod identity;
 mod json_lines;
 mod options;
+mod padded_quotes;
 mod row;
 mod spreadsheet;
 mod truncation;
@@ -32,7 +33,7 @@ const MAX_FILE_BYTES: u64 = 2 << 30;
 
 /// Rows are invalid, and one names a member that the configuration lacks. A later one may have it.
 #[derive(Debug)]
-pub struct UnknownMemberError(String);
+pub struct UnknownMemberError(pub String);
 
 impl std::fmt::Display for UnknownMemberError {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

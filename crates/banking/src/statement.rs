@@ -162,10 +162,17 @@ pub async fn export_statement(
     stop: impl Future,
 ) -> Result<Coverage> {
     let client = network.start_client()?;
-    let mut reader = StatementReader::open(&client, member, range).await?;
+    let (mut stop, mut last_frame) = (pin!(stop), None);
+    let mut reader = tokio::select! {
+        biased;
+        reader = StatementReader::open(&client, member, range) => reader?,
+        _ = &mut stop => {
+            format.write_empty_output([EMPTY_STATEMENT, CSV_STATEMENT_OUTPUT.prefix], writer)?;
+            return Ok(Coverage::default());
+        }
+    };
     let (mut anchors, mut boundaries) = (AnchorSource::new(&client), BoundaryProofs::default());
     let (mut encoder, mut buffer) = (LineEncoder::default(), Vec::new());
-    let (mut stop, mut last_frame) = (pin!(stop), None);
     if format == ExportFormat::Csv {
         buffer.extend(CSV_STATEMENT_OUTPUT.prefix.as_bytes());
     }

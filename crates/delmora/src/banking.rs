@@ -156,6 +156,8 @@ impl InputArguments {
             ignored_columns: self.ignore_column,
             ignores_leading_zeros: self.ignore_leading_zeros,
             is_lookup: true,
+            is_comparison: false,
+            includes_incoming: false,
             previous_date_ms: None,
             expected_row_count: self.expected_rows,
             control_sum: self.control_sum,

@@ -70,7 +70,8 @@ pub(super) struct RowCollector<'a> {
     needs_separator: bool,
     rows: Vec<Row>,
     columns: BTreeSet<Column>,
-    lines_by_key: HashMap<TransferKey, u64>,
+    /// The second part of a key is the expiry in a comparison, and otherwise 0.
+    lines_by_key: HashMap<(TransferKey, u64), u64>,
     content_ids: ContentIds,
     /// Whether the rows have ids, as the first row determines.
     has_ids: Option<bool>,
@@ -148,7 +149,7 @@ impl<'a> RowCollector<'a> {
             self.columns.insert(column);
         }
         let mut body = self.parse_body(&fields)?;
-        let date_ms = self.determine_date(&fields)?;
+        let date_ms = self.determine_date(&fields, body.debtor_member)?;
         body.id = self.determine_id(&fields, &body, date_ms)?;
         if let Some(date_ms) = date_ms {
             let parameters = self.configuration.get_parameters();
@@ -162,7 +163,13 @@ impl<'a> RowCollector<'a> {
         let unsigned = body
             .with_signature(Signature([0; 64]))
             .map_err(|error| error.to_string())?;
-        if let Some(other_line) = self.lines_by_key.insert(unsigned.as_ref().get_key(), line) {
+        let expiry_ms = if self.options.is_comparison {
+            body.expires_at_ms
+        } else {
+            0
+        };
+        let key = (unsigned.as_ref().get_key(), expiry_ms);
+        if let Some(other_line) = self.lines_by_key.insert(key, line) {
             return Err(format!(
                 "id: {:?} repeats the id of line {other_line}",
                 fields.get_text(Column::Id)
@@ -198,7 +205,10 @@ impl<'a> RowCollector<'a> {
                 self.errors.join("\n")
             );
         }
-        ensure!(!self.rows.is_empty(), "the file has no transfer rows");
+        ensure!(
+            self.options.is_comparison || !self.rows.is_empty(),
+            "the file has no transfer rows"
+        );
         match (&self.options.batch_id, self.has_ids) {
             (Some(_), Some(true)) => bail!("--batch-id applies only to rows without an id"),
             (None, Some(false)) => bail!(
@@ -345,17 +355,29 @@ impl<'a> RowCollector<'a> {
         parse_id(text, self.options.ignores_leading_zeros)
     }
 
-    fn determine_date(&self, fields: &Fields<'_>) -> Result<Option<u64>, String> {
+    fn determine_date(
+        &self,
+        fields: &Fields<'_>,
+        debtor_member: MemberId,
+    ) -> Result<Option<u64>, String> {
         let InputOptions {
             date_ms,
             previous_date_ms,
             ..
         } = *self.options;
+        let is_received =
+            self.options.includes_incoming && self.options.member != Some(debtor_member);
+        let date_ms = date_ms.filter(|_| !is_received);
         let cell_ms = fields.parse_optional(Column::Date, parse_date)?;
         if let (Some(cell_ms), Some(date_ms)) = (cell_ms, date_ms)
             && ![Some(date_ms), previous_date_ms].contains(&Some(cell_ms))
         {
             let (cell, date) = (TimeMs(cell_ms), TimeMs(date_ms));
+            if let Some(previous) = previous_date_ms.map(TimeMs) {
+                return Err(format!(
+                    "date: it is {cell}, which is neither --date {date} nor --previous-date {previous}; a run renews one date, so copy the rows of each date unchanged into a file of their own, and pass that date as --previous-date"
+                ));
+            }
             return Err(format!(
                 "date: it is {cell}, but --date is {date}; omit --date, or pass --previous-date {cell} to give expired rows the new date"
             ));

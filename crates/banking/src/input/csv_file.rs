@@ -1,18 +1,22 @@
 //! CSV as spreadsheets save it.
 
+use std::borrow::Cow;
+
 use anyhow::{Result, anyhow, bail, ensure};
 use csv::{Reader, ReaderBuilder, StringRecord};
-use delmora_types::currency::get_decimal_count;
+use delmora_types::currency::{check_currency_code, get_decimal_count};
 
 use super::Column;
 use super::collector::{RowCollector, TEXT_COLUMNS};
 use super::identity::is_integer;
+use super::padded_quotes::unquote_padded_value;
 use super::truncation::TruncationDetector;
+use crate::amount::is_decimal_number;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How many lines are searched for the header.
 const MAX_HEADER_LINE: usize = 50;
-/// The fields of the shortest valid row. A line above the header with this many may be a transfer.
+/// The fields of the shortest valid row.
 const MIN_ROW_FIELD_COUNT: usize = 3;
 
 pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<()> {
@@ -72,6 +76,7 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
                 get_field(currency_index).unwrap_or_default(),
             )
         });
+        let values = list_values(source, &record, &columns, collector.options.is_lookup);
         let result = if is_multiline && source.matches('"').count() % 2 == 1 {
             Err("a quotation mark is not closed".into())
         } else if is_multiline
@@ -87,6 +92,8 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
                 "field {} starts with a quotation mark but does not end with its closing one; quote the whole value, and double each quotation mark in it",
                 index + 1
             ))
+        } else if let Err(error) = &values {
+            Err(error.clone())
         } else if let Some((index, value)) = record
             .iter()
             .enumerate()
@@ -138,12 +145,10 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
                 "the file may be truncated: it ends without a newline in {last_value:?}, which has fewer digits than expected; if it is complete, add a final newline"
             ))
         } else {
+            let values = values.iter().flatten();
             collector.add_fields(
                 line,
-                columns
-                    .iter()
-                    .zip(&record)
-                    .filter_map(|(column, value)| Some(((*column)?, value))),
+                values.map(|(column, value)| (*column, value.as_ref())),
             )
         };
         collector.record_result(line, result);
@@ -165,6 +170,27 @@ fn iter_field_sources<'a>(
         rest = rest.get(length + 1..).unwrap_or_default();
         (value, field_source)
     })
+}
+
+/// Returns the values of the known `columns`.
+fn list_values<'a>(
+    source: &'a str,
+    record: &'a StringRecord,
+    columns: &[Option<Column>],
+    is_lookup: bool,
+) -> Result<Vec<(Column, Cow<'a, str>)>, String> {
+    let has_id = (columns.iter().zip(record))
+        .any(|(column, value)| *column == Some(Column::Id) && !value.trim().is_empty());
+    (columns.iter().zip(iter_field_sources(source, record)))
+        .filter_map(|(column, field)| Some(((*column)?, field)))
+        .map(|(column, (value, rest))| match rest.starts_with('"') {
+            true => Ok((column, value.into())),
+            false => Ok((
+                column,
+                unquote_padded_value(column, value, has_id, is_lookup)?,
+            )),
+        })
+        .collect()
 }
 
 /// Returns the index of a field such as `"12"34`, which the reader joins, or `"12`, which it closes.
@@ -291,6 +317,18 @@ fn count_filled_fields(record: &StringRecord) -> usize {
         .count()
 }
 
+/// Returns whether `record` has enough fields, with a currency or with two numbers for a member and an amount.
+fn is_possible_row(record: &StringRecord) -> bool {
+    let mut values = record.iter().map(|value| value.trim().trim_matches('"'));
+    count_filled_fields(record) >= MIN_ROW_FIELD_COUNT
+        && (values
+            .clone()
+            .filter(|value| is_decimal_number(value))
+            .count()
+            >= 2
+            || values.any(|value| check_currency_code(&value.to_ascii_uppercase()).is_ok()))
+}
+
 /// Returns the number of lines above the header, its byte offset and its delimiter.
 fn find_header(text: &str) -> Result<(u64, usize, u8)> {
     let split_line = |line: &str, delimiter| {
@@ -312,7 +350,7 @@ fn find_header(text: &str) -> Result<(u64, usize, u8)> {
         };
         for (title_index, title) in lines[..index].iter().enumerate() {
             ensure!(
-                count_filled_fields(&split_line(title, delimiter)) < MIN_ROW_FIELD_COUNT,
+                !is_possible_row(&split_line(title, delimiter)),
                 "line {} may be a transfer but precedes the header on line {}; move the header to the top",
                 title_index + 1,
                 index + 1

@@ -9,10 +9,13 @@ use crate::range::TimeMs;
 
 const COMPACT_FORMAT: &str = "%Y%m%d";
 /// The forms into which spreadsheets rewrite a date.
-const SPREADSHEET_FORMATS: [&str; 11] = [
+const SPREADSHEET_FORMATS: [&str; 15] = [
     "%Y/%m/%d",
     COMPACT_FORMAT,
-    "%Y-%m-%d 00:00:00",
+    "%Y-%m-%d",
+    "%Y.%m.%d",
+    "%d-%m-%Y",
+    "%m-%d-%Y",
     "%d.%m.%Y",
     "%d/%m/%Y",
     "%m/%d/%Y",
@@ -21,7 +24,9 @@ const SPREADSHEET_FORMATS: [&str; 11] = [
     "%d %B %Y",
     "%b %d, %Y",
     "%B %d, %Y",
+    "%A, %B %d, %Y",
 ];
+const MIDNIGHT_SUFFIXES: [&str; 4] = [" 0:00", " 00:00", " 0:00:00", " 00:00:00"];
 
 /// Returns the expiry of a row dated `date_ms`. `stated_ms` is its own expiry, or 0 if it has none.
 pub fn compute_expiry_ms(date_ms: u64, stated_ms: u64, parameters: &Parameters) -> u64 {
@@ -35,11 +40,14 @@ pub fn compute_expiry_ms(date_ms: u64, stated_ms: u64, parameters: &Parameters) 
 /// Parses a cell of the `date` column into Unix milliseconds.
 pub(super) fn parse_date(text: &str) -> Result<u64, String> {
     let time = text.parse::<TimeMs>().or_else(|reason| {
+        let date_text = (MIDNIGHT_SUFFIXES.iter())
+            .find_map(|suffix| text.strip_suffix(suffix))
+            .unwrap_or(text);
         let mut dates = SPREADSHEET_FORMATS
             .iter()
             // `strptime` accepts unpadded numbers, which are ambiguous without separators.
-            .filter(|format| **format != COMPACT_FORMAT || text.len() == "YYYYMMDD".len())
-            .filter_map(|format| Date::strptime(format, text).ok())
+            .filter(|format| **format != COMPACT_FORMAT || date_text.len() == "YYYYMMDD".len())
+            .filter_map(|format| Date::strptime(format, date_text).ok())
             .filter(|date| date.year() >= 1970);
         let date = dates.next().ok_or_else(|| format!("{text:?}: {reason}"))?;
         match dates.find(|other| *other != date) {

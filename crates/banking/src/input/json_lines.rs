@@ -6,6 +6,7 @@ use serde::Deserializer;
 
 use super::Column;
 use super::collector::{RowCollector, TEXT_COLUMNS};
+use crate::amount::DecimalSeparator;
 use crate::json_fields::EntryVisitor;
 
 /// The largest integer that every JSON tool keeps, since many read numbers as 64-bit floats.
@@ -24,6 +25,15 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) {
 fn is_safe_integer(number: &str) -> bool {
     number != "-0"
         && (number.parse()).is_ok_and(|value: i64| value.unsigned_abs() <= MAX_SAFE_INTEGER)
+}
+
+/// The point of a JSON number is never a thousands separator. Without `separator`, a fourth decimal rules that out.
+fn format_json_amount(number: &str, separator: Option<DecimalSeparator>) -> Cow<'_, str> {
+    match (number.split_once('.'), separator) {
+        (Some(_), Some(DecimalSeparator::Comma)) => number.replace('.', ",").into(),
+        (Some((_, fraction)), None) if fraction.len() == 3 => format!("{number}0").into(),
+        _ => number.into(),
+    }
 }
 
 fn read_row(line: u64, source: &str, collector: &mut RowCollector<'_>) -> Result<(), String> {
@@ -51,14 +61,8 @@ fn read_row(line: u64, source: &str, collector: &mut RowCollector<'_>) -> Result
                 .map_err(|error| format!("{name}: {error}"))?
                 .into(),
             b'n' => "".into(),
-            // The point of a JSON number is never a thousands separator; a fourth decimal rules that out.
-            b'0'..=b'9'
-                if value
-                    .split_once('.')
-                    .is_some_and(|(_, fraction)| fraction.len() == 3)
-                    && column == Column::Amount =>
-            {
-                format!("{value}0").into()
+            b'0'..=b'9' if matches!(column, Column::Amount | Column::AmountMinor) => {
+                format_json_amount(value, collector.options.decimal_separator)
             }
             b'-' | b'0'..=b'9' => {
                 if !is_safe_integer(value) {

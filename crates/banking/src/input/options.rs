@@ -26,6 +26,10 @@ pub struct InputOptions {
     pub ignores_leading_zeros: bool,
     /// The rows are looked up and not paid, so they may be an export and have any currency code.
     pub is_lookup: bool,
+    /// The rows are compared with a range, so there may be none, and an id may repeat under another expiry.
+    pub is_comparison: bool,
+    /// The rows of other debtors than `member` were received, so `date_ms` does not apply to them.
+    pub includes_incoming: bool,
     /// The file is refused unless it has this many rows.
     pub expected_row_count: Option<usize>,
     /// The file is refused unless its amounts, in major units of any currency, have this sum.

@@ -62,7 +62,7 @@ impl Row {
 /// The validated contents of a file.
 #[derive(Clone, Debug)]
 pub struct TransferFile {
-    /// The rows in file order. Their keys are distinct.
+    /// The rows in file order. Their keys are distinct, except in a comparison.
     pub rows: Vec<Row>,
     /// The columns that the file has.
     pub columns: BTreeSet<Column>,

@@ -39,6 +39,15 @@ pub(super) fn is_convertible(text: &str) -> bool {
         || (!is_integer(text) && is_formatted_number(&folded))
         || is_currency_amount(&folded)
         || is_date_or_time(&folded)
+        || is_duration(&folded)
+}
+
+/// Recognizes `123:45`, `100:` and `10012:01:00.5`. The hours of a duration have any number of digits.
+fn is_duration(text: &str) -> bool {
+    let (whole, fraction) = text.split_once(['.', ',']).unwrap_or((text, "0"));
+    matches!(whole.matches(':').count(), 1 | 2)
+        && is_integer(fraction)
+        && (whole.split_terminator(':')).all(|part| is_integer(part.trim()))
 }
 
 fn is_formatted_number(text: &str) -> bool {

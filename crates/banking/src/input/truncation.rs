@@ -31,7 +31,7 @@ impl TruncationDetector {
                 self.has_short_amount |= !is_full;
                 is_outlier
             }
-            Column::Date => value.split(['-', '/']).map(str::len).eq([4, 2, 1]),
+            Column::Date => value.split(['-', '/', '.']).map(str::len).eq([4, 2, 1]),
             _ => false,
         }
     }

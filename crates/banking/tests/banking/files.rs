@@ -143,7 +143,8 @@ fn the_point_of_a_json_number_is_always_decimal() {
         decimal_separator: Some("comma".parse().unwrap()),
         ..get_batch_options("january")
     };
-    assert!(TransferFile::parse(text.as_bytes(), &GENESIS, &options).is_err());
+    let file = TransferFile::parse(text.as_bytes(), &GENESIS, &options).unwrap();
+    assert_eq!(file.rows[0].unsigned.as_ref().get_amount_minor(), 1234);
 }
 
 /// A change of these values would pay every old file again.

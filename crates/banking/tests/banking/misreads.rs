@@ -260,6 +260,10 @@ fn a_reference_that_can_change_is_refused_with_its_unchanged_id() {
         "true",
         "12 AM",
         "3:30pm",
+        "123:45",
+        "100:",
+        "10012:01:00",
+        "10012:01.5",
         "SEPT2",
         "1Jan",
         "OKT-27",
@@ -313,6 +317,7 @@ fn ordinary_references_stay_valid() {
         "48213aed",
         "48213CAD",
         "R100",
+        "R10012:01",
         "kr",
         "inf",
         "0194c1a07e5b4c3e9f103d2a5b6c7d8e",
@@ -434,4 +439,108 @@ fn an_amount_with_three_decimals_is_accepted_before_numeric_fields() {
     let text = "id,currency,amount,creditor_member,creditor_account\n\
         A,KWD,12.500,1,12345678\nB,KWD,0.250,1,12345678\n";
     assert_eq!(parse_amounts(text), Ok(vec![12500, 250]));
+}
+
+#[test]
+fn a_quoted_value_after_padding_is_unquoted_unless_it_determines_the_id() {
+    let (header, options) = (
+        "creditor_member,id,amount,currency,remittance\n",
+        get_default_options(),
+    );
+    let clean = format!("{header}1,A,\"5.00\",\"EUR\",\"27\"\" screen\"\n");
+    assert_eq!(
+        parse_rows(&clean.replace(',', ", "), &options),
+        Ok(parse_rows(&clean, &options).unwrap())
+    );
+    assert_refused(
+        &format!("{header}1, A, 5, EUR, \"Rent, May\"\n"),
+        "remove that space",
+    );
+
+    let (text, id) = (
+        format!("{header}1, \"A\", 5, EUR,\n"),
+        parse_id("\"A\"", false).unwrap(),
+    );
+    assert_refused(&text, &Uuid::from_bytes(id).to_string());
+    assert_eq!(
+        parse_rows(&text, &get_lookup_options()).unwrap()[0]
+            .get_key()
+            .id,
+        id
+    );
+
+    let text = format!("{header}1, , 5, EUR, \"Rent\"\n");
+    assert_refused(&text, "need the ids that `transfer status --output` lists");
+    let options = InputOptions {
+        batch_id: Some("May".into()),
+        ..get_lookup_options()
+    };
+    let rows = parse_rows(&text, &options).unwrap();
+    assert_eq!(rows[0].unsigned.as_ref().get_remittance(), "\"Rent\"");
+}
+
+#[test]
+fn the_decimal_separator_does_not_apply_to_a_json_number() {
+    for separator in [None, Some("point"), Some("comma")] {
+        let options = InputOptions {
+            decimal_separator: separator.map(|name| name.parse().unwrap()),
+            ..get_default_options()
+        };
+        let parse_amount = |field: &str| {
+            let text = format!(r#"{{"id":"A","creditor_member":1,"currency":"KWD",{field}}}"#);
+            parse_rows(&text, &options).map(|rows| rows[0].unsigned.as_ref().get_amount_minor())
+        };
+        assert!(
+            parse_amount(r#""amount_minor":125.000"#)
+                .unwrap_err()
+                .contains("has decimals")
+        );
+        assert_eq!(parse_amount(r#""amount":1.125"#), Ok(1125));
+        assert_eq!(parse_amount(r#""amount":1.5"#), Ok(1500));
+    }
+}
+
+#[test]
+fn a_line_above_the_header_is_skipped_unless_it_resembles_a_row() {
+    let format_file = |title| format!("{title}\nid,creditor_member,amount,currency\nA,1,5,EUR\n");
+    for title in [
+        "Payment run,2027-01-09,Prepared by Anna,",
+        "Payments of Saturday, January 9, 2027",
+    ] {
+        assert_eq!(parse_amounts(&format_file(title)), Ok(vec![500]));
+    }
+    for row in ["B,1,5,EUR", "B,1,5,EURO", "B,one,$5,usd"] {
+        assert_refused(&format_file(row), "line 1 may be a transfer");
+    }
+}
+
+#[test]
+fn a_date_that_a_spreadsheet_saved_is_read_if_it_is_unambiguous() {
+    let options = InputOptions {
+        date_ms: None,
+        ..get_default_options()
+    };
+    let parse_date = |date: &str| {
+        let text = format!("id,creditor_member,amount,currency,date\nA,1,5,EUR,{date}");
+        parse_rows(&text, &options).map(|rows| rows[0].date_ms)
+    };
+    let expected = parse_date("2026-12-31").unwrap();
+    for date in [
+        "31-12-2026",
+        "2026.12.31",
+        "2026-12-31 00:00",
+        "12/31/2026 0:00",
+        "\"Thursday, December 31, 2026\"",
+    ] {
+        assert_eq!(parse_date(date), Ok(expected), "{date}");
+    }
+    for date in [
+        "01-02-2027",
+        "27-01-06",
+        "2026.12.3",
+        "2026-12-31 10:00",
+        "\"Friday, December 31, 2026\"",
+    ] {
+        assert!(parse_date(date).is_err(), "{date}");
+    }
 }

@@ -960,7 +960,7 @@ fn a_date_option_that_contradicts_a_date_column_is_an_error() {
     );
     for (date, previous_date, expected) in [
         ("2027-01-11", None, "but --date is"),
-        ("2027-01-11", Some("2027-01-07"), "but --date is"),
+        ("2027-01-11", Some("2027-01-07"), "a file of their own"),
         ("2027-01-06", Some("2027-01-06"), "needs a later --date"),
     ] {
         let error = parse_date(date, previous_date).unwrap_err().to_string();

@@ -406,3 +406,23 @@ async fn an_anchored_export_and_statement_rest_only_on_quorum_signatures() {
         verify_text(&text, &network.verifier).unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_follower_stops_before_any_validator_has_answered() {
+    let (_mock, mut network) = start_network().await;
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    network.client_config.endpoints.truncate(1);
+    network.client_config.endpoints[0].url = format!("http://{}", silent.local_addr().unwrap());
+    let range = Range {
+        follow: true,
+        ..Range::default()
+    };
+    let (format, mut output) = (ExportFormat::JsonLines, Vec::new());
+    export_blocks(&network, range, format, &mut output, ready(()))
+        .await
+        .unwrap();
+    export_statement(&network, MemberId(0), range, format, &mut output, ready(()))
+        .await
+        .unwrap();
+    assert_eq!(output, b"{\"slot\":null}\n{\"start\":null}\n");
+}

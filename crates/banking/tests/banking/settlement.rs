@@ -182,9 +182,10 @@ async fn the_date_option_of_a_comparison_does_not_apply_to_incoming_rows() {
     finalize_rows(&mock, &["A,0,1,5,EUR,", "D,1,0,5,EUR,"]).await;
     let options = InputOptions {
         date_ms: Some(*DATE_MS - 1),
+        includes_incoming: true,
         ..get_default_options()
     };
-    let text = format!("{HEADER}A,0,1,5,EUR,\nD,1,0,5,EUR,\n");
+    let text = format!("{HEADER}A,0,1,5,EUR,\nD,1,0,5,EUR,\n").replace("remittance", "date");
     let file = TransferFile::parse(text.as_bytes(), &mock.keys.genesis, &options).unwrap();
     let mut csv = Vec::new();
     let comparison = Comparison::new(&network, &file, MemberId(0), true, &mut csv).unwrap();

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Arg, Args};
-use delmora_banking::input::TransferFile;
+use delmora_banking::input::{InputOptions, TransferFile};
 use delmora_banking::output::OutputFile;
 use delmora_banking::reconcile::{
     Comparison, ComparisonCounts, POSITIONS_OUTPUT, reconcile_member, reconcile_range,
@@ -54,7 +54,11 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             "--member {member} does not exist"
         );
     }
-    let options = arguments.input.into_options(&network);
+    let options = InputOptions {
+        is_comparison: true,
+        includes_incoming: arguments.incoming,
+        ..arguments.input.into_options(&network)
+    };
     let file = arguments
         .compare
         .as_ref()

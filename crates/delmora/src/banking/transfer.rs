@@ -25,6 +25,7 @@ use tokio::task::spawn_blocking;
 use super::{InputArguments, NetworkArguments, run_until_interrupt, update_configuration};
 
 const REPEAT_HINT: &str = "run the same command again";
+const EMPTY_ID_MESSAGE: &str = "--id is empty; expected a UUID or a reference";
 /// The options that have no effect without a file.
 const FILE_OPTIONS: [&str; 6] = [
     "batch_id",
@@ -120,7 +121,7 @@ impl SingleTransfer {
         };
         ensure!(
             self.id.as_deref().is_some_and(|id| !id.trim().is_empty()),
-            "--id is empty; expected a UUID or a reference"
+            EMPTY_ID_MESSAGE
         );
         let file = self.parse_fields(configuration, options)?;
         let window_ms = configuration.get_parameters().get_deduplication_window_ms();
@@ -204,7 +205,6 @@ pub fn run_command(command: Command) -> Result<()> {
     };
     print_line!("{summary}");
     let message = format!("transfers not finalized: {}", summary.count_unfinalized());
-    ensure!(!summary.has_open_rows(), OutcomeOpen(message));
     if let Some(path) = receipts_path.filter(|_| !summary.unanchored_slots.is_empty()) {
         // The exit status describes the rows, and their receipts are saved by now.
         let anchoring = anchor_receipts(&network, &path, &summary.unanchored_slots);
@@ -215,6 +215,7 @@ pub fn run_command(command: Command) -> Result<()> {
             );
         }
     }
+    ensure!(!summary.has_open_rows(), OutcomeOpen(message));
     ensure!(summary.count_unfinalized() == 0, message);
     Ok(())
 }
@@ -272,6 +273,17 @@ async fn run_submit(arguments: SubmitArguments) -> Result<Option<(Summary, Netwo
             "already_finalized rows were not paid again; to pay equal rows anew, give them new ids or a new --batch-id"
         );
     }
+    let has_past_expiry =
+        |row: &&Row| Some(row.unsigned.as_ref().get_expires_at_ms()) < row.date_ms;
+    if options.previous_date_ms.is_some()
+        && summary.counts.contains_key(&RowStatus::Expired)
+        && let Some(row) = rows.iter().find(has_past_expiry)
+    {
+        print_diagnostic!(
+            "a row whose expires_at_ms precedes --date, as on line {}, is not renewed; to pay one that is expired, empty that value and {REPEAT_HINT}",
+            row.line
+        );
+    }
     Ok(Some((summary, network)))
 }
 
@@ -317,7 +329,9 @@ fn prepare_submission(arguments: SubmitArguments) -> Result<Option<Submission>> 
         true => error,
         false => mark_unknown_member(&network, error),
     })?;
-    submit::collect_secret_keys(&network, &file.rows)?;
+    if !dry_run || network.get_default_member().is_some() {
+        submit::collect_secret_keys(&network, &file.rows)?;
+    }
     let description = format!(
         "transfers: {}, total: {}",
         file.rows.len(),
@@ -418,6 +432,7 @@ fn prepare_query(arguments: StatusArguments) -> Result<(Network, Query, ResultWr
         return Ok((network, Query::Rows(rows), writer));
     }
     let reference = id.as_deref().unwrap_or_default().trim();
+    ensure!(!reference.is_empty(), InvalidInput(EMPTY_ID_MESSAGE.into()));
     let key = TransferKey {
         debtor_member: options.member.context(InvalidInput(
             "--member is required, because the config file has no key_file".into(),
@@ -425,6 +440,14 @@ fn prepare_query(arguments: StatusArguments) -> Result<(Network, Query, ResultWr
         id: parse_id(reference, options.ignores_leading_zeros)
             .map_err(|reason| anyhow!(InvalidInput(format!("--id: {reason}"))))?,
     };
+    let member = key.debtor_member;
+    if network.get_configuration().find_member(member).is_none() {
+        let error = UnknownMemberError(format!("--member: member {member} does not exist"));
+        return Err(mark_unknown_member(
+            &network,
+            InvalidInput::mark_error(error.into()),
+        ));
+    }
     let apply_date = |date_ms| {
         compute_expiry_ms(
             date_ms,

@@ -38,6 +38,14 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
         "not_sent: 2",
     );
 
+    let compare_statement = |expected: &str| {
+        run_successfully(directory, "statement --output statement.csv");
+        assert_output("reconcile --compare statement.csv --incoming", 0, expected);
+    };
+    assert_output("transfer status --id=", 1, "--id is empty");
+    assert_output("transfer status --id A --member 77", 1, "77 does not exist");
+    compare_statement("matched: 0,");
+
     let follow = "statement --member 1 --from 1 --follow --output statement.jsonl";
     let follower = BackgroundProcess::spawn_command(&mut build_command(directory, follow));
     let date = Timestamp::now();
@@ -61,6 +69,20 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
         "already_finalized: 2",
     );
     assert_output("verify --receipts receipts.jsonl", 0, "total: EUR 12.00");
+    let mixed = format!(
+        "id,creditor_member,amount,currency,date\nA,1,5,EUR,{date}\nZ,1,5,EUR,2999-01-01\n"
+    );
+    fs::write(directory.join("mixed.csv"), mixed).unwrap();
+    // The anchor of a stored receipt is fetched whatever its proof is.
+    for _ in 0..2 {
+        assert_output(
+            "transfer submit mixed.csv --receipts mixed.jsonl",
+            3,
+            "not_sent: 1",
+        );
+    }
+    let saved = fs::read_to_string(directory.join("mixed.jsonl")).unwrap();
+    assert!(saved.contains("\"anchors\""));
     assert_output("transfer status receipts.jsonl", 0, "finalized: 2");
     assert_output(
         &format!("transfer status --id A --date {date}"),
@@ -135,6 +157,22 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
     );
     assert_output(&format!("{single} --date {end}"), 0, "horizon");
     assert_output("reconcile", 0, "CHF 5.00 in 1 transfers");
+
+    let single = "transfer submit --to 2 --amount 5 --currency USD --id";
+    let renewal = format!(
+        "{single} CUTOFF --date {} --previous-date {date}",
+        Timestamp::now()
+    );
+    let expiry_ms = date.as_millisecond() + 1;
+    assert_output(
+        &format!("{renewal} --expires-at-ms {expiry_ms}"),
+        1,
+        "empty that value",
+    );
+    assert_output(&renewal, 0, ": finalized in slot");
+    let reuse = format!("{single} A --reuse-ids --date {}", Timestamp::now());
+    assert_output(&reuse, 0, ": finalized in slot");
+    compare_statement("matched: 6,");
     assert!(devnet.stop_with(Signal::SIGTERM));
 }
 
