@@ -90,7 +90,11 @@ impl Reactor {
         for link in LinkId::iter_all(topology.get_index_count()).skip(self.links.len()) {
             self.links.push(Link {
                 connection: None,
-                window: ReceiveWindow::new(link, Arc::clone(&self.shared.ready_links)),
+                window: ReceiveWindow::new(
+                    link,
+                    Arc::clone(&self.shared.receive_memory[link.lane as usize]),
+                    Arc::clone(&self.shared.ready_links),
+                ),
                 dialed_at: None,
                 needs_reset: false,
                 has_timed_out: false,
@@ -128,7 +132,7 @@ impl Reactor {
                 self.serve_lane(lane_links);
                 for event in &self.events {
                     if let Event::Message { payload, .. } = event {
-                        self.warm_up.record_received_bytes(payload.len());
+                        self.warm_up.record_received_bytes(payload.get_byte_count());
                     }
                 }
                 if !self.events.is_empty() {
@@ -148,6 +152,9 @@ impl Reactor {
         }
         self.warm_up.run_due_step(now, self.links.len(), |id| {
             let connection = self.links[id.to_index()].connection.as_mut()?;
+            if self.connector.paths[id.peer.to_usize()].is_slow(now) {
+                return None;
+            }
             let byte_count = connection.write_padding()?;
             self.runnable_links.extend((byte_count > 0).then_some(id));
             Some(byte_count)
@@ -159,7 +166,9 @@ impl Reactor {
         let Some(connection) = &mut link.connection else {
             return;
         };
-        match connection.check_liveness(link.timeout.update_duration(now), &link.window) {
+        let result = connection.check_liveness(link.timeout.update_duration(now), &link.window);
+        self.connector.paths[id.peer.to_usize()].record_round_trip(connection.round_trip, now);
+        match result {
             Ok(false) => return,
             Ok(true) => {}
             Err(error) => self.fail_link(id, &error),
@@ -262,6 +271,7 @@ impl Reactor {
         )?;
         if connection.peer_greeting.is_some()
             && let Some(started_at) = link.round_trip_started_at.take()
+            && !self.connector.paths[id.peer.to_usize()].is_slow(Instant::now())
         {
             link.timeout.record_round_trip(started_at.elapsed());
         }
