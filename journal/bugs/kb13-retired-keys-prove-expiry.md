@@ -15,7 +15,7 @@ Retired keys can also sign a false outcome for a transfer that a block of their 
 **Cost.** One request to each endpoint a minute. A hung endpoint adds 2 s (2.5 s in Python) to that call, and to the start of each command.
 
 **Without an honest endpoint** that still failed, and it was thought that such a client sees nothing that differs from a true chain. It does: `f + 1` keys cannot certify a header, and each header anchors the slot that names the last configuration that can be in force.
-Before it accepts the absence of a transfer, a client now needs such an anchor from the last minute, for a configuration that it knows (`current_set.rs`, `current_set.py`). Otherwise a lookup is `unknown`, and a submission is retried. A recent certificate alone does not suffice, because retired keys can co-sign a true header.
+Before it accepts the absence of a transfer, a client now needs such an anchor from the last minute, for a configuration that it knows (`current_set.rs`, `current_set.py`). With only an older one the result is `indeterminate`, and its reason names the halt and the clock; a model tester found that the first version reported `overloaded`. A recent certificate alone does not suffice, because retired keys can co-sign a true header.
 Tests: `test_retired_keys_prove_no_expiry_without_an_honest_endpoint` and `an_expiry_needs_a_recent_block_of_the_known_validators`.
 Cost: three requests a minute while transfers expire. No `expired` is given after a minute of a halt, or to a client whose clock is over a minute ahead.
 

@@ -18,5 +18,13 @@ A recurring payment under one reference has the same bytes as a mistaken new dat
 
 **Tests.** `a_plain_submission_under_a_new_date_does_not_pay_an_id_again` and `a_search_that_starts_in_*_ends_in_a_receipt`, in both languages, and `only_a_new_uuid_v7_is_sent_without_an_answer_about_earlier_windows`. The tester's script passes, after its driver was adapted to the current types.
 
-**Cost.** On a chain that is older than one window, a transfer with a reference or a random id waits for one more round of requests, and for 2 s more when that goes to a hung validator. On an idle devnet of 41 windows, Python's calls with 1 and 1,000 transfers ended within one slot of 250 ms with and without it, in three runs each.
+**Regressions** that a model tester found in the first version:
+
+- With one paused validator of four, 279,999 of 300,000 submissions timed out, because each search asked it for statuses again and waited up to 12 s. A status that is over 1 s later than three times the first is now replaced by probes, and reads then avoid that validator: `a_hung_validator_delays_only_the_first_search`.
+- A submission ended after up to twice `submit_timeout`, because a search had only the timer of its newest transfer. Each transfer now has its own.
+
+**What remains.** A UUIDv7 whose time was over a window ahead when it was paid is paid again under a date near that time, since it then equals a new one. Searching every UUIDv7 would limit all traffic to the rate below.
+Refusing a future time would refuse about one in 64 ids that are raw hashes. `a_post_dated_uuid_v7_is_not_paid_again_at_its_time` is expected to fail.
+
+**Cost.** On a chain that is older than one window, a transfer with a reference or a random id waits for one more round of requests, and for 2 to 12 s more if the first validator hangs. Any other hung one adds 2 s once a minute (KB13). On an idle devnet of 41 windows, Python's calls with 1 and 1,000 transfers ended within one slot of 250 ms with and without it, in three runs each.
 The search has the [limits of the commands](../../docs/client-speed.md#on-an-old-chain): at the full load, with history in a cold store, 80 to 140 such transfers a second (calculated). A bank that needs more uses UUIDv7 ids or the option. The benchmarks do not include the search.

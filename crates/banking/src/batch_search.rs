@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use delmora_client::{Client, Lookup, LookupKey, PROBE_RETRY_SLOTS, compute_horizon_ms};
 use delmora_types::{MemberId, Slot, TransferBody};
 
@@ -40,12 +40,6 @@ pub(crate) async fn check_paid_batch(
     let configuration = client.get_configuration();
     let last_version_1_slot = configuration.get_last_version_1_slot();
     if last_version_1_slot >= finalized_slot {
-        let (_, hash) =
-            (client.fetch_current_hash().await).with_context(OutcomeOpen::before_sending)?;
-        ensure!(
-            [configuration.get_network_id(), configuration.get_hash()].contains(&hash),
-            OutcomeOpen("nothing was sent, because the network has left protocol version 1, and no listed validator has served the proof of that change".into())
-        );
         return Ok(());
     }
     let parameters = configuration.get_parameters();

@@ -38,9 +38,14 @@ pub(crate) async fn select_payable_rows<'a>(
         .with_context(OutcomeOpen::before_sending)?;
     // A concurrent run writes in the other order, so each renewal in `dates` is also in `renewals`.
     let mut renewals = RenewalRecord::open(network).with_context(OutcomeOpen::before_sending)?;
+    let configuration = client.get_configuration();
     let checking = check_rows(client, rows, options, &mut renewals, &dates, writer);
     let checked = checking.await.with_context(OutcomeOpen::before_sending)?;
     let (payable_rows, payments): (Vec<_>, Vec<_>) = checked.payable.into_iter().unzip();
+    if !payable_rows.is_empty() {
+        (client.confirm_protocol_version(&configuration).await)
+            .with_context(OutcomeOpen::before_sending)?;
+    }
     if let Some((record, batch_id)) = record.zip(options.batch_id.as_deref()) {
         if !payable_rows.iter().all(|row| record.contains_id(row)) {
             record.check_version_1_rows(&checked.version_1_rows)?;

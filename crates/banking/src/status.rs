@@ -282,7 +282,7 @@ fn convert_unapplied(
                 .filter(|time_ms| Some(*time_ms) > payment.key.expires_at_ms)
                 .map(TimeMs)
             {
-                Some(deadline) => format!("it expired under this date, but its id was sent again, and that can take effect until {deadline}"),
+                Some(deadline) => format!("it expired under this date, but this machine submitted its id under a later date, which can take effect until {deadline}; repeat that command, with the same options"),
                 None => "it expired under this date, but the chain is halted or the listed validators lag, so a renewal from another machine may be pending".into(),
             };
             (RowStatus::Pending, reason)

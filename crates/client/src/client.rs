@@ -109,6 +109,7 @@ impl Client {
         let mut configuration = self.get_configuration();
         if configuration.get_protocol_version() == 1 {
             configuration = self.fetch_configuration().await?;
+            self.confirm_protocol_version(&configuration).await?;
         }
         Ok(compute_dated_deadline_ms(
             date_ms,

@@ -3,9 +3,9 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use delmora_types::Slot;
 use delmora_types::api::{EvidenceVerifier, TransferResult, TransferStatus};
 use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{Configuration, Slot};
 
 use crate::configuration::SYNCHRONIZATION_INTERVAL;
 use crate::error::RequestError;
@@ -13,6 +13,9 @@ use crate::failover::EndpointIndex;
 use crate::governance::effect::list_configurations;
 use crate::pool::Pool;
 use crate::slots::{request_anchor_header, request_slot_proof};
+use crate::{Client, Error};
+
+const UNCONFIRMED_EXPIRY: &str = "it states the expiry, but proves no block of the last minute; the chain is halted, it lags, or this clock is ahead";
 
 /// Returns a time at which `endpoint` proves a known configuration to be in force.
 async fn request_confirmation(pool: &Pool, endpoint: EndpointIndex) -> Result<u64, RequestError> {
@@ -49,12 +52,13 @@ async fn request_confirmation(pool: &Pool, endpoint: EndpointIndex) -> Result<u6
 }
 
 /// Removes the absences from `results` of `endpoint`, unless a known configuration provably was in force
-/// within `SYNCHRONIZATION_INTERVAL`. `expired` becomes `open_status`. Call it before they are verified.
+/// within `SYNCHRONIZATION_INTERVAL`. `expired` becomes `indeterminate`, or `retry_status` after a failed
+/// request. Call it before they are verified.
 pub(crate) async fn remove_unconfirmed_absences(
     pool: &Pool,
     endpoint: EndpointIndex,
     results: &mut [TransferResult],
-    open_status: TransferStatus,
+    retry_status: TransferStatus,
 ) {
     let confirmed_at_ms = &pool.verifier.confirmed_at_ms;
     let start_ms = get_unix_time_ms().saturating_sub(SYNCHRONIZATION_INTERVAL.as_millis() as u64);
@@ -66,16 +70,40 @@ pub(crate) async fn remove_unconfirmed_absences(
     if results.iter().all(|result| result.absence.is_none()) || is_confirmed() {
         return;
     }
-    match Box::pin(request_confirmation(pool, endpoint)).await {
-        Ok(time_ms) => _ = confirmed_at_ms.fetch_max(time_ms, Relaxed),
-        Err(error) => pool.record_failure(endpoint, &error),
-    }
+    let status = match Box::pin(request_confirmation(pool, endpoint)).await {
+        Ok(time_ms) => {
+            confirmed_at_ms.fetch_max(time_ms, Relaxed);
+            TransferStatus::Indeterminate
+        }
+        Err(error) => {
+            pool.record_failure(endpoint, &error);
+            retry_status
+        }
+    };
     if is_confirmed() {
         return;
     }
     for result in results {
         if result.absence.take().is_some() && result.receipt.is_none() {
-            result.status = open_status;
+            (result.status, result.reason) = (status, Some(UNCONFIRMED_EXPIRY.into()));
         }
+    }
+}
+
+impl Client {
+    /// Fails if `configuration` has protocol version 1, unless a current slot proves that the chain still does.
+    /// A withheld proof of the upgrade would hide the network's statements and its window.
+    pub async fn confirm_protocol_version(
+        &self,
+        configuration: &Configuration,
+    ) -> Result<(), Error> {
+        if configuration.get_protocol_version() > 1
+            || self.fetch_current_hash().await?.1 == configuration.get_hash()
+        {
+            return Ok(());
+        }
+        Err(Error::Unavailable {
+            last_failure: "the network has left protocol version 1, and no listed validator had served the proof of that change".into(),
+        })
     }
 }

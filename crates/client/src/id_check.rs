@@ -16,7 +16,7 @@ use delmora_types::{
     AbsenceClaim, MemberId, Parameters, SecretKey, Slot, Transfer, TransferBody, TransferKey,
     TransferRef,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::bulk_lookup::visit_lookups;
 use crate::lookup::{MergedLookup, look_up_keys};
@@ -34,6 +34,8 @@ use crate::{
 const PROBED_WINDOW_COUNT: u64 = 3;
 /// The windows beyond the horizon that one call searches, over all its ids.
 const MAX_OLD_WINDOW_COUNT: usize = 10_000;
+/// That search ends after this time, so that a slow cold store delays no payment for longer.
+const OLD_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// A probe without a proof is repeated for this many slots, in which a block decides a pending transfer.
 pub const PROBE_RETRY_SLOTS: u32 = 8;
 /// The chain counts as halted if a slot is this late.
@@ -342,13 +344,21 @@ impl Client {
             ids.push((position, IdWindows { key, ends_ms }));
         }
         // These need no proof, so that a gap in old history stops no payment.
-        let old_ids = sample_old_windows(payments, open_payments, &parameters);
-        visit_windows(pool, old_ids, Duration::ZERO, |position, _, probe| {
-            let (index, findings) = &mut open_payments[position];
-            let compare = |applied: TransferRef<'_>| has_same_content(*index, applied);
-            findings.add_uses(probe.uses, &pool.verifier.get_parameters(), compare);
-        })
-        .await?;
+        let mut old_ids = sample_old_windows(payments, open_payments, &parameters);
+        let search_old_windows = async {
+            // The first id has a search of its own, which ends in time on slow disks too.
+            let other_ids = old_ids.split_off(old_ids.len().min(1));
+            for ids in [old_ids, other_ids] {
+                visit_windows(pool, ids, Duration::ZERO, |position, _, probe| {
+                    let (index, findings) = &mut open_payments[position];
+                    let compare = |applied: TransferRef<'_>| has_same_content(*index, applied);
+                    findings.add_uses(probe.uses, &pool.verifier.get_parameters(), compare);
+                })
+                .await?;
+            }
+            Ok::<_, Error>(())
+        };
+        (timeout(OLD_SEARCH_TIMEOUT, search_old_windows).await).unwrap_or(Ok(()))?;
         // The chain advances, so it passes `tip_ms`, although its slots may start late.
         let retry_duration = tip_ms.map_or(Duration::ZERO, |_| pool.read_timeout);
         visit_windows(pool, ids, retry_duration, |position, end_ms, probe| {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{AbsenceClaim, Parameters, Transfer, TransferKey, TransferRef};
 
 use crate::lookup::MergedLookup;
@@ -209,6 +210,7 @@ impl Findings {
         if !probe.is_proved {
             let cause = match probe.state {
                 BodyState::Indeterminate => &probe.reason,
+                _ if end_ms > get_unix_time_ms() => "its date has not come",
                 _ => "the validators gave no proof",
             };
             self.reason =

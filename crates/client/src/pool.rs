@@ -182,7 +182,16 @@ impl Pool {
         ) {
             self.connections[endpoint].close();
         }
+        self.move_reads(endpoint);
+    }
+
+    /// Moves reads away from `endpoint`, and keeps its connection.
+    pub fn move_reads(&self, endpoint: EndpointIndex) {
         (self.ranking.lock()).avoid_endpoint(self.created_at.elapsed(), endpoint);
+    }
+
+    pub fn is_avoided(&self, endpoint: EndpointIndex) -> bool {
+        (self.ranking.lock()).is_avoided(self.created_at.elapsed(), endpoint)
     }
 
     /// Returns the timeout of a request that takes at most `first_timeout` on a fast link. It leaves

@@ -1,5 +1,7 @@
 //! Withholds a submitted transfer until its id is known to have no use that the ledger has forgotten.
 
+use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +9,7 @@ use delmora_types::Parameters;
 use delmora_types::api::{EvidenceVerifier, MAX_KEYS_PER_LOOKUP};
 use delmora_types::clock::get_unix_time_ms;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::bulk_lookup::{OPEN_REQUEST_COUNT, visit_lookups};
 use crate::id_check::{list_earlier_expiries, visit_windows};
@@ -75,58 +77,72 @@ pub(crate) async fn run_checks(
     mut receiver: UnboundedReceiver<Entry>,
     submissions: UnboundedSender<Entry>,
 ) {
-    let mut entries = Vec::new();
-    while !entries.is_empty() || receiver.recv_many(&mut entries, MAX_ENTRY_COUNT).await > 0 {
-        while entries.len() < MAX_ENTRY_COUNT
-            && let Ok(entry) = receiver.try_recv()
-        {
-            entries.push(entry);
-        }
-        let keys = Vec::from_iter(entries.iter().map(|entry| LookupKey::from(&entry.transfer)));
-        let lowest_age = entries[entries.len() - 1].submitted_at.elapsed();
-        let check = timeout(
-            submit_timeout.saturating_sub(lowest_age),
-            check_keys(&pool, &keys),
-        )
-        .await;
-        for (index, entry) in std::mem::take(&mut entries).into_iter().enumerate() {
-            let cause = match &check {
-                Ok(Ok(refusals)) => match &refusals[index] {
-                    None => {
-                        entry.send_to(&submissions);
-                        continue;
-                    }
-                    Some(PaymentResult {
-                        applied: Some((_, finality)),
-                        ..
-                    }) => {
-                        let reason = format!(
-                            "this call did not send it, because its id took effect under another deadline in slot {}; set `reuses_ids` only if it is a separate payment",
-                            finality.slot
-                        );
-                        entry.report_result(Err(Error::Indeterminate { reason }));
-                        continue;
-                    }
-                    Some(result) => result.reason.clone(),
-                },
-                Ok(Err(error @ Error::Unavailable { .. })) => error.to_string(),
-                Ok(Err(error)) => {
-                    entry.report_result(Err(error.clone()));
-                    continue;
-                }
-                Err(_) => "the search for earlier uses of its id did not end".into(),
+    let slot_interval = Duration::from_millis(pool.verifier.get_parameters().slot_interval_ms);
+    let (mut entries, mut last_failure) = (VecDeque::<Entry>::new(), None::<String>);
+    'search: loop {
+        if entries.is_empty() {
+            let Some(entry) = receiver.recv().await else {
+                return;
             };
-            match entry.submitted_at.elapsed() < submit_timeout {
-                true => entries.push(entry),
-                false => entry.report_result(Err(Error::Timeout {
-                    timeout: submit_timeout,
-                    last_failure: cause,
-                })),
+            entries.push_back(entry);
+            last_failure = None;
+        }
+        entries.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
+        let keys = Vec::from_iter(
+            (entries.iter().take(MAX_ENTRY_COUNT)).map(|entry| LookupKey::from(&entry.transfer)),
+        );
+        let is_retry = last_failure.is_some();
+        let mut search = pin!(async {
+            if is_retry {
+                sleep(slot_interval).await;
+            }
+            check_keys(&pool, &keys).await
+        });
+        let mut first_index = 0;
+        let check = loop {
+            let remaining_time = submit_timeout.saturating_sub(entries[0].submitted_at.elapsed());
+            if !remaining_time.is_zero() {
+                tokio::select! {
+                    check = &mut search => break check,
+                    () = sleep(remaining_time) => {}
+                }
+            }
+            let entry = entries.pop_front().expect("an entry is searched");
+            entry.report_result(Err(Error::Timeout {
+                timeout: submit_timeout,
+                last_failure: (last_failure.clone())
+                    .unwrap_or_else(|| "the search for earlier uses of its id did not end".into()),
+            }));
+            first_index += 1;
+            if first_index == keys.len() {
+                continue 'search;
+            }
+        };
+        last_failure = None;
+        let mut open_entries = Vec::new();
+        for (entry, index) in entries.drain(..keys.len() - first_index).zip(first_index..) {
+            match check.as_ref().map(|refusals| &refusals[index]) {
+                Ok(None) => entry.send_to(&submissions),
+                Ok(Some(PaymentResult {
+                    applied: Some((_, finality)),
+                    ..
+                })) => {
+                    let reason = format!(
+                        "this call did not send it, because its id took effect under another deadline in slot {}; set `reuses_ids` only if it is a separate payment",
+                        finality.slot
+                    );
+                    entry.report_result(Err(Error::Indeterminate { reason }));
+                }
+                Ok(Some(PaymentResult { reason, .. }))
+                | Err(Error::Unavailable {
+                    last_failure: reason,
+                }) => {
+                    last_failure = Some(reason.clone());
+                    open_entries.push(entry);
+                }
+                Err(error) => entry.report_result(Err(error.clone())),
             }
         }
-        if !entries.is_empty() {
-            let slot_interval_ms = pool.verifier.get_parameters().slot_interval_ms;
-            sleep(Duration::from_millis(slot_interval_ms)).await;
-        }
+        (open_entries.into_iter().rev()).for_each(|entry| entries.push_front(entry));
     }
 }

@@ -11,7 +11,7 @@ use delmora_types::api::{EvidenceVerifier, MAX_KEYS_PER_LOOKUP, TransferStatus};
 use futures_util::stream::{FuturesOrdered, FuturesUnordered};
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::LookupKey;
 use crate::bulk_lookup::OPEN_REQUEST_COUNT;
@@ -25,6 +25,9 @@ use crate::pool::Pool;
 pub(crate) const MAX_WINDOW_COUNT: usize = MAX_KEYS_PER_LOOKUP - 1;
 /// `OPEN_REQUEST_COUNT` searches of this duration fit in a validator's timeout for a full request.
 const MAX_FAST_SEARCH_DURATION: Duration = Duration::from_millis(800);
+
+/// After the first status, the others get this long, and twice the time that it took. Probes then replace them.
+const LATE_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// An id, and the ends of the windows in which it must have no use, in descending order.
 pub(crate) struct IdWindows {
@@ -115,17 +118,21 @@ async fn confirm_chunk(
 
     let (mut missing_count, candidates) = (
         pool.verifier.get_configuration().get_max_faults() + 1,
-        endpoints.lock().clone(),
+        Vec::from_iter(
+            (endpoints.lock().iter().copied()).filter(|endpoint| !pool.is_avoided(*endpoint)),
+        ),
     );
     if candidates.len() < missing_count {
         return vec![false; ids.len()];
     }
+    let open_endpoints = Mutex::new(Vec::new());
     let ask_endpoint = async |endpoint| {
+        open_endpoints.lock().push(endpoint);
         let request = request_results(pool, endpoint, &keys, false);
-        (
-            endpoint,
-            apply_timeout(pool.scale_timeout(get_lookup_timeout(keys.len())), request).await,
-        )
+        let result =
+            apply_timeout(pool.scale_timeout(get_lookup_timeout(keys.len())), request).await;
+        open_endpoints.lock().retain(|other| *other != endpoint);
+        (endpoint, result)
     };
     let mut candidates = candidates.into_iter();
     let mut requests: FuturesUnordered<_> = candidates
@@ -134,9 +141,15 @@ async fn confirm_chunk(
         .map(ask_endpoint)
         .collect();
     let mut is_unused = vec![true; ids.len()];
-    while let Some((endpoint, result)) = requests.next().await {
+    let (started_at, mut deadline) = (Instant::now(), None);
+    while let Some((endpoint, result)) = match deadline {
+        Some(deadline) => timeout_at(deadline, requests.next()).await.unwrap_or(None),
+        None => requests.next().await,
+    } {
         match result {
             Ok(results) => {
+                deadline
+                    .get_or_insert(Instant::now() + LATE_STATUS_TIMEOUT + 2 * started_at.elapsed());
                 if results
                     .last()
                     .is_some_and(|result| result.status == TransferStatus::Expired)
@@ -149,11 +162,13 @@ async fn confirm_chunk(
             }
             Err(error) => {
                 pool.record_failure(endpoint, &error);
+                pool.move_reads(endpoint);
                 endpoints.lock().retain(|other| *other != endpoint);
                 requests.extend(candidates.next().map(ask_endpoint));
             }
         }
     }
+    (open_endpoints.lock().iter()).for_each(|endpoint| pool.move_reads(*endpoint));
     Vec::from_iter(
         is_unused
             .into_iter()

@@ -12,6 +12,7 @@ from uuid import UUID
 from . import follower, id_check, statement, tip
 from .block import Block
 from .configuration import Configuration
+from .current_set import confirm_protocol_version
 from .deadline import check_assumed_window, check_deadline, get_time_ms
 from .failover import POLL_TIMEOUT_S, Submission, resolve_items
 from .findings import MergedLookup, compute_claim_deadline_ms, convert_lookup
@@ -139,6 +140,7 @@ class Client:
         `reuse_ids` ignores the uses of an id before the window that ends at that expiry.
         """
         self.fetch_configuration()
+        confirm_protocol_version(self._pool)
         check_assumed_window(self._genesis)
         return id_check.renew_transfers(
             self._create_reader(), list(transfers), expires_at_ms, secret_keys, reuses_ids=reuse_ids
@@ -155,6 +157,7 @@ class Client:
         """Release 0.2.0 could upgrade a network from protocol version 1 to any window."""
         if self._genesis.assumed_window_ms and self._genesis.configuration.protocol_version == 1:
             self.fetch_configuration()
+            confirm_protocol_version(self._pool)
         check_assumed_window(self._genesis)
 
     def _create_reader(self) -> id_check.ChainReader:

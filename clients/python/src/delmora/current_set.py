@@ -9,12 +9,18 @@ from contextlib import suppress
 from .certificate import verify_chain_proof
 from .codec import JSON_ERRORS, Reader, require
 from .deadline import get_time_ms
-from .execution import COMMITMENT_SIZE, CONFIGURATION_HASH, compute_committed_hash, verify_slot_proof
+from .execution import COMMITMENT_SIZE, CONFIGURATION_HASH, ProofType, compute_committed_hash, verify_slot_proof
+from .follower import find_highest
 from .json_form import CHAIN_PROOF
-from .pool import SYNCHRONIZATION_INTERVAL_S, VALIDATOR_ERRORS, Pool
+from .pool import SYNCHRONIZATION_INTERVAL_S, VALIDATOR_ERRORS, Pool, UnavailableError
 from .receipt import read_slot_proof
 from .response import Answer, Status
 from .tip import fetch_stated_slot
+
+UNCONFIRMED_EXPIRY = (
+    "a validator states the expiry, but proves no block of the last minute; "
+    "the chain is halted, it lags, or this clock is ahead"
+)
 
 
 def fetch_confirmation(pool: Pool, endpoint: int, timeout_s: float) -> int:
@@ -46,7 +52,7 @@ def remove_unconfirmed_absences(
 ) -> list[Answer]:
     """Remove the absences unless the known configuration provably was in force within SYNCHRONIZATION_INTERVAL_S.
 
-    EXPIRED becomes `open_status`. Call it before `answers` are verified.
+    EXPIRED becomes INDETERMINATE, or `open_status` after a failed request. Call it before `answers` are verified.
     """
     start_ms = get_time_ms() - 1000 * SYNCHRONIZATION_INTERVAL_S
     # A slot of protocol version 1 commits to no configuration.
@@ -55,11 +61,31 @@ def remove_unconfirmed_absences(
     if pool.confirmed_at_ms < start_ms:
         with suppress(*VALIDATOR_ERRORS, *JSON_ERRORS):
             pool.confirmed_at_ms = max(fetch_confirmation(pool, endpoint, timeout_s), pool.confirmed_at_ms)
+            open_status = Status.INDETERMINATE
     if pool.confirmed_at_ms >= start_ms:
         return answers
     return [
-        answer._replace(absence=None, status=answer.status if answer.receipt else open_status)
+        answer._replace(
+            absence=None, status=answer.status if answer.receipt else open_status, reason=UNCONFIRMED_EXPIRY
+        )
         if answer.absence
         else answer
         for answer in answers
     ]
+
+
+def confirm_protocol_version(pool: Pool) -> None:
+    """Require a recent slot of protocol version 1 if no later one is known: a withheld upgrade hides the window."""
+
+    def fetch_version_1_time(endpoint: int) -> int:
+        slot = fetch_stated_slot(pool, endpoint, pool.silence_timeout_s)
+        if slot == 0:
+            return pool.genesis.genesis_time_ms
+        header, certificate, execution = read_slot_proof(Reader(pool.fetch_body(endpoint, f"/v1/slots/{slot}/proof")))
+        verify_slot_proof(pool.genesis, header, certificate, execution)
+        return header.timestamp_ms if execution[0] == ProofType.ATTESTATION else 0
+
+    if pool.genesis.configuration.protocol_version > 1:
+        return
+    if find_highest(pool, fetch_version_1_time) < get_time_ms() - 1000 * SYNCHRONIZATION_INTERVAL_S:
+        raise UnavailableError("no validator proves an upgrade, or a slot of protocol version 1 from the last minute")

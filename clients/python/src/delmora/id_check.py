@@ -25,6 +25,9 @@ from .verdict import KEY_BYTES, Result
 PROBED_WINDOW_COUNT = 3
 # The windows beyond the horizon that one call searches, over all its ids.
 MAX_OLD_WINDOW_COUNT = 10_000
+# It starts no request after this time, so that a slow cold store delays no call for much longer.
+OLD_SEARCH_TIMEOUT_S = 10
+OLD_CHUNK_SIZE = 250
 # A probe without a proof is repeated for this many slots, in which a block decides a pending transfer.
 PROBE_RETRY_SLOTS = 8
 # The chain counts as halted if a slot is this late.
@@ -116,9 +119,11 @@ def search_old_windows(reader: ChainReader, open_findings: list[Findings]) -> No
 
     step = math.ceil(sum(len(list_ends(item.evidence)) for item in open_findings) / MAX_OLD_WINDOW_COUNT) or 1
     probes = [(findings, end_ms) for findings in open_findings[::step] for end_ms in list_ends(findings.evidence)]
-    lookups = reader.look_up_probes(list_claims(probes))
-    for (findings, _), lookup in zip(probes, lookups, strict=True):
-        findings.add_uses(lookup)
+    deadline = time.monotonic() + OLD_SEARCH_TIMEOUT_S
+    while probes and time.monotonic() < deadline:
+        chunk, probes = probes[:OLD_CHUNK_SIZE], probes[OLD_CHUNK_SIZE:]
+        for (findings, _), lookup in zip(chunk, reader.look_up_probes(list_claims(chunk)), strict=True):
+            findings.add_uses(lookup)
 
 
 def search_other_uses(reader: ChainReader, open_findings: list[Findings]) -> None:

@@ -1123,6 +1123,13 @@ async fn the_reason_names_every_use_and_first_one_with_equal_content() {
 async fn an_expired_row_is_open_while_the_listed_validators_produce_only_old_blocks() {
     let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
     fixture.network.client_config.read_timeout = Duration::from_secs(5);
+    fixture.mock.set_lag_ms(600_000).await;
+    let summary = fixture
+        .look_up_text(&format!("{HEADER}B,1,5,EUR"), 60)
+        .await;
+    assert_counts(&summary, &[(Indeterminate, 1)], true);
+    assert!(summary.details[0].contains("halted"), "{summary}");
+    fixture.mock.set_lag_ms(0).await;
     // This client has seen a recent block, so it accepts the absence.
     let summary = fixture
         .look_up_text(&format!("{HEADER}C,1,5,EUR"), 60)

@@ -225,12 +225,17 @@ async fn an_expiry_needs_a_recent_block_of_the_known_validators() {
         expires_at_ms: 1,
         ..build_body()
     };
-    let client = start_client_with(&network, |config| {
-        config.submit_timeout = Duration::from_secs(1);
-    });
-    assert_eq!(client.look_up_transfer(&expired).await, Ok(Lookup::Unknown));
+    let client = start_client(&network);
+    let lookup = client.look_up_transfer(&expired).await;
+    assert!(
+        matches!(lookup, Ok(Lookup::Indeterminate { .. })),
+        "{lookup:?}"
+    );
     let result = client.submit_transfer(sign_body(&network, &expired)).await;
-    assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
+    assert!(
+        matches!(&result, Err(Error::Indeterminate { reason }) if reason.contains("clock")),
+        "{result:?}"
+    );
     network.set_lag_ms(0).await;
     assert_eq!(client.look_up_transfer(&expired).await, Ok(Lookup::Expired));
 }
@@ -256,4 +261,52 @@ async fn a_search_that_starts_in_an_outage_ends_in_a_receipt() {
         network.set_halted(false);
         expect_finality(resolution.await);
     }
+}
+
+#[tokio::test]
+async fn a_hung_validator_delays_only_the_first_search() {
+    let (network, paid, expires_at_ms) = start_network_with_old_payment().await;
+    network.set_behavior(1, Behavior::SlowLookups(0));
+    let client = start_client(&network);
+    for id in [[2; 16], [3; 16]] {
+        let key_count = network.count_looked_up_keys(1);
+        let body = TransferBody {
+            id,
+            expires_at_ms,
+            ..paid.clone()
+        };
+        expect_finality(client.submit_transfer(sign_body(&network, &body)).await);
+        assert_eq!(network.count_looked_up_keys(1), key_count);
+        network.set_behavior(1, Behavior::Honest);
+    }
+}
+
+/// A limit: `journal/bugs/kb4-plain-submission-pays-a-new-date.md`.
+#[tokio::test]
+#[should_panic = "the id is paid again"]
+async fn a_post_dated_uuid_v7_is_not_paid_again_at_its_time() {
+    let (now_ms, parameters) = (get_unix_time_ms(), Parameters::new(0));
+    let age_ms = 2 * parameters.get_deduplication_window_ms();
+    let (network, id) = (
+        MockNetwork::start_in_past(4, age_ms).await,
+        delmora_client::generate_transfer_id(),
+    );
+    let [paid, redated] = [now_ms - age_ms, now_ms].map(|date_ms| {
+        let expires_at_ms = compute_expiry_ms(date_ms, &parameters).unwrap();
+        sign_body(
+            &network,
+            &TransferBody {
+                id,
+                expires_at_ms,
+                ..build_body()
+            },
+        )
+    });
+    network.finalize_transfers(&[paid]).await;
+    network.set_lag_ms(0).await;
+    let result = start_client(&network).submit_transfer(redated).await;
+    assert!(
+        !matches!(result, Ok(Resolution::Finalized(_))),
+        "the id is paid again"
+    );
 }
