@@ -9,14 +9,15 @@ A submission reads the record again when it ends as a duplicate, since a concurr
 
 **Option that failed.** Naming only the two dates of the command needs no record, but then a second renewal never exits with 0.
 
-**A renewal to the very date of a separate payment** with equal id and content has that payment's bytes. If the date record (KB5) has the new deadline, and the renewal record does not, this machine sent those bytes as something else.
-The row is then not renewed, and gets its result under the previous date: `paid_after_date`, whose reason covers both meanings. A model tester showed the cost: if an interrupted run is repeated with another `--previous-date`, its unsent rows stay `pending`. Their reason now says to repeat the first command. Test: `a_separate_payment_of_this_machine_does_not_confirm_a_renewal_to_its_date`.
+**Attempt that failed.** A renewal to the very date of a separate payment with equal id and content has that payment's bytes. One version did not renew a row if the date record (KB5) had the new deadline and the renewal record did not, and reported it under its previous date.
+A model tester showed that a file which is first run without `--previous-date`, or with another one, leaves the same records. After an interruption its unsent rows were never sent, and its paid ones exited with 1. The change was reverted.
 
-**Limit: no fix is possible** if another machine sent the separate payment, or if the renewal came first. A repeated command must confirm its paid rows on any machine, or a job without state could never finish after exit status 3. Let January's row be expired:
+**Limit: no fix is possible.** A repeated command must confirm its paid rows on any machine, or a job without state could never finish after exit status 3. Let January's row be expired:
 
 | Command | History in which it must confirm | History in which it must not |
 |---|---|---|
-| Renew it to 1 February | Another machine ran this command | Another machine paid February's rent |
+| Renew it to 1 February | This machine sent it with that date and without `--previous-date` | This machine paid February's rent |
+| The same | Another machine ran this command | Another machine paid February's rent |
 | Submit the row dated 1 February | It is January's row under its new date, which the reason of `indeterminate` advises to pass as `--date` | It is February's rent, after January's was renewed to that date |
 
 In each line the chain, this machine's files and the command are identical, so any client answers both alike.

@@ -54,6 +54,21 @@ def test_probes_cover_every_window_since_an_old_deadline_and_that_of_a_uuid_v7()
     assert sorted(expiries_ms) == [170, 760, 840, 920, 1020, 1100, 1180, 1260, 1340, 1420]
 
 
+def test_the_probes_of_an_open_transfer_end_one_window_ago(devnet, monkeypatch):
+    window_ms, now_ms, expiries_ms = devnet.genesis.deduplication_window_ms, get_time_ms(), []
+    monkeypatch.setattr(devnet.genesis, "genesis_time_ms", now_ms - 3 * window_ms)
+    monkeypatch.setattr("delmora.id_check.get_time_ms", lambda: now_ms)
+    monkeypatch.setattr("delmora.id_check.wait_for_retry_slots", lambda *_: None)
+
+    def look_up_claims(claims):
+        expiries_ms.extend(int.from_bytes(claim[KEY_BYTES:]) for claim in claims)
+        return [MergedLookup(BodyState.INDETERMINATE) for _ in claims]
+
+    transfer = devnet.sign_transfer(expires_at_ms=now_ms - 3 * window_ms).decode_body()
+    check_transfers(create_reader(devnet.genesis, look_up_claims), [transfer])
+    assert sorted(expiries_ms) == [now_ms - age * window_ms for age in (3, 2, 1)]
+
+
 def test_an_expiry_from_before_an_upgrade_to_another_window_is_not_submitted(version_1_network, monkeypatch):
     network, genesis = version_1_network, version_1_network.genesis
     fields = {"debtor_member": 0, "creditor_member": 0, "amount_minor": 1, "currency": "EUR"}

@@ -36,7 +36,6 @@ pub(crate) async fn select_payable_rows<'a>(
     }
     let dates = DateRecord::open(network, rows.iter().map(Row::get_key))
         .with_context(OutcomeOpen::before_sending)?;
-    // A concurrent run writes in the other order, so each renewal in `dates` is also in `renewals`.
     let mut renewals = RenewalRecord::open(network).with_context(OutcomeOpen::before_sending)?;
     let configuration = client.get_configuration();
     let checking = check_rows(client, rows, options, &mut renewals, &dates, writer);
@@ -98,23 +97,6 @@ pub(crate) fn build_payment(
     Ok(payment)
 }
 
-/// Returns `row` under its previous date, if its new deadline is in `sent_ms` without being one of its
-/// renewals. That may be a separate payment with the bytes of this renewal, and must not confirm it.
-fn find_unrenewable_payment(
-    row: &Row,
-    options: &SubmitOptions,
-    sent_ms: &[u64],
-    renewals: &mut RenewalRecord,
-    parameters: &Parameters,
-) -> Result<Option<Payment>> {
-    let expiry_ms = row.unsigned.as_ref().get_expires_at_ms();
-    let Some(date_ms) = (options.previous_date_ms).filter(|_| sent_ms.contains(&expiry_ms)) else {
-        return Ok(None);
-    };
-    let payment = renewals.build_payment(&row.with_date(date_ms, parameters)?)?;
-    Ok(Some(payment).filter(|payment| !payment.renewal_expiries_ms.contains(&expiry_ms)))
-}
-
 struct CheckedRows<'a> {
     /// The rows to send. There are none if a row blocks the file.
     payable: Vec<(&'a Row, Payment)>,
@@ -144,16 +126,9 @@ async fn check_rows<'a>(
             writer.write_row(row, RowResult::new(RowStatus::Rejected, error.to_string()))?;
         } else {
             due_rows.push(row);
-            let sent_ms = dates.list_deadlines(row.get_key());
-            let payment =
-                match find_unrenewable_payment(row, options, &sent_ms, renewals, parameters)? {
-                    Some(payment) => payment,
-                    None => build_payment(row, options, renewals, parameters)?,
-                };
             payments.push(Payment {
-                searched_expiries_ms: sent_ms,
-                reuses_ids: options.reuses_ids,
-                ..payment
+                searched_expiries_ms: dates.list_deadlines(row.get_key()),
+                ..build_payment(row, options, renewals, parameters)?
             });
         }
     }
@@ -165,20 +140,16 @@ async fn check_rows<'a>(
     };
     let compare =
         |index: usize, applied: TransferRef<'_>| has_same_content(due_rows[index], applied);
-    let visit_result = |index: usize, mut result: PaymentResult| {
+    let visit_result = |index: usize, result: PaymentResult| {
         let row = due_rows[index];
-        let is_unrenewable = payments[index].key != LookupKey::from(&row.unsigned);
         if matches!(
             result.status,
             PaymentStatus::Unknown | PaymentStatus::Pending
         ) {
-            if !is_unrenewable {
-                payable_statuses[index] = Some(result.status);
-                return Ok(());
-            }
-            result.status = PaymentStatus::NotRenewable;
+            payable_statuses[index] = Some(result.status);
+            return Ok(());
         }
-        if result.blocks_file && !is_unrenewable {
+        if result.blocks_file {
             blocking_line = Some(blocking_line.unwrap_or(row.line).min(row.line));
         }
         let mut result = convert_result(Some(row), &payments[index], result, parameters);

@@ -55,19 +55,6 @@ async fn a_row_is_open_while_this_machine_has_its_id_pending_under_a_later_date(
 }
 
 #[tokio::test]
-async fn a_separate_payment_of_this_machine_does_not_confirm_a_renewal_to_its_date() {
-    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
-    let summary = fixture.submit_text(&format_file(900), 1).await.unwrap();
-    assert_counts(&summary, &[(Finalized, 1)], false);
-    fixture.options.previous_date_ms = Some(fixture.get_date_ms(60));
-    let text = format_file(900) + "\nB,1,7,EUR";
-    for expected in [Finalized, AlreadyFinalized] {
-        let summary = fixture.submit_text(&text, 1).await.unwrap();
-        assert_counts(&summary, &[(expected, 1), (PaidAfterDate, 1)], false);
-    }
-}
-
-#[tokio::test]
 async fn an_edited_batch_is_refused_if_its_original_is_decided_a_few_blocks_after_a_halt() {
     let mut fixture = Fixture::start_empty(4, 1).await;
     fixture.options.batch_id = Some("payroll".into());
