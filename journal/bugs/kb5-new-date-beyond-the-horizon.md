@@ -11,7 +11,7 @@ Tests: `a_file_that_this_machine_paid_is_refused_under_a_new_date_beyond_the_hor
 Cost: 24 bytes for each sent row, in 256 files. A command reads, and a submission syncs, one of them for each row, at most all: 1.8 GB after a year of 200,000 rows a day (calculated). With a new record and a debug build on a busy machine, two runs each, 1,000 rows took 0.5 s instead of 0.25 s, and 100,000 rows 3.8 and 4.0 s instead of 3.2 and 4.4 s. A recurring id now needs `--reuse-ids` at any interval.
 
 **Another machine** has no such record. Both clients therefore also search from the horizon back to genesis, for as many evenly spaced rows as 10,000 windows admit. One paid row stops its file, so this finds a single transfer or a whole file with a new date at any age, for a cost that does not grow.
-Those windows need no answer, because one lost segment of old history would otherwise stop every payment for ever. A model tester then showed that one hung cold store delayed a file by 91 s, so this search now ends after 10 s, and takes the first row first. That case now takes 1.9 s.
+Those windows need no answer, because one lost segment of old history would otherwise stop every payment for ever. A model tester then showed that one hung cold store delayed a file by 91 s, so this search now ends after 10 s, and takes the first row first. That case now takes 1.9 s. With all stores hung it takes 10.5 s, and 37 s in Python, which cancels no open request.
 Tests: `an_id_that_another_machine_paid_is_refused_beyond_the_horizon`, and Python's `test_a_check_finds_a_use_beyond_the_horizon`. The tester's script passes with a new `state_directory` for each command, and a control that expects the status of KB118.
 On an idle devnet of 41 windows, 1,000 new rows took 0.49 to 0.50 s with and without this search, in three runs each.
 
