@@ -8,7 +8,7 @@ from dataclasses import replace
 from datetime import UTC, datetime
 from itertools import count
 from types import SimpleNamespace
-from uuid import UUID
+from uuid import UUID, uuid4
 
 import httpx
 import pytest
@@ -30,6 +30,7 @@ from delmora.payment import BodyState
 from delmora.pool import SILENCE_TIMEOUT_S
 from delmora.response import Answer
 from delmora.statement_absences import StatementQuery
+from delmora.submission_check import list_window_ends
 from delmora.tip import Tip
 from delmora.verdict import KEY_BYTES, verify_claim
 
@@ -186,6 +187,16 @@ def test_a_plain_submission_under_a_new_date_does_not_pay_an_id_again(short_wind
         assert client.look_up_transfers(0, [paid.id], expires_at_ms=redated.expires_at_ms)[0].transfer is None
         for reuse_ids in (True, False):
             assert client.submit_transfers([redated], reuse_ids=reuse_ids)[0].transfer == redated
+
+
+def test_a_submission_searches_for_a_reference_and_not_for_a_random_id(devnet, monkeypatch):
+    genesis = devnet.genesis
+    deadline_ms = genesis.genesis_time_ms + 4 * genesis.deduplication_window_ms
+    for module in ("submission_check", "deadline"):
+        monkeypatch.setattr(f"delmora.{module}.get_time_ms", lambda: deadline_ms)
+    for id, expected_count in ((derive_transfer_id("A"), 3), (uuid4(), 0)):
+        transfer = devnet.sign_transfer(id=id, expires_at_ms=deadline_ms)
+        assert len(list_window_ends(genesis, transfer)) == expected_count
 
 
 def test_a_search_that_starts_in_a_halt_ends_in_a_receipt(devnet, monkeypatch):

@@ -143,7 +143,8 @@ impl Client {
     /// Queues `transfer` at once and returns a future of its outcome. Dropping the future cancels nothing.
     ///
     /// Concurrent submissions share requests. Retries send the same signed bytes, so they never pay twice.
-    /// An id that took effect under another date since [`crate::compute_horizon_ms`] is not paid again.
+    /// An id that took effect under another date since [`crate::compute_horizon_ms`] is not paid again,
+    /// unless it is a UUIDv4: store its expiry with it.
     pub fn submit_transfer(
         &self,
         transfer: Transfer,

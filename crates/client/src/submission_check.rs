@@ -10,6 +10,7 @@ use delmora_types::api::{EvidenceVerifier, MAX_KEYS_PER_LOOKUP};
 use delmora_types::clock::get_unix_time_ms;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::time::sleep;
+use uuid::{Uuid, Version};
 
 use crate::bulk_lookup::{OPEN_REQUEST_COUNT, visit_lookups};
 use crate::id_check::{list_earlier_expiries, visit_windows};
@@ -23,11 +24,13 @@ use crate::{Error, LookupKey, PaymentResult};
 const MAX_ENTRY_COUNT: usize = OPEN_REQUEST_COUNT * MAX_KEYS_PER_LOOKUP;
 
 /// Returns the ends of the windows to search for `key`. A UUIDv7 from within its validity has none.
+/// Nor has a UUIDv4: the validators cannot search the full load of random ids.
 pub(crate) fn list_window_ends(key: LookupKey, parameters: &Parameters) -> Vec<u64> {
     let window_ms = parameters.get_deduplication_window_ms();
     let is_new = |deadline_ms: u64| {
         let validity_ms = deadline_ms.saturating_sub(window_ms)..=deadline_ms;
-        (key.key.get_time_ms()).is_some_and(|time_ms| validity_ms.contains(&time_ms))
+        Uuid::from_bytes(key.key.id).get_version() == Some(Version::Random)
+            || (key.key.get_time_ms()).is_some_and(|time_ms| validity_ms.contains(&time_ms))
     };
     let mut ends_ms = match (key.key).get_deadline_ms(key.expires_at_ms.unwrap_or(0), window_ms) {
         Some(time_ms) if !is_new(time_ms) => {

@@ -9,9 +9,14 @@ from .verdict import Result
 
 
 def list_window_ends(genesis: Genesis, transfer: SignedTransfer) -> list[int]:
-    """Return the ends of the windows to search. A UUIDv7 from within the validity of `transfer` has none."""
+    """Return the ends of the windows to search. A UUIDv7 from within the validity of `transfer` has none.
+
+    Nor has a UUIDv4: the validators cannot search the full load of random ids.
+    """
     id, deadline_ms = transfer.get_key()[4:], transfer.get_deadline_ms(genesis)
-    if deadline_ms is None or 0 <= deadline_ms - (get_id_time_ms(id) or 0) <= genesis.deduplication_window_ms:
+    if deadline_ms is None or id[6] >> 4 == 4:
+        return []
+    if 0 <= deadline_ms - (get_id_time_ms(id) or 0) <= genesis.deduplication_window_ms:
         return []
     # Protocol version 1 admits a deadline that is any time ahead.
     return [end_ms for end_ms in list_probe_expiries(genesis, id, deadline_ms, 0) if end_ms <= get_time_ms()]

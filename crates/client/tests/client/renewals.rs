@@ -191,7 +191,7 @@ async fn a_plain_submission_under_a_new_date_does_not_pay_an_id_again() {
 }
 
 #[tokio::test]
-async fn only_a_new_uuid_v7_is_sent_without_an_answer_about_earlier_windows() {
+async fn only_a_generated_uuid_is_sent_without_an_answer_about_earlier_windows() {
     let (network, paid, expires_at_ms) = start_network_with_old_payment().await;
     let sign_id = |id| {
         let body = TransferBody {
@@ -211,8 +211,13 @@ async fn only_a_new_uuid_v7_is_sent_without_an_answer_about_earlier_windows() {
 
     let client = start_client(&network);
     let withheld = client.submit_transfer(sign_id([2; 16]));
-    let new_id = delmora_client::generate_transfer_id();
-    expect_finality(client.submit_transfer(sign_id(new_id)).await);
+    let random_id = uuid::Builder::from_random_bytes([3; 16]).into_uuid();
+    for id in [
+        delmora_client::generate_transfer_id(),
+        random_id.into_bytes(),
+    ] {
+        expect_finality(client.submit_transfer(sign_id(id)).await);
+    }
     (0..4).for_each(|index| network.set_behavior(index, Behavior::Honest));
     expect_finality(withheld.await);
 }

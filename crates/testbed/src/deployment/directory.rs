@@ -284,8 +284,6 @@ impl Deployment {
         let mut config = ClientConfig::new(validators.into_iter().map(build_endpoint).collect());
         config.source_ip = self.addresses.bank_source_ips.get(region).copied();
         config.tls = self.tls.clone();
-        // Generated ids have no earlier use to search.
-        config.reuses_ids = true;
         config
     }
 }
