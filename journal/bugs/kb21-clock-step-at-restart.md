@@ -29,7 +29,9 @@ A validator now treats a lead of over 10 s over its first calibrated clock as a 
 | Hold a lead of over 10 s over the first median | Chosen. With at most `f` wrong clocks, that median lies between two right ones |
 
 Test: `a_rolling_reboot_into_wrong_clocks_never_reaches_the_chain` violates `Validity` without the fix.
-Cost: if most of the first `2f + 1` clocks are behind, a right one is held too, for up to five minutes. The hold is not in `clock.json`, so a restart of most validators at once ends it.
+Cost: if most of the first `2f + 1` clocks are behind, a right one is held too, for up to five minutes.
+
+A model tester found that a restart of all validators ended that hold. `clock.json` now has it too: `a_lead_over_the_first_calibration_stays_on_hold_after_a_restart`.
 
 ## Why no rule closes the rest
 

@@ -43,16 +43,17 @@ impl Checkpoints {
             return None;
         }
         let cached = self.votes[context.own_index].filter(|vote| vote.slot == slot);
-        Some(Message::CheckpointVote(cached.unwrap_or_else(|| {
+        let vote = cached.unwrap_or_else(|| {
             let message = build_checkpoint_message(&context.network_id, slot, &chain_hash);
-            let vote = CheckpointVote {
+            CheckpointVote {
                 slot,
                 chain_hash,
                 signature: context.signer.sign(&message),
-            };
-            self.handle_vote(context, outbox, context.own_index, vote);
-            vote
-        })))
+            }
+        });
+        // Time alone can make the same votes sufficient.
+        self.handle_vote(context, outbox, context.own_index, vote);
+        Some(Message::CheckpointVote(vote))
     }
 
     pub fn get_highest(&self) -> Option<Message> {

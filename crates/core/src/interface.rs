@@ -232,6 +232,8 @@ pub struct Report {
     pub missing_key_list_count: u64,
     /// The calibrated clock minus the wall clock.
     pub clock_offset_ms: i64,
+    /// The first calibrated clock of this process minus the monotonic clock (S8).
+    pub first_calibrated_offset_ms: Option<i64>,
     pub is_quorum_reachable: bool,
     pub retirement: Option<Retirement>,
     /// The number of `trusted_configuration` while no proof leads to it (G7).

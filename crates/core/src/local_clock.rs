@@ -60,7 +60,7 @@ impl LocalClock {
     }
 
     /// Holds a large lead over the first calibrated offset: the host has booted with a stepped clock.
-    pub(crate) fn hold_initial_lead(&mut self, calibrated_offset_ms: i64) {
+    pub fn hold_initial_lead(&mut self, calibrated_offset_ms: i64) {
         let max_offset_ms =
             calibrated_offset_ms.saturating_add_unsigned(timing::MIN_INITIAL_CLOCK_STEP_MS);
         if self.accepted_offset_ms > max_offset_ms {

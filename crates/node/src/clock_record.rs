@@ -3,11 +3,12 @@
 use std::error::Error;
 use std::time::Duration;
 
-use delmora_core::{LocalClock, Now};
+use delmora_core::{LocalClock, Now, Report};
 use delmora_storage::{Directory, OpenMode};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
+use crate::state::SharedState;
 
 const FILE_NAME: &str = "clock.json";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
@@ -50,6 +51,7 @@ pub(crate) struct ClockRecorder {
     boot_id: String,
     clock: Clock,
     local_clock: LocalClock,
+    is_calibrated: bool,
     saved: Option<ClockRecord>,
 }
 
@@ -77,6 +79,7 @@ impl ClockRecorder {
             boot_id: boot_id.to_owned(),
             clock,
             local_clock: LocalClock::new(start),
+            is_calibrated: false,
             saved,
         };
         if let Some(record) = recorder.observe_time(now) {
@@ -102,10 +105,20 @@ impl ClockRecorder {
         (!is_current).then(|| self.saved.insert(record).clone())
     }
 
+    /// Holds the step that the core finds at its first calibration.
+    fn observe_report(&mut self, report: &Report) {
+        if let Some(offset_ms) = report.first_calibrated_offset_ms
+            && !std::mem::replace(&mut self.is_calibrated, true)
+        {
+            self.local_clock.hold_initial_lead(offset_ms);
+        }
+    }
+
     /// Never completes.
-    pub async fn record_changes(mut self) {
+    pub async fn record_changes(mut self, state: &SharedState) {
         loop {
             tokio::time::sleep(OBSERVATION_INTERVAL).await;
+            self.observe_report(&state.core.lock().report);
             if let Some(record) = self.observe_time(self.clock.get_now()) {
                 let directory = self.directory.clone();
                 let _ = tokio::task::spawn_blocking(move || save_record(&directory, &record)).await;
@@ -154,6 +167,25 @@ mod tests {
             let (_, start) = ClockRecorder::open_at(&directory, boot_id, clock, now);
             assert_eq!(start.wall_ms, expected_ms, "{boot_id} at {uptime_ms} ms");
         }
+    }
+
+    #[test]
+    fn a_lead_over_the_first_calibration_stays_on_hold_after_a_restart() {
+        let temporary = tempfile::tempdir().unwrap();
+        let directory = DiskFileSystem::get_directory(temporary.path()).unwrap();
+        let clock = Clock::new();
+        let now = Now {
+            monotonic_ms: 0,
+            wall_ms: TIME_MS + DAY_MS,
+        };
+        let (mut recorder, _) = ClockRecorder::open_at(&directory, "first", clock, now);
+        recorder.observe_report(&Report {
+            first_calibrated_offset_ms: Some(TIME_MS as i64),
+            ..Report::default()
+        });
+        save_record(&directory, &recorder.observe_time(now).unwrap());
+        let (_, start) = ClockRecorder::open_at(&directory, "first", clock, now);
+        assert_eq!(start.wall_ms, TIME_MS);
     }
 
     /// An open bug: `journal/bugs/kb21-clock-step-at-restart.md`.

@@ -195,7 +195,7 @@ impl Validator {
             tokio::select! {
                 () = shutdown => {}
                 _ = state.stop_reason.wait() => {}
-                () = clock_recorder.record_changes() => {}
+                () = clock_recorder.record_changes(&state) => {}
             }
         };
         server.serve(api, shutdown).await;

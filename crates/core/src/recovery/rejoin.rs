@@ -13,8 +13,6 @@ use crate::{Committee, Event, Message, Mutation, Record, RejoinState, timing};
 
 /// The low bits of `wal_sequence` identify the process that signed it, and the rest count fsyncs.
 const PROCESS_TAG_BITS: u32 = 24;
-/// Half of the range of that count.
-const MAX_INITIAL_SYNC_COUNT: u64 = u64::MAX >> (PROCESS_TAG_BITS + 1);
 
 struct Answer {
     position: Position,
@@ -51,29 +49,6 @@ fn iter_live_committees(context: &Context) -> impl Iterator<Item = &Arc<Committe
         .get_window()
         .iter()
         .chain([&context.committee])
-}
-
-/// R6.4: returns whether a late answer with `highest_certified` would have prevented the override.
-fn is_override_refuted(context: &Context, highest_certified: Slot) -> bool {
-    let (chain, window) = (&context.chain, context.get_parameters().window);
-    highest_certified > chain.get_window_end()
-        && (context.config.override_signing_floor)
-            .is_some_and(|slot| chain.get_finalized() <= slot + window)
-}
-
-/// R6.4: returns a position above the watermarks that silent peers hold, which the next start would
-/// otherwise take for a rollback.
-fn compute_override_position(context: &Context) -> Position {
-    Position {
-        // No floor exceeds a certified slot by over 2 * window.
-        signing_floor: context.chain.get_window_end().next() + 2 * context.get_parameters().window,
-        // An earlier override at this slot has advanced by less than one fsync a millisecond.
-        wal_sequence: get_tip_age_ms(context).min(MAX_INITIAL_SYNC_COUNT) << PROCESS_TAG_BITS,
-    }
-}
-
-fn get_tip_age_ms(context: &Context) -> u64 {
-    (context.now.wall_ms).saturating_sub(context.chain.state.get_next_start_ms())
 }
 
 impl Rejoin {
@@ -259,10 +234,9 @@ impl Rejoin {
             .map_or(Slot(0), |certificate| certificate.slot);
         let is_state_lost = match context.signs_above {
             None => position > self.state.position,
-            Some(_) if self.has_overridden => is_override_refuted(context, highest_certified),
-            Some(_) => self.is_rollback_proof(position),
+            Some(_) => self.is_rollback_proof(position) && !self.has_overridden,
         };
-        if is_state_lost {
+        if is_state_lost || self.is_override_refuted(context, highest_certified) {
             self.mark_state_lost(context, outbox);
         }
         let (finalized, is_active) = (answer.finalized, answer.is_active);
@@ -311,7 +285,13 @@ impl Rejoin {
         if self.has_overridden {
             (self.state.position, self.state.is_floor_overridden) = (returned, true);
             if is_overriding {
-                self.state.position = returned.max(compute_override_position(context));
+                // A peer that has not answered may hold a higher watermark, which the next start
+                // would take for a rollback. No floor exceeds a certified slot by over 2 * window.
+                let window = context.get_parameters().window;
+                self.state.position = returned.max(Position {
+                    signing_floor: context.chain.get_window_end().next() + 2 * window,
+                    wal_sequence: 0,
+                });
             }
         } else if self.state.is_state_lost {
             // R6.3: this validator signed only within WINDOW of its finalized slot, and one of any q
@@ -357,6 +337,15 @@ impl Rejoin {
                 .all(|answer| answer.highest_certified <= chain.get_window_end())
     }
 
+    /// R6.4: returns whether a late answer with `highest_certified` would have prevented an override
+    /// of the last window. Its slot follows from the logged floor, so a restart changes nothing.
+    fn is_override_refuted(&self, context: &Context, highest_certified: Slot) -> bool {
+        let (chain, window) = (&context.chain, context.get_parameters().window);
+        self.state.is_floor_overridden
+            && chain.get_finalized() + 2 * window < self.state.position.signing_floor
+            && highest_certified > chain.get_window_end()
+    }
+
     /// R6.1.
     fn has_caught_up(&self, context: &Context) -> bool {
         if context.chain.get_finalized() < self.restored_through
@@ -391,7 +380,9 @@ impl Rejoin {
         let committee = &context.committee;
         let is_unanswered = |peer| peer != context.own_index && !self.answers.contains_key(&peer);
         let active_answers = (self.iter_answers(committee)).filter(|answer| answer.is_active);
-        let timeout_ms = timing::get_all_answers_timeout_ms(get_tip_age_ms(context));
+        let next_start_ms = context.chain.state.get_next_start_ms();
+        let tip_age_ms = context.now.wall_ms.saturating_sub(next_start_ms);
+        let timeout_ms = timing::get_all_answers_timeout_ms(tip_age_ms);
         (self.first_answer_ms).is_none_or(|time_ms| context.now.monotonic_ms < time_ms + timeout_ms)
             && active_answers.count() <= committee.get_max_faults()
             && committee.iter_validators().any(is_unanswered)

@@ -118,7 +118,7 @@ pub(super) fn describe_unknown_set(
         Some(number) => format!("no peer has proved trusted_configuration {number}"),
         None if stall > HALT_THRESHOLD
             && responsive_count <= 1
-            && configuration.get_validator_count() > 1 =>
+            && configuration.get_validator_count() > responsive_count =>
         {
             format!(
                 "the other validators of configuration {} are unreachable",
@@ -219,6 +219,23 @@ mod tests {
         let reason = describe_progress(&network.genesis, &report, Duration::from_secs(9)).unwrap();
         let expected = "slot 11 is certified, but no peer has served its block";
         assert!(reason.contains(expected), "{reason}");
+    }
+
+    #[test]
+    fn a_joiner_that_cannot_reach_a_set_of_one_asks_for_bootstrap_peers() {
+        let network = deal_network(1, Parameters::new(0), &[("region", "host:1")], 2).unwrap();
+        for is_responsive in [false, true] {
+            let peer = PeerReport {
+                is_responsive,
+                ..PeerReport::default()
+            };
+            let report = Report {
+                peers: vec![peer],
+                ..Report::default()
+            };
+            let reason = describe_unknown_set(&network.genesis, &report, Duration::from_secs(9));
+            assert_eq!(reason.is_none(), is_responsive);
+        }
     }
 
     #[test]

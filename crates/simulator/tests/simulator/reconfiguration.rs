@@ -181,6 +181,24 @@ fn the_last_old_slot_gets_a_checkpoint_for_a_disjoint_set_in_a_halt() -> Verdict
     require_checkpoint_in_a_halt(4)
 }
 
+#[test]
+fn a_single_validator_proves_its_last_slot_in_a_halt() -> Verdict {
+    let change = PlannedChange::ReplaceValidators {
+        added_count: 3,
+        removed_count: 0,
+    };
+    let mut simulation = start_with_changes(Scenario::new(1, 1), 3, &[change])?;
+    simulation.run_until("the key is generated", 60_000, |simulation| {
+        simulation.get_governance().get_latest().get_number() == 1
+    })?;
+    simulation.start_fault(Fault::Crash((1..4).into(), Crash::Kill))?;
+    simulation.run_for(10_000)?;
+    let first_slot = simulation.get_governance().get_latest().get_first_slot();
+    let checkpoint = simulation.get_checkpoint(ValidatorIndex(0)).unwrap();
+    assert_eq!(checkpoint.slot.next(), first_slot);
+    Ok(())
+}
+
 /// Three validators join, and stop before the first slot of their set.
 fn require_checkpoint_in_a_halt(removed_count: usize) -> Verdict {
     let change = PlannedChange::ReplaceValidators {

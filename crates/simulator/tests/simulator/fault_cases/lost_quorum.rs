@@ -287,7 +287,7 @@ fn override_without_intact_peer(
 
 /// Only validator 3 holds the watermark of the first override, and it answers the second one late.
 #[test]
-fn a_second_override_at_the_same_slot_survives_a_restart() -> Verdict {
+fn a_watermark_of_a_forgotten_override_halts_a_restart_until_the_next_override() -> Verdict {
     let mut scenario = Scenario::new(1, 4);
     scenario.parameters.window = 8;
     let (mut simulation, lost) = (start_network(scenario, 30_000)?, ValidatorSet::from(0..3));
@@ -309,25 +309,37 @@ fn a_second_override_at_the_same_slot_survives_a_restart() -> Verdict {
     // A flag with another slot has no effect, like a removed one.
     simulation.override_signing_floor(first, slot.saturating_sub(1))?;
     simulation.override_signing_floor((1..2).into(), slot)?;
+    assert_eq!(simulation.count_slots(20_000)?, 0);
+    simulation.override_signing_floor(first, slot)?;
     simulation.wait_for_signing(simulation.get_all(), 60_000)?;
     simulation.require_full_recovery()
 }
 
-/// The flag remains set, and three validators return to backups of its slot.
 #[test]
 fn a_late_answer_from_a_later_chain_revokes_an_override() -> Verdict {
+    [false, true].into_iter().try_for_each(require_revocation)
+}
+
+/// The flag remains set, and three validators return to backups of its slot.
+fn require_revocation(restarts_without_flag: bool) -> Verdict {
     let mut scenario = Scenario::new(1, 4);
     scenario.parameters.window = 8;
     let (mut simulation, lost) = (start_network(scenario, 3_000)?, ValidatorSet::from(0..3));
     let (slot, overriding) = (halt_by_two_lost_disks(&mut simulation)?, ValidatorIndex(2));
     (lost.iter()).for_each(|validator| simulation.create_backup(validator));
     simulation.override_signing_floor(overriding.into(), slot)?;
-    simulation.run_for(30_000)?;
+    simulation.run_for(8_000)?;
 
-    let pause = simulation.start_fault(Fault::Pause((3..4).into()))?;
+    let crash = simulation.start_fault(Fault::Crash((3..4).into(), Crash::Kill))?;
     lose_disks(&mut simulation, lost, DiskLoss::MarkedRollback)?;
     override_without_intact_peer(&mut simulation, overriding.into(), slot)?;
-    simulation.end_fault(pause)?;
+    if restarts_without_flag {
+        // The watermark then exceeds that of the first override, and proves no rollback.
+        for _ in 0..150 {
+            override_without_intact_peer(&mut simulation, overriding.into(), Slot(0))?;
+        }
+    }
+    simulation.end_fault(crash)?;
     simulation.run_for(10_000)?;
     assert!(simulation.get_report(overriding).unwrap().is_awaiting_floor);
     Ok(())
