@@ -13,6 +13,13 @@ Writing the tests showed three more cases of the kind.
 | The missing parent is a rollover of a listed root, which revokes it | Lists with the missing parent's name never counted as above it | They count if that name has a certificate on another path | `a_missing_parent_may_be_a_rollover_of_the_root_with_its_name` |
 | An unlisted ancestor or subordinate has a listed authority's name | Its list was invalid | It applies if the signer's certificate is in `client_crl_file`, and withdraws nothing | The generated hierarchies |
 
+A model tester found two regressions in the first version, on real processes.
+
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| KB188: a listed parent is expired, and `client_crl_file` has another certificate of its key. The client was served | The rule that an untrusted certificate overrides no other one covered only revocation | Each handshake applies it, with expiry | `an_untrusted_certificate_does_not_outlast_the_expiry_of_a_listed_one` |
+| A listed root also has a certificate from an absent issuer. The validator did not start | The root's own subordinates counted as possible ancestors of that issuer | Path ends with one key count as one, and an untrusted certificate of a listed root needs no issuer | `a_redundant_certificate_of_a_listed_root_needs_no_issuer` |
+
 - **Rejected.** Any unrevoked path through untrusted certificates: whoever writes `client_crl_file` could certify a revoked key under a root of their own.
   `a_certificate_of_a_stranger_neither_withdraws_a_revocation_nor_validates_a_list` guards that.
 - **Tests.** `a_rollover_certificate_is_not_a_root`. `decisions_on_generated_hierarchies_agree_with_openssl` compares 516 decisions in 100 seeded forests with `openssl verify -crl_check_all`: three to seven authorities with three names, random key identifiers, cycles, files and order.

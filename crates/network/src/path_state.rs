@@ -17,19 +17,22 @@ const FAST_DIAL_COUNT: u32 = 48;
 const SLOW_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// How long a path counts as slow after its last slow sample.
 const SLOW_DURATION: Duration = Duration::from_secs(600);
+/// The dials resume their rate once the samples have been fast for this long.
+const FAST_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default)]
 pub(crate) struct PathState {
     /// Since the last authenticated connection, on all lanes.
     dial_count: u32,
-    slow_until: Option<Instant>,
+    slow_sample_at: Option<Instant>,
+    has_recovered: bool,
 }
 
 impl PathState {
     /// Returns the interval until the link's next dial.
     pub fn record_dial(&mut self, now: Instant) -> Duration {
         self.dial_count = self.dial_count.saturating_add(1);
-        if self.is_slow(now) {
+        if self.is_slow(now) && !self.has_recovered {
             HANDSHAKE_TIMEOUT
         } else if self.dial_count < FAST_DIAL_COUNT {
             DIAL_INTERVAL
@@ -46,12 +49,13 @@ impl PathState {
     /// Takes the kernel's smoothed `round_trip` of any lane.
     pub fn record_round_trip(&mut self, round_trip: Duration, now: Instant) {
         if round_trip >= SLOW_ROUND_TRIP {
-            self.slow_until = Some(now + SLOW_DURATION);
+            self.slow_sample_at = Some(now);
         }
+        self.has_recovered = (self.slow_sample_at).is_some_and(|time| now >= time + FAST_DURATION);
     }
 
     /// A slow path gets no padding, and keeps its doubled timeouts.
     pub fn is_slow(&self, now: Instant) -> bool {
-        Some(now) < self.slow_until
+        (self.slow_sample_at).is_some_and(|time| now < time + SLOW_DURATION)
     }
 }

@@ -12,12 +12,13 @@ use super::name::CanonicalName;
 use super::revocations::Revocations;
 
 /// The issuers of certificates, by index.
-#[derive(Clone)]
 pub(super) struct IssuerGraph {
     /// A self-signed certificate has only its own index.
     issuer_indexes: Vec<Vec<usize>>,
     /// Whether a path ends here: at a root, a missing issuer, or a cycle that has no other issuer.
     is_path_end: Vec<bool>,
+    /// The index of the first certificate for the same key.
+    key_indexes: Vec<usize>,
 }
 
 impl IssuerGraph {
@@ -34,8 +35,33 @@ impl IssuerGraph {
     }
 
     /// Returns whether one complete path from `start` has only usable certificates.
-    pub fn has_path(&self, start: usize, is_usable: impl Fn(usize) -> bool) -> bool {
+    fn has_path(&self, start: usize, is_usable: impl Fn(usize) -> bool) -> bool {
         (self.list_reachable(start, is_usable).iter()).any(|index| self.is_path_end[*index])
+    }
+
+    /// Returns whether one complete path from `start` has only valid certificates. An untrusted one
+    /// counts only if every certificate for its key has such a path, so that it can undo neither a
+    /// revocation nor an expiry.
+    pub fn has_valid_path(
+        &self,
+        start: usize,
+        listed_count: usize,
+        is_valid: impl Fn(usize) -> bool,
+    ) -> bool {
+        let mut is_usable = Vec::from_iter((0..self.key_indexes.len()).map(is_valid));
+        while let Some(index) = (listed_count..is_usable.len()).find(|index| {
+            let has_path = |other| self.has_path(other, |index| is_usable[index]);
+            is_usable[*index] && !self.iter_same_key(*index).all(has_path)
+        }) {
+            is_usable[index] = false;
+        }
+        self.has_path(start, |index| is_usable[index])
+    }
+
+    /// Yields the indexes of all certificates for the key of certificate `index`.
+    fn iter_same_key(&self, index: usize) -> impl Iterator<Item = usize> {
+        (0..self.key_indexes.len())
+            .filter(move |other| self.key_indexes[*other] == self.key_indexes[index])
     }
 
     fn list_path_ends(&self, start: usize) -> Vec<usize> {
@@ -82,7 +108,14 @@ impl<'a> Hierarchy<'a> {
                 false => Vec::from_iter(indexes.clone().filter(is_issuer)),
             }
         };
+        let get_key = |index: usize| &certificates[index].public_key().subject_public_key.data;
+        let find_key = |index| {
+            (0..index)
+                .find(|other| get_key(*other) == get_key(index))
+                .unwrap_or(index)
+        };
         let mut graph = IssuerGraph {
+            key_indexes: indexes.clone().map(find_key).collect(),
             issuer_indexes: indexes.clone().map(find_issuers).collect(),
             is_path_end: Vec::new(),
         };
@@ -102,26 +135,11 @@ impl<'a> Hierarchy<'a> {
         &self.certificates[..self.listed_count]
     }
 
-    /// Yields the indexes of all certificates for the key of certificate `index`.
-    fn iter_same_key(&self, index: usize) -> impl Iterator<Item = usize> {
-        let get_key = |index: usize| {
-            &self.certificates[index]
-                .public_key()
-                .subject_public_key
-                .data
-        };
-        (0..self.certificates.len()).filter(move |other| get_key(*other) == get_key(index))
-    }
-
     /// Returns the listed authorities, their ancestors, and the subordinates of both. Anyone can
     /// certify a listed key, so an untrusted certificate for one leads to no ancestor.
     pub fn list_related(&self) -> Vec<&X509Certificate<'a>> {
-        let is_usable = |index| {
-            index < self.listed_count
-                || self
-                    .iter_same_key(index)
-                    .all(|other| other >= self.listed_count)
-        };
+        let is_usable =
+            |index| index < self.listed_count || self.graph.key_indexes[index] >= self.listed_count;
         let ancestors = Vec::from_iter(
             (0..self.listed_count).flat_map(|index| self.graph.list_reachable(index, is_usable)),
         );
@@ -147,7 +165,8 @@ impl<'a> Hierarchy<'a> {
             .map(|other| {
                 let is_sibling =
                     self.graph.is_issuer_missing(other) && get_issuer(other) == missing_name;
-                !is_sibling && !cycle.contains(&other)
+                let has_same_key = self.graph.key_indexes[other] == self.graph.key_indexes[end];
+                !is_sibling && !has_same_key && !cycle.contains(&other)
             })
             .max()
             .unwrap_or(*name != missing_name)
@@ -167,8 +186,15 @@ impl<'a> Hierarchy<'a> {
     /// Fails while any list may name a missing ancestor of a listed authority, so that the error
     /// precedes that list's first entry.
     pub fn check_completeness(&self, revocations: &Revocations) -> Result<(), String> {
-        let mut ends = (0..self.listed_count).flat_map(|index| self.graph.list_path_ends(index));
-        match ends.find(|end| self.check_missing_issuer(*end, revocations).is_some()) {
+        // An untrusted certificate for the key of a listed root adds no path.
+        let is_listed_root =
+            |index: usize| index < self.listed_count && self.graph.issuer_indexes[index] == [index];
+        let is_needed = |index| {
+            index < self.listed_count || !self.graph.iter_same_key(index).any(is_listed_root)
+        };
+        let mut ancestors =
+            (0..self.listed_count).flat_map(|index| self.graph.list_reachable(index, is_needed));
+        match ancestors.find(|index| self.check_missing_issuer(*index, revocations).is_some()) {
             None => Ok(()),
             Some(end) => Err(format!(
                 "a list may revoke \"{}\", which issued \"{}\" and whose certificate is missing; append it and its issuers' certificates to this file, which does not make them trusted. If it is present, the algorithm of that signature is not supported",
@@ -178,21 +204,12 @@ impl<'a> Hierarchy<'a> {
         }
     }
 
-    /// Returns whether each certificate is revoked, or may be. An untrusted one also is if another
-    /// certificate for its key has no unrevoked path, so that it cannot withdraw a revocation.
+    /// Returns whether each certificate is revoked, or has a missing issuer that may be.
     pub fn mark_revoked(&self, revocations: &Revocations) -> Vec<bool> {
-        let mut is_revoked = Vec::from_iter(self.certificates.iter().enumerate().map(
-            |(index, certificate)| {
-                revocations.contains_certificate(certificate)
-                    || self.check_missing_issuer(index, revocations) == Some(true)
-            },
-        ));
-        while let Some(index) = (self.listed_count..is_revoked.len()).find(|index| {
-            let has_path = |other| self.graph.has_path(other, |index| !is_revoked[index]);
-            !is_revoked[*index] && !self.iter_same_key(*index).all(has_path)
-        }) {
-            is_revoked[index] = true;
-        }
-        is_revoked
+        let is_revoked = |(index, certificate)| {
+            revocations.contains_certificate(certificate)
+                || self.check_missing_issuer(index, revocations) == Some(true)
+        };
+        Vec::from_iter(self.certificates.iter().enumerate().map(is_revoked))
     }
 }

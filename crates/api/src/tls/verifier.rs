@@ -105,9 +105,14 @@ impl ClientVerifier {
             (authorities.get(index)).is_none_or(|listed| listed.validity.check_time(now).is_ok())
         };
         let is_unrevoked = |index: usize| !self.is_revoked[index];
-        if (self.graph).has_path(index, |index| is_unrevoked(index) && is_valid(index)) {
+        if (self.graph).has_valid_path(index, authorities.len(), |index| {
+            is_unrevoked(index) && is_valid(index)
+        }) {
             Ok(())
-        } else if self.graph.has_path(index, is_unrevoked) {
+        } else if self
+            .graph
+            .has_valid_path(index, authorities.len(), is_unrevoked)
+        {
             Err(CertificateError::Expired)
         } else {
             Err(CertificateError::Revoked)

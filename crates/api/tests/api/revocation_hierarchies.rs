@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 
-use crate::authority::{Authority, Credential, replace_file, sign_serial_numbers};
+use crate::authority::{Authority, Credential, YEAR, replace_file, sign_serial_numbers};
 use crate::fixture::get_bind_error;
 use crate::openssl::{is_accepted_by_openssl, run_openssl};
 use crate::revocation::Server;
@@ -194,6 +194,42 @@ async fn a_certificate_of_a_stranger_neither_withdraws_a_revocation_nor_validate
     }
     let ca_file = hierarchy.issue_authorities(&[0, 1, 2]);
     assert_start_fails(&ca_file, &(sign_list(3) + &forged), "list 1: no key of").await;
+}
+
+/// Authority 3 is a stranger.
+#[tokio::test]
+async fn an_untrusted_certificate_does_not_outlast_the_expiry_of_a_listed_one() {
+    let hierarchy = Hierarchy::new(&[('R', 0), ('A', 0), ('B', 1), ('S', 3)], &[]);
+    for (index, others) in [(0, [1, 2]), (1, [0, 2])] {
+        let mut parameters = hierarchy.build_parameters(index);
+        parameters.not_after = (SystemTime::now() - YEAR).into();
+        let expired = parameters.signed_by(&hierarchy.keys[index], &hierarchy.build_issuer(0));
+        let ca_file = expired.unwrap().pem() + &hierarchy.issue_authorities(&others);
+        for signer in [0, 3] {
+            let crl_file = hierarchy.sign_lists()
+                + &hierarchy.certify_key(index, signer, 1, true)
+                + &hierarchy.issue_authorities(&[3]);
+            assert!(!is_served(&ca_file, &crl_file, &hierarchy.issue_client(2)).await);
+        }
+    }
+}
+
+/// Authority 2 is unrelated. The absent authorities 3 and 4 have certified the root's key.
+#[tokio::test]
+async fn a_redundant_certificate_of_a_listed_root_needs_no_issuer() {
+    let nodes = [('R', 0), ('A', 0), ('U', 2), ('L', 3), ('R', 4)];
+    let hierarchy = Hierarchy::new(&nodes, &[CLIENT_SERIAL, CLIENT_SERIAL + 2]);
+    let (listed, client) = (
+        hierarchy.issue_authorities(&[0, 1, 2]),
+        hierarchy.issue_client(1),
+    );
+    let lists = hierarchy.sign_list(0) + &hierarchy.sign_list(1);
+    for signer in [3, 4] {
+        let redundant = hierarchy.certify_key(0, signer, 1, true);
+        assert!(is_served(&(listed.clone() + &redundant), &lists, &client).await);
+        let crl_file = hierarchy.sign_list(2) + &lists + &redundant;
+        assert!(is_served(&listed, &crl_file, &client).await);
+    }
 }
 
 /// TLS accepts no SHA-1 signature, but checks none on a root.

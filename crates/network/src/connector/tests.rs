@@ -54,7 +54,9 @@ fn dials_become_rare_while_a_peer_does_not_answer() {
         (0, 10, 40),
         (0, 10, 12),
         (0, 60, 30),
-        (1, 600, 60),
+        (1, 20, 2),
+        (0, 60, 30),
+        (1, 660, 90),
         (0, 60, 30),
     ] {
         connector.paths[1].record_round_trip(Duration::from_secs(round_trip_s), now);
