@@ -32,7 +32,8 @@ A statement needs at most three anchors at any length, because its last head com
 | Write an anchored copy after SIGINT, and rename it over the file | A consumer that follows the path, like `tail -F`, reads every transfer again |
 | Overwrite the last line in place | A crash during the write destroys the only trailer |
 
-**The function `delmora.write_receipts`.** The docs of 0.3.1 call it after the client has closed, so a receipt keeps its client's endpoints, and the function connects again. A call with fresh receipts now waits up to 64 slots.
-An outage only logs a warning, since existing callers expect no network error. A background thread was rejected: it would append to a file that the program has closed, and perhaps copied.
+**Remains: the function `delmora.write_receipts`.** The docs of 0.3.1 call it after the client has closed. A fix was built in which a receipt kept its client's endpoints, and the function connected again and waited.
+It passed the test and was reverted: a model tester measured 16.2 s instead of 1 ms for each call, so a program that saves each payment's receipt stalls, and `dataclasses.asdict` failed on a result over TLS.
+A background thread or an exit handler was not built: it would append to a file that the program has closed, and perhaps copied. That case of the test is expected to fail.
 
 **Limit.** An anchor does not exist for 64 slots, so a writer that is killed or meets a halt in that time cannot save it.

@@ -70,7 +70,7 @@ def test_reference_ids_and_receipt_files_match_the_command_line(devnet, tmp_path
 
     shared_text, lone_text = receipts_path.read_text(), StringIO()
     write_receipts(lone_text, [results[0].get_proof()])
-    encoded = json.loads(shared_text.splitlines()[0])["receipts"]
+    encoded = json.loads(shared_text)["receipts"]
     for text, old, new in [
         (shared_text, encoded, b64encode(b64decode(encoded).replace(b"\4\xe2EUR", b"\4\xe3EUR", 1)).decode()),
         (shared_text, encoded, encoded[:-8]),

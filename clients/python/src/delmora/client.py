@@ -10,6 +10,7 @@ from typing import Self, TextIO, TypeVar
 from uuid import UUID
 
 from . import follower, id_check, statement, tip
+from .anchors import fetch_anchors
 from .block import Block
 from .configuration import Configuration
 from .deadline import check_assumed_window, check_deadline, get_time_ms
@@ -149,7 +150,7 @@ class Client:
 
         An anchor exists 64 slots after its receipt. After an UnavailableError, the file has all receipts.
         """
-        write_anchored_receipts(self._pool, file, proofs)
+        write_anchored_receipts(self._genesis, file, proofs, partial(fetch_anchors, self._pool))
 
     def _confirm_window(self) -> None:
         """Release 0.2.0 could upgrade a network from protocol version 1 to any window."""

@@ -167,7 +167,7 @@ def resolve_part(
                 sent_at, previous_slot = time.monotonic(), pool.receipt_slots[endpoint]
                 budget = WaitBudget(failures.get_timeout_s(), failures.get_remaining_s())
                 response, retry_after_s = pool.fetch_response(endpoint, path, body, budget)
-            answers = decode_answers(response, len(unresolved), pool.settings)
+            answers = decode_answers(response, len(unresolved), pool.genesis.configuration_proofs)
             if any(map(may_be_from_ended_set, answers)):
                 pool.synchronize_configuration()
             if not is_probe:

@@ -36,7 +36,7 @@ def add_late_answers(pool: Pool, path: str, claims: list[bytes], lookups: list[M
             # httpx raises RuntimeError once the client is closed.
             with suppress(*VALIDATOR_ERRORS, RuntimeError):
                 response, _ = pool.fetch_response(endpoint, path, body, WaitBudget(pool.timeout_s, pool.timeout_s))
-                decoded = decode_answers(response, len(indices), pool.settings)
+                decoded = decode_answers(response, len(indices), genesis.configuration_proofs)
                 if not is_probe:
                     decoded = remove_unconfirmed_absences(pool, endpoint, decoded, Status.UNKNOWN, pool.timeout_s)
                 answers = decoded

@@ -18,7 +18,6 @@ from .codec import SignerError, VerificationError, require
 from .genesis import Genesis
 from .history import add_proofs, decode_proof_page, store_proofs, void_ended_sets
 from .json_form import Json
-from .pool_settings import PoolSettings
 from .response import decode_reason
 from .sockets import LimitedBackend, WaitBudget
 from .transfer import SignedTransfer
@@ -108,7 +107,6 @@ class Pool:
             if not url.startswith(scheme):
                 raise ValueError(f"url {url!r} must start with {scheme} because tls is {'set' if tls else 'None'}")
         self.genesis, self.timeout_s, self.preferred_endpoint = genesis, timeout_s, 0
-        self.settings = PoolSettings(genesis, self.urls, tls, timeout_s)
         genesis.has_client = True
         void_ended_sets(genesis)
         # The highest slot in which each endpoint proved a submitted transfer.

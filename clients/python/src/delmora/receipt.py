@@ -20,7 +20,6 @@ from .merkle import (
     hash_outcome_leaf,
     hash_transfer_leaf,
 )
-from .pool_settings import PoolSettings
 from .transfer import SignedTransfer
 from .verification_cache import cache_verification
 
@@ -125,7 +124,6 @@ class Receipt:
     execution_proof: bytes
     # For `write_receipts`. They are not part of the binary form.
     configuration_proofs: Sequence[Json] = field(default=(), compare=False, repr=False)
-    pool_settings: PoolSettings | None = field(default=None, compare=False, repr=False)
 
     @classmethod
     def decode(cls, data: bytes) -> Self:

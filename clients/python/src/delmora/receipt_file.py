@@ -2,9 +2,8 @@
 
 import json
 from base64 import b64decode, b64encode
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import asdict, replace
 from functools import cached_property
 from itertools import groupby, islice
@@ -12,7 +11,6 @@ from os import PathLike
 from typing import TextIO
 from uuid import UUID
 
-from .anchors import fetch_anchors
 from .bundle import Bundle
 from .certificate import Header, read_certificate, verify_certificate, verify_chain_proof
 from .codec import JSON_ERRORS, Reader, SignerError, VerificationError, decode_hex, decode_json, require
@@ -21,8 +19,6 @@ from .genesis import ENDED_SET, Genesis
 from .history import add_carried_proofs, logger
 from .json_form import CHAIN_PROOF, CONFIGURATION_PROOF, INCLUSION_RECEIPT, RECEIPT, Json, check_fields, define_list
 from .merkle import BATCH_TAG, TRANSFER_TAG, apply_path, hash_batch_leaf, hash_transfer_leaf
-from .pool import Pool, UnavailableError
-from .pool_settings import PoolSettings
 from .receipt import Leaf, Receipt, read_path, read_slot_proof
 from .receipt_lines import append_line, is_torn_line, iterate_lines
 from .receipt_table import encode_table, read_table
@@ -113,48 +109,32 @@ def write_line(file: TextIO, line: Json, configuration_proofs: Sequence[Json], p
     return proof_count + len(new_proofs)
 
 
-def write_receipt_lines(file: TextIO, proofs: Iterable[Proof]) -> tuple[int, dict[PoolSettings | None, set[int]]]:
-    """Write and flush `proofs`. Return the count of configuration proofs, and the slots to anchor by their origin."""
+def write_receipts(file: TextIO, proofs: Iterable[Proof]) -> None:
+    """Write the transfers with their receipts, and the configuration proofs that verify them, without a network.
+
+    The file verifies offline until the validator set changes. That of `Client.write_receipts` does so for ever.
+    """
     proof_count, remaining = 0, ((replace_unproved_signature(*proof), proof[1]) for proof in proofs)
-    slots = defaultdict(set)
     while collected := list(islice(remaining, MAX_COLLECTED_COUNT)):
         configuration_proofs = max((receipt.configuration_proofs for _, receipt in collected), key=len)
         for line in format_lines(collected):
             proof_count = write_line(file, line, configuration_proofs, proof_count)
-        for _, receipt in collected:
-            # A slot of protocol version 1 has no anchor.
-            if receipt.execution_proof[0] != ProofType.ATTESTATION:
-                slots[receipt.pool_settings].add(receipt.header.slot)
+
+
+def write_anchored_receipts(
+    genesis: Genesis, file: TextIO, proofs: Iterable[Proof], fetch_anchors: Callable[[set[int]], Iterator[Json]]
+) -> None:
+    """Implements `Client.write_receipts`."""
+    proofs = list(proofs)
+    write_receipts(file, proofs)
     file.flush()
-    return proof_count, slots
-
-
-def append_anchors(pool: Pool, file: TextIO, slots: set[int], proof_count: int) -> None:
-    anchors, empty_receipts = fetch_anchors(pool, slots), b64encode(encode_receipts([])).decode()
+    anchors = fetch_anchors({receipt.header.slot for _, receipt in proofs})
+    proof_count = max((len(receipt.configuration_proofs) for _, receipt in proofs), default=0)
+    empty_receipts = b64encode(encode_receipts([])).decode()
     while collected := list(islice(anchors, MAX_ANCHORS_PER_LINE)):
         line = {"version": SHARED_VERSION, "transfer_count": 0, "receipts": empty_receipts, "anchors": collected}
         # A later validator set may have certified the anchors.
-        proof_count = write_line(file, line, pool.genesis.configuration_proofs, proof_count)
-
-
-def write_receipts(file: TextIO, proofs: Iterable[Proof]) -> None:
-    """Like `Client.write_receipts`, with anchors from the validators of each receipt's client, which may be closed.
-
-    If they are unavailable, it logs a warning. A receipt that was decoded, unpickled or read from a file has no client.
-    """
-    proof_count, slots = write_receipt_lines(file, proofs)
-    for settings in filter(None, slots):
-        try:
-            with closing(Pool(settings.genesis, settings.urls, settings.tls, settings.timeout_s)) as pool:
-                append_anchors(pool, file, slots[settings], proof_count)
-        except UnavailableError as error:
-            logger.warning("anchors are missing: %s; `delmora transfer status FILE --receipts FILE` adds them", error)
-
-
-def write_anchored_receipts(pool: Pool, file: TextIO, proofs: Iterable[Proof]) -> None:
-    """Implements `Client.write_receipts`."""
-    proof_count, slots = write_receipt_lines(file, proofs)
-    append_anchors(pool, file, set().union(*slots.values()), proof_count)
+        proof_count = write_line(file, line, genesis.configuration_proofs, proof_count)
 
 
 def parse_line(document: Json) -> list[Proof]:

@@ -1,11 +1,12 @@
 """Decodes a validator's unverified answers to submissions and lookups."""
 
+from collections.abc import Sequence
 from enum import Enum
 from typing import NamedTuple
 
 from .certificate import read_signed_statement
 from .codec import Reader, VerificationError, require
-from .pool_settings import PoolSettings
+from .json_form import Json
 from .receipt import Receipt, find_paths_end, read_path, read_slot_proof
 from .receipt_table import Row, read_table
 from .transfer import SignedTransfer
@@ -57,7 +58,7 @@ def read_receipt_reference(data: bytes, offset: int) -> tuple[ReceiptReference, 
     return (data[offset + 1 : offset + 9], data[offset + 9 : end]), end
 
 
-def decode_answers(data: bytes, expected_count: int, settings: PoolSettings | None = None) -> list[Answer]:
+def decode_answers(data: bytes, expected_count: int, configuration_proofs: Sequence[Json] = ()) -> list[Answer]:
     reader, results = Reader(data), []
     count = reader.read_integer(4)
     require(count == expected_count, f"{count} results for {expected_count} transfers")
@@ -91,8 +92,7 @@ def decode_answers(data: bytes, expected_count: int, settings: PoolSettings | No
             results.append((status, slot, paths, transfer, repeat_paths, absence, data[start:offset].decode()))
         reader.offset = offset
         proofs = reader.read_list(read_slot_proof)
-        configuration_proofs = settings.genesis.configuration_proofs if settings else ()
-        slot_proofs = {proof[0].encoding[:8]: (*proof, configuration_proofs, settings) for proof in proofs}
+        slot_proofs = {proof[0].encoding[:8]: (*proof, configuration_proofs) for proof in proofs}
         require(len(slot_proofs) == len(proofs), "a slot has two proofs")
         attestations = reader.read_list(lambda reader: read_signed_statement(reader, 0))
         has_table = any(isinstance(result[2], int) or isinstance(result[4], int) for result in results)
