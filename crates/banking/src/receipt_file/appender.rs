@@ -27,7 +27,8 @@ const MAX_LINE_ANCHOR_COUNT: usize = 64;
 pub(crate) struct ReceiptAppender {
     file: File,
     path: PathBuf,
-    stored_body_hashes: HashSet<Hash>,
+    /// Each with its block's hash, since a body is paid again after an override has voided its block.
+    stored_body_hashes: HashSet<(Hash, Hash)>,
     anchored_slots: HashSet<Slot>,
     /// The slots of this run's receipts whose stored proof may have only `f + 1` signatures.
     unanchored_slots: BTreeSet<Slot>,
@@ -73,9 +74,10 @@ impl ReceiptAppender {
                     .map(|anchor| anchor.get_signed_slot().saturating_sub(window)),
             );
             for (transfer, receipt) in stored.into_receipts().with_context(describe_error)? {
-                if matches!(receipt, StoredReceipt::Effect(receipt) if !needs_replacement(&receipt, &history))
+                if let StoredReceipt::Effect(receipt) = receipt
+                    && !needs_replacement(&receipt, &history)
                 {
-                    stored_body_hashes.insert(transfer.as_ref().compute_body_hash());
+                    stored_body_hashes.insert(compute_receipt_key(&transfer, &receipt));
                 }
             }
             is_terminated = line.ends_with(b"\n");
@@ -102,12 +104,13 @@ impl ReceiptAppender {
 
     /// Adds `receipt`, which must be valid for `transfer`.
     pub fn append_receipt(&mut self, transfer: Transfer, receipt: Receipt) -> Result<()> {
-        let is_stored = !(self.stored_body_hashes).insert(transfer.as_ref().compute_body_hash());
+        let is_stored = !(self.stored_body_hashes).insert(compute_receipt_key(&transfer, &receipt));
+        let needs_anchor = match is_stored {
+            true => !self.anchored_slots.contains(&receipt.header.slot),
+            false => receipt.get_minority_signatures().is_some(),
+        };
         // A slot of protocol version 1 has no commitment that an anchor could confirm.
-        if (is_stored || receipt.get_minority_signatures().is_some())
-            && receipt.get_commitment().is_some()
-            && !self.anchored_slots.contains(&receipt.header.slot)
-        {
+        if needs_anchor && receipt.get_commitment().is_some() {
             self.unanchored_slots.insert(receipt.header.slot);
         }
         if is_stored {
@@ -156,6 +159,13 @@ impl ReceiptAppender {
     fn describe_write_error(&self) -> String {
         format!("cannot write {}", self.path.display())
     }
+}
+
+fn compute_receipt_key(transfer: &Transfer, receipt: &Receipt) -> (Hash, Hash) {
+    (
+        transfer.as_ref().compute_body_hash(),
+        receipt.certificate.block_hash,
+    )
 }
 
 /// A slot of protocol version 1 has no anchor, so only a later set's signatures replace those of an ended set.
@@ -208,6 +218,34 @@ mod tests {
             let error = verify_receipts(&verifier, altered.path(), None).unwrap_err();
             assert!(error.to_string().starts_with("line 1: transfer.signature"));
             verify_receipts(&verifier, saved.path(), None).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_receipt_of_another_block_is_appended_once() {
+        let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/v2");
+        let genesis = Genesis::load(sample.join("genesis.json")).unwrap();
+        let verifier = Arc::new(ProofVerifier::new(genesis));
+        let text = fs::read_to_string(sample.join("receipts.jsonl")).unwrap();
+        let stored = StoredLine::parse_line(text.lines().next().unwrap().as_bytes()).unwrap();
+        let (transfer, StoredReceipt::Effect(mut receipt)) =
+            stored.into_receipts().unwrap().remove(0)
+        else {
+            panic!("the first line has version 1");
+        };
+        Arc::make_mut(&mut receipt.slot_proof)
+            .certificate
+            .block_hash = Hash([1; 32]);
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, &text).unwrap();
+        for _ in 0..2 {
+            let mut appender = ReceiptAppender::open(file.path(), verifier.clone()).unwrap();
+            appender
+                .append_receipt(transfer.clone(), receipt.clone())
+                .unwrap();
+            appender.sync_file().unwrap();
+            let line_count = fs::read_to_string(&file).unwrap().lines().count();
+            assert_eq!(line_count, text.lines().count() + 1);
         }
     }
 

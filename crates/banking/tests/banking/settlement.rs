@@ -182,6 +182,7 @@ async fn the_date_option_of_a_comparison_does_not_apply_to_incoming_rows() {
     finalize_rows(&mock, &["A,0,1,5,EUR,", "D,1,0,5,EUR,"]).await;
     let options = InputOptions {
         date_ms: Some(*DATE_MS - 1),
+        is_lookup: true,
         includes_incoming: true,
         ..get_default_options()
     };

@@ -142,6 +142,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let build_proposal = async {
         let client = network.start_client()?;
         let status = (client.fetch_confirmed_change_status().await?).map_err(anyhow::Error::msg)?;
+        super::show::require_stated_proofs(&client, &status).await?;
         let configuration = client.get_configuration();
         let expires_at_ms = get_unix_time_ms() + arguments.valid_hours * HOUR_MS;
         let number = status.next_change_number;

@@ -1,14 +1,19 @@
 //! `delmora configuration show`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use delmora_ceremony::describe_location;
+use delmora_client::Client;
 use delmora_types::api::ChangeStatus;
 use delmora_types::{Configuration, print_diagnostic, print_line};
 
 use super::approve::print_proposal;
 use crate::banking::{OfflineArguments, run_until_interrupt};
+
+/// A validator stores a proof slightly after its status counts it.
+const PROOF_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -28,10 +33,12 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     }
     let network = arguments.offline.network.load_current_network()?;
     let fetch_status = async {
-        Ok(network
-            .start_client()?
-            .fetch_confirmed_change_status()
-            .await?)
+        let client = network.start_client()?;
+        let status = client.fetch_confirmed_change_status().await?;
+        if let Ok(status) = &status {
+            require_stated_proofs(&client, status).await?;
+        }
+        Ok(status)
     };
     let (status, configuration) = (
         run_until_interrupt(fetch_status, "interrupted")?,
@@ -51,6 +58,21 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         }
     };
     print_line!("{text}");
+    Ok(())
+}
+
+/// Fails unless `client` has the proof of every configuration that has one according to `status`.
+pub(super) async fn require_stated_proofs(client: &Client, status: &ChangeStatus) -> Result<()> {
+    let expected =
+        (status.latest_configuration_number).saturating_sub(status.scheduled.len() as u64);
+    if client.get_configuration().get_number() < expected {
+        tokio::time::sleep(PROOF_DELAY).await;
+        let number = client.fetch_configuration().await?.get_number();
+        ensure!(
+            number >= expected,
+            "the validators state that configuration {expected} is in force, but their proofs end at configuration {number}; list a validator that has the later proofs"
+        );
+    }
     Ok(())
 }
 

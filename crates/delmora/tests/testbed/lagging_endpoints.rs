@@ -299,3 +299,20 @@ fn present_values_include_a_configuration_that_is_only_scheduled() {
     });
     assert!(shown.contains("Suspend member 0 (now suspended"), "{shown}");
 }
+
+#[test]
+fn a_configuration_whose_successor_has_lost_its_proof_is_not_shown() {
+    let (network, _validators, directory) = start_network();
+    let (path, runtime) = (directory.path(), Runtime::new().unwrap());
+    let overrides = [
+        ("latest_configuration_number", 1),
+        ("finalized_slot", u64::MAX),
+    ];
+    network.hosts[0].wait_for_slot(10);
+    let endpoint = start_stale_endpoint(&runtime, &network.hosts[0].api_address, &overrides);
+    write_client_config(path, "member", &[(0, &endpoint)]);
+    for command in ["show", "propose --suspend-member 0"] {
+        let arguments = format!("configuration {command} --config member.toml");
+        assert_fails_with(path, &arguments, "proofs end at configuration 0");
+    }
+}

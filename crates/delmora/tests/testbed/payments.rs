@@ -43,7 +43,11 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
         assert_output("reconcile --compare statement.csv --incoming", 0, expected);
     };
     assert_output("transfer status --id=", 1, "--id is empty");
-    assert_output("transfer status --id A --member 77", 1, "77 does not exist");
+    assert_output(
+        "transfer status --id A --member 999",
+        1,
+        "999 does not exist",
+    );
     compare_statement("matched: 0,");
 
     let follow = "statement --member 1 --from 1 --follow --output statement.jsonl";
