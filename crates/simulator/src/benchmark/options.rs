@@ -109,6 +109,9 @@ pub struct BenchmarkOptions {
     /// the backlog has cleared or has taken twice as long as it should.
     #[arg(long, value_parser = clap::value_parser!(u64).range(10..))]
     pub duration_s: Option<u64>,
+    /// Seconds after the load at which open transfers count as unfinished.
+    #[arg(long, default_value_t = 10)]
+    pub drain_timeout_s: u32,
     /// Seconds of each outage or surge. 2 in `laggards`; 5 in `gray-failure`, `repeated-halts` and
     /// `saturation`; 20 in `retry-storm` and `expiring-backlog`.
     #[arg(

@@ -5,7 +5,6 @@ use super::timeline::Timeline;
 use super::{BenchmarkOptions, BenchmarkReport};
 use crate::{Fault, PlannedChange, Simulation, ValidatorSet, Verdict};
 
-const DRAIN_TIMEOUT_MS: u64 = 10_000;
 /// A backlog has cleared when no transfer has waited longer than this.
 const MAX_CLEARED_AGE_MS: u64 = 2_000;
 pub(super) const SAMPLE_INTERVAL_MS: u64 = 100;
@@ -99,7 +98,7 @@ impl Run {
         Ok(())
     }
 
-    fn follow_schedule(&mut self, has_fixed_duration: bool) -> Verdict {
+    fn follow_schedule(&mut self, options: &BenchmarkOptions) -> Verdict {
         let Schedule {
             onset_ms,
             end_ms,
@@ -133,13 +132,14 @@ impl Run {
                 simulation.get_lowest_finalized(returning).next() >= simulation.get_tip()
             })?;
         }
-        if !has_fixed_duration {
+        if options.duration_s.is_none() {
             self.shorten_schedule()?;
         }
         let end_ms = self.schedule.end_ms;
         self.advance_to(end_ms + 1)?;
         self.simulation.set_load_running(false);
-        self.advance_until(end_ms + DRAIN_TIMEOUT_MS, |simulation| {
+        let drain_timeout_ms = 1_000 * u64::from(options.drain_timeout_s);
+        self.advance_until(end_ms + drain_timeout_ms, |simulation| {
             simulation.count_open_transfers() == 0
         })
         .map(drop)
@@ -165,6 +165,6 @@ pub fn run_benchmark(options: &BenchmarkOptions) -> Verdict<BenchmarkReport> {
             delay_ms,
         })?;
     }
-    run.follow_schedule(options.duration_s.is_some())?;
+    run.follow_schedule(options)?;
     Ok(run.create_report(options))
 }

@@ -1,8 +1,12 @@
-//! A backlog that builds up at every origin during a long halt (D3, D7).
+//! A backlog that builds up at every origin during a long halt or an overload (D3, D7).
 
 use std::collections::BTreeSet;
 
-use delmora_simulator::{Crash, Fault, LinkEffect, Scenario, Simulation, ValidatorSet, Verdict};
+use clap::Parser;
+use delmora_simulator::{
+    BenchmarkOptions, Crash, Fault, LinkEffect, Scenario, Simulation, ValidatorSet, Verdict,
+    run_benchmark,
+};
 use delmora_types::Slot;
 
 use crate::support::{Steps, start_network};
@@ -107,4 +111,28 @@ fn a_backlog_clears_with_bounded_pools_and_few_repeated_batches() -> Verdict {
         "repeated_batch_bytes {repeated_batch_bytes} exceeds 5% of batch_bytes {batch_bytes}"
     );
     Ok(())
+}
+
+/// Requires that the backlog of `simulate bench` outlasts the load, and that it then clears while the
+/// validators stay as slow.
+fn check_backlog_clears(arguments: &str) -> Verdict {
+    let mut options = BenchmarkOptions::parse_from(format!("bench {arguments}").split(' '));
+    let report = run_benchmark(&options)?;
+    assert!(report.overall.unfinished_count > 0, "no backlog: {report}");
+    options.drain_timeout_s = 600;
+    let report = run_benchmark(&options)?;
+    assert_eq!(report.overall.unfinished_count, 0, "{report}");
+    Ok(())
+}
+
+#[test]
+fn the_backlog_of_a_halt_clears_on_slow_disks_after_the_load() -> Verdict {
+    check_backlog_clears(
+        "halt --outage-s 20 --duration-s 60 --validators 7 --rate 600 --max-block-bytes 50000 --fsync-delay-ms 1400",
+    )
+}
+
+#[test]
+fn the_backlog_of_saturated_cpus_clears_after_the_load() -> Verdict {
+    check_backlog_clears("healthy --duration-s 10 --validators 4 --rate 6000 --cpu-cost-factor 200")
 }
