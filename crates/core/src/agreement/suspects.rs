@@ -1,11 +1,13 @@
 //! Leaders that failed in the latest slots (L6). The schedule passes over a leader only a window
 //! after its failure, and only if the block's header shows it. Until then its views are timed out.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
 
-use delmora_types::{CertifiedBlock, FailedLeaders, ValidatorIndex, View};
+use delmora_types::{CertifiedBlock, FailedLeaders, Slot, ValidatorIndex, View};
 
 use crate::order_statistics::select_nth_highest;
+use crate::pipeline::MAX_ACTIVE_SLOTS;
 
 /// A block is compared with this many blocks on each side, so that no block is undersized at a step in the load.
 const NEIGHBOR_COUNT: usize = 4;
@@ -13,6 +15,12 @@ const NEIGHBOR_COUNT: usize = 4;
 const UNDERSIZE_FACTOR: usize = 3;
 /// Below this median the number of batches in a block is too random to compare.
 const MIN_MEDIAN_BATCH_COUNT: usize = 8;
+/// A suspect's views are timed out up to this many slots ahead (D1), so their failure is no evidence.
+const EARLY_TIMEOUT_SLOTS: u64 = 2 * MAX_ACTIVE_SLOTS;
+/// A failed view counts as this many undersized blocks, which flooders can cause by leaving out a leader.
+const FAILED_VIEW_WEIGHT: u64 = 4;
+/// A leader that keeps failing thus becomes a suspect within eight views, whatever the others' scores.
+const MAX_SCORE: u64 = 8 * FAILED_VIEW_WEIGHT;
 
 #[derive(Clone, Copy)]
 struct BlockSize {
@@ -23,18 +31,31 @@ struct BlockSize {
 }
 
 #[derive(Default)]
+struct Failures {
+    score: u64,
+    last_slot: Slot,
+    /// Failures through this slot are not counted, since the leader was a suspect shortly before.
+    ignored_through: Slot,
+}
+
+#[derive(Default)]
 pub(crate) struct Suspects {
-    leaders: FailedLeaders,
+    failures: BTreeMap<ValidatorIndex, Failures>,
+    /// The `f` leaders with the highest scores, and among equals those that failed last.
+    leaders: Vec<ValidatorIndex>,
     recent_sizes: VecDeque<BlockSize>,
+    max_timestamp_ms: Option<u64>,
+    /// The last slot whose views the latest halt may have timed out.
+    halted_through: Slot,
 }
 
 impl Suspects {
     pub fn contains(&self, leader: ValidatorIndex) -> bool {
-        self.leaders.contains(leader)
+        self.leaders.contains(&leader)
     }
 
-    /// Passes over the next slot of the chain.
-    pub fn skip_block(&mut self) {
+    /// Keeps the recorded blocks from counting as undersized.
+    pub fn clear_sizes(&mut self) {
         self.recent_sizes.clear();
     }
 
@@ -46,18 +67,55 @@ impl Suspects {
         max_faults: usize,
     ) {
         let CertifiedBlock { block, certificate } = certified;
-        let mut failed: Vec<_> = leaders
-            .iter()
-            .copied()
-            .take(certificate.view.0 as usize)
-            .collect();
-        failed.extend(self.add_size(BlockSize {
-            leader: (certificate.view == View(0)).then_some(block.get_header().proposer),
+        let header = block.get_header();
+        let failed = &leaders[..leaders.len().min(certificate.view.0 as usize)];
+        self.record_failed_views(header.slot, header.timestamp_ms, failed);
+        if let Some(leader) = self.add_size(BlockSize {
+            leader: (certificate.view == View(0)).then_some(header.proposer),
             batch_count: block.get_batches().len(),
             byte_count: block.get_byte_size(),
-        }));
-        self.leaders
-            .record_failures(certificate.slot, &failed, max_faults);
+        }) {
+            self.add_failure(header.slot, leader, 1);
+        }
+        self.select_suspects(header.slot, max_faults);
+    }
+
+    fn record_failed_views(&mut self, slot: Slot, timestamp_ms: u64, leaders: &[ValidatorIndex]) {
+        let previous_ms = self.max_timestamp_ms.unwrap_or(timestamp_ms);
+        self.max_timestamp_ms = Some(previous_ms.max(timestamp_ms));
+        if timestamp_ms.saturating_sub(previous_ms) > FailedLeaders::MAX_SLOT_DELAY_MS {
+            self.halted_through = slot + EARLY_TIMEOUT_SLOTS;
+        }
+        if slot > self.halted_through {
+            for leader in leaders {
+                self.add_failure(slot, *leader, FAILED_VIEW_WEIGHT);
+            }
+        }
+    }
+
+    fn add_failure(&mut self, slot: Slot, leader: ValidatorIndex, weight: u64) {
+        let failures = self.failures.entry(leader).or_default();
+        if slot > failures.ignored_through {
+            failures.score = (failures.score + weight).min(MAX_SCORE);
+            failures.last_slot = slot;
+        }
+    }
+
+    fn select_suspects(&mut self, slot: Slot, max_faults: usize) {
+        let mut ranked = Vec::new();
+        for (leader, failures) in &mut self.failures {
+            if failures.last_slot + FailedLeaders::RETENTION_SLOTS > slot {
+                ranked.push((*leader, failures));
+            } else {
+                failures.score = 0;
+            }
+        }
+        ranked.sort_by_key(|(_, failures)| Reverse((failures.score, failures.last_slot)));
+        self.leaders.clear();
+        for (leader, failures) in ranked.into_iter().take(max_faults) {
+            failures.ignored_through = slot + EARLY_TIMEOUT_SLOTS;
+            self.leaders.push(leader);
+        }
     }
 
     /// Returns the leader of the block `NEIGHBOR_COUNT` before this one, if that is undersized.
@@ -106,5 +164,45 @@ mod tests {
         );
         assert_eq!(list_undersized(&[[0; 6], [90; 6], [0; 6]].concat()), [0; 0]);
         assert_eq!(list_undersized(&[4, 4, 4, 4, 0, 4, 4, 4, 4]), [0; 0]);
+    }
+
+    /// Records that `leaders` failed in `slot`, whose block is stamped `delay_ms` late. Returns the suspects for `f` = 2.
+    fn fail_views(suspects: &mut Suspects, slot: u64, delay_ms: u64, leaders: &[u16]) -> Vec<u16> {
+        let leaders = Vec::from_iter(leaders.iter().copied().map(ValidatorIndex));
+        suspects.record_failed_views(Slot(slot), 250 * slot + delay_ms, &leaders);
+        suspects.select_suspects(Slot(slot), 2);
+        Vec::from_iter((0..7).filter(|index| suspects.contains(ValidatorIndex(*index))))
+    }
+
+    #[test]
+    fn early_timeouts_do_not_return_a_replaced_suspect_to_the_list() {
+        let suspects = &mut Suspects::default();
+        fail_views(suspects, 1, 0, &[0]);
+        assert_eq!(fail_views(suspects, 2, 0, &[1, 2]), [1, 2]);
+        assert_eq!(fail_views(suspects, 17, 0, &[0]), [1, 2]);
+        assert_eq!(fail_views(suspects, 18, 0, &[0]), [0, 1]);
+    }
+
+    #[test]
+    fn leaders_that_failed_often_are_replaced_by_the_eighth_failure_and_expire() {
+        let suspects = &mut Suspects::default();
+        for leader in [1, 2].repeat(100) {
+            suspects.add_failure(Slot(1), ValidatorIndex(leader), FAILED_VIEW_WEIGHT);
+        }
+        for slot in 2..9 {
+            assert_eq!(fail_views(suspects, slot, 0, &[0]), [1, 2]);
+        }
+        assert_eq!(fail_views(suspects, 9, 0, &[0]), [0, 1]);
+        suspects.select_suspects(Slot(9) + FailedLeaders::RETENTION_SLOTS, 2);
+        assert_eq!(suspects.leaders, []);
+    }
+
+    #[test]
+    fn the_views_of_a_halt_count_against_no_leader() {
+        let suspects = &mut Suspects::default();
+        fail_views(suspects, 1, 0, &[0]);
+        assert_eq!(fail_views(suspects, 2, 20_000, &[1]), [0]);
+        assert_eq!(fail_views(suspects, 9, 20_000, &[2]), [0]);
+        assert_eq!(fail_views(suspects, 19, 20_000, &[3]), [0, 3]);
     }
 }

@@ -133,6 +133,11 @@ pub(super) const CASES: &[Case] = &[
         "bench healthy --duration-s 14 --misbehaviors transfer-flooder,false-demand,silent-relay,abstainer,premature-timeouts,leader-only-origin --placement paired --validators 16 --machine-costs --seed 7",
         &[Limit(MaxLatencyMs, 10_000.0)],
     ),
+    // The chain falls behind while honest leaders are suspects (L6), and must then replace them.
+    use_limits(
+        "bench healthy --duration-s 90 --misbehaviors transfer-flooder,false-demand,silent-relay,abstainer,premature-timeouts,leader-only-origin --placement paired --validators 16 --machine-costs --seed 2",
+        &[Limit(P99Ms, 10_000.0)],
+    ),
     // The credit is renewed once in three fsyncs, so these disks leave little more capacity than the load.
     use_limits(
         "bench halt --outage-s 20 --duration-s 100 --validators 7 --rate 2400 --max-block-bytes 400000 --fsync-delay-ms 1400",
