@@ -3,7 +3,9 @@
 mod backpressure;
 mod delivery;
 pub(crate) mod harness;
+mod memory;
 mod recovery;
 mod rejection;
+pub(crate) mod slow_listener;
 mod timeouts;
 mod topology;

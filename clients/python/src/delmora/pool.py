@@ -18,6 +18,7 @@ from .codec import SignerError, VerificationError, require
 from .genesis import Genesis
 from .history import add_proofs, decode_proof_page, store_proofs, void_ended_sets
 from .json_form import Json
+from .pool_settings import PoolSettings
 from .response import decode_reason
 from .sockets import LimitedBackend, WaitBudget
 from .transfer import SignedTransfer
@@ -107,6 +108,7 @@ class Pool:
             if not url.startswith(scheme):
                 raise ValueError(f"url {url!r} must start with {scheme} because tls is {'set' if tls else 'None'}")
         self.genesis, self.timeout_s, self.preferred_endpoint = genesis, timeout_s, 0
+        self.settings = PoolSettings(genesis, self.urls, tls, timeout_s)
         genesis.has_client = True
         void_ended_sets(genesis)
         # The highest slot in which each endpoint proved a submitted transfer.
@@ -117,6 +119,10 @@ class Pool:
         self._trial_timer, self._return_timer = BackoffTimer(AVOIDANCE_BACKOFF), BackoffTimer(RETURN_BACKOFF)
         # It is above SILENCE_TIMEOUT_S while the latest requests needed that.
         self.silence_timeout_s: float = SILENCE_TIMEOUT_S
+        # The slot and timestamp of the highest tip that any endpoint has proved.
+        self.highest_tip, self.tip_lock = (0, 0), threading.Lock()
+        # The latest block timestamp at which a known configuration provably was in force.
+        self.confirmed_at_ms = 0
         self.uplink = Uplink()
         # When a submitted transfer last got its result.
         self.resolved_at = -math.inf
