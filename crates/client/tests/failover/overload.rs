@@ -104,6 +104,21 @@ fn the_budget_withholds_no_transfer_that_an_unreachable_validator_got() {
     }
 }
 
+/// KB2. Results this late earn no refund, so the retry budget withholds part of the transfers.
+#[test]
+#[should_panic(expected = "exceeds 10 s")]
+fn transfers_leave_two_faulty_validators_of_a_slow_chain_within_ten_seconds() {
+    let mut network = Network::start("aab", 10);
+    network.agreement_ms = 1600;
+    network.run_for(10_000);
+    network.behaviors[HOME] = Behavior::OutboundCut;
+    network.behaviors[2] = Behavior::OutboundCut;
+    network.run_for(30_000);
+    network.drain_transfers();
+    let max_ms = *network.latencies_ms.values().max().unwrap();
+    assert!(max_ms <= 10_000, "max_ms {max_ms} exceeds 10 s");
+}
+
 #[test]
 fn a_backlog_that_outlasts_its_deadlines_goes_after_the_timely_transfers() {
     let mut network = Network::start("a", 0);
