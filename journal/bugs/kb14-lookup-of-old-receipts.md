@@ -15,7 +15,7 @@
 With each write and fsync delayed by 250 ms, a model tester's script reported a backlog after 85 and 101 s. It waits for fewer than three pending blocks, but these disks keep 9 to 11 pending without any halt.
 A copy that waits for the level before the halt saw the backlog fall steadily, and clear after 72 s. Full blocks would need 20 s.
 
-**Still open: the capacity falls to about 40%.** A block waits for three fsyncs in a row, those of its proposal, prepare votes and commit votes. The credit (D7) allows six blocks in that time, and the chain made 2.9 slots a second. The load of 32% leaves little for the backlog, and a higher one never clears it.
+**A limit: the capacity falls to about 40%.** A block waits for three fsyncs in a row, those of its proposal, prepare votes and commit votes. The credit (D7) allows six blocks in that time, and the chain made 2.9 slots a second. The load of 32% leaves little for the backlog, and a higher one never clears it.
 
 Goodput in percent of the nominal capacity, in `bench halt --outage-s 20 --duration-s 100 --validators 7 --max-block-bytes 400000 --fsync-delay-ms 1400`, one run each:
 
@@ -26,3 +26,13 @@ Goodput in percent of the nominal capacity, in `bench halt --outage-s 20 --durat
 | The tester's suggestion: a slot waits 700 ms longer for its predecessor's proposal | 34.7; 12,317 unfinished | 42.7 |
 
 The suggestion fills the blocks but makes fewer of them, and clears neither backlog, so it is not merged. A larger credit and more active slots were not measured; the pool's memory grows with both. The first column is a known miss.
+
+The backlog clears once the load is below that capacity. In these runs the load ends, and the disks stay slow. The script's load ends 30 s after the halt.
+
+| Run | Result |
+|---|---|
+| The script, seven processes, delays of 250 ms, 32% and 60% load | Nothing is pending 45 and 93 s after the halt |
+| The same with 1,000 ms and 10% | After 99 s |
+| The second column, with `--drain-timeout-s 900` | All 348,239 transfers are finalized, the slowest after 161 s |
+
+`the_backlog_of_a_halt_clears_on_slow_disks_after_the_load` asserts that.

@@ -57,12 +57,37 @@ With seeds 1, 2, 4 and 5 (rule 1 with 2 s; seed 1 also with 4 s), nothing was un
 
 The case of `check-targets` now has a longest wait of 6.9 s and nothing unfinished; without the rules it never finishes in its 10 s.
 
-**Still open: a tail beyond 10 s.** On the merged code it shows in three of seeds 1 to 8: 10.7 s, 13.9 s, and unfinished transfers with seed 7, which is a known miss. The links are idle in those stalls.
-In the one that was traced, two faulty leaders of one slot in turn proposed batches that they did not serve, and each used up a deadline of 2 s. Deadlines are that long because honest leaders' blocks, which voters must fetch, take a second. Availability votes would prevent both; they are a change of the protocol.
+With those rules, three of seeds 1 to 8 had a wait over 10 s, and in longer runs the backlog could grow for as long as the flood lasted. That cause is [KB200](kb200-frozen-suspects.md), and is fixed.
+
+## Still open: transfers that were sent to a faulty validator
+
+One of seeds 1 to 8 has a wait of 13.1 s; the others have 6.0 to 9.0 s. Which seed it is changes with any change of timing. Banks with an honest home wait at most 7.0 s in all eight.
+
+Such transfers were traced on builds shortly before the final one. They spent most of the wait at faulty validators, which sent their batches only to a leader. The client's retry budget kept most of them there:
+a resubmission is refunded only if it is finalized within 1.5 s, which few are under the flood. The budget then releases 5% of the new traffic and 4 KiB every 4 s.
+
+`transfers_leave_two_faulty_validators_of_a_slow_chain_within_ten_seconds` isolates that, with a chain that takes 1.6 s, and is expected to fail.
+
+| Variant of that test | Longest wait |
+|---|---|
+| As it is | 439 transfers reach the submit timeout of 60 s |
+| Only the first validator is faulty | 20.9 s |
+| No retry budget | 9.9 s |
+| Refunds up to 6 s | 12.4 s, and `failovers_past_saturation_resubmit_a_bounded_share` fails |
+
+Refunds up to 3 s left one of the eight seeds at 13.0 s. A fix has to distinguish a slow chain from a saturated one, where resubmissions add to the overload.
 
 ## Cost
 
-The rules for replies lose two targets: `repeat-flooder,silent-relay,abstainer,premature-timeouts` has a p99 of 1,556 ms with seed 1, and `bench-sync` is at the tip in 3,060 ms, against 3,010 in release 0.3.1 and a limit of 3,000. A reply that is lost without a link reset is repeated by the same peer only after 2 s.
+In `saturation` the small banks' p99 rises from 4.0 to 7.2 s. A reply that is lost without a link reset is repeated by the same peer only after 2 s.
 
-With the first three fixes, in `saturation` the small banks' p99 rises from 4.0 to 7.4 s.
-`leader-only-origin,silent-relay,abstainer,premature-timeouts` at 100 validators became a known miss, with a p99 of 1,563 ms instead of 1,494. Another seed has 2,185 instead of 2,180, so that is probably noise.
+These limits of `check-targets` were met in release 0.3.1, and became known misses. Each rule was switched off alone to find the cause.
+
+| Case and limit | Cause | Why the rule stays |
+|---|---|---|
+| `repeat-flooder,silent-relay,abstainer,premature-timeouts`, p99 of 1,500 ms | Superseded batches stay charged for 16 slots instead of 64, so pools admit more of the flood, and voters fetch it. Seeds 1 and 5 have 1,556 and 1,523 ms, and 997 and 1,090 with 64 | With 64 a member's copies starve another member ([KB67](kb67-conflicts-cut-capacity.md)). 24 slots gave 1,438 and 1,550 ms |
+| `leader-only-origin,silent-relay,abstainer,premature-timeouts`, p99 of 1,500 ms | The rules for replies: 1,670 ms, 1,484 without all three, and 1,494 in 0.3.1. Rule 2 raises the p50 from 722 to 850 ms, probably since a region with a faulty repairer has to ask again | Without rule 2, the flood has a wait over 10 s in six of eight seeds. Forwarding to other regions within a budget of an eighth or half a block gave 1,580 and 1,558 ms |
+| `retry-storm` with `silent-relay,leader-only-origin,late-leader`, cleared in 15 s | Not isolated. The mean of five seeds rose from 12.2 to 14.0 s with [KB1](kb1-accepted-transfers-expire.md) and KB72. Seed 1 has 15.4 to 19.2 s without any one of five groups of rules | Those fixes keep accepted transfers from expiring |
+| `overload`, p99 of 750 ms | [KB128](kb128-large-transfers-take-other-shares.md) changed the timing. The mean of three seeds is 746 ms, against 736 without it | No cost is shown |
+
+`bench-sync` already missed its 3,000 ms in 0.3.1, with 3,010. It has 3,060 with the rules for replies, and 2,930 without them.
