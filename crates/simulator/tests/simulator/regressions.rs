@@ -233,8 +233,9 @@ fn a_censoring_leader_delays_transfers_only_by_its_own_slot() {
 }
 
 /// One of four validators receives no batches, and only its proposals arrive in the leader views.
-fn assert_censorship_ends_within(max_slot_count: u64) {
-    let mut simulation = start_network(Scenario::new(1, 4), BOOT_MS).unwrap();
+/// Returns the slots until the first that a coin view decides.
+fn count_censored_slots(seed: u64) -> u64 {
+    let mut simulation = start_network(Scenario::new(seed, 4), BOOT_MS).unwrap();
     let (all, leader) = (simulation.get_all(), simulation.get_minority(0));
     let leader_proposals = Selector {
         views: 0..=simulation.get_scenario().parameters.backup_views,
@@ -253,9 +254,24 @@ fn assert_censorship_ends_within(max_slot_count: u64) {
         simulation.count_unresolved_transfers(all - leader) == 0
     });
     result.unwrap();
-    let slot_count = simulation.get_tip().0 - first_slot.0;
+    // The censor also wins a quarter of the coin views, so the last transfer can take any number of slots.
+    let backup_views = simulation.get_scenario().parameters.backup_views;
+    let get_view = |count| {
+        simulation
+            .get_block(first_slot + count)
+            .unwrap()
+            .certificate
+            .view
+    };
+    (1..)
+        .find(|count| get_view(*count).0 > backup_views)
+        .unwrap()
+}
+
+fn assert_censorship_ends_within(max_slot_count: u64) {
+    let slot_counts = Vec::from_iter((1..=8).map(count_censored_slots));
     assert!(
-        slot_count <= max_slot_count,
-        "transfers are censored for {slot_count} slots"
+        slot_counts.iter().all(|count| *count <= max_slot_count),
+        "transfers are censored for {slot_counts:?} slots"
     );
 }

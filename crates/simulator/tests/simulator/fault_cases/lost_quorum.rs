@@ -172,6 +172,14 @@ fn an_override_applies_only_at_the_slot_that_it_names() -> Verdict {
     }
     simulation.override_signing_floor(overriding.into(), slot)?;
     simulation.wait_for_signing(simulation.get_all(), 60_000)?;
+    // Validator 3 signs early timeouts before the chain has passed its floor, and is not active until then.
+    let floor = simulation
+        .get_report(ValidatorIndex(3))
+        .unwrap()
+        .signing_floor;
+    simulation.run_until("the floor is passed", 60_000, |simulation| {
+        simulation.get_lowest_finalized(simulation.get_all()) >= floor
+    })?;
 
     // The flag is still set, and the sync passes through its slot.
     simulation.lose_disk(overriding, DiskLoss::Wipe)?;
