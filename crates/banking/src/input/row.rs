@@ -17,6 +17,8 @@ pub struct Row {
     pub reference: Box<str>,
     /// The time before which the row is not sent.
     pub date_ms: Option<u64>,
+    /// The `expires_at_ms` value as written, or 0.
+    pub stated_expiry_ms: u64,
     /// The row's content, with the expiry that follows from its date. The signature is meaningless.
     pub unsigned: Transfer,
 }
@@ -62,7 +64,7 @@ impl Row {
 /// The validated contents of a file.
 #[derive(Clone, Debug)]
 pub struct TransferFile {
-    /// The rows in file order. Their keys are distinct.
+    /// The rows in file order. Their keys are distinct, except in a comparison.
     pub rows: Vec<Row>,
     /// The columns that the file has.
     pub columns: BTreeSet<Column>,
