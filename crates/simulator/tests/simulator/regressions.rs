@@ -254,7 +254,9 @@ fn count_censored_slots(seed: u64) -> u64 {
         simulation.count_unresolved_transfers(all - leader) == 0
     });
     result.unwrap();
-    // The censor also wins a quarter of the coin views, so the last transfer can take any number of slots.
+    // A batch whose proposal loses a coin view is proposed again after the slots that were open with it.
+    let slot_count = simulation.get_tip().0 - first_slot.0;
+    assert!(slot_count <= 4 + 8, "seed {seed} takes {slot_count} slots");
     let backup_views = simulation.get_scenario().parameters.backup_views;
     let get_view = |count| {
         simulation
