@@ -8,4 +8,4 @@
 
 **Test.** `a_receipt_of_another_block_is_appended_once`.
 
-**Limit.** The void receipt has valid signatures, so `verify --receipts` accepts it, and counts the new one as a repeat. `transfer status` shows whether the row is paid.
+**Limit.** The void receipt has valid signatures, so `verify --receipts` accepts it. If the file has both, it counts one payment and names both slots, but `--output` lists only the first, so the tester's script still fails. `transfer status` shows whether the row is paid.

@@ -1,13 +1,13 @@
 //! Verifies a receipts file offline.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use delmora_client::ProofVerifier;
-use delmora_types::{Fingerprints, GenesisVerifier, Transfer, Verifier};
+use delmora_types::{Fingerprints, GenesisVerifier, Transfer, Verifier, print_diagnostic};
 
 use crate::amount::Totals;
 use crate::anchors::verify_anchors;
@@ -56,7 +56,7 @@ pub fn verify_receipts(
         .map(|listing| listing.write_all(ExportFormat::Csv.get_output_kind().prefix.as_bytes()))
         .transpose()?;
     let mut report = ReceiptReport::default();
-    let (mut applied, mut included) = (HashSet::new(), HashSet::new());
+    let (mut applied, mut included) = (HashMap::new(), HashSet::new());
     let mut verify_receipt = |(transfer, receipt): (Transfer, StoredReceipt)| {
         let Fingerprints { exact, undated } = Fingerprints::compute(transfer.as_ref());
         let receipt = match receipt {
@@ -75,7 +75,16 @@ pub fn verify_receipts(
             }
         };
         verifier.verify_receipt(&transfer, &receipt)?;
-        if !applied.insert((exact, undated)) {
+        let block = (receipt.header.slot, receipt.certificate.block_hash);
+        if let Some(earlier_block) = applied.insert((exact, undated), block) {
+            if earlier_block != block {
+                print_diagnostic!(
+                    "{} in slot {} was also in slot {}, so one of these blocks is void; `delmora transfer status` shows the valid slot",
+                    describe_key(transfer.as_ref().get_key()),
+                    block.0,
+                    earlier_block.0
+                );
+            }
             report.repeat_count += 1;
             return Ok(());
         }
@@ -133,7 +142,7 @@ pub fn verify_receipts(
         );
     }
     verifier.confirm_hashes(&anchored_hashes);
-    for (_, undated) in &applied {
+    for (_, undated) in applied.keys() {
         included.remove(undated);
     }
     report.inclusion_only_count = included.len();
