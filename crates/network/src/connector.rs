@@ -243,7 +243,7 @@ impl Connector {
         let Some(address) = self.resolver.select_address(link.peer) else {
             return;
         };
-        state.next_dial_at = Some(now + self.paths[link.peer.to_usize()].record_dial(now));
+        state.next_dial_at = Some(now + self.paths[link.peer.to_usize()].record_dial());
         let result = start_connect(address, self.source_ip).and_then(|socket| {
             self.insert_handshake(Handshake::new(
                 TlsStream::new(socket, Some(link.lane)),
@@ -396,7 +396,7 @@ impl Connector {
             ..
         } = self.remove_handshake(key);
         let round_trip = stream.get_round_trip().unwrap_or_default();
-        self.paths[link.peer.to_usize()].record_connection(round_trip, Instant::now());
+        self.paths[link.peer.to_usize()].record_connection(round_trip);
         let is_dialed = dialed_link.is_some();
         Some(Authenticated {
             link,

@@ -4,7 +4,7 @@
 //! which on a narrow path keeps them late. Such a path's queue can also be empty after a timeout, so
 //! that a new connection looks fast until padding or messages fill it again.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::handshake::{CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT};
 
@@ -13,26 +13,24 @@ use crate::handshake::{CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT};
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// Later attempts do not overlap. With the kernel's repeat, each second still has a SYN.
 const FAST_DIAL_COUNT: u32 = 48;
-/// Above the propagation delay of any path. A partition yields no such sample, only losses.
+/// Above the propagation delay of any path.
 const SLOW_ROUND_TRIP: Duration = Duration::from_secs(1);
-/// How long a path counts as slow after its last slow sample.
-const SLOW_DURATION: Duration = Duration::from_secs(600);
-/// The dials resume their rate once the samples have been fast for this long.
-const FAST_DURATION: Duration = Duration::from_secs(10);
+/// The consecutive fast samples after which a path is no longer slow: 10 s of three lanes. Time
+/// without a connection does not count.
+const FAST_SAMPLE_COUNT: u32 = 30;
 
 #[derive(Clone, Default)]
 pub(crate) struct PathState {
     /// Since the last authenticated connection, on all lanes.
     dial_count: u32,
-    slow_sample_at: Option<Instant>,
-    has_recovered: bool,
+    missing_fast_sample_count: u32,
 }
 
 impl PathState {
     /// Returns the interval until the link's next dial.
-    pub fn record_dial(&mut self, now: Instant) -> Duration {
+    pub fn record_dial(&mut self) -> Duration {
         self.dial_count = self.dial_count.saturating_add(1);
-        if self.is_slow(now) && !self.has_recovered {
+        if self.is_slow() {
             HANDSHAKE_TIMEOUT
         } else if self.dial_count < FAST_DIAL_COUNT {
             DIAL_INTERVAL
@@ -41,21 +39,21 @@ impl PathState {
         }
     }
 
-    pub fn record_connection(&mut self, round_trip: Duration, now: Instant) {
+    pub fn record_connection(&mut self, round_trip: Duration) {
         self.dial_count = 0;
-        self.record_round_trip(round_trip, now);
+        self.record_round_trip(round_trip);
     }
 
     /// Takes the kernel's smoothed `round_trip` of any lane.
-    pub fn record_round_trip(&mut self, round_trip: Duration, now: Instant) {
-        if round_trip >= SLOW_ROUND_TRIP {
-            self.slow_sample_at = Some(now);
-        }
-        self.has_recovered = (self.slow_sample_at).is_some_and(|time| now >= time + FAST_DURATION);
+    pub fn record_round_trip(&mut self, round_trip: Duration) {
+        self.missing_fast_sample_count = match round_trip >= SLOW_ROUND_TRIP {
+            true => FAST_SAMPLE_COUNT,
+            false => self.missing_fast_sample_count.saturating_sub(1),
+        };
     }
 
     /// A slow path gets no padding, and keeps its doubled timeouts.
-    pub fn is_slow(&self, now: Instant) -> bool {
-        (self.slow_sample_at).is_some_and(|time| now < time + SLOW_DURATION)
+    pub fn is_slow(&self) -> bool {
+        self.missing_fast_sample_count > 0
     }
 }

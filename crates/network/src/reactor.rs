@@ -152,7 +152,7 @@ impl Reactor {
         }
         self.warm_up.run_due_step(now, self.links.len(), |id| {
             let connection = self.links[id.to_index()].connection.as_mut()?;
-            if self.connector.paths[id.peer.to_usize()].is_slow(now) {
+            if self.connector.paths[id.peer.to_usize()].is_slow() {
                 return None;
             }
             let byte_count = connection.write_padding()?;
@@ -167,7 +167,7 @@ impl Reactor {
             return;
         };
         let result = connection.check_liveness(link.timeout.update_duration(now), &link.window);
-        self.connector.paths[id.peer.to_usize()].record_round_trip(connection.round_trip, now);
+        self.connector.paths[id.peer.to_usize()].record_round_trip(connection.round_trip);
         match result {
             Ok(false) => return,
             Ok(true) => {}
@@ -271,7 +271,7 @@ impl Reactor {
         )?;
         if connection.peer_greeting.is_some()
             && let Some(started_at) = link.round_trip_started_at.take()
-            && !self.connector.paths[id.peer.to_usize()].is_slow(Instant::now())
+            && !self.connector.paths[id.peer.to_usize()].is_slow()
         {
             link.timeout.record_round_trip(started_at.elapsed());
         }

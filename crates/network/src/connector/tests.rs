@@ -50,16 +50,17 @@ fn dials_become_rare_while_a_peer_does_not_answer() {
     let (mut connector, _) = create_connector();
     allow_ports(&connector.listener, []);
     let mut now = Instant::now();
-    for (round_trip_s, duration_s, expected_count) in [
-        (0, 10, 40),
-        (0, 10, 12),
-        (0, 60, 30),
-        (1, 20, 2),
-        (0, 60, 30),
-        (1, 660, 90),
-        (0, 60, 30),
+    for (round_trips_s, duration_s, expected_count) in [
+        (&[][..], 10, 40),
+        (&[], 10, 12),
+        (&[], 60, 30),
+        (&[1], 60, 6),
+        (&[0; 29], 60, 6),
+        (&[0], 60, 30),
     ] {
-        connector.paths[1].record_round_trip(Duration::from_secs(round_trip_s), now);
+        for round_trip_s in round_trips_s {
+            connector.paths[1].record_round_trip(Duration::from_secs(*round_trip_s));
+        }
         let (previous_count, end) = (
             connector.handshakes.len(),
             now + Duration::from_secs(duration_s),
