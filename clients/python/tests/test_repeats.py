@@ -8,7 +8,7 @@ from dataclasses import replace
 from datetime import UTC, datetime
 from itertools import count
 from types import SimpleNamespace
-from uuid import UUID
+from uuid import UUID, uuid4
 
 import httpx
 import pytest
@@ -30,6 +30,7 @@ from delmora.payment import BodyState
 from delmora.pool import SILENCE_TIMEOUT_S
 from delmora.response import Answer
 from delmora.statement_absences import StatementQuery
+from delmora.submission_check import list_window_ends
 from delmora.tip import Tip
 from delmora.verdict import KEY_BYTES, verify_claim
 
@@ -52,6 +53,21 @@ def test_probes_cover_every_window_since_an_old_deadline_and_that_of_a_uuid_v7()
     uuid_v7 = UUID("00000000-0064-7000-8000-000000000000")
     expiries_ms = list_probe_expiries(genesis, uuid_v7.bytes, deadline_ms=1000, end_ms=1420)
     assert sorted(expiries_ms) == [170, 760, 840, 920, 1020, 1100, 1180, 1260, 1340, 1420]
+
+
+def test_the_probes_of_an_open_transfer_end_one_window_ago(devnet, monkeypatch):
+    window_ms, now_ms, expiries_ms = devnet.genesis.deduplication_window_ms, get_time_ms(), []
+    monkeypatch.setattr(devnet.genesis, "genesis_time_ms", now_ms - 3 * window_ms)
+    monkeypatch.setattr("delmora.id_check.get_time_ms", lambda: now_ms)
+    monkeypatch.setattr("delmora.id_check.wait_for_retry_slots", lambda *_: None)
+
+    def look_up_claims(claims):
+        expiries_ms.extend(int.from_bytes(claim[KEY_BYTES:]) for claim in claims)
+        return [MergedLookup(BodyState.INDETERMINATE) for _ in claims]
+
+    transfer = devnet.sign_transfer(expires_at_ms=now_ms - 3 * window_ms).decode_body()
+    check_transfers(create_reader(devnet.genesis, look_up_claims), [transfer])
+    assert sorted(expiries_ms) == [now_ms - age * window_ms for age in (3, 2, 1)]
 
 
 def test_an_expiry_from_before_an_upgrade_to_another_window_is_not_submitted(version_1_network, monkeypatch):
@@ -171,6 +187,16 @@ def test_a_plain_submission_under_a_new_date_does_not_pay_an_id_again(short_wind
         assert client.look_up_transfers(0, [paid.id], expires_at_ms=redated.expires_at_ms)[0].transfer is None
         for reuse_ids in (True, False):
             assert client.submit_transfers([redated], reuse_ids=reuse_ids)[0].transfer == redated
+
+
+def test_a_submission_searches_for_a_reference_and_not_for_a_random_id(devnet, monkeypatch):
+    genesis = devnet.genesis
+    deadline_ms = genesis.genesis_time_ms + 4 * genesis.deduplication_window_ms
+    for module in ("submission_check", "deadline"):
+        monkeypatch.setattr(f"delmora.{module}.get_time_ms", lambda: deadline_ms)
+    for id, expected_count in ((derive_transfer_id("A"), 3), (uuid4(), 0)):
+        transfer = devnet.sign_transfer(id=id, expires_at_ms=deadline_ms)
+        assert len(list_window_ends(genesis, transfer)) == expected_count
 
 
 def test_a_search_that_starts_in_a_halt_ends_in_a_receipt(devnet, monkeypatch):

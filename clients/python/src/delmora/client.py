@@ -10,8 +10,10 @@ from typing import Self, TextIO, TypeVar
 from uuid import UUID
 
 from . import follower, id_check, statement, tip
+from .anchors import fetch_anchors
 from .block import Block
 from .configuration import Configuration
+from .current_set import confirm_protocol_version
 from .deadline import check_assumed_window, check_deadline, get_time_ms
 from .failover import POLL_TIMEOUT_S, Submission, resolve_items
 from .findings import MergedLookup, compute_claim_deadline_ms, convert_lookup
@@ -82,8 +84,8 @@ class Client:
     def submit_transfers(self, transfers: Iterable[SignedTransfer], *, reuse_ids: bool = False) -> list[Result]:
         """Wait until each transfer is proved FINALIZED, DUPLICATE, CONFLICT or EXPIRED, or is INDETERMINATE.
 
-        It first searches three windows for earlier uses of each id that is not a new UUIDv7. `reuse_ids` omits that, so
-        an id that the ledger has forgotten is paid again (journal/bugs/kb4-plain-submission-pays-a-new-date.md).
+        It first searches three windows for earlier uses of each id but a UUIDv4 or a new UUIDv7. `reuse_ids` omits
+        that, so a forgotten id is paid again (journal/bugs/kb4-plain-submission-pays-a-new-date.md).
         """
         transfers = list(transfers)
         # Version 1 allowed any expiry, so such a transfer may already have taken effect.
@@ -139,6 +141,7 @@ class Client:
         `reuse_ids` ignores the uses of an id before the window that ends at that expiry.
         """
         self.fetch_configuration()
+        confirm_protocol_version(self._pool)
         check_assumed_window(self._genesis)
         return id_check.renew_transfers(
             self._create_reader(), list(transfers), expires_at_ms, secret_keys, reuses_ids=reuse_ids
@@ -149,12 +152,13 @@ class Client:
 
         An anchor exists 64 slots after its receipt. After an UnavailableError, the file has all receipts.
         """
-        write_anchored_receipts(self._pool, file, proofs)
+        write_anchored_receipts(self._genesis, file, proofs, partial(fetch_anchors, self._pool))
 
     def _confirm_window(self) -> None:
         """Release 0.2.0 could upgrade a network from protocol version 1 to any window."""
         if self._genesis.assumed_window_ms and self._genesis.configuration.protocol_version == 1:
             self.fetch_configuration()
+            confirm_protocol_version(self._pool)
         check_assumed_window(self._genesis)
 
     def _create_reader(self) -> id_check.ChainReader:
