@@ -29,3 +29,8 @@ A model tester judged that change, and two others, weaker than the tests of 0.3.
 `unarchived_block_is_restored_from_staged_batches_without_peers` failed in 1 of 114 runs with up to 30 copies on one core, in its precondition that the first transfer is staged.
 The likely cause: groups of batches under 64 KiB go to the WAL instead, and the time of a seal decides a batch's size. The test now stages every batch. It also runs only three validators, so that the tested one cannot fall behind and sync a block,
 which would wait for the failing archive. Its assertions are unchanged, and 300 of 300 such runs passed.
+
+## Mock networks with one id
+
+`result_files_hold_statuses_and_receipts_that_verify_offline` got `pending` for its expired row in 3 of 18 concurrent runs of the suite, and in none of 60 alone.
+Mock networks had fixed keys, so two that started in one millisecond had one id and shared their records of dates. Another test's later date then keeps the row open. That cause is inferred from the code. Each mock network now has its own keys.

@@ -5,6 +5,7 @@ mod chain;
 mod server;
 mod statement;
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -71,7 +72,9 @@ impl MockNetwork {
                 )
             })
             .collect();
-        let keys = deal_network(1, parameters, &locations, 3).expect("the parameters are valid");
+        // Networks that start in one millisecond need different ids, which name the clients' stored records.
+        let seed = RandomState::new().hash_one(());
+        let keys = deal_network(seed, parameters, &locations, 3).expect("the parameters are valid");
         let chain = Arc::new(Chain::new(keys.clone()));
         chain.lag_ms.store(lag_ms, Ordering::Relaxed);
         let mut tasks = JoinSet::new();

@@ -328,6 +328,39 @@ fn a_late_answer_from_a_later_chain_revokes_an_override() -> Verdict {
     [false, true].into_iter().try_for_each(require_revocation)
 }
 
+/// An open bug: `journal/bugs/kb235-restart-revokes-an-override.md`.
+#[test]
+#[should_panic = "an intact disk awaits a floor"]
+fn a_long_outage_just_after_an_override_sets_no_floor() {
+    let mut scenario = Scenario::new(1, 4);
+    scenario.parameters.window = 8;
+    let (mut simulation, stopped) = (start_network(scenario, 3_000).unwrap(), ValidatorIndex(2));
+    let slot = halt_by_two_lost_disks(&mut simulation).unwrap();
+    let stop_validators = |validators| Fault::Crash(validators, Crash::Kill);
+    let outage = simulation
+        .start_fault(stop_validators((0..1).into()))
+        .unwrap();
+    simulation
+        .override_signing_floor((2..4).into(), slot)
+        .unwrap();
+    let has_resumed = |simulation: &Simulation| simulation.get_tip() > slot;
+    simulation
+        .run_until("the chain resumes", 60_000, has_resumed)
+        .unwrap();
+    simulation.end_fault(outage).unwrap();
+    let outage = simulation
+        .start_fault(stop_validators(stopped.into()))
+        .unwrap();
+    assert!(simulation.count_slots(20_000).unwrap() > 16);
+    simulation
+        .start_fault(stop_validators((0..1).into()))
+        .unwrap();
+    simulation.end_fault(outage).unwrap();
+    simulation.run_for(20_000).unwrap();
+    let report = simulation.get_report(stopped).unwrap();
+    assert!(!report.is_awaiting_floor, "an intact disk awaits a floor");
+}
+
 /// The flag remains set, and three validators return to backups of its slot.
 fn require_revocation(restarts_without_flag: bool) -> Verdict {
     let mut scenario = Scenario::new(1, 4);
