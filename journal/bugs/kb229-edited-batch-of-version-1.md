@@ -9,6 +9,8 @@ Recording the paid rows of every file was rejected: an edited file whose new row
 
 **Limit.** Without the record, a file of which every row is edited still passes (KB6). Only blocks list the transfers of version 1, and a member's certificate cannot read them.
 
+A model tester's lead, not reproduced: a paid subset of the batch also becomes its record, so an omitted row that is later added with an edit may pass as an extension.
+
 **Test.** `an_edited_batch_of_version_1_is_refused_without_a_record`. The tester's script passes.
 
 **Cost.** The rest of a batch that release 0.1.0 paid in part needs a file and a name of its own, as the error says.

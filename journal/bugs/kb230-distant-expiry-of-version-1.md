@@ -4,9 +4,9 @@
 
 **Cause.** A date replaces an expiry that is over a window after it, and the stated one was then forgotten. A date's deadline was also computed only with the present window.
 
-**Fix.** A row's deadlines include its stated expiry, and the one that its date implies under the genesis's window. `status --id` and `reconcile --compare` share that rule.
+**Fix.** On a network that began with protocol version 1, a row's deadlines include its stated expiry, and the one that its date implies under the genesis's window. `status --id` and `reconcile --compare` share that rule.
 Letting any receipt of version 1 confirm a row was rejected: a payment under another date would confirm an unpaid row with its id and content (KB40).
 
-**Test.** `a_stated_expiry_beyond_the_window_of_its_date_still_confirms_the_row`, and `a_date_names_its_deadline_under_the_window_of_the_genesis`. The tester's script passes; the second trigger was not run on a network.
+**Test.** `a_stated_expiry_beyond_the_window_of_its_date_does_not_confirm_the_row`, and `a_date_names_its_deadline_under_the_window_of_the_genesis`. The tester's script passes; the second trigger was not run on a network.
 
-**Cost.** None measured.
+**Cost.** There, a separate later payment with the row's id, content and distant expiry confirms it, as in [KB10](kb10-renewal-takes-a-later-payment.md). A model tester noticed that the first version did so on every network.

@@ -126,7 +126,7 @@ def test_retired_keys_prove_no_expiry_without_an_honest_endpoint(
     lying_urls = [start_lying_proxy(devnet, start_proxy, transfer, stated_slot) for _ in range(3)]
     with Client(Genesis.load(devnet.directory / "genesis.json"), lying_urls, timeout_s=3) as client:
         with suppress(UnavailableError):
-            assert client.submit_transfers([transfer])[0].status != Status.EXPIRED
+            assert client.submit_transfers([transfer])[0].status == Status.INDETERMINATE
 
 
 @pytest.mark.parametrize(

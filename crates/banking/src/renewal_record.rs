@@ -23,7 +23,8 @@ type ExpiriesById = HashMap<[u8; ID_BYTES], Vec<u64>>;
 /// The renewals that this machine has sent.
 pub struct RenewalRecord {
     parameters: Parameters,
-    genesis_parameters: Parameters,
+    /// Only of a network that began with protocol version 1.
+    genesis_parameters: Option<Parameters>,
     directory: PathBuf,
     /// The entries of each file. They are `None` until it is read.
     files: HashMap<String, Option<ExpiriesById>>,
@@ -35,8 +36,10 @@ impl RenewalRecord {
         let configuration = network.get_configuration();
         let directory = (network.state_directory.join("renewals"))
             .join(configuration.get_network_id().to_string());
+        let genesis = network.verifier.get_genesis();
         Ok(Self {
-            genesis_parameters: network.verifier.get_genesis().get_parameters().clone(),
+            genesis_parameters: (genesis.get_protocol_version() == 1)
+                .then(|| genesis.get_parameters().clone()),
             ..Self::open_directory(directory, configuration.get_parameters().clone())?
         })
     }
@@ -53,7 +56,7 @@ impl RenewalRecord {
                 .collect::<io::Result<_>>(),
         };
         Ok(Self {
-            genesis_parameters: parameters.clone(),
+            genesis_parameters: None,
             parameters,
             files: list_files().with_context(|| describe_failure("read", &directory))?,
             directory,
@@ -75,11 +78,8 @@ impl RenewalRecord {
     ) -> Result<Payment> {
         let mut payment = Payment::from(key);
         self.add_date(&mut payment, key.expires_at_ms, date_ms)?;
-        if let Some(date_ms) = date_ms {
-            let former_ms = [
-                stated_ms,
-                compute_expiry_ms(date_ms, 0, &self.genesis_parameters),
-            ];
+        if let Some((date_ms, parameters)) = date_ms.zip(self.genesis_parameters.as_ref()) {
+            let former_ms = [stated_ms, compute_expiry_ms(date_ms, 0, parameters)];
             let is_other = |time_ms: &u64| *time_ms > 0 && Some(*time_ms) != key.expires_at_ms;
             (payment.implied_expiries_ms).extend(former_ms.into_iter().filter(is_other));
         }
@@ -214,7 +214,7 @@ mod tests {
         });
         let mut record = RenewalRecord {
             parameters,
-            genesis_parameters,
+            genesis_parameters: Some(genesis_parameters),
             directory: PathBuf::new(),
             files: HashMap::new(),
         };
@@ -225,7 +225,7 @@ mod tests {
             },
             expires_at_ms: Some(17_500),
         };
-        let payment = record.build_key_payment(key, Some(0), 0).unwrap();
-        assert_eq!(payment.implied_expiries_ms, [63 * 3_600_000]);
+        let payment = record.build_key_payment(key, Some(0), 1 << 40).unwrap();
+        assert_eq!(payment.implied_expiries_ms, [1 << 40, 63 * 3_600_000]);
     }
 }

@@ -78,21 +78,21 @@ async fn an_edited_batch_is_refused_if_its_original_is_decided_a_few_blocks_afte
     assert!(error.to_string().contains("an edited row"), "{error:#}");
 }
 
-/// Protocol version 1 applied such an expiry at once.
+/// Only protocol version 1 applied such an expiry under the row's own date.
 #[tokio::test]
-async fn a_stated_expiry_beyond_the_window_of_its_date_still_confirms_the_row() {
+async fn a_stated_expiry_beyond_the_window_of_its_date_does_not_confirm_the_row() {
     let expiry_ms = get_unix_time_ms() + 600_000;
     let text = format!("{},expires_at_ms\nA,1,5,EUR,{expiry_ms}", HEADER.trim());
     let fixture = Fixture::start(&text, 1).await;
     let summary = fixture.submit_text(&text, 30).await.unwrap();
-    assert_counts(&summary, &[(AlreadyFinalized, 1)], false);
+    assert_counts(&summary, &[(PaidAfterDate, 1)], false);
     assert_counts(
         &fixture.look_up_text(&text, 30).await,
-        &[(Finalized, 1)],
+        &[(PaidAfterDate, 1)],
         false,
     );
     let key = (&fixture.parse_rows(&text, 1)[0].unsigned).into();
     let (date_ms, writer) = (Some(fixture.get_date_ms(30)), fixture.create_writer());
     let summary = look_up_key(&fixture.network, "A", key, date_ms, writer).await;
-    assert_counts(&summary.unwrap(), &[(Finalized, 1)], false);
+    assert_counts(&summary.unwrap(), &[(PaidAfterDate, 1)], false);
 }
