@@ -9,7 +9,8 @@ Recording the paid rows of every file was rejected: an edited file whose new row
 
 **Limit.** Without the record, a file of which every row is edited still passes (KB6). Only blocks list the transfers of version 1, and a member's certificate cannot read them.
 
-A model tester's lead, not reproduced: a paid subset of the batch also becomes its record, so an omitted row that is later added with an edit may pass as an extension.
+**Still open.** A paid subset of the batch also becomes its record. A model tester paid two rows with release 0.1.0, submitted only the first after the upgrade, and then the first with the second edited, which was paid again.
+Not recording such files would refuse it, at the cost of a new batch id for every extension. That was not tried, and no test shows this case.
 
 **Test.** `an_edited_batch_of_version_1_is_refused_without_a_record`. The tester's script passes.
 
