@@ -10,4 +10,4 @@ The same assumption gives a date its deadline, and the probes their windows, alt
 
 **Test.** `a_new_batch_is_not_sent_without_the_proof_of_the_switch`. The tester's script passes with both triggers.
 
-**Cost.** On a network of version 1 those calls wait for one more slot, and fail in a halt. They also [fail between the switch and its proof](kb236-no-submission-after-the-switch.md).
+**Cost.** On a network of version 1 those calls wait for one more slot, and fail in a halt. Between the switch and its proof they [wait](kb236-no-submission-after-the-switch.md).

@@ -4,6 +4,6 @@
 
 **Cause.** The default first slot comes from the proof of the switch, which exists one window later.
 
-**Fix.** If validators state a scheduled switch, the command waits up to 60 s for its proof. Using their unproved first slot was rejected: a false one would omit transfers.
+**Fix.** The command waits for that proof, [as submissions do](kb236-no-submission-after-the-switch.md). Using the validators' unproved first slot was rejected: a false one would omit transfers.
 
 **Test.** Only the tester's script; the repository has none.

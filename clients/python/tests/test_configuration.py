@@ -3,7 +3,10 @@
 import os
 import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from copy import deepcopy
+from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -15,6 +18,7 @@ from delmora import (
     Status,
     Transfer,
     VerificationError,
+    compute_expiry_ms,
     load_configurations,
     read_receipts,
     trust_configuration,
@@ -74,17 +78,34 @@ def test_an_altered_or_skipped_configuration_is_refused():
             add_proofs(Genesis.load(SAMPLE / "genesis.json"), invalid)
 
 
+def run_in_directory(directory, command):
+    arguments = [os.environ["DELMORA_BINARY"], *command.split()]
+    return subprocess.check_output(arguments, cwd=directory, stdin=subprocess.DEVNULL, text=True)
+
+
+def apply_change(directory, number, operations):
+    run_command = partial(run_in_directory, directory)
+    description = run_command(f"configuration propose {operations} --config bank.toml")
+    options = f"--change-hash {description.split('change_hash')[1].split()[0]} --key-file validator-key.json"
+    run_command(f"configuration approve change-{number}.json {options} --config bank.toml")
+    run_command(f"configuration submit change-{number}.json change-{number}.approval-0.json --config bank.toml")
+
+
+def test_submissions_wait_for_the_proof_of_the_switch(version_1_network, tmp_path):
+    network, statuses = version_1_network, set()
+    fields = {"debtor_member": 0, "creditor_member": 0, "amount_minor": 1, "currency": "EUR"}
+    with network.create_client() as client, ThreadPoolExecutor() as executor:
+        switch = executor.submit(apply_change, tmp_path, 1, "--protocol-version 2")
+        while not switch.done():
+            transfer = Transfer(expires_at_ms=compute_expiry_ms(network.genesis, datetime.now(UTC)), **fields)
+            statuses.add(client.submit_transfers([network.sign_transfer(transfer)])[0].status)
+        switch.result()
+    assert statuses == {Status.FINALIZED}
+
+
 def test_client_follows_an_upgrade_a_new_key_and_a_new_validator(version_1_network, tmp_path):
     binary, config_path = os.environ["DELMORA_BINARY"], tmp_path / "bank.toml"
-
-    def run_command(command):
-        return subprocess.check_output([binary, *command.split()], cwd=tmp_path, stdin=subprocess.DEVNULL, text=True)
-
-    def apply_change(number, operations):
-        description = run_command(f"configuration propose {operations} --config bank.toml")
-        options = f"--change-hash {description.split('change_hash')[1].split()[0]} --key-file validator-key.json"
-        run_command(f"configuration approve change-{number}.json {options} --config bank.toml")
-        run_command(f"configuration submit change-{number}.json change-{number}.approval-0.json --config bank.toml")
+    run_command = partial(run_in_directory, tmp_path)
 
     def build_transfer():
         return Transfer(debtor_member=0, creditor_member=0, amount_minor=1, currency="EUR")
@@ -92,7 +113,7 @@ def test_client_follows_an_upgrade_a_new_key_and_a_new_validator(version_1_netwo
     paid, unsent = (version_1_network.sign_transfer(build_transfer()) for _ in range(2))
     with version_1_network.create_client() as client:
         client.submit_transfers([paid])
-    apply_change(1, "--protocol-version 2")
+    apply_change(tmp_path, 1, "--protocol-version 2")
     with socket.create_server(("127.0.0.1", 0)) as peer, socket.create_server(("127.0.0.1", 0)) as api:
         peer_address, api_address = (f"127.0.0.1:{server.getsockname()[1]}" for server in (peer, api))
     run_command("keygen member --id 0 --key-file new-key.json --exchange-dir new")
@@ -113,7 +134,7 @@ def test_client_follows_an_upgrade_a_new_key_and_a_new_validator(version_1_netwo
     with subprocess.Popen([binary, "validator", "--config", "joining.toml"], cwd=tmp_path) as process:
         try:
             entries = f"--set-member-key new/members/0.json --add-validator exchange/validators/{key}.json"
-            apply_change(2, f"{entries} --remove-validator 0")
+            apply_change(tmp_path, 2, f"{entries} --remove-validator 0")
             config_path.write_text(f"""
                 genesis_file = "genesis.json"
                 key_file = "new-key.json"

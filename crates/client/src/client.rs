@@ -108,8 +108,8 @@ impl Client {
         check_date(date_ms)?;
         let mut configuration = self.get_configuration();
         if configuration.get_protocol_version() == 1 {
-            configuration = self.fetch_configuration().await?;
-            self.confirm_protocol_version(&configuration).await?;
+            self.fetch_configuration().await?;
+            configuration = self.wait_for_upgrade_proof().await?;
         }
         Ok(compute_dated_deadline_ms(
             date_ms,

@@ -6,10 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use delmora_types::api::{EvidenceVerifier, TransferResult, TransferStatus};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Configuration, Slot};
+use futures_util::future::select_all;
+use tokio::time::{sleep, timeout};
 
 use crate::configuration::SYNCHRONIZATION_INTERVAL;
 use crate::error::RequestError;
 use crate::failover::EndpointIndex;
+use crate::governance::POLL_INTERVAL;
 use crate::governance::effect::list_configurations;
 use crate::pool::Pool;
 use crate::slots::{request_anchor_header, request_slot_proof};
@@ -91,19 +94,50 @@ pub(crate) async fn remove_unconfirmed_absences(
 }
 
 impl Client {
-    /// Fails if `configuration` has protocol version 1, unless a current slot proves that the chain still does.
+    /// Returns a configuration of the chain's protocol version. While version 1 is the latest known one, it needs
+    /// a current slot of that version, or waits up to `read_timeout` for the proof that follows a switch by one window.
+    pub async fn wait_for_upgrade_proof(&self) -> Result<Configuration, Error> {
+        let known = self.get_configuration();
+        if known.get_protocol_version() > 1
+            || self.fetch_current_hash().await?.1 == known.get_hash()
+        {
+            return Ok(known);
+        }
+        // Each endpoint has its own loop, so a hung one delays no other, and a slow one has the whole timeout.
+        let poll_endpoint = |endpoint| {
+            Box::pin(async move {
+                while self.get_configuration().get_protocol_version() == 1 {
+                    if let Err(error) = self.pool.update_configuration(endpoint).await {
+                        self.pool.record_failure(endpoint, &error);
+                    }
+                    sleep(POLL_INTERVAL).await;
+                }
+            })
+        };
+        let polls = select_all((0..self.pool.connections.len()).map(poll_endpoint));
+        match timeout(self.pool.read_timeout, polls).await {
+            Ok(_) => Ok(self.get_configuration()),
+            Err(_) => Err(Error::Unavailable {
+                last_failure: "the network has left protocol version 1, and no listed validator had served the proof of that change".into(),
+            }),
+        }
+    }
+
+    /// Like [`Self::wait_for_upgrade_proof`], and fails unless the chain has the window of `configuration`.
     /// A withheld proof of the upgrade would hide the network's statements and its window.
     pub async fn confirm_protocol_version(
         &self,
         configuration: &Configuration,
     ) -> Result<(), Error> {
-        if configuration.get_protocol_version() > 1
-            || self.fetch_current_hash().await?.1 == configuration.get_hash()
-        {
+        let [assumed_ms, window_ms] = [configuration, &self.wait_for_upgrade_proof().await?]
+            .map(|configuration| configuration.get_parameters().get_deduplication_window_ms());
+        if assumed_ms == window_ms {
             return Ok(());
         }
         Err(Error::Unavailable {
-            last_failure: "the network has left protocol version 1, and no listed validator had served the proof of that change".into(),
+            last_failure: format!(
+                "the network has left protocol version 1, and deduplication_window_ms changed from {assumed_ms} to {window_ms} after the deadlines were computed"
+            ),
         })
     }
 }

@@ -28,7 +28,7 @@ use crate::failover::{EndpointIndex, Failure};
 use crate::slots::request_slot_proof;
 use crate::{Client, Error};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The consecutive polls in which a record must be refused. The first refusal may be due to a
 /// record that was executed after the status.
 const REFUSED_POLL_COUNT: u32 = 2;

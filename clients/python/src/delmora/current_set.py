@@ -4,6 +4,7 @@ An absence certificate has no time, so f + 1 keys of an ended set can forge one.
 """
 
 import json
+import time
 from contextlib import suppress
 
 from .certificate import verify_chain_proof
@@ -17,6 +18,7 @@ from .receipt import read_slot_proof
 from .response import Answer, Status
 from .tip import fetch_stated_slot
 
+UPGRADE_POLL_INTERVAL_S = 0.5
 UNCONFIRMED_EXPIRY = (
     "a validator states the expiry, but proves no block of the last minute; "
     "the chain is halted, it lags, or this clock is ahead"
@@ -75,7 +77,10 @@ def remove_unconfirmed_absences(
 
 
 def confirm_protocol_version(pool: Pool) -> None:
-    """Require a recent slot of protocol version 1 if no later one is known: a withheld upgrade hides the window."""
+    """Wait for a recent slot of protocol version 1 or the proof of a later one: a withheld upgrade hides the window.
+
+    That proof follows the switch by one window of slots.
+    """
 
     def fetch_version_1_time(endpoint: int) -> int:
         slot = fetch_stated_slot(pool, endpoint, pool.silence_timeout_s)
@@ -85,7 +90,11 @@ def confirm_protocol_version(pool: Pool) -> None:
         verify_slot_proof(pool.genesis, header, certificate, execution)
         return header.timestamp_ms if execution[0] == ProofType.ATTESTATION else 0
 
-    if pool.genesis.configuration.protocol_version > 1:
-        return
-    if find_highest(pool, fetch_version_1_time) < get_time_ms() - 1000 * SYNCHRONIZATION_INTERVAL_S:
-        raise UnavailableError("no validator proves an upgrade, or a slot of protocol version 1 from the last minute")
+    deadline = time.monotonic() + pool.timeout_s
+    while pool.genesis.configuration.protocol_version == 1:
+        if find_highest(pool, fetch_version_1_time) >= get_time_ms() - 1000 * SYNCHRONIZATION_INTERVAL_S:
+            return
+        if time.monotonic() >= deadline:
+            raise UnavailableError("no validator proves an upgrade, or a slot of protocol version 1 in the last minute")
+        time.sleep(UPGRADE_POLL_INTERVAL_S)
+        find_highest(pool, pool.update_configuration)

@@ -431,3 +431,18 @@ fn a_new_batch_is_not_sent_without_the_proof_of_the_switch() {
     assert_eq!(output.status.code(), Some(3), "{stderr}");
     assert!(stderr.contains("has left protocol version 1"), "{stderr}");
 }
+
+#[test]
+fn submissions_wait_for_the_proof_of_the_switch() {
+    let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
+    let (path, date) = (network.directory.path(), jiff::Timestamp::now());
+    std::thread::scope(|scope| {
+        let switch = scope.spawn(|| network.switch_to_version_2());
+        for index in (0..).take_while(|_| !switch.is_finished()) {
+            let submit = format!(
+                "transfer submit --id INV-{index}X --to 1 --amount 1 --currency EUR --date {date} --config member.toml"
+            );
+            assert_prints(path, &submit, ": finalized in slot");
+        }
+    });
+}
