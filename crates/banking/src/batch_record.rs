@@ -22,12 +22,15 @@ use crate::submit::SubmitOptions;
 
 const ID_BYTES: usize = 16;
 const ENTRY_BYTES: usize = ID_BYTES + size_of::<u64>();
+/// The `date_ms` of a row that protocol version 1 paid without a record. That version forgets no id, so
+/// any date is valid. Such a row reveals an edit, but does not show that the record has the whole batch.
+const UNRECORDED_DATE_MS: u64 = u64::MAX;
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) const EDIT_REMEDY: &str = "an edited row would be paid beside its original. Nothing was sent; put only the rows that expired or were never submitted into a file with a new --batch-id";
 
 /// The latest date under which an id was sent.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum RecordedDate {
     Exactly(u64),
     /// A record of version 1 has no dates, but no row is sent before its date.
@@ -139,10 +142,13 @@ impl<'a> BatchRecord<'a> {
         Ok(())
     }
 
-    /// For a file with new rows, fails if the record lacks one of `paid_rows`, which protocol version 1
-    /// paid. That version has no statements, so only the record can show the batch's other rows.
+    /// For a file with new rows, fails if one of `paid_rows`, which protocol version 1 paid, was sent without
+    /// this record. That version has no statements, so only the record can show the batch's other rows.
     pub fn check_version_1_rows(&self, paid_rows: &[&Row]) -> Result<()> {
-        let unrecorded = paid_rows.iter().filter(|row| !self.contains_id(row));
+        let unrecorded = paid_rows.iter().filter(|row| {
+            (self.dates.get(&row.get_key().id))
+                .is_none_or(|date| *date == RecordedDate::Exactly(UNRECORDED_DATE_MS))
+        });
         if let Some(line) = unrecorded.map(|row| row.line).min() {
             bail!(InvalidInput(format!(
                 "the file has new rows, and line {line} was paid under --batch-id {:?} in protocol version 1, whose batches cannot be listed: {EDIT_REMEDY}",
@@ -152,13 +158,22 @@ impl<'a> BatchRecord<'a> {
         Ok(())
     }
 
-    /// Durably adds `rows`, which are paid or about to be sent.
-    pub fn append_rows(mut self, rows: &[&Row], get_date_ms: fn(&Row) -> u64) -> Result<()> {
+    /// Durably adds `rows`, which are about to be sent.
+    pub fn append_rows(self, rows: &[&Row]) -> Result<()> {
+        self.append_entries(rows, |row| row.date_ms.unwrap_or(0))
+    }
+
+    /// Durably adds those of `paid_rows`, which protocol version 1 paid, that the record lacks.
+    pub fn append_version_1_rows(self, mut paid_rows: Vec<&Row>) -> Result<()> {
+        paid_rows.retain(|row| !self.contains_id(row));
+        self.append_entries(&paid_rows, |_| UNRECORDED_DATE_MS)
+    }
+
+    fn append_entries(mut self, rows: &[&Row], get_date_ms: fn(&Row) -> u64) -> Result<()> {
         let mut bytes = Vec::new();
         for row in rows {
             let (id, date_ms) = (row.get_key().id, get_date_ms(row));
-            if !matches!(self.dates.get(&id), Some(RecordedDate::Exactly(recorded_ms)) if *recorded_ms == date_ms)
-            {
+            if self.dates.get(&id) != Some(&RecordedDate::Exactly(date_ms)) {
                 bytes.extend(id.into_iter().chain(date_ms.to_be_bytes()));
             }
         }

@@ -51,9 +51,8 @@ pub(crate) async fn select_payable_rows<'a>(
             check_paid_batch(client, batch_id, rows, options).await?;
         }
         match checked.version_1_rows.len() == rows.len() {
-            // Protocol version 1 forgets no id, so these rows are valid under any date.
-            true => record.append_rows(&checked.version_1_rows, |_| u64::MAX),
-            false => record.append_rows(&payable_rows, |row| row.date_ms.unwrap_or(0)),
+            true => record.append_version_1_rows(checked.version_1_rows),
+            false => record.append_rows(&payable_rows),
         }
         .with_context(OutcomeOpen::before_sending)?;
     }

@@ -388,15 +388,19 @@ fn an_edited_batch_of_version_1_is_refused_without_a_record() {
     assert_prints(path, &submit, "finalized: 2");
     // Release 0.1.0 wrote no record.
     fs::remove_dir_all(path.join("member-state")).unwrap();
+    let submit_recorded = submit.replace("salaries", "recorded");
+    assert_prints(path, &submit_recorded, "finalized: 2");
     network.switch_to_version_2();
-    for _ in 0..2 {
+    for paid_rows in ["", "1,20,EUR\n", "1,20,EUR\n"] {
         write_batch("1,21,EUR\n");
         assert_fails_with(path, &submit, "an edited row");
-        write_batch("1,20,EUR\n");
-        assert_prints(path, &submit, "already_finalized: 2");
+        write_batch(paid_rows);
+        assert_prints(path, &submit, "already_finalized");
     }
+    assert_prints(path, &submit_recorded, "already_finalized: 2");
     write_batch("1,20,EUR\n1,30,EUR\n");
-    assert_prints(path, &submit, "finalized: 1");
+    assert_fails_with(path, &submit, "an edited row");
+    assert_prints(path, &submit_recorded, "finalized: 1");
 }
 
 #[test]
