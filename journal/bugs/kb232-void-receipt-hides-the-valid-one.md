@@ -6,6 +6,11 @@
 
 **Fix.** It is identified by its body and its block. A new receipt gets its anchor even if the file has one of that slot number.
 
-**Test.** `a_receipt_of_another_block_is_appended_once`.
+`verify --receipts` still accepted the void receipt, whose signatures are valid, and listed its slot. With `--config` it now fetches the outcomes root of every receipt's slot, which commits to the slot's transfers.
+A receipt with another root is not counted, and is an error unless the file has a confirmed one of that payment. Offline, two slots of one payment are an error. Taking the later one was rejected: nothing in the file proves it.
 
-**Limit.** The void receipt has valid signatures, so `verify --receipts` accepts it. If the file has both, it counts one payment and names both slots, but `--output` lists only the first, so the tester's script still fails. `transfer status` shows whether the row is paid.
+**Tests.** `a_receipt_of_another_block_is_appended_once`, `a_void_receipt_is_refused_unless_the_file_has_its_replacement`. The tester's script passes.
+
+**Cost.** With `--config` the command needs a validator, and one request for each slot. It holds the file's transfers in memory.
+
+**Limit.** A file with only the void receipt has the same bytes before and after the override, so no offline check can refuse it. A Byzantine validator that kept the void slot's proof can also still serve it, to any command: a quorum signed both blocks, which is outside the fault model.

@@ -22,7 +22,7 @@ pub use self::live::{
     ValidatorCheck, compare_validators, confirm_chain_hashes, confirm_outcomes_roots,
 };
 pub use self::proof_rebuild::rebuild_proofs;
-pub use self::receipts::{ReceiptReport, verify_receipts};
+pub use self::receipts::{ReceiptReport, confirm_receipts, verify_receipts};
 use self::source::{Item, Source};
 pub use self::statement::{PaymentStatus, StatementReport, is_statement_file, verify_statement};
 use crate::anchors::verify_anchors;

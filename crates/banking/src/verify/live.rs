@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use delmora_client::Error;
 use delmora_types::api::Status;
 use delmora_types::{Hash, Slot, ValidatorIndex};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, ready};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::network::Network;
@@ -107,22 +107,36 @@ pub async fn confirm_outcomes_roots(
     network: &Network,
     outcomes_roots: BTreeSet<(Slot, Hash)>,
 ) -> Result<()> {
+    let differing_roots = fetch_differing_roots(network, outcomes_roots).await?;
+    if let Some(((slot, stated), proved)) = differing_roots.first_key_value() {
+        bail!(
+            "the proof of slot {slot} is FALSE: it states the outcomes root {stated}, but the validators attest {proved}"
+        );
+    }
+    Ok(())
+}
+
+/// Returns those of `outcomes_roots` for whose slot the validators prove another root, each with that root.
+pub(super) async fn fetch_differing_roots(
+    network: &Network,
+    outcomes_roots: BTreeSet<(Slot, Hash)>,
+) -> Result<BTreeMap<(Slot, Hash), Hash>> {
     if outcomes_roots.is_empty() {
-        return Ok(());
+        return Ok(BTreeMap::new());
     }
     let client = &network.start_client()?;
     // Unlike an anchor, an attestation has only `f + 1` signatures, which must be of the latest set.
     client.fetch_configuration().await?;
-    let confirm_root = |(slot, stated): (Slot, Hash)| async move {
-        let proved = client.fetch_outcomes_root(slot).await?;
-        ensure!(
-            proved == stated,
-            "the proof of slot {slot} is FALSE: it states the outcomes root {stated}, but the validators attest {proved}"
-        );
-        Ok(())
+    let fetch_root = |(slot, stated): (Slot, Hash)| async move {
+        let proved = client.fetch_outcomes_root(slot).await;
+        Ok((
+            (slot, stated),
+            proved.with_context(|| format!("slot {slot}"))?,
+        ))
     };
-    (stream::iter(outcomes_roots).map(confirm_root))
+    (stream::iter(outcomes_roots).map(fetch_root))
         .buffer_unordered(CONCURRENT_REQUEST_COUNT)
+        .try_filter(|((_, stated), proved)| ready(stated != proved))
         .try_collect()
         .await
 }

@@ -1,4 +1,4 @@
-//! Verifies a receipts file offline.
+//! Verifies a receipts file, offline or against the chain.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::File;
@@ -7,14 +7,18 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use delmora_client::ProofVerifier;
-use delmora_types::{Fingerprints, GenesisVerifier, Transfer, Verifier, print_diagnostic};
+use delmora_types::{Fingerprints, GenesisVerifier, Hash, Slot, Transfer, Verifier};
 
+use super::live::fetch_differing_roots;
 use crate::amount::Totals;
 use crate::anchors::verify_anchors;
 use crate::carried_proofs::add_carried_proofs;
 use crate::export::{ExportFormat, write_csv_rows};
+use crate::network::Network;
 use crate::receipt_file::{ABSENT_SIGNATURE, StoredLine, StoredReceipt, iter_complete_lines};
 use crate::results::{MAX_LISTED_ROW_COUNT, describe_content, describe_key};
+
+type Fingerprint = [u8; 16];
 
 /// What a receipts file proves.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -23,12 +27,31 @@ pub struct ReceiptReport {
     pub transfer_count: u64,
     /// The number of receipts that repeat one of them.
     pub repeat_count: u64,
+    /// The number of void receipts, each of which has a valid replacement.
+    pub void_count: usize,
     /// The number of other transfers, whose version 1 receipts prove only their inclusion.
     pub inclusion_only_count: usize,
     /// The sum of the distinct payments.
     pub totals: Totals,
     /// Descriptions of the first payments.
     pub details: Vec<String>,
+}
+
+/// What one verified receipt states.
+struct ProvedPayment {
+    transfer: Transfer,
+    /// The exact and the undated fingerprint of `transfer`.
+    fingerprints: (Fingerprint, Fingerprint),
+    slot: Slot,
+    timestamp_ms: u64,
+    outcomes_root: Hash,
+}
+
+/// The verified content of a receipts file.
+struct VerifiedFile {
+    payments: Vec<ProvedPayment>,
+    /// The undated fingerprints of the transfers with version 1 receipts.
+    included: HashSet<Fingerprint>,
 }
 
 /// Returns whether the signature is valid in any known configuration. `key_verifiers` caches those by number.
@@ -45,18 +68,88 @@ fn is_signed_by_debtor(
     Ok((key_verifiers.iter().rev()).any(|keys| keys.verify_batch(&[], &[transfer.as_ref()])))
 }
 
-/// Verifies every line of a receipts file, and lists each payment once in `listing`, as CSV.
+/// Verifies every line of a receipts file offline, and lists each payment once in `listing`, as CSV.
 pub fn verify_receipts(
     verifier: &ProofVerifier,
     path: &Path,
+    listing: Option<&mut dyn Write>,
+) -> Result<ReceiptReport> {
+    build_report(verify_file(verifier, path)?, listing)
+}
+
+/// Like [`verify_receipts`], and requires a receipt of each payment whose slot has the same outcomes in the
+/// chain of `network`. A receipt of a slot that an override gave up is void, although its signatures are valid.
+pub async fn confirm_receipts(
+    network: &Network,
+    path: &Path,
+    listing: Option<&mut dyn Write>,
+) -> Result<ReceiptReport> {
+    let mut file = verify_file(&network.verifier.create_file_verifier(), path)?;
+    let get_root = |payment: &ProvedPayment| (payment.slot, payment.outcomes_root);
+    let void_roots = (fetch_differing_roots(network, file.payments.iter().map(get_root).collect()).await)
+        .context("validators did not confirm the slots of its receipts; --genesis verifies only their signatures, offline")?;
+    let is_void = |payment: &mut ProvedPayment| void_roots.contains_key(&get_root(payment));
+    let void_payments = Vec::from_iter(file.payments.extract_if(.., is_void));
+    let confirmed: HashSet<_> = file
+        .payments
+        .iter()
+        .map(|payment| payment.fingerprints)
+        .collect();
+    for payment in &void_payments {
+        ensure!(
+            confirmed.contains(&payment.fingerprints),
+            "the receipt of {} is VOID: the chain has other outcomes in slot {}. `delmora transfer status FILE --receipts FILE` shows which transfers took effect, and adds their receipts",
+            describe_key(payment.transfer.as_ref().get_key()),
+            payment.slot
+        );
+    }
+    Ok(ReceiptReport {
+        void_count: void_payments.len(),
+        ..build_report(file, listing)?
+    })
+}
+
+fn build_report(
+    mut file: VerifiedFile,
     mut listing: Option<&mut dyn Write>,
 ) -> Result<ReceiptReport> {
     listing
         .as_mut()
         .map(|listing| listing.write_all(ExportFormat::Csv.get_output_kind().prefix.as_bytes()))
         .transpose()?;
-    let mut report = ReceiptReport::default();
-    let (mut applied, mut included) = (HashMap::new(), HashSet::new());
+    let (mut report, mut slots) = (ReceiptReport::default(), HashMap::new());
+    for payment in file.payments {
+        let (transfer, slot) = (payment.transfer.as_ref(), payment.slot);
+        if let Some(other_slot) = slots.insert(payment.fingerprints, slot) {
+            ensure!(
+                other_slot == slot,
+                "{} has receipts of slots {other_slot} and {slot}, so one is void; pass --config, so that validators confirm the other. `delmora transfer status FILE --receipts NEW_FILE` saves only valid receipts",
+                describe_key(transfer.get_key())
+            );
+            report.repeat_count += 1;
+            continue;
+        }
+        file.included.remove(&payment.fingerprints.1);
+        report.transfer_count += 1;
+        report.totals.add_transfer(transfer);
+        if report.details.len() < MAX_LISTED_ROW_COUNT {
+            let (key, content) = (describe_key(transfer.get_key()), describe_content(transfer));
+            report
+                .details
+                .push(format!("{key} in slot {slot}: {content}"));
+        }
+        if let Some(listing) = &mut listing {
+            let mut row = Vec::new();
+            write_csv_rows(slot, payment.timestamp_ms, None, [transfer], &mut row)?;
+            listing.write_all(&row)?;
+        }
+    }
+    report.inclusion_only_count = file.included.len();
+    Ok(report)
+}
+
+fn verify_file(verifier: &ProofVerifier, path: &Path) -> Result<VerifiedFile> {
+    let (mut payments, mut included) = (Vec::new(), HashSet::new());
     let mut verify_receipt = |(transfer, receipt): (Transfer, StoredReceipt)| {
         let Fingerprints { exact, undated } = Fingerprints::compute(transfer.as_ref());
         let receipt = match receipt {
@@ -75,39 +168,13 @@ pub fn verify_receipts(
             }
         };
         verifier.verify_receipt(&transfer, &receipt)?;
-        let block = (receipt.header.slot, receipt.certificate.block_hash);
-        if let Some(earlier_block) = applied.insert((exact, undated), block) {
-            if earlier_block != block {
-                print_diagnostic!(
-                    "{} in slot {} was also in slot {}, so one of these blocks is void; `delmora transfer status` shows the valid slot",
-                    describe_key(transfer.as_ref().get_key()),
-                    block.0,
-                    earlier_block.0
-                );
-            }
-            report.repeat_count += 1;
-            return Ok(());
-        }
-        let transfer = transfer.as_ref();
-        report.transfer_count += 1;
-        report.totals.add_transfer(transfer);
-        if report.details.len() < MAX_LISTED_ROW_COUNT {
-            let (key, content) = (describe_key(transfer.get_key()), describe_content(transfer));
-            report
-                .details
-                .push(format!("{key} in slot {}: {content}", receipt.header.slot));
-        }
-        if let Some(listing) = &mut listing {
-            let mut row = Vec::new();
-            write_csv_rows(
-                receipt.header.slot,
-                receipt.header.timestamp_ms,
-                None,
-                [transfer],
-                &mut row,
-            )?;
-            listing.write_all(&row)?;
-        }
+        payments.push(ProvedPayment {
+            transfer,
+            fingerprints: (exact, undated),
+            slot: receipt.header.slot,
+            timestamp_ms: receipt.header.timestamp_ms,
+            outcomes_root: *receipt.get_outcomes_root(),
+        });
         anyhow::Ok(())
     };
     let mut anchored_hashes = BTreeSet::new();
@@ -133,7 +200,7 @@ pub fn verify_receipts(
         verify_line(number, &line).with_context(|| format!("line {number}"))?;
     }
     ensure!(
-        applied.len() + included.len() > 0,
+        payments.len() + included.len() > 0,
         "the file has no receipts"
     );
     if let Some(number) = false_signature_line {
@@ -142,9 +209,5 @@ pub fn verify_receipts(
         );
     }
     verifier.confirm_hashes(&anchored_hashes);
-    for (_, undated) in applied.keys() {
-        included.remove(undated);
-    }
-    report.inclusion_only_count = included.len();
-    Ok(report)
+    Ok(VerifiedFile { payments, included })
 }

@@ -4,10 +4,13 @@ use std::time::Duration;
 use delmora_banking::results::{ResultPaths, ResultWriter, RowStatus, Summary};
 use delmora_banking::status::look_up_rows;
 use delmora_banking::submit::{SubmitOptions, submit_rows};
-use delmora_banking::verify::verify_receipts;
+use delmora_banking::verify::{confirm_receipts, verify_receipts};
 use delmora_client::mock::Behavior;
 use delmora_client::{Lookup, sign_transfer};
-use delmora_types::{ReceiptBuilder, Slot};
+use delmora_types::{
+    Batch, Block, FinalizedBlock, Manifest, MemoryLedger, ReceiptBuilder, Slot, ValidatorIndex,
+    build_commit_message,
+};
 
 use super::*;
 
@@ -492,4 +495,62 @@ async fn only_the_applied_body_of_an_id_has_a_valid_receipt() {
     assert_eq!(verify_transfer(0).unwrap().transfer_count, 1);
     let error = format!("{:#}", verify_transfer(1).unwrap_err());
     assert!(error.contains("did not apply this transfer"), "{error}");
+}
+
+#[tokio::test]
+async fn a_void_receipt_is_refused_unless_the_file_has_its_replacement() {
+    let (mock, network) = start_network().await;
+    let genesis = &mock.keys.genesis;
+    let rows = parse_text(genesis, "id,creditor_member,amount,currency\nA,1,5,EUR").rows;
+    let body = rows[0].unsigned.as_ref().to_body();
+    let transfers = [sign_transfer(body, genesis, &network.member_keys[0].secret_key).unwrap()];
+    mock.wait_for_block(Slot(1)).await;
+    let valid_block = mock.finalize_transfers(&transfers).await;
+
+    // A quorum certified another block for slot 1, as before an override.
+    let (batch, network_id) = (
+        Batch::from_transfers(&transfers).unwrap(),
+        genesis.get_network_id(),
+    );
+    let digests = vec![batch.get_digest()];
+    let manifest = Manifest::new(
+        Slot(1),
+        ValidatorIndex(0),
+        valid_block.block.get_header().timestamp_ms,
+        network_id,
+        digests,
+    )
+    .unwrap();
+    let (mut fork, block_hash) = (mock.certify_fork_of_first_slot(), manifest.get_block_hash());
+    let message = build_commit_message(&network_id, Slot(1), fork.certificate.view, &block_hash);
+    fork.block = Block::new(manifest, vec![batch]).unwrap();
+    fork.certificate.block_hash = block_hash;
+    fork.certificate.signatures = mock.keys.sign_message(&message, genesis.get_quorum());
+    let void_block = MemoryLedger::new(genesis).append_block(fork);
+
+    let [void_line, valid_line] = [&void_block, &valid_block].map(|block: &FinalizedBlock| {
+        let paths = ReceiptBuilder::new(block).build_paths(0).unwrap();
+        let receipt = paths.into_receipt(mock.keys.prove_slot(block));
+        serde_json::json!({"version": 2, "transfer": transfers[0], "receipt": receipt}).to_string()
+    });
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, &void_line).unwrap();
+    let error = confirm_receipts(&network, file.path(), None)
+        .await
+        .unwrap_err();
+    assert!(error.to_string().contains("is VOID"), "{error:#}");
+    for text in [
+        format!("{void_line}\n{valid_line}"),
+        format!("{valid_line}\n{void_line}"),
+    ] {
+        std::fs::write(&file, text).unwrap();
+        let mut listing = Vec::new();
+        let report = (confirm_receipts(&network, file.path(), Some(&mut listing)).await).unwrap();
+        assert_eq!((report.transfer_count, report.void_count), (1, 1));
+        let lines = str::from_utf8(&listing).unwrap().lines().skip(1);
+        let slots = Vec::from_iter(lines.filter_map(|line| line.split(',').next()));
+        assert_eq!(slots, [valid_block.link.slot.to_string()]);
+        let error = verify_receipts(&create_verifier(genesis), file.path(), None).unwrap_err();
+        assert!(error.to_string().contains("so one is void"), "{error:#}");
+    }
 }

@@ -11,8 +11,8 @@ use delmora_banking::input::TransferFile;
 use delmora_banking::output::OutputFile;
 use delmora_banking::verify::{
     AuditOptions, PaymentStatus, ValidatorCheck, audit_chains, compare_validators,
-    confirm_chain_hashes, confirm_outcomes_roots, is_empty_export, is_statement_file,
-    verify_receipts, verify_statement,
+    confirm_chain_hashes, confirm_outcomes_roots, confirm_receipts, is_empty_export,
+    is_statement_file, verify_receipts, verify_statement,
 };
 use delmora_client::ProofVerifier;
 use delmora_types::{print_diagnostic, print_line};
@@ -25,7 +25,7 @@ pub struct Arguments {
     /// Data directories, JSON Lines exports and statements to verify offline. With none, running validators are compared.
     #[arg(group = "offline")]
     paths: Vec<PathBuf>,
-    /// Verifies a file from `delmora transfer submit --receipts` offline.
+    /// Verifies a file from `delmora transfer submit --receipts`. With --config, validators also confirm that no receipt is void.
     #[arg(long, value_name = "FILE", group = "offline")]
     receipts: Option<PathBuf>,
     /// Lists every payment that --receipts proves in this CSV file.
@@ -242,9 +242,16 @@ fn print_receipt_report(files: &FileVerifier, path: &Path, output: Option<&Path>
     let create_file = |path| OutputFile::create(path, ExportFormat::Csv.get_output_kind());
     let mut output = output.map(create_file).transpose()?;
     let listing = output.as_mut().map(|file| file as &mut dyn Write);
-    let report = verify_receipts(&files.verifier, path, listing)
-        .and_then(|report| files.confirm_ended_sets().map(|()| report))
-        .with_context(|| path.display().to_string())?;
+    let network = &files.offline.network;
+    let report = match network.config {
+        Some(_) => run_until_interrupt(
+            confirm_receipts(&network.load_network()?, path, listing),
+            "interrupted",
+        ),
+        None => verify_receipts(&files.verifier, path, listing)
+            .and_then(|report| files.confirm_ended_sets().map(|()| report)),
+    }
+    .with_context(|| path.display().to_string())?;
     output.map(OutputFile::commit).transpose()?;
     report.details.iter().for_each(|line| print_line!("{line}"));
     let unlisted_count = report.transfer_count - report.details.len() as u64;
@@ -253,6 +260,9 @@ fn print_receipt_report(files: &FileVerifier, path: &Path, output: Option<&Path>
     }
     if report.repeat_count > 0 {
         print_line!("repeated lines, not counted: {}", report.repeat_count);
+    }
+    if report.void_count > 0 {
+        print_line!("replaced void receipts, not counted: {}", report.void_count);
     }
     if report.transfer_count > 0 {
         print_line!("total: {}", report.totals);
