@@ -24,6 +24,8 @@ pub(crate) async fn select_payable_rows<'a>(
     options: &SubmitOptions,
     writer: &mut ResultWriter,
 ) -> Result<Vec<&'a Row>> {
+    // It may add the proof of a switch, which the checks need. Paid rows are reported without it.
+    let confirmation = (client.confirm_protocol_version(&client.get_configuration())).await;
     let record = match options.batch_id.as_deref() {
         Some(batch_id) => Some(BatchRecord::open(network, batch_id, rows).await?),
         None => None,
@@ -37,13 +39,11 @@ pub(crate) async fn select_payable_rows<'a>(
     let dates = DateRecord::open(network, rows.iter().map(Row::get_key))
         .with_context(OutcomeOpen::before_sending)?;
     let mut renewals = RenewalRecord::open(network).with_context(OutcomeOpen::before_sending)?;
-    let configuration = client.get_configuration();
     let checking = check_rows(client, rows, options, &mut renewals, &dates, writer);
     let checked = checking.await.with_context(OutcomeOpen::before_sending)?;
     let (payable_rows, payments): (Vec<_>, Vec<_>) = checked.payable.into_iter().unzip();
     if !payable_rows.is_empty() {
-        (client.confirm_protocol_version(&configuration).await)
-            .with_context(OutcomeOpen::before_sending)?;
+        confirmation.with_context(OutcomeOpen::before_sending)?;
     }
     if let Some((record, batch_id)) = record.zip(options.batch_id.as_deref()) {
         if !payable_rows.iter().all(|row| record.contains_id(row)) {
