@@ -356,6 +356,18 @@ async fn an_id_that_another_machine_paid_is_refused_beyond_the_horizon() {
     }
 }
 
+#[tokio::test]
+async fn an_unanswered_search_beyond_the_horizon_does_not_prevent_a_payment() {
+    let fixture = Fixture::start_empty(4, SAMPLED_CHAIN_AGE).await;
+    fixture.mock.set_lag_ms(0).await;
+    // Only that search looks up more than 3 keys at once.
+    (0..4).for_each(|index| fixture.mock.set_behavior(index, Behavior::SlowLookups(3)));
+    let text = format!("{HEADER}A,1,5,EUR");
+    let result =
+        tokio::time::timeout(Duration::from_secs(120), fixture.submit_text(&text, 0)).await;
+    assert_counts(&result.unwrap().unwrap(), &[(Finalized, 1)], false);
+}
+
 /// A limit: `journal/bugs/kb5-new-date-beyond-the-horizon.md`.
 #[tokio::test]
 #[should_panic = "the id is paid again"]

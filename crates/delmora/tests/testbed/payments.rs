@@ -222,6 +222,23 @@ fn a_local_failure_or_an_interrupt_leaves_the_outcome_open_and_sends_nothing() {
         }
     }
 
+    fs::write(
+        directory.join("batch.csv"),
+        "creditor_member,amount,currency\n1,5,EUR\n",
+    )
+    .unwrap();
+    let submit = format!("transfer submit batch.csv --date {date} --batch-id=");
+    assert_fails_with(directory, &submit, "an empty --batch-id");
+    let devnet = delmora_client::Devnet::load(directory.join("devnet")).unwrap();
+    let config = format!(
+        "genesis_file = 'devnet/genesis.json'\nstate_directory = 'state'\nendpoints = [{{ validator = 0, url = '{}' }}]",
+        devnet.endpoints[0].url
+    );
+    fs::write(directory.join("keyless.toml"), config).unwrap();
+    let submit = "submit payments.csv --member 0 --config keyless.toml";
+    assert_eq!(get_exit_status(&format!("{submit} --dry-run")), Some(0));
+    assert_eq!(get_exit_status(submit), Some(3));
+
     // Opening the pipe for writing waits until the command reads its input, which then never ends.
     let pipe_path = directory.join("pipe.csv");
     assert!(
