@@ -139,10 +139,10 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
         } else if is_value_short
             && record.len() == named_count
             && !source.ends_with(['\n', '"'])
-            && (last_column == Some(Column::Date) || collector.options.control_sum.is_none())
+            && (last_column != Some(Column::Amount) || collector.options.control_sum.is_none())
         {
             Err(format!(
-                "the file may be truncated: it ends without a newline in {last_value:?}, which has fewer digits than expected; if it is complete, add a final newline"
+                "the file may be truncated: it ends without a newline in {last_value:?}, which looks like the start of a longer value; if it is complete, add a final newline"
             ))
         } else {
             let values = values.iter().flatten();

@@ -115,6 +115,38 @@ fn a_cut_in_the_last_amount_is_refused_only_with_evidence() {
     }
 }
 
+#[test]
+fn a_cut_in_the_last_uuid_or_iban_is_refused_if_the_other_rows_have_whole_ones() {
+    for (names, first, last) in [
+        (
+            "remittance,id",
+            "5f0c1a52-7d3b-4c1e-9a64-0b8d2f7e6c11",
+            "a3b19c70-2e4d-4f58-8b06-c91d7e5a3f42",
+        ),
+        (
+            "id,creditor_account",
+            "DE02120300000000202051",
+            "FR76 3000 6000 0112 3456 7890 189",
+        ),
+    ] {
+        let format_file = |first: &str, last: &str| {
+            format!("creditor_member,currency,amount,{names}\n1,EUR,5,A,{first}\n1,EUR,5,B,{last}")
+        };
+        for length in 4..last.len() {
+            assert_refused(&format_file(first, &last[..length]), "may be truncated");
+        }
+        let prefix = &last[..14];
+        for (first, last) in [
+            (first, last),
+            (first, "INV-2"),
+            ("INV-1", prefix),
+            (first, &format!("{prefix}\n")),
+        ] {
+            parse_amounts(&format_file(first, last)).unwrap();
+        }
+    }
+}
+
 /// An open bug: `journal/bugs/kb11-cut-amount-and-future-date.md`.
 #[test]
 #[should_panic = "the truncated amount is accepted"]
