@@ -12,13 +12,17 @@ A submission reads the record again when it ends as a duplicate, since a concurr
 **Attempt that failed.** A renewal to the very date of a separate payment with equal id and content has that payment's bytes. One version did not renew a row if the date record (KB5) had the new deadline and the renewal record did not, and reported it under its previous date.
 A model tester showed that a file which is first run without `--previous-date`, or with another one, leaves the same records. After an interruption its unsent rows were never sent, and its paid ones exited with 1. The change was reverted.
 
+**When the renewal came first,** its record shows that. Without `--previous-date`, `submit` now neither sends nor confirms a row whose deadline is that of a recorded renewal. It may be either payment, so it is `indeterminate`, and the reason names the step for each.
+A command with `--previous-date` is never affected, so an interrupted renewal is still sent. Tests: `a_recorded_renewal_does_not_confirm_a_separate_payment_with_its_date`, and the model test.
+Cost: a repeat of a renewal must keep that option, and a submission without it reads the whole renewal record.
+
 **Limit: no fix is possible.** A repeated command must confirm its paid rows on any machine, or a job without state could never finish after exit status 3. Let January's row be expired:
 
 | Command | History in which it must confirm | History in which it must not |
 |---|---|---|
 | Renew it to 1 February | This machine sent it with that date and without `--previous-date` | This machine paid February's rent |
 | The same | Another machine ran this command | Another machine paid February's rent |
-| Submit the row dated 1 February | It is January's row under its new date, which the reason of `indeterminate` advises to pass as `--date` | It is February's rent, after January's was renewed to that date |
+| Look up the row dated 1 February, or submit it on a machine without the record | It is January's row under its new date, as the reason of `paid_after_date` advises | It is February's rent, after January's was renewed to that date |
 
 In each line the chain, this machine's files and the command are identical, so any client answers both alike.
 A signed field with the first date would distinguish them, but it changes the body that every stored receipt and the validators of 0.3.1 hash, and the ledger would still skip one of the two as a repeat.

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use delmora_client::{LookupKey, Payment};
-use delmora_types::{Parameters, TransferKey};
+use delmora_types::{MemberId, Parameters, TransferKey};
 
 use crate::input::{Row, compute_expiry_ms};
 use crate::network::Network;
@@ -133,6 +133,30 @@ impl RenewalRecord {
         Ok(expiries_ms.split_off(1))
     }
 
+    /// Returns the earliest previous deadline of each of `rows` whose own expiry is that of a recorded renewal.
+    pub(crate) fn find_previous_deadlines(
+        &self,
+        rows: &[Row],
+    ) -> Result<HashMap<TransferKey, u64>> {
+        let expiries_ms: HashMap<_, _> = (rows.iter())
+            .map(|row| (row.get_key(), row.unsigned.as_ref().get_expires_at_ms()))
+            .collect();
+        let mut deadlines_ms = HashMap::new();
+        for name in self.files.keys() {
+            let Some((debtor_member, previous_ms)) = parse_file_name(name) else {
+                continue;
+            };
+            for (id, renewals_ms) in read_entries(&self.directory.join(name))? {
+                let key = TransferKey { debtor_member, id };
+                if (expiries_ms.get(&key)).is_some_and(|time_ms| renewals_ms.contains(time_ms)) {
+                    let earliest_ms = deadlines_ms.entry(key).or_insert(previous_ms);
+                    *earliest_ms = previous_ms.min(*earliest_ms);
+                }
+            }
+        }
+        Ok(deadlines_ms)
+    }
+
     /// Durably adds the renewals among `payments`, which are about to be sent.
     pub(crate) fn append_payments<'a>(
         mut self,
@@ -159,6 +183,12 @@ impl RenewalRecord {
     }
 }
 
+/// Returns the debtor and the previous deadline.
+fn parse_file_name(name: &str) -> Option<(MemberId, u64)> {
+    let (debtor, deadline_ms) = name.strip_suffix(".v1")?.split_once('-')?;
+    Some((MemberId(debtor.parse().ok()?), deadline_ms.parse().ok()?))
+}
+
 fn read_entries(path: &Path) -> Result<ExpiriesById> {
     let bytes = fs::read(path).with_context(|| describe_failure("read", path))?;
     let mut expiries_ms = HashMap::<_, Vec<_>>::new();
@@ -170,8 +200,6 @@ fn read_entries(path: &Path) -> Result<ExpiriesById> {
 
 #[cfg(test)]
 mod tests {
-    use delmora_types::MemberId;
-
     use super::*;
 
     #[test]

@@ -1,5 +1,7 @@
 //! Decides which rows of a submission are safe to send (`journal/repeated-payments.md`).
 
+use std::collections::HashMap;
+
 use anyhow::{Context, Result};
 use delmora_client::{Client, LookupKey, Payment, PaymentResult, PaymentStatus, check_transfer};
 use delmora_types::clock::get_unix_time_ms;
@@ -13,7 +15,7 @@ use crate::network::Network;
 use crate::range::TimeMs;
 use crate::renewal_record::RenewalRecord;
 use crate::results::{OutcomeOpen, ResultWriter, RowResult, RowStatus};
-use crate::status::{convert_result, has_same_content};
+use crate::status::{compute_date, convert_result, has_same_content};
 use crate::submit::SubmitOptions;
 
 /// Reports the rows that are not to be sent, and returns the others in file order.
@@ -132,6 +134,10 @@ async fn check_rows<'a>(
         }
     }
 
+    let previous_deadlines_ms = match options.previous_date_ms {
+        Some(_) => HashMap::new(),
+        None => renewals.find_previous_deadlines(rows)?,
+    };
     let (mut payable_statuses, mut blocking_line) = (vec![None; due_rows.len()], None);
     let mut checked = CheckedRows {
         payable: Vec::new(),
@@ -141,10 +147,21 @@ async fn check_rows<'a>(
         |index: usize, applied: TransferRef<'_>| has_same_content(due_rows[index], applied);
     let visit_result = |index: usize, result: PaymentResult| {
         let row = due_rows[index];
-        if matches!(
+        let is_payable = matches!(
             result.status,
             PaymentStatus::Unknown | PaymentStatus::Pending
-        ) {
+        );
+        // A separate payment with the id and the date of a renewal would share its transfer.
+        if (is_payable || result.status == PaymentStatus::Finalized)
+            && let Some(previous_ms) = previous_deadlines_ms.get(&row.get_key())
+        {
+            let reason = format!(
+                "this machine renewed its id to this date; if the row is that payment, repeat this command with --previous-date {}; give only a separate payment a new id or --batch-id",
+                compute_date(*previous_ms, parameters)
+            );
+            return writer.write_row(row, RowResult::new(RowStatus::Indeterminate, reason));
+        }
+        if is_payable {
             payable_statuses[index] = Some(result.status);
             return Ok(());
         }

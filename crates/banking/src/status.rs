@@ -134,9 +134,9 @@ fn describe_differences(row: &Row, applied: TransferRef<'_>) -> String {
     differences.join(", ")
 }
 
-/// Returns the date that implies the expiry of `applied`.
-fn compute_date(applied: TransferRef<'_>, parameters: &Parameters) -> TimeMs {
-    TimeMs((applied.get_expires_at_ms()).saturating_sub(compute_expiry_ms(0, 0, parameters)))
+/// Returns the date that implies `expiry_ms`.
+pub(crate) fn compute_date(expiry_ms: u64, parameters: &Parameters) -> TimeMs {
+    TimeMs(expiry_ms.saturating_sub(compute_expiry_ms(0, 0, parameters)))
 }
 
 /// Words the `result` of `payment`. Without its `row`, the reason describes the content that took effect.
@@ -155,7 +155,7 @@ pub(crate) fn convert_result(
         TimeMs(finality.receipt.header.timestamp_ms),
     );
     let expiry_ms = applied.get_expires_at_ms();
-    let describe_date = || compute_date(applied, parameters);
+    let describe_date = || compute_date(expiry_ms, parameters);
     let describe_differences = || {
         row.map(|row| describe_differences(row, applied))
             .unwrap_or_default()
@@ -243,7 +243,10 @@ pub(crate) fn convert_result(
     };
     if !matches!(status, RowStatus::Finalized | RowStatus::Conflict) {
         for other in result.other_uses.iter().map(Transfer::as_ref) {
-            let (content, date) = (describe_content(other), compute_date(other, parameters));
+            let (content, date) = (
+                describe_content(other),
+                compute_date(other.get_expires_at_ms(), parameters),
+            );
             reason += &format!(
                 ". The id also paid {content} under the date {date}; the row is separate only if it is not that payment either"
             );

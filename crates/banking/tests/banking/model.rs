@@ -338,6 +338,23 @@ async fn check_seed(seed: u64) -> (usize, usize) {
             "seed {seed}: {summary}"
         );
 
+        // A separate payment with the date of a paid renewal is not confirmed by it.
+        for date_ms in &model.payments[index].dates_ms[1..] {
+            if paid
+                .iter()
+                .any(|transfer| transfer.0 == get_expiry_ms(date_ms))
+            {
+                let (rows, options) = (
+                    model.parse_rows(amount_minor, *date_ms),
+                    SubmitOptions::default(),
+                );
+                let summary = submit_rows(&model.network, &rows, &options, model.create_writer())
+                    .await
+                    .unwrap();
+                assert_eq!(summary.count_unfinalized(), 1, "seed {seed}: {summary}");
+            }
+        }
+
         for answer in model
             .answers
             .iter()

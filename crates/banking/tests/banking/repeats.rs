@@ -524,6 +524,35 @@ async fn a_later_use_is_found_at_any_age_and_is_not_taken_for_the_row() {
     }
 }
 
+#[tokio::test]
+async fn a_recorded_renewal_does_not_confirm_a_separate_payment_with_its_date() {
+    let mut fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
+    let (text, first_date_ms) = (format!("{HEADER}RENT,1,900,EUR"), fixture.get_date_ms(60));
+    // The first renewal is recorded and never takes effect.
+    for (behavior, timeout_ms, expected) in [
+        (Behavior::Withholding, 300, Pending),
+        (Behavior::Honest, 60_000, Finalized),
+    ] {
+        (0..4).for_each(|index| fixture.mock.set_behavior(index, behavior));
+        fixture.network.client_config.submit_timeout = Duration::from_millis(timeout_ms);
+        fixture.options.previous_date_ms = Some(first_date_ms);
+        let summary = fixture.submit_text(&text, 1).await.unwrap();
+        assert_counts(&summary, &[(expected, 1)], expected == Pending);
+
+        fixture.options.previous_date_ms = None;
+        let summary = fixture.submit_text(&text, 1).await.unwrap();
+        assert_counts(&summary, &[(Indeterminate, 1)], true);
+        let advice = format!("--previous-date {};", TimeMs(first_date_ms));
+        assert!(summary.details[0].contains(&advice), "{summary}");
+    }
+    let summary = fixture.submit_text(&format!("{text}\nB,1,7,EUR"), 1).await;
+    assert_counts(
+        &summary.unwrap(),
+        &[(Finalized, 1), (Indeterminate, 1)],
+        true,
+    );
+}
+
 /// An open bug: `journal/bugs/kb10-renewal-takes-a-later-payment.md`.
 #[tokio::test]
 #[should_panic = "one payment confirms two rows"]

@@ -159,7 +159,12 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
         0,
         ": finalized in slot",
     );
-    assert_output(&format!("{single} --date {end}"), 0, "horizon");
+    assert_output(
+        &format!("{single} --date {end}"),
+        3,
+        "this machine renewed its id",
+    );
+    assert_output(&format!("{single} --date {date}"), 0, "horizon");
     assert_output("reconcile", 0, "CHF 5.00 in 1 transfers");
 
     let single = "transfer submit --to 2 --amount 5 --currency USD --id";
