@@ -6,4 +6,4 @@
 
 **Fix.** If validators state a scheduled switch, the command waits up to 60 s for its proof. Using their unproved first slot was rejected: a false one would omit transfers.
 
-**Test.** Only the tester's script; the repository has none.
+**Test.** `a_statement_waits_for_the_proof_of_a_scheduled_switch`.

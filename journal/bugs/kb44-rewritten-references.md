@@ -21,3 +21,5 @@ That refused the ordinary references `48213aed` and `FR 1234`. Hexadecimal text 
 **Limit.** The list follows spreadsheets' known conversions, was not run against Excel, and has the months of seven languages. No list is complete while ordinary files work: a spreadsheet's currency symbol is a setting of its machine, so any prefix can be one.
 `R100` is an amount in South Africa and an invoice number elsewhere, and the file does not name its locale. `a_reference_that_is_an_amount_in_only_one_locale_is_refused` is expected to fail.
 A second payment needs both forms to pass, so the forms in which a spreadsheet saves such an amount, such as `R 100.00`, `R100,00` and `R1 000`, are refused. A cell that is saved without its format, as `100`, is not.
+After `R100` was paid, a row `100` with equal content is either that cell, which must not be paid, or invoice 100, which must. The file, the command, the chain and the local records are equal in both cases.
+So only refusing one of the two forms excludes the second payment, and both are ordinary references.

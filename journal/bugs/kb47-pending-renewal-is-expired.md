@@ -15,7 +15,7 @@ Cost: 2 s for each command with expired rows, and none is `expired` in a halt. A
 
 **Limit: no fix is possible.** Take a run in which a row expired and nobody renews it. The promise of failover requires `expired` after some time `T`. In a second run another machine has signed a renewal, whose request is delayed for longer than `T`, or held by a validator that is down.
 This client receives the same messages in both runs, so it answers `expired` in both, and the renewal then takes effect. No wait helps, since a renewal can be signed at any later time. A lookup signs nothing, so it cannot make the ledger refuse one.
-Believing `pending` or silence would let one faulty validator withhold every `expired`, and would still miss the delayed request.
+Believing `pending` or silence would let one faulty validator withhold every `expired`, and would still miss the delayed request. So would believing `f + 1` validators, since none has received it.
 `expired` is true of its date, and its advice, a renewal, pays nothing twice: the ledger or the search finds the other one. `a_renewal_that_stays_pending_while_the_chain_advances_keeps_its_row_open` is expected to fail.
 
 Test: `a_recorded_renewal_is_pending_and_then_finalized_under_the_first_date`. The tester's script passes. Cost: a renewal that was recorded and never sent keeps its row `pending` until its deadline.
