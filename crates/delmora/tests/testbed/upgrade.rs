@@ -72,7 +72,7 @@ impl SampleNetwork {
         }
     }
 
-    fn schedule_version_2(&self) {
+    fn switch_to_version_2(&self) {
         let path = self.directory.path();
         assert_prints(
             path,
@@ -89,10 +89,6 @@ impl SampleNetwork {
             &approve_change(path, "upgrade", "--protocol-version 2", 0..3),
             "in force from slot",
         );
-    }
-
-    fn switch_to_version_2(&self) {
-        self.schedule_version_2();
         for address in &self.api_addresses {
             wait_for_response_text(address, "/v1/configuration", "\"protocol_version\":2");
         }
@@ -277,11 +273,15 @@ fn statements_start_at_the_upgrade_and_reconcile_reads_earlier_blocks() {
 #[test]
 fn a_statement_waits_for_the_proof_of_a_scheduled_switch() {
     let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
-    network.schedule_version_2();
-    run_successfully(
-        network.directory.path(),
-        "statement --format csv --config member.toml",
-    );
+    let path = network.directory.path();
+    // This command ends only after the proof exists.
+    let submit = approve_change(path, "upgrade", "--protocol-version 2", 0..3);
+    let _submission = BackgroundProcess::spawn_command(&mut build_command(path, &submit));
+    for address in &network.api_addresses {
+        let expected = "\"latest_configuration_number\":1";
+        wait_for_response_text(address, "/v1/configuration/changes", expected);
+    }
+    run_successfully(path, "statement --format csv --config member.toml");
 }
 
 #[test]
