@@ -30,8 +30,10 @@ from delmora.payment import BodyState
 from delmora.pool import SILENCE_TIMEOUT_S
 from delmora.response import Answer
 from delmora.statement_absences import StatementQuery
-from delmora.submission_check import list_window_ends
+from delmora.submission_check import find_refusals
 from delmora.tip import Tip
+from delmora.transfer import generate_transfer_id
+from delmora.uuid_search import MAX_BURST_ID_COUNT, SearchBudget
 from delmora.verdict import KEY_BYTES, verify_claim
 
 
@@ -189,14 +191,60 @@ def test_a_plain_submission_under_a_new_date_does_not_pay_an_id_again(short_wind
             assert client.submit_transfers([redated], reuse_ids=reuse_ids)[0].transfer == redated
 
 
-def test_a_submission_searches_for_a_reference_and_not_for_a_random_id(devnet, monkeypatch):
-    genesis = devnet.genesis
-    deadline_ms = genesis.genesis_time_ms + 4 * genesis.deduplication_window_ms
-    for module in ("submission_check", "deadline"):
-        monkeypatch.setattr(f"delmora.{module}.get_time_ms", lambda: deadline_ms)
-    for id, expected_count in ((derive_transfer_id("A"), 3), (uuid4(), 0)):
-        transfer = devnet.sign_transfer(id=id, expires_at_ms=deadline_ms)
-        assert len(list_window_ends(genesis, transfer)) == expected_count
+def test_a_uuid_v4_or_a_post_dated_uuid_v7_is_not_paid_again(short_window_devnet, monkeypatch):
+    devnet, window_ms = short_window_devnet, short_window_devnet.genesis.deduplication_window_ms
+
+    def submit_ids(ids):
+        monkeypatch.setattr("delmora.uuid_search.search_budget", SearchBudget())
+        expires_at_ms = get_time_ms() + window_ms * 7 // 8
+        return client.submit_transfers(devnet.sign_transfer(id=id, expires_at_ms=expires_at_ms) for id in ids)
+
+    id_time_ms = get_time_ms() + 2 * window_ms
+    post_dated_id = UUID(int=id_time_ms << 80 | 7 << 76 | 2 << 62)
+    random_ids = [uuid4() for _ in range(2 * MAX_BURST_ID_COUNT)]
+    with Client(devnet.genesis, devnet.urls) as client:
+        assert {result.status for result in submit_ids([post_dated_id, *random_ids])} == {Status.FINALIZED}
+        next(block for block in client.follow_blocks() if block.header.timestamp_ms > id_time_ms)
+        for ids in ([post_dated_id], random_ids):
+            *refused, unused = submit_ids([*ids, uuid4()])
+            assert ({result.status for result in refused}, unused.status) == ({Status.INDETERMINATE}, Status.FINALIZED)
+            assert [result.other_use[0].id for result in refused] == ids
+
+
+def test_a_submission_searches_each_reference_and_other_uuids_within_the_budget(devnet, monkeypatch):
+    def look_up_claims(claims):
+        probes.extend(claims)
+        return [MergedLookup(BodyState.ABSENT) for _ in claims]
+
+    monkeypatch.setattr(devnet.genesis, "genesis_time_ms", 1)
+    monkeypatch.setattr("delmora.uuid_search.search_budget", SearchBudget())
+    monkeypatch.setattr("delmora.submission_check.time", clock := SimpleNamespace())
+    for time_s, generate_id, id_count, expected_count in [
+        (0, generate_transfer_id, 150, 0),
+        (0, uuid4, 150, 100),
+        (0, lambda: derive_transfer_id(f"R{uuid4()}"), 150, 150),
+        (10, uuid4, 20, 0),
+        (21, uuid4, 1, 1),
+        (22, uuid4, 1, 1),
+    ]:
+        probes, clock.monotonic, expires_at_ms = [], lambda time_s=time_s: time_s, get_time_ms() + 600_000
+        transfers = [devnet.sign_transfer(id=generate_id(), expires_at_ms=expires_at_ms) for _ in range(id_count)]
+        assert find_refusals(create_reader(devnet.genesis, look_up_claims), transfers) == {}
+        assert len(probes) == 3 * expected_count
+
+
+def test_a_uuid_is_sent_without_an_answer_about_earlier_windows(devnet, monkeypatch):
+    def look_up_claims(claims):
+        if claims:
+            is_sent.wait()
+            raise UnavailableError
+        return []
+
+    monkeypatch.setattr(devnet.genesis, "genesis_time_ms", 1)
+    monkeypatch.setattr("delmora.uuid_search.search_budget", SearchBudget())
+    reader, is_sent = replace(create_reader(devnet.genesis, look_up_claims), timeout_s=0.1), threading.Event()
+    assert find_refusals(reader, [devnet.sign_transfer(id=uuid4(), expires_at_ms=get_time_ms() + 600_000)]) == {}
+    is_sent.set()
 
 
 def test_a_search_that_starts_in_a_halt_ends_in_a_receipt(devnet, monkeypatch):

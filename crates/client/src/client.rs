@@ -17,7 +17,7 @@ use crate::failover::timing::{REQUEST_TIMEOUT, RETRY_BACKOFF, get_read_timeout};
 use crate::payment::convert_lookup;
 use crate::pool::Pool;
 use crate::signing::{check_date, check_transfer, compute_dated_deadline_ms, encode_unsigned};
-use crate::submission_check::{list_window_ends, run_checks};
+use crate::submission_check::CheckQueues;
 use crate::submitter::{Callback, Entry, SharedState, Submitter};
 use crate::{
     BlockFollower, ClientConfig, Error, Finality, Lookup, LookupKey, ProofVerifier, Resolution,
@@ -49,7 +49,7 @@ pub struct Client {
     /// Bounded in bytes by `pending_bytes`.
     submissions: mpsc::UnboundedSender<Entry>,
     /// Leads to `submissions` after a search. It is `None` with [`ClientConfig::reuses_ids`].
-    checks: Option<mpsc::UnboundedSender<Entry>>,
+    checks: Option<Arc<CheckQueues>>,
     pending_bytes: Arc<Semaphore>,
     max_pending_bytes: usize,
 }
@@ -66,16 +66,8 @@ impl Client {
         tokio::spawn(
             Submitter::new(pool.clone(), shared.clone(), &config).run_until_closed(receiver),
         );
-        let checks = (!config.reuses_ids).then(|| {
-            let (checks, receiver) = mpsc::unbounded_channel();
-            tokio::spawn(run_checks(
-                pool.clone(),
-                config.submit_timeout,
-                receiver,
-                submissions.clone(),
-            ));
-            checks
-        });
+        let checks = (!config.reuses_ids)
+            .then(|| CheckQueues::start_tasks(&pool, config.submit_timeout, &submissions));
         let max_pending_bytes = config.max_pending_bytes.min(Semaphore::MAX_PERMITS);
         Ok(Self {
             pool,
@@ -143,8 +135,8 @@ impl Client {
     /// Queues `transfer` at once and returns a future of its outcome. Dropping the future cancels nothing.
     ///
     /// Concurrent submissions share requests. Retries send the same signed bytes, so they never pay twice.
-    /// An id that took effect under another date since [`crate::compute_horizon_ms`] is not paid again,
-    /// unless it is a UUIDv4: store its expiry with it.
+    /// An id that took effect under another date since [`crate::compute_horizon_ms`] is not paid again.
+    /// UUIDv4 ids are searched only up to one a second, so store the expiry with each.
     pub fn submit_transfer(
         &self,
         transfer: Transfer,
@@ -239,10 +231,10 @@ impl Client {
             permit,
         };
         if let Some(checks) = &self.checks
-            && !list_window_ends((&entry.transfer).into(), configuration.get_parameters())
-                .is_empty()
+            && let Some(queue) =
+                checks.select_queue((&entry.transfer).into(), configuration.get_parameters())
         {
-            return entry.send_to(checks);
+            return entry.send_to(queue);
         }
         entry.send_to(&self.submissions);
         self.shared.add_unsent_bytes(byte_size);

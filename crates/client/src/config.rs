@@ -47,7 +47,7 @@ pub struct ClientConfig {
     /// The bound on unresolved transfers, past which submissions end with [`Error::QueueFull`]. Default: 64 MB.
     pub max_pending_bytes: usize,
     /// Submits without the search for earlier uses, so an id that the ledger has forgotten is paid again
-    /// under a new date. It saves three history lookups for each id but a UUIDv4 or a new UUIDv7. Set it for ids
+    /// under a new date. It saves up to three history lookups for each id. Set it for ids
     /// that recur on purpose or never repeat (`journal/bugs/kb4-plain-submission-pays-a-new-date.md`).
     pub reuses_ids: bool,
     /// Has no effect.

@@ -35,7 +35,7 @@ const PROBED_WINDOW_COUNT: u64 = 3;
 /// The windows beyond the horizon that one call searches, over all its ids.
 const MAX_OLD_WINDOW_COUNT: usize = 10_000;
 /// That search ends after this time, so that a slow cold store delays no payment for longer.
-const OLD_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const OLD_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// A probe without a proof is repeated for this many slots, in which a block decides a pending transfer.
 pub const PROBE_RETRY_SLOTS: u32 = 8;
 /// The chain counts as halted if a slot is this late.

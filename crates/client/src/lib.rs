@@ -63,6 +63,7 @@ mod submitter;
 mod tip;
 mod tls;
 mod unused_ids;
+mod uuid_search;
 mod verdict;
 
 pub use chain::{ChainEvidence, ChainVerifier};
@@ -81,9 +82,5 @@ pub use signing::{
     check_transfer, compute_dated_deadline_ms, compute_expiry_ms, sign_transfer, sign_transfers,
 };
 pub use statement::StatementFollower;
+pub use uuid_search::generate_transfer_id;
 pub use verdict::PaymentStatus;
-
-/// Returns a new UUIDv7. Store it before submitting: a retry under a new id pays twice.
-pub fn generate_transfer_id() -> [u8; 16] {
-    uuid::Uuid::now_v7().into_bytes()
-}

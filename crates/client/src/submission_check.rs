@@ -8,9 +8,9 @@ use std::time::Duration;
 use delmora_types::Parameters;
 use delmora_types::api::{EvidenceVerifier, MAX_KEYS_PER_LOOKUP};
 use delmora_types::clock::get_unix_time_ms;
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
-use tokio::time::sleep;
-use uuid::{Uuid, Version};
+use parking_lot::Mutex;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::{Instant, sleep};
 
 use crate::bulk_lookup::{OPEN_REQUEST_COUNT, visit_lookups};
 use crate::id_check::{list_earlier_expiries, visit_windows};
@@ -18,29 +18,75 @@ use crate::payment::Findings;
 use crate::pool::Pool;
 use crate::submitter::Entry;
 use crate::unused_ids::IdWindows;
+use crate::uuid_search::{SearchBudget, is_generated_id, may_be_new_uuid, run_uuid_searches};
 use crate::{Error, LookupKey, PaymentResult};
 
 /// The transfers that share one search.
 const MAX_ENTRY_COUNT: usize = OPEN_REQUEST_COUNT * MAX_KEYS_PER_LOOKUP;
 
-/// Returns the ends of the windows to search for `key`. A UUIDv7 from within its validity has none.
-/// Nor has a UUIDv4: the validators cannot search the full load of random ids.
-pub(crate) fn list_window_ends(key: LookupKey, parameters: &Parameters) -> Vec<u64> {
+/// The queues of a client's searches. Both lead to its submissions.
+pub(crate) struct CheckQueues {
+    checks: UnboundedSender<Entry>,
+    uuid_searches: UnboundedSender<Entry>,
+    budget: Mutex<SearchBudget>,
+}
+
+impl CheckQueues {
+    pub fn start_tasks(
+        pool: &Arc<Pool>,
+        submit_timeout: Duration,
+        submissions: &UnboundedSender<Entry>,
+    ) -> Arc<Self> {
+        let (checks, receiver) = unbounded_channel();
+        tokio::spawn(run_checks(
+            pool.clone(),
+            submit_timeout,
+            receiver,
+            submissions.clone(),
+        ));
+        let (uuid_searches, receiver) = unbounded_channel();
+        tokio::spawn(run_uuid_searches(
+            pool.clone(),
+            submit_timeout,
+            receiver,
+            checks.clone(),
+            submissions.clone(),
+        ));
+        let refilled_at = Instant::now();
+        Arc::new(Self {
+            checks,
+            uuid_searches,
+            budget: Mutex::new(SearchBudget { refilled_at }),
+        })
+    }
+
+    /// Returns the queue that `key` must pass before it is sent, if any.
+    pub fn select_queue(
+        &self,
+        key: LookupKey,
+        parameters: &Parameters,
+    ) -> Option<&UnboundedSender<Entry>> {
+        let queue = if !may_be_new_uuid(key, parameters) {
+            &self.checks
+        } else if !is_generated_id(&key.key.id) && self.budget.lock().admit_id(Instant::now()) {
+            &self.uuid_searches
+        } else {
+            return None;
+        };
+        (!build_id_windows(key, parameters).ends_ms.is_empty()).then_some(queue)
+    }
+}
+
+/// Returns the windows to search for `key`.
+pub(crate) fn build_id_windows(key: LookupKey, parameters: &Parameters) -> IdWindows {
+    let LookupKey { key, expires_at_ms } = key;
     let window_ms = parameters.get_deduplication_window_ms();
-    let is_new = |deadline_ms: u64| {
-        let validity_ms = deadline_ms.saturating_sub(window_ms)..=deadline_ms;
-        Uuid::from_bytes(key.key.id).get_version() == Some(Version::Random)
-            || (key.key.get_time_ms()).is_some_and(|time_ms| validity_ms.contains(&time_ms))
-    };
-    let mut ends_ms = match (key.key).get_deadline_ms(key.expires_at_ms.unwrap_or(0), window_ms) {
-        Some(time_ms) if !is_new(time_ms) => {
-            list_earlier_expiries(key.key, time_ms, &[], parameters)
-        }
-        _ => Vec::new(),
-    };
+    let mut ends_ms = (key.get_deadline_ms(expires_at_ms.unwrap_or(0), window_ms))
+        .map(|time_ms| list_earlier_expiries(key, time_ms, &[], parameters))
+        .unwrap_or_default();
     // Protocol version 1 admits a deadline that is any time ahead.
     ends_ms.retain(|end_ms| *end_ms <= get_unix_time_ms());
-    ends_ms
+    IdWindows { key, ends_ms }
 }
 
 /// Returns for each of `keys` the result that forbids sending it, if any.
@@ -49,10 +95,7 @@ async fn check_keys(
     keys: &[LookupKey],
 ) -> Result<Vec<Option<PaymentResult>>, Error> {
     let parameters = pool.verifier.get_parameters();
-    let build_id = |key: &LookupKey| IdWindows {
-        key: key.key,
-        ends_ms: list_window_ends(*key, &parameters),
-    };
+    let build_id = |key: &LookupKey| build_id_windows(*key, &parameters);
     let ids = keys.iter().map(build_id).enumerate().collect();
     let mut all_findings =
         Vec::from_iter((keys.iter()).map(|key| Findings::new(&(*key).into(), &parameters)));
@@ -74,7 +117,7 @@ async fn check_keys(
 }
 
 /// Passes each entry of `receiver` to `submissions`, or ends it with an error.
-pub(crate) async fn run_checks(
+async fn run_checks(
     pool: Arc<Pool>,
     submit_timeout: Duration,
     mut receiver: UnboundedReceiver<Entry>,

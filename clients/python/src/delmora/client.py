@@ -84,8 +84,9 @@ class Client:
     def submit_transfers(self, transfers: Iterable[SignedTransfer], *, reuse_ids: bool = False) -> list[Result]:
         """Wait until each transfer is proved FINALIZED, DUPLICATE, CONFLICT or EXPIRED, or is INDETERMINATE.
 
-        It first searches three windows for earlier uses of each id but a UUIDv4 or a new UUIDv7. `reuse_ids` omits
-        that, so a forgotten id is paid again (journal/bugs/kb4-plain-submission-pays-a-new-date.md).
+        It first searches three windows for earlier uses of each id, but of a UUIDv4 or a new UUIDv7 only up to one
+        a second. `reuse_ids` omits that, so a forgotten id is paid again
+        (journal/bugs/kb4-plain-submission-pays-a-new-date.md).
         """
         transfers = list(transfers)
         # Version 1 allowed any expiry, so such a transfer may already have taken effect.

@@ -1,34 +1,60 @@
 """Withholds a submitted transfer unless its id is known to have no use that the ledger has forgotten."""
 
+import time
+
+from . import uuid_search
 from .deadline import get_id_time_ms, get_time_ms
 from .findings import Findings
 from .genesis import Genesis
 from .id_check import ChainReader, list_probe_expiries, probe_windows
-from .transfer import SignedTransfer
+from .transfer import SignedTransfer, generated_ids
 from .verdict import Result
 
 
-def list_window_ends(genesis: Genesis, transfer: SignedTransfer) -> list[int]:
-    """Return the ends of the windows to search. A UUIDv7 from within the validity of `transfer` has none.
+def may_be_new_uuid(genesis: Genesis, transfer: SignedTransfer) -> bool:
+    """Return whether its id is a UUIDv4, or a UUIDv7 from within its validity."""
+    id, deadline_ms = transfer.get_key()[4:], transfer.get_deadline_ms(genesis) or 0
+    return id[6] >> 4 == 4 or 0 <= deadline_ms - (get_id_time_ms(id) or 0) <= genesis.deduplication_window_ms
 
-    Nor has a UUIDv4: the validators cannot search the full load of random ids.
-    """
-    id, deadline_ms = transfer.get_key()[4:], transfer.get_deadline_ms(genesis)
-    if deadline_ms is None or id[6] >> 4 == 4:
+
+def list_window_ends(genesis: Genesis, transfer: SignedTransfer) -> list[int]:
+    """Return the ends of the windows to search."""
+    if (deadline_ms := transfer.get_deadline_ms(genesis)) is None:
         return []
-    if 0 <= deadline_ms - (get_id_time_ms(id) or 0) <= genesis.deduplication_window_ms:
-        return []
+    ends_ms = list_probe_expiries(genesis, transfer.get_key()[4:], deadline_ms, 0)
     # Protocol version 1 admits a deadline that is any time ahead.
-    return [end_ms for end_ms in list_probe_expiries(genesis, id, deadline_ms, 0) if end_ms <= get_time_ms()]
+    return [end_ms for end_ms in ends_ms if end_ms <= get_time_ms()]
+
+
+def list_probes(
+    genesis: Genesis, transfers: list[SignedTransfer], indices: list[int]
+) -> tuple[dict[int, Findings], list[tuple[Findings, int]]]:
+    """Return empty findings for each of `indices` that has windows to search, and the probes of those windows."""
+    all_findings, probes = {}, list[tuple[Findings, int]]()
+    for index in indices:
+        if ends_ms := list_window_ends(genesis, transfer := transfers[index]):
+            all_findings[index] = Findings(genesis, [transfer.get_claim()], transfer)
+            probes += [(all_findings[index], end_ms) for end_ms in ends_ms]
+    return all_findings, probes
+
+
+def select_searched_indices(reader: ChainReader, transfers: list[SignedTransfer]) -> list[int]:
+    """UUIDs that may be new are selected only if one in an evenly spaced sample of them has a forgotten use."""
+    indices, uuid_indices = [], []
+    for index, transfer in enumerate(transfers):
+        if not may_be_new_uuid(reader.genesis, transfer):
+            indices.append(index)
+        elif transfer.get_key()[4:] not in generated_ids:
+            uuid_indices.append(index)
+    count = uuid_search.search_budget.admit_ids(len(uuid_indices), time.monotonic())
+    sample = [uuid_indices[position * len(uuid_indices) // count] for position in range(count)]
+    _, probes = list_probes(reader.genesis, transfers, sample)
+    return indices + uuid_indices if uuid_search.has_forgotten_use(reader, probes) else indices
 
 
 def find_refusals(reader: ChainReader, transfers: list[SignedTransfer]) -> dict[int, Result]:
     """Return the result of each transfer that must not be sent, by its index."""
-    all_findings, probes = {}, list[tuple[Findings, int]]()
-    for index, transfer in enumerate(transfers):
-        if ends_ms := list_window_ends(reader.genesis, transfer):
-            all_findings[index] = Findings(reader.genesis, [transfer.get_claim()], transfer)
-            probes += [(all_findings[index], end_ms) for end_ms in ends_ms]
+    all_findings, probes = list_probes(reader.genesis, transfers, select_searched_indices(reader, transfers))
     probe_windows(reader, probes, reader.timeout_s)
     open_findings = [findings for findings in all_findings.values() if findings.build_refusal()]
     lookups = reader.look_up_claims([findings.claims[0] for findings in open_findings])

@@ -28,7 +28,10 @@ INTEGER_BITS = {"debtor_member": 32, "creditor_member": 32, "amount_minor": 64, 
 MAX_TEXT_BYTES = {"debtor_account": 255, "creditor_account": 255, "remittance": 4096}
 HYPHENATED_UUID = "[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}"
 UUID_PATTERN = re.compile(rf"[0-9a-fA-F]{{32}}|(urn:uuid:)?{HYPHENATED_UUID}|\{{{HYPHENATED_UUID}\}}")
+MAX_GENERATED_ID_COUNT = 100_000
 
+# Recent results of generate_transfer_id. None of them had a use before its own time.
+generated_ids: set[bytes] = set()
 load_signing_key = lru_cache(maxsize=16)(SigningKey)
 
 
@@ -49,7 +52,11 @@ def find_member_defect(genesis: Genesis, debtor_member: int, creditor_member: in
 def generate_transfer_id() -> UUID:
     """Return a UUIDv7. Validators index ascending ids faster than random ones."""
     milliseconds, fraction = divmod(time.time_ns() * 4096 // 1_000_000, 4096)
-    return UUID(int=milliseconds << 80 | 7 << 76 | fraction << 64 | 2 << 62 | secrets.randbits(62))
+    id = UUID(int=milliseconds << 80 | 7 << 76 | fraction << 64 | 2 << 62 | secrets.randbits(62))
+    if len(generated_ids) >= MAX_GENERATED_ID_COUNT:
+        generated_ids.clear()
+    generated_ids.add(id.bytes)
+    return id
 
 
 def derive_transfer_id(reference: str, *, ignore_leading_zeros: bool = False) -> UUID:

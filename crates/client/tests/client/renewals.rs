@@ -4,6 +4,7 @@ use delmora_client::mock::Behavior;
 use delmora_client::{Error, Lookup, Renewal, compute_expiry_ms};
 use delmora_types::Parameters;
 use delmora_types::clock::get_unix_time_ms;
+use uuid::Uuid;
 
 use super::*;
 
@@ -286,32 +287,102 @@ async fn a_hung_validator_delays_only_the_first_search() {
     }
 }
 
+/// Returns whether `id`, which was paid two windows ago, is refused after `preceding_count` new UUIDv4 ids.
+async fn is_redated_id_refused(id: Uuid, preceding_count: u8, first_behavior: Behavior) -> bool {
+    let (now_ms, parameters) = (get_unix_time_ms(), Parameters::new(0));
+    let age_ms = 2 * parameters.get_deduplication_window_ms();
+    let network = MockNetwork::start_in_past(4, age_ms).await;
+    let sign_id = |id: Uuid, date_ms| {
+        let body = TransferBody {
+            id: id.into_bytes(),
+            expires_at_ms: compute_expiry_ms(date_ms, &parameters).unwrap(),
+            ..build_body()
+        };
+        sign_body(&network, &body)
+    };
+    network
+        .finalize_transfers(&[sign_id(id, now_ms - age_ms)])
+        .await;
+    network.set_lag_ms(0).await;
+    network.set_behavior(0, first_behavior);
+    let client = start_client(&network);
+    for byte in 0..preceding_count {
+        drop(client.submit_transfer(sign_id(build_uuid_v4(byte), now_ms)));
+    }
+    let result = client.submit_transfer(sign_id(id, now_ms)).await;
+    matches!(result, Err(Error::Indeterminate { reason }) if reason.contains("reuses_ids"))
+}
+
+fn build_uuid_v4(byte: u8) -> Uuid {
+    uuid::Builder::from_random_bytes([byte; 16]).into_uuid()
+}
+
+#[tokio::test]
+async fn a_post_dated_uuid_v7_is_not_paid_again_at_its_time() {
+    assert!(is_redated_id_refused(Uuid::now_v7(), 0, Behavior::Honest).await);
+}
+
+#[tokio::test]
+async fn a_uuid_v4_is_not_paid_again_under_a_new_date() {
+    for behavior in [
+        Behavior::Honest,
+        Behavior::Unavailable,
+        Behavior::CutOff(delmora_types::Slot(0)),
+        Behavior::ShortAbsences,
+    ] {
+        assert!(
+            is_redated_id_refused(build_uuid_v4(255), 99, behavior).await,
+            "{behavior:?}"
+        );
+    }
+}
+
 /// A limit: `journal/bugs/kb4-plain-submission-pays-a-new-date.md`.
 #[tokio::test]
 #[should_panic = "the id is paid again"]
-async fn a_post_dated_uuid_v7_is_not_paid_again_at_its_time() {
-    let (now_ms, parameters) = (get_unix_time_ms(), Parameters::new(0));
-    let age_ms = 2 * parameters.get_deduplication_window_ms();
-    let (network, id) = (
-        MockNetwork::start_in_past(4, age_ms).await,
-        delmora_client::generate_transfer_id(),
-    );
-    let [paid, redated] = [now_ms - age_ms, now_ms].map(|date_ms| {
-        let expires_at_ms = compute_expiry_ms(date_ms, &parameters).unwrap();
-        sign_body(
-            &network,
-            &TransferBody {
-                id,
-                expires_at_ms,
-                ..build_body()
-            },
-        )
+async fn a_uuid_v4_beyond_the_search_budget_is_not_paid_again() {
+    let is_refused = is_redated_id_refused(build_uuid_v4(255), 200, Behavior::Honest).await;
+    assert!(is_refused, "the id is paid again");
+}
+
+#[tokio::test]
+async fn each_withheld_transfer_ends_at_its_own_timeout() {
+    let (network, paid, expires_at_ms) = start_network_with_old_payment().await;
+    network.set_halted(true);
+    (0..4).for_each(|index| network.set_behavior(index, Behavior::Silent));
+    tokio::time::pause();
+    let client = start_client_with(&network, |config| {
+        config.submit_timeout = Duration::from_secs(10);
+        config.read_timeout = Duration::from_secs(600);
     });
-    network.finalize_transfers(&[paid]).await;
-    network.set_lag_ms(0).await;
-    let result = start_client(&network).submit_transfer(redated).await;
-    assert!(
-        !matches!(result, Ok(Resolution::Finalized(_))),
-        "the id is paid again"
+    // The last two share the search that starts when the first one ends.
+    let measure_duration_s = async |delay_s: u8| {
+        tokio::time::sleep(Duration::from_secs(delay_s.into())).await;
+        let body = TransferBody {
+            id: [delay_s; 16],
+            expires_at_ms,
+            ..paid.clone()
+        };
+        let started_at = tokio::time::Instant::now();
+        let result = client.submit_transfer(sign_body(&network, &body)).await;
+        assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
+        started_at.elapsed().as_secs()
+    };
+    let durations_s = tokio::join!(
+        measure_duration_s(0),
+        measure_duration_s(2),
+        measure_duration_s(9)
     );
+    assert_eq!(durations_s, (10, 10, 10));
+}
+
+#[tokio::test]
+async fn an_id_from_generate_transfer_id_is_not_searched() {
+    let (network, ..) = start_network_with_old_payment().await;
+    expect_finality(
+        start_client(&network)
+            .submit_transfer(create_transfer(&network))
+            .await,
+    );
+    assert!((0..4).all(|index| network.count_looked_up_keys(index) == 0));
 }
