@@ -9,4 +9,6 @@ Letting any receipt of version 1 confirm a row was rejected: a payment under ano
 
 **Test.** `a_stated_expiry_beyond_the_window_of_its_date_does_not_confirm_the_row`, and `a_date_names_its_deadline_under_the_window_of_the_genesis`. The tester's script passes; the second trigger was not run on a network.
 
-**Cost.** There, a separate later payment with the row's id, content and distant expiry confirms it, as in [KB10](kb10-renewal-takes-a-later-payment.md). A model tester noticed that the first version did so on every network.
+**Regression.** A model tester noticed that a separate later payment with the row's id, content and distant expiry then confirmed the row, at first on every network.
+The stated expiry now names only a transfer whose receipt has protocol version 1 (`Payment::version_1_expiry_ms`). That version forgets no id, so such a transfer is the id's only use.
+Test: `a_distant_expiry_confirms_a_row_only_in_protocol_version_1`.

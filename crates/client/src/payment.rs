@@ -21,6 +21,9 @@ pub struct Payment {
     pub renewal_expiries_ms: Vec<u64>,
     /// The expiries that the dates imply, where a stated expiry replaces them.
     pub implied_expiries_ms: Vec<u64>,
+    /// A stated expiry that is too distant for the date. Only protocol version 1 applied it, so a
+    /// later use with it is another payment.
+    pub version_1_expiry_ms: Option<u64>,
     /// Deadlines under which this id may have been sent before. They are searched at any age.
     pub searched_expiries_ms: Vec<u64>,
     /// Ignores the uses of the id before the validity of the first date.
@@ -51,6 +54,7 @@ impl From<LookupKey> for Payment {
             previous_expiry_ms: None,
             renewal_expiries_ms: Vec::new(),
             implied_expiries_ms: Vec::new(),
+            version_1_expiry_ms: None,
             searched_expiries_ms: Vec::new(),
             reuses_ids: false,
         }
@@ -84,6 +88,16 @@ impl Payment {
             has_same_content: true,
         };
         (Findings::new(self, parameters).evidence).names_use(&id_use)
+    }
+
+    /// Like [`Self::names_transfer`], for a transfer in a slot of protocol version 1.
+    pub fn names_version_1_transfer(
+        &self,
+        applied: TransferRef<'_>,
+        parameters: &Parameters,
+    ) -> bool {
+        self.version_1_expiry_ms == Some(applied.get_expires_at_ms())
+            || self.names_transfer(applied, parameters)
     }
 
     /// Returns the status of a payable payment whose submission ended as a
@@ -128,6 +142,7 @@ fn get_stated_deadline_ms(applied: TransferRef<'_>) -> Option<u64> {
 /// The answers about one [`Payment`] so far.
 pub(crate) struct Findings {
     pub evidence: Evidence,
+    version_1_expiry_ms: Option<u64>,
     /// The proofs of `evidence.uses`.
     uses: Vec<(Transfer, Box<Finality>)>,
     /// The windows whose probes got no proof.
@@ -158,6 +173,7 @@ impl Findings {
                 has_undecided_body: false,
                 reuses_ids: payment.reuses_ids,
             },
+            version_1_expiry_ms: payment.version_1_expiry_ms,
             uses: Vec::new(),
             unproved_windows: Vec::new(),
             reason: String::new(),
@@ -190,6 +206,9 @@ impl Findings {
             let applied = transfer.as_ref();
             let excluded =
                 (finality.receipt).get_excluded_deadlines_ms(applied.get_key(), parameters);
+            if finality.receipt.get_commitment().is_none() {
+                (self.evidence.implied_deadlines_ms).extend(self.version_1_expiry_ms.take());
+            }
             self.evidence.uses.push(IdUse {
                 deadline_ms: get_stated_deadline_ms(applied),
                 excluded_deadlines_ms: excluded.into_inner(),
