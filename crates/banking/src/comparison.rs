@@ -59,6 +59,7 @@ pub struct Comparison<'a> {
     columns: Vec<Column>,
     unmatched_rows: HashMap<TransferKey, Vec<(&'a Row, Payment)>>,
     parameters: Parameters,
+    last_version_1_slot: Slot,
     writer: csv::Writer<&'a mut dyn Write>,
     counts: ComparisonCounts,
 }
@@ -103,6 +104,7 @@ impl<'a> Comparison<'a> {
             columns,
             unmatched_rows,
             parameters: network.get_configuration().get_parameters().clone(),
+            last_version_1_slot: network.get_configuration().get_last_version_1_slot(),
             writer,
             counts: ComparisonCounts::default(),
         })
@@ -117,10 +119,14 @@ impl<'a> Comparison<'a> {
     }
 
     /// Of several rows that name `transfer`, it takes the one with its expiry, or else the first.
-    fn take_matching_row(&mut self, transfer: TransferRef<'_>) -> Option<&'a Row> {
+    fn take_matching_row(&mut self, slot: Slot, transfer: TransferRef<'_>) -> Option<&'a Row> {
         let rows = self.unmatched_rows.get_mut(&transfer.get_key())?;
+        let names_transfer = match slot <= self.last_version_1_slot {
+            true => Payment::names_version_1_transfer,
+            false => Payment::names_transfer,
+        };
         let (index, _) = (rows.iter().enumerate())
-            .filter(|(_, (_, payment))| payment.names_transfer(transfer, &self.parameters))
+            .filter(|(_, (_, payment))| names_transfer(payment, transfer, &self.parameters))
             .min_by_key(|(_, (row, _))| {
                 row.unsigned.as_ref().get_expires_at_ms() != transfer.get_expires_at_ms()
             })?;
@@ -128,7 +134,7 @@ impl<'a> Comparison<'a> {
     }
 
     pub(crate) fn add_transfer(&mut self, slot: Slot, transfer: TransferRef<'_>) -> Result<()> {
-        let Some(row) = self.take_matching_row(transfer) else {
+        let Some(row) = self.take_matching_row(slot, transfer) else {
             if transfer.get_debtor_member() == self.member
                 || (self.includes_incoming && transfer.get_creditor_member() == self.member)
             {

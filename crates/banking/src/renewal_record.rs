@@ -79,9 +79,10 @@ impl RenewalRecord {
         let mut payment = Payment::from(key);
         self.add_date(&mut payment, key.expires_at_ms, date_ms)?;
         if let Some((date_ms, parameters)) = date_ms.zip(self.genesis_parameters.as_ref()) {
-            let former_ms = [stated_ms, compute_expiry_ms(date_ms, 0, parameters)];
+            let former_ms = compute_expiry_ms(date_ms, 0, parameters);
             let is_other = |time_ms: &u64| *time_ms > 0 && Some(*time_ms) != key.expires_at_ms;
-            (payment.implied_expiries_ms).extend(former_ms.into_iter().filter(is_other));
+            (payment.implied_expiries_ms).extend(Some(former_ms).filter(is_other));
+            payment.version_1_expiry_ms = Some(stated_ms).filter(is_other);
         }
         Ok(payment)
     }
@@ -254,6 +255,7 @@ mod tests {
             expires_at_ms: Some(17_500),
         };
         let payment = record.build_key_payment(key, Some(0), 1 << 40).unwrap();
-        assert_eq!(payment.implied_expiries_ms, [1 << 40, 63 * 3_600_000]);
+        assert_eq!(payment.implied_expiries_ms, [63 * 3_600_000]);
+        assert_eq!(payment.version_1_expiry_ms, Some(1 << 40));
     }
 }
