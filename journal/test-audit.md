@@ -84,6 +84,7 @@ Model testers judged these weaker than those of `9d3eda2`.
 | Test | Today |
 |---|---|
 | Racing submissions | **Restored.** It requires 0 pending bytes again, after the block that skips the late submissions, and that no transfer is submitted twice |
+| Python's probes of an old deadline | **Restored.** It had been given the end of the last window. It derives that from the clock again, through `check_transfers`, and also from a current block |
 | The halt quota | **Restored.** It also runs the old counts, with limits that hold 60,000 transfers |
 | The check of coin shares after an override | **Restored** for every validator without the flag. One with it is exempt only for the window after its slot, from 10 s after its override, as [KB78](bugs/kb78-override-in-a-coin-view.md) requires |
 | An old applied transfer | The old assertion was wrong: without an expiry, a recent UUIDv7 may be that of a paid transfer ([KB56](bugs/kb56-post-dated-uuid-is-unknown.md)). That lookup is asserted again, as `indeterminate` |

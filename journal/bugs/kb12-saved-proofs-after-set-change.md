@@ -34,6 +34,14 @@ A statement needs at most three anchors at any length, because its last head com
 
 **Remains: the function `delmora.write_receipts`.** The docs of 0.3.1 call it after the client has closed. A fix was built in which a receipt kept its client's endpoints, and the function connected again and waited.
 It passed the test and was reverted: a model tester measured 16.2 s instead of 1 ms for each call, so a program that saves each payment's receipt stalls, and `dataclasses.asdict` failed on a result over TLS.
-A background thread or an exit handler was not built: it would append to a file that the program has closed, and perhaps copied. That case of the test is expected to fail.
+No fix without such a cost exists. Once the set has ended, only a quorum's signatures prove the slot. The function is called with a receipt that has `f + 1`, before the header that anchors its slot exists. So one of three must happen:
+
+| Option | Cost |
+|---|---|
+| The function, or the submission before it, waits for that header | The 16.2 s above |
+| Something appends after the function has returned | The program has closed the file, or read its `StringIO`, and perhaps sent the text away |
+| Every receipt has a quorum's signatures | Validators would have to gather and verify twice as many, and a halt would leave its last slots without receipts |
+
+That case of the test is expected to fail.
 
 **Limit.** An anchor does not exist for 64 slots, so a writer that is killed or meets a halt in that time cannot save it.

@@ -19,13 +19,18 @@ Before it accepts the absence of a transfer, a client now needs such an anchor f
 Tests: `test_retired_keys_prove_no_expiry_without_an_honest_endpoint` and `an_expiry_needs_a_recent_block_of_the_known_validators`.
 Cost: three requests a minute while transfers expire. No `expired` is given after a minute of a halt, or to a client whose clock is over a minute ahead.
 
-**What remains.** A client that reaches no honest validator cannot distinguish a halt under the old set from a replay of that set's blocks. Whatever it accepts in a halt, retired keys can therefore forge:
+**What remains.** A client that reaches no honest validator cannot distinguish a halt under the old set from a replay of that set's blocks. Take a block that includes a transfer, and the `f + 1` validators that the client reaches:
+
+1. They are honest, the block applied the transfer, and the chain halts before its anchor.
+2. The block skipped it, the chain went on, and they retired. They sign `applied` and withhold all later blocks.
+
+The outcome depends on the 63 blocks before, which a member cannot read and no certified header commits to yet. So no check on the responses separates the two, and the same holds for an absence. Whatever a client accepts in a halt, retired keys can forge:
 
 | Accepted | Why it is not refused |
 |---|---|
 | An absence, for a minute after the set ended | Every proof is older than its delivery, so some interval is unavoidable. A shorter one must still cover the client's clock error and slow links. That case of the Python test is expected to fail |
 | A false outcome for a transfer that a block of the set skipped | No receipt of the last 64 slots would be available in a halt (KB100) |
 | An absence in the search for earlier uses | No payment could be sent in a halt, or with a clock that is ahead |
-| Any absence, if the latest known configuration has protocol version 1 | Its slots commit to no configuration |
+| Any absence, if the latest known configuration has protocol version 1 | Its slots commit to no configuration. The preimage of a recent anchor would prove the version, but it has the hash of all outcomes, which the API serves only with blocks. Refusing would end `expired` on every network of that version |
 
 A quorum of retired keys can forge a whole chain. `trusted_configuration` or a stored state excludes all of these.

@@ -20,7 +20,11 @@ In a wait for a current slot or for a renewal's slots, it now asks a validator t
 That change alone gave a false `EXPIRED`: the slow validator ended the wait, and only the lagging one answered the lookup of renewals. And `get_finalized_slot` then fell back to the stale tip, so a range to the current slot was refused. A first version kept a list of slow validators and gave them the call's whole timeout. It was deleted: the lookup of renewals now needs a proof (KB166), for which the rule above waits, and a client remembers its highest tip.
 Tests: `the_wait_for_a_current_slot_includes_a_slow_validator`, and in both languages `a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator` and `*_ends_in_a_halt_with_a_hung_validator`.
 
-**Limit.** Before its deadline, `unknown` is the true answer for every new transfer, and a slow validator equals a hung one. Waiting would let one hung validator delay every payment by the whole timeout.
-Such a lookup claims no proof, and a repeated submission finds the receipt. `a_lookup_waits_for_the_only_current_validator_however_late_it_answers` is expected to fail.
+**Before its deadline,** `unknown` is the true answer for every new transfer, so an unconditional wait would let one hung validator delay every payment.
+If at most `f` validators have answered, both clients now wait for the others until one of the former proves a current slot and answers again.
+Tests, in both languages: `a_lookup_before_the_deadline_waits_for_the_only_current_validator` and `a_current_validator_ends_the_wait_for_a_hung_one`.
 
-**Cost.** After an outage in which every validator timed out, one read can wait a third of its timeout for a hung validator. In a halt with a hung listed validator, each lookup of a deadline that has passed since the halt began waits for its whole timeout. There, a check of an expired payment also answers `pending` after that timeout instead of about 5 s, or after two if the halt begins during the check.
+**Limit.** After `f + 1` lagging answers the lookup is still `unknown`. Until the slow validator answers, that case equals a halt with a hung validator, which is the usual halt. Waiting there would delay each status and each submission of every bank by its whole timeout.
+Such a lookup claims no proof, and a repeated submission finds the receipt. `a_lookup_waits_for_a_slow_validator_after_f_plus_one_lagging_answers` is expected to fail.
+
+**Cost.** After an outage in which every validator timed out, one read can wait a third of its timeout for a hung validator. In a halt with a hung listed validator, each lookup of a deadline that has passed since the halt began waits for its whole timeout, and so does that of any unknown transfer if at most `f` validators answer. There, a check of an expired payment also answers `pending` after that timeout instead of about 5 s, or after two if the halt begins during the check.

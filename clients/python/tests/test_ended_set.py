@@ -107,6 +107,7 @@ def test_anchors_keep_a_receipt_valid_after_its_signers_have_left(devnet, monkey
         list(read_receipts(genesis, path))
 
 
+KB12 = pytest.mark.xfail(reason="A limit: journal/bugs/kb12-saved-proofs-after-set-change.md", strict=True)
 KB13 = pytest.mark.xfail(reason="A limit: journal/bugs/kb13-retired-keys-prove-expiry.md", strict=True)
 
 
@@ -129,10 +130,7 @@ def test_retired_keys_prove_no_expiry_without_an_honest_endpoint(
             assert client.submit_transfers([transfer])[0].status == Status.INDETERMINATE
 
 
-@pytest.mark.parametrize(
-    "has_client",
-    [True, pytest.param(False, marks=pytest.mark.xfail(reason="journal/bugs/kb12-saved-proofs-after-set-change.md"))],
-)
+@pytest.mark.parametrize("has_client", [True, pytest.param(False, marks=KB12)])
 def test_a_receipt_from_write_receipts_stays_valid_after_its_signers_have_left(
     devnet, monkeypatch, tmp_path, has_client
 ):

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import threading
 import time
 from dataclasses import replace
@@ -25,7 +26,7 @@ from delmora import (
 )
 from delmora.deadline import get_time_ms
 from delmora.findings import MergedLookup
-from delmora.id_check import PROBE_RETRY_SLOTS, ChainReader, check_transfers, list_probe_expiries, wait_for_retry_slots
+from delmora.id_check import PROBE_RETRY_SLOTS, ChainReader, check_transfers, wait_for_retry_slots
 from delmora.payment import BodyState
 from delmora.pool import SILENCE_TIMEOUT_S
 from delmora.response import Answer
@@ -50,26 +51,23 @@ def test_a_chosen_id_needs_a_date(devnet):
         devnet.sign_transfer(id=derive_transfer_id("INV-1"))
 
 
-def test_probes_cover_every_window_since_an_old_deadline_and_that_of_a_uuid_v7():
-    genesis = SimpleNamespace(deduplication_window_ms=80, genesis_time_ms=1)
-    uuid_v7 = UUID("00000000-0064-7000-8000-000000000000")
-    expiries_ms = list_probe_expiries(genesis, uuid_v7.bytes, deadline_ms=1000, end_ms=1420)
-    assert sorted(expiries_ms) == [170, 760, 840, 920, 1020, 1100, 1180, 1260, 1340, 1420]
-
-
-def test_the_probes_of_an_open_transfer_end_one_window_ago(devnet, monkeypatch):
-    window_ms, now_ms, expiries_ms = devnet.genesis.deduplication_window_ms, get_time_ms(), []
-    monkeypatch.setattr(devnet.genesis, "genesis_time_ms", now_ms - 3 * window_ms)
-    monkeypatch.setattr("delmora.id_check.get_time_ms", lambda: now_ms)
-    monkeypatch.setattr("delmora.id_check.wait_for_retry_slots", lambda *_: None)
-
-    def look_up_claims(claims):
+def test_probes_cover_every_window_since_an_old_deadline_and_that_of_a_uuid_v7(monkeypatch):
+    def look_up_probes(claims):
         expiries_ms.extend(int.from_bytes(claim[KEY_BYTES:]) for claim in claims)
-        return [MergedLookup(BodyState.INDETERMINATE) for _ in claims]
+        return [MergedLookup(BodyState.ABSENT) for _ in claims]
 
-    transfer = devnet.sign_transfer(expires_at_ms=now_ms - 3 * window_ms).decode_body()
-    check_transfers(create_reader(devnet.genesis, look_up_claims), [transfer])
-    assert sorted(expiries_ms) == [now_ms - age * window_ms for age in (3, 2, 1)]
+    genesis = SimpleNamespace(deduplication_window_ms=80, genesis_time_ms=1, slot_interval_ms=1)
+    fields = {"debtor_member": 0, "creditor_member": 1, "amount_minor": 1, "currency": "EUR"}
+    transfer = Transfer(id=UUID("00000000-0064-7000-8000-000000000000"), expires_at_ms=1000, **fields)
+    reader = replace(create_reader(genesis, lambda _: [MergedLookup()]), look_up_probes=look_up_probes)
+    monkeypatch.setattr("delmora.id_check.get_time_ms", lambda: 1500)
+    monkeypatch.setattr("delmora.id_check.search_old_windows", lambda *_: None)
+    # The probes end at a current block, or in a halt one window ago.
+    for tip_ms, expected_last_ms in [(None, []), (1500, [1500])]:
+        expiries_ms = []
+        monkeypatch.setattr("delmora.id_check.wait_for_retry_slots", lambda *_, tip_ms=tip_ms: tip_ms)
+        check_transfers(reader, [transfer])
+        assert sorted(expiries_ms) == [170, 760, 840, 920, 1020, 1100, 1180, 1260, 1340, 1420, *expected_last_ms]
 
 
 def test_an_expiry_from_before_an_upgrade_to_another_window_is_not_submitted(version_1_network, monkeypatch):
@@ -317,6 +315,26 @@ def test_a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator(devnet, st
         assert client.get_finalized_slot() > 0
     assert check.status == (Status.DUPLICATE if is_renewed else Status.EXPIRED)
     assert (check.other_use and check.other_use[0]) == (renewal if is_renewed else None)
+
+
+def test_a_lookup_before_the_deadline_waits_for_the_only_current_validator(devnet, start_proxy):
+    def delay_request(_path: str) -> None:
+        time.sleep(SILENCE_TIMEOUT_S + 0.5)
+
+    with Client(devnet.genesis, devnet.urls) as client:
+        [paid] = client.submit_transfers([devnet.sign_transfer()])
+    urls = [start_proxy(bytes, intercept_path=intercept_path) for intercept_path in (state_lag, delay_request)]
+    with Client(devnet.genesis, urls) as client:
+        assert client.look_up_transfers(0, [paid.transfer.id])[0].status == Status.FINALIZED
+
+
+def test_a_current_validator_ends_the_wait_for_a_hung_one(devnet):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        urls = [devnet.urls[0], f"http://127.0.0.1:{listener.getsockname()[1]}"]
+        with Client(devnet.genesis, urls, timeout_s=120) as client:
+            started_at = time.monotonic()
+            assert client.look_up_transfers(0, [uuid4()])[0].status == Status.UNKNOWN
+            assert time.monotonic() - started_at < 120
 
 
 def test_a_check_ends_in_a_halt_with_a_hung_validator(devnet, start_proxy, past_expiry_ms, monkeypatch):

@@ -247,6 +247,7 @@ impl Client {
 
     /// Looks up transfers, in order, without submitting anything. Keys for which the first validator
     /// has no proof are also looked up at f others, and at all others once their deadline has passed.
+    /// With at most f answers, it waits up to `read_timeout` for more, unless one is provably current.
     pub async fn look_up_transfers(
         &self,
         keys: &[impl Into<LookupKey> + Copy + Sync],

@@ -22,6 +22,7 @@ use crate::failover::timing::{REQUEST_TIMEOUT, get_lookup_timeout};
 use crate::pool::Pool;
 use crate::results::decode_results;
 use crate::signing::get_key;
+use crate::tip::wait_for_endpoint_tip;
 use crate::verdict::BodyState;
 use crate::{Error, Finality};
 
@@ -195,7 +196,7 @@ async fn ask_others(
         )
     };
     let ask_endpoint = |endpoint| ask_within(endpoint, timeout);
-    let mut late_endpoints = Vec::new();
+    let (mut answering_endpoints, mut late_endpoints) = (vec![first], Vec::new());
     let mut alternatives = (pool.list_alternatives(first).into_iter())
         .filter(|endpoint| !hung_endpoints.lock().contains(endpoint));
     let mut requests: FuturesUnordered<_> = alternatives
@@ -220,6 +221,7 @@ async fn ask_others(
         match result {
             Ok(answers) => {
                 missing_count = missing_count.saturating_sub(1);
+                answering_endpoints.push(endpoint);
                 for (&index, answer) in open_indices.iter().zip(answers) {
                     lookups[index].add_answer(answer);
                 }
@@ -236,20 +238,38 @@ async fn ask_others(
     }
     // No current validator is without an answer for a deadline that has passed. So if those that
     // answered are, the only current one may be among those that timed out.
+    // The same holds before a deadline, if at most f answered and none of them proves a current slot.
     let settled_ms = get_unix_time_ms().saturating_sub(REQUEST_TIMEOUT.as_millis() as u64);
-    let has_only_lagging_answers = |(key, lookup): (&LookupKey, &MergedLookup)| {
-        let deadline_ms = AbsenceClaim::from(*key).get_deadline_ms(&parameters);
-        deadline_ms.is_some_and(|deadline_ms| deadline_ms < settled_ms)
-            && lookup.state == BodyState::Unknown
-            && lookup.uses.is_empty()
+    let has_only_lagging_answers = |lookups: &[MergedLookup], missing_count: usize| {
+        keys.iter().zip(lookups).any(|(key, lookup)| {
+            let deadline_ms = AbsenceClaim::from(*key).get_deadline_ms(&parameters);
+            (missing_count > 0 || deadline_ms.is_some_and(|deadline_ms| deadline_ms < settled_ms))
+                && lookup.state == BodyState::Unknown
+                && lookup.uses.is_empty()
+        })
     };
     let mut late_requests: FuturesUnordered<_> = (late_endpoints.into_iter())
         .map(|endpoint| ask_within(endpoint, pool.read_timeout))
         .collect();
-    while keys.iter().zip(&lookups).any(has_only_lagging_answers)
-        && let Some((endpoint, result)) = late_requests.next().await
-    {
+    // It may have caught up since its first answer.
+    let ask_when_current = async |endpoint| {
+        wait_for_endpoint_tip(pool, endpoint, now_ms).await;
+        ask_endpoint(endpoint).await
+    };
+    let mut repeated_requests: FuturesUnordered<_> = answering_endpoints
+        .into_iter()
+        .map(ask_when_current)
+        .collect();
+    while !late_requests.is_empty() && has_only_lagging_answers(&lookups, missing_count) {
+        let (endpoint, result) = tokio::select! {
+            Some(response) = late_requests.next() => response,
+            Some(response) = repeated_requests.next() => {
+                missing_count = 0;
+                response
+            }
+        };
         if let Ok(answers) = result {
+            missing_count = missing_count.saturating_sub(1);
             hung_endpoints.lock().retain(|other| *other != endpoint);
             for (&index, answer) in open_indices.iter().zip(answers) {
                 lookups[index].add_answer(answer);

@@ -65,6 +65,16 @@ async fn request_tip(pool: &Pool, endpoint: EndpointIndex) -> Result<Tip, Reques
     })
 }
 
+/// Returns once `endpoint` proves a slot that is stamped after `start_ms`. It has no timeout.
+pub(crate) async fn wait_for_endpoint_tip(pool: &Pool, endpoint: EndpointIndex, start_ms: u64) {
+    while !(request_tip(pool, endpoint).await).is_ok_and(|tip| tip.timestamp_ms > start_ms) {
+        sleep(Duration::from_millis(
+            pool.verifier.get_parameters().slot_interval_ms,
+        ))
+        .await;
+    }
+}
+
 /// Returns the highest tip once one is stamped after `start_ms`, or every endpoint has answered or failed.
 ///
 /// Until `retry_deadline`, a timeout is no failure: the only current validator may be slow, so it is

@@ -176,7 +176,7 @@ class Client:
     def _look_up_claims(self, queries: list[bytes], *, is_probe: bool = False) -> list[MergedLookup]:
         """`queries` are keys, either all with or all without an expiry."""
         path = "/v1/lookups?deadlines=true&" if queries and len(queries[0]) > KEY_BYTES else "/v1/lookups?"
-        look_up_chunk = partial(self._look_up_chunk, path + "receipts=true", is_probe)
+        look_up_chunk = partial(self._look_up_chunk, path + "receipts=true", is_probe, set[int]())
         if len(queries) <= CHUNK_SIZE:
             return look_up_chunk(queries)
         # A validator reads a whole block to build a receipt, so each request should cover few slots.
@@ -247,7 +247,9 @@ class Client:
         """Return the slot that one validator states for each query, unverified, or 0."""
         return resolve_items(self._pool, path, queries, b"".join, lambda _item, _endpoint, answer: answer.slot)
 
-    def _look_up_chunk(self, path: str, is_probe: bool, queries: list[bytes]) -> list[MergedLookup]:
+    def _look_up_chunk(
+        self, path: str, is_probe: bool, hung_endpoints: set[int], queries: list[bytes]
+    ) -> list[MergedLookup]:
         genesis, lookups = self._genesis, [MergedLookup() for _ in queries]
 
         def conclude_item(item: int) -> MergedLookup | None:
@@ -266,5 +268,5 @@ class Client:
         resolve_items(
             self._pool, path, queries, b"".join, evaluate_answer, conclude_item=conclude_item, is_probe=is_probe
         )
-        add_late_answers(self._pool, path, queries, lookups, is_probe)
+        add_late_answers(self._pool, path, queries, lookups, is_probe, hung_endpoints)
         return lookups

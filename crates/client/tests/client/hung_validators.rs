@@ -181,24 +181,44 @@ async fn the_wait_for_a_current_slot_ends_in_a_halt_with_a_hung_validator() {
     );
 }
 
-/// A limit: `journal/bugs/kb91-slow-links.md`.
-#[tokio::test]
-#[should_panic = "the late answer is missed"]
-async fn a_lookup_waits_for_the_only_current_validator_however_late_it_answers() {
+/// Looks up a paid transfer at `lagging_count` validators that lag, and at one that needs 3 s for an answer.
+async fn assert_late_answer_is_used(lagging_count: usize) {
     let network = MockNetwork::start(4).await;
     let transfers = [create_transfer(&network)];
     network.finalize_transfers(&transfers).await;
-    network.set_behavior(0, Behavior::CutOff(Slot(0)));
+    (0..lagging_count).for_each(|index| network.set_behavior(index, Behavior::CutOff(Slot(0))));
+    network.set_behavior(lagging_count, Behavior::Delayed(Duration::from_secs(3)));
+    let client = start_client_with(&network, |config| {
+        config.endpoints.truncate(lagging_count + 1)
+    });
+    let lookup = client.look_up_transfer(&transfers[0]).await.unwrap();
+    assert!(
+        matches!(lookup, Lookup::Finalized { .. }),
+        "the late answer is missed"
+    );
+}
+
+#[tokio::test]
+async fn a_lookup_before_the_deadline_waits_for_the_only_current_validator() {
+    assert_late_answer_is_used(1).await;
+}
+
+/// A limit: `journal/bugs/kb91-slow-links.md`.
+#[tokio::test]
+#[should_panic = "the late answer is missed"]
+async fn a_lookup_waits_for_a_slow_validator_after_f_plus_one_lagging_answers() {
+    assert_late_answer_is_used(2).await;
+}
+
+#[tokio::test]
+async fn a_current_validator_ends_the_wait_for_a_hung_one() {
+    let network = MockNetwork::start(4).await;
     network.set_behavior(1, Behavior::Silent);
-    let client = start_client_with(&network, |config| config.endpoints.truncate(2));
-    let answer_late = async {
-        tokio::time::sleep(Duration::from_secs(50)).await;
-        network.set_behavior(1, Behavior::Honest);
-        std::future::pending().await
-    };
-    let lookup = tokio::select! {
-        lookup = client.look_up_transfer(&transfers[0]) => lookup.unwrap(),
-        lookup = answer_late => lookup,
-    };
-    assert_ne!(lookup, Lookup::Unknown, "the late answer is missed");
+    let client = start_client_with(&network, |config| {
+        config.endpoints.truncate(2);
+        config.read_timeout = Duration::from_secs(3600);
+    });
+    let transfer = create_transfer(&network);
+    let lookup = timeout(Duration::from_secs(120), client.look_up_transfer(&transfer)).await;
+    assert_eq!(lookup, Ok(Ok(Lookup::Unknown)));
 }
