@@ -446,3 +446,36 @@ fn submissions_wait_for_the_proof_of_the_switch() {
         }
     });
 }
+
+#[test]
+fn a_distant_expiry_confirms_a_row_only_in_protocol_version_1() {
+    let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
+    let (path, date) = (network.directory.path(), jiff::Timestamp::now());
+    let expiry_ms = date.as_millisecond() + 3_600_000;
+    let old_date = date - jiff::SignedDuration::from_hours(96);
+    let pay_row = |id: &str| {
+        let text =
+            format!("id,creditor_member,amount,currency,expires_at_ms\n{id},1,5,EUR,{expiry_ms}\n");
+        fs::write(path.join(format!("{id}.csv")), text).unwrap();
+        let submit = format!("transfer submit {id}.csv --date {date} --config member.toml");
+        run_successfully(path, &submit);
+    };
+    pay_row("early");
+    network.switch_to_version_2();
+    pay_row("late");
+    for command in [
+        "transfer status",
+        "transfer submit",
+        "reconcile --from 1 --compare",
+    ] {
+        for (id, expected_code) in [("early", 0), ("late", 1)] {
+            let arguments = format!("{command} {id}.csv --date {old_date} --config member.toml");
+            let output = build_command(path, &arguments).output().unwrap();
+            assert_eq!(
+                output.status.code(),
+                Some(expected_code),
+                "{arguments}: {output:?}"
+            );
+        }
+    }
+}
