@@ -24,7 +24,7 @@ Cost: three requests a minute while transfers expire. No `expired` is given afte
 1. They are honest, the block applied the transfer, and the chain halts before its anchor.
 2. The block skipped it, the chain went on, and they retired. They sign `applied` and withhold all later blocks.
 
-The outcome depends on the 63 blocks before, which a member cannot read and no certified header commits to yet. So no check on the responses separates the two, and the same holds for an absence. Whatever a client accepts in a halt, retired keys can forge:
+The outcome depends on earlier blocks, which a member cannot read, and no certified header commits to it yet. So no check on the responses separates the two, and the same holds for an absence. Whatever a client accepts in a halt, retired keys can forge:
 
 | Accepted | Why it is not refused |
 |---|---|
