@@ -148,16 +148,16 @@ def test_client_follows_an_upgrade_a_new_key_and_a_new_validator(version_1_netwo
                 blocks = list(client.follow_blocks(1, results[0].receipt.header.slot))
             with create_client() as client:
                 assert client.get_finalized_slot() >= len(blocks)
+            assert [result.status for result in results] == [Status.FINALIZED, Status.FINALIZED, Status.INDETERMINATE]
+            assert "not by the current key" in results[2].reason
+            assert [applied for block in blocks for applied in block.transfers] == [paid, transfer]
+            assert Network.load_config_file(config_path).genesis.configuration.number >= 2
+            with (tmp_path / "receipts.jsonl").open("w") as file:
+                write_receipts(file, [result.get_proof() for result in results[:2]])
+            for source in ("--genesis genesis.json", "--config bank.toml"):
+                assert "valid receipts: 2" in run_command(f"verify --receipts receipts.jsonl {source}")
         finally:
             process.terminate()
-    assert [result.status for result in results] == [Status.FINALIZED, Status.FINALIZED, Status.INDETERMINATE]
-    assert "not by the current key" in results[2].reason
-    assert [applied for block in blocks for applied in block.transfers] == [paid, transfer]
-    assert Network.load_config_file(config_path).genesis.configuration.number >= 2
-    with (tmp_path / "receipts.jsonl").open("w") as file:
-        write_receipts(file, [result.get_proof() for result in results[:2]])
-    for source in ("--genesis genesis.json", "--config bank.toml"):
-        assert "valid receipts: 2" in run_command(f"verify --receipts receipts.jsonl {source}")
 
 
 def test_stored_proofs_lead_across_the_switch_to_version_3():
