@@ -6,6 +6,6 @@
 
 **Fix.** Rust reads the count first. Python's decoders follow Rust's rules ([KB61](kb61-python-accepts-more-than-rust.md)).
 
-**Test.** `a_false_result_count_is_refused_before_any_result_is_decoded`.
+**Tests.** `a_false_result_count_is_refused_before_any_result_is_decoded`, and Python's `test_an_oversized_signer_bitmap_is_refused` and `test_an_empty_entries_frame_is_refused_before_any_proof`.
 
 **Remains.** A response is buffered before it is decoded, up to its limit of 64 MiB.

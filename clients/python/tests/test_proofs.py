@@ -10,6 +10,7 @@ import pytest
 
 from delmora import Client, Genesis, Outcome, Receipt, SignedTransfer, Status, VerificationError
 from delmora.block import Block
+from delmora.certificate import MAX_BITMAP_BYTES, read_signer_bitmap
 from delmora.codec import Reader
 from delmora.deadline import get_time_ms
 from delmora.failover import resolve_items
@@ -99,3 +100,9 @@ def test_results_outlast_the_deduplication_window(short_window_devnet):
             assert [result.status for result in results] == [Status.FINALIZED, Status.EXPIRED]
             assert results[0].receipt.header == header
         assert client.get_finalized_slot() > devnet.genesis.window
+
+
+@pytest.mark.parametrize("bitmap", [b"\1\0", bytes(MAX_BITMAP_BYTES) + b"\1"], ids=["padded", "long"])
+def test_an_oversized_signer_bitmap_is_refused(bitmap):
+    with pytest.raises(VerificationError, match="signer bitmap"):
+        read_signer_bitmap(Reader(len(bitmap).to_bytes(4) + bitmap))

@@ -119,3 +119,17 @@ def test_lie_is_detected_and_another_validator_completes_the_statement(devnet, s
         next(client.follow_statement(CREDITOR, *slots))
     with Client(devnet.genesis, [faulty_url, devnet.urls[1]]) as client:
         assert list_entries(client.follow_statement(CREDITOR, *slots)) == expected[:3]
+
+
+def test_an_empty_entries_frame_is_refused_before_any_proof(devnet, start_proxy, expected):
+    number, slot, _ = expected[0]
+
+    def append_empty_frame(body):
+        if body.startswith(b"{"):
+            return body
+        empty = bytes([ENTRIES_FRAME]) + slot.to_bytes(8) + bytes(8) + number.to_bytes(8) + bytes(4)
+        return (len(frame).to_bytes(4) + frame for frame in (Reader(body).read_prefixed(), empty))
+
+    with Client(devnet.genesis, [start_proxy(append_empty_frame)], timeout_s=0) as client:
+        with pytest.raises(UnavailableError, match="has no transfer"):
+            next(client.follow_statement(CREDITOR, slot, slot))
