@@ -6,4 +6,4 @@
 
 **Fix.** The command waits for that proof, [as submissions do](kb236-no-submission-after-the-switch.md). Using the validators' unproved first slot was rejected: a false one would omit transfers.
 
-**Test.** Only the tester's script; the repository has none.
+**Test.** `a_statement_waits_for_the_proof_of_a_scheduled_switch`.

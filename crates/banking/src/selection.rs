@@ -1,5 +1,7 @@
 //! Decides which rows of a submission are safe to send (`journal/repeated-payments.md`).
 
+use std::collections::HashMap;
+
 use anyhow::{Context, Result};
 use delmora_client::{Client, LookupKey, Payment, PaymentResult, PaymentStatus, check_transfer};
 use delmora_types::clock::get_unix_time_ms;
@@ -13,7 +15,7 @@ use crate::network::Network;
 use crate::range::TimeMs;
 use crate::renewal_record::RenewalRecord;
 use crate::results::{OutcomeOpen, ResultWriter, RowResult, RowStatus};
-use crate::status::{convert_result, has_same_content};
+use crate::status::{compute_date, convert_result, has_same_content};
 use crate::submit::SubmitOptions;
 
 /// Reports the rows that are not to be sent, and returns the others in file order.
@@ -24,6 +26,8 @@ pub(crate) async fn select_payable_rows<'a>(
     options: &SubmitOptions,
     writer: &mut ResultWriter,
 ) -> Result<Vec<&'a Row>> {
+    // It may add the proof of a switch, which the checks need. Paid rows are reported without it.
+    let confirmation = (client.confirm_protocol_version(&client.get_configuration())).await;
     let record = match options.batch_id.as_deref() {
         Some(batch_id) => Some(BatchRecord::open(network, batch_id, rows).await?),
         None => None,
@@ -37,13 +41,11 @@ pub(crate) async fn select_payable_rows<'a>(
     let dates = DateRecord::open(network, rows.iter().map(Row::get_key))
         .with_context(OutcomeOpen::before_sending)?;
     let mut renewals = RenewalRecord::open(network).with_context(OutcomeOpen::before_sending)?;
-    let configuration = client.get_configuration();
     let checking = check_rows(client, rows, options, &mut renewals, &dates, writer);
     let checked = checking.await.with_context(OutcomeOpen::before_sending)?;
     let (payable_rows, payments): (Vec<_>, Vec<_>) = checked.payable.into_iter().unzip();
     if !payable_rows.is_empty() {
-        (client.confirm_protocol_version(&configuration).await)
-            .with_context(OutcomeOpen::before_sending)?;
+        confirmation.with_context(OutcomeOpen::before_sending)?;
     }
     if let Some((record, batch_id)) = record.zip(options.batch_id.as_deref()) {
         if !payable_rows.iter().all(|row| record.contains_id(row)) {
@@ -51,9 +53,8 @@ pub(crate) async fn select_payable_rows<'a>(
             check_paid_batch(client, batch_id, rows, options).await?;
         }
         match checked.version_1_rows.len() == rows.len() {
-            // Protocol version 1 forgets no id, so these rows are valid under any date.
-            true => record.append_rows(&checked.version_1_rows, |_| u64::MAX),
-            false => record.append_rows(&payable_rows, |row| row.date_ms.unwrap_or(0)),
+            true => record.append_version_1_rows(checked.version_1_rows),
+            false => record.append_rows(&payable_rows),
         }
         .with_context(OutcomeOpen::before_sending)?;
     }
@@ -133,6 +134,10 @@ async fn check_rows<'a>(
         }
     }
 
+    let previous_deadlines_ms = match options.previous_date_ms {
+        Some(_) => HashMap::new(),
+        None => renewals.find_previous_deadlines(rows)?,
+    };
     let (mut payable_statuses, mut blocking_line) = (vec![None; due_rows.len()], None);
     let mut checked = CheckedRows {
         payable: Vec::new(),
@@ -142,10 +147,21 @@ async fn check_rows<'a>(
         |index: usize, applied: TransferRef<'_>| has_same_content(due_rows[index], applied);
     let visit_result = |index: usize, result: PaymentResult| {
         let row = due_rows[index];
-        if matches!(
+        let is_payable = matches!(
             result.status,
             PaymentStatus::Unknown | PaymentStatus::Pending
-        ) {
+        );
+        // A separate payment with the id and the date of a renewal would share its transfer.
+        if (is_payable || result.status == PaymentStatus::Finalized)
+            && let Some(previous_ms) = previous_deadlines_ms.get(&row.get_key())
+        {
+            let reason = format!(
+                "this machine renewed its id to this date; if the row is that payment, repeat this command with --previous-date {}; give only a separate payment a new id or --batch-id",
+                compute_date(*previous_ms, parameters)
+            );
+            return writer.write_row(row, RowResult::new(RowStatus::Indeterminate, reason));
+        }
+        if is_payable {
             payable_statuses[index] = Some(result.status);
             return Ok(());
         }

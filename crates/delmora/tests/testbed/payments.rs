@@ -159,7 +159,12 @@ fn a_dated_file_is_never_paid_twice_and_keeps_its_receipts() {
         0,
         ": finalized in slot",
     );
-    assert_output(&format!("{single} --date {end}"), 0, "horizon");
+    assert_output(
+        &format!("{single} --date {end}"),
+        3,
+        "this machine renewed its id",
+    );
+    assert_output(&format!("{single} --date {date}"), 0, "horizon");
     assert_output("reconcile", 0, "CHF 5.00 in 1 transfers");
 
     let single = "transfer submit --to 2 --amount 5 --currency USD --id";
@@ -221,6 +226,23 @@ fn a_local_failure_or_an_interrupt_leaves_the_outcome_open_and_sends_nothing() {
             assert_eq!(get_exit_status(&arguments), Some(expected), "{arguments}");
         }
     }
+
+    fs::write(
+        directory.join("batch.csv"),
+        "creditor_member,amount,currency\n1,5,EUR\n",
+    )
+    .unwrap();
+    let submit = format!("transfer submit batch.csv --date {date} --batch-id=");
+    assert_fails_with(directory, &submit, "an empty --batch-id");
+    let devnet = delmora_client::Devnet::load(directory.join("devnet")).unwrap();
+    let config = format!(
+        "genesis_file = 'devnet/genesis.json'\nstate_directory = 'state'\nendpoints = [{{ validator = 0, url = '{}' }}]",
+        devnet.endpoints[0].url
+    );
+    fs::write(directory.join("keyless.toml"), config).unwrap();
+    let submit = "submit payments.csv --member 0 --config keyless.toml";
+    assert_eq!(get_exit_status(&format!("{submit} --dry-run")), Some(0));
+    assert_eq!(get_exit_status(submit), Some(3));
 
     // Opening the pipe for writing waits until the command reads its input, which then never ends.
     let pipe_path = directory.join("pipe.csv");

@@ -271,6 +271,20 @@ fn statements_start_at_the_upgrade_and_reconcile_reads_earlier_blocks() {
 }
 
 #[test]
+fn a_statement_waits_for_the_proof_of_a_scheduled_switch() {
+    let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
+    let path = network.directory.path();
+    // This command ends only after the proof exists.
+    let submit = approve_change(path, "upgrade", "--protocol-version 2", 0..3);
+    let _submission = BackgroundProcess::spawn_command(&mut build_command(path, &submit));
+    for address in &network.api_addresses {
+        let expected = "\"latest_configuration_number\":1";
+        wait_for_response_text(address, "/v1/configuration/changes", expected);
+    }
+    run_successfully(path, "statement --format csv --config member.toml");
+}
+
+#[test]
 fn a_member_certificate_reconciles_from_the_upgrade() {
     let mut network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
     network.switch_to_version_2();
@@ -388,15 +402,19 @@ fn an_edited_batch_of_version_1_is_refused_without_a_record() {
     assert_prints(path, &submit, "finalized: 2");
     // Release 0.1.0 wrote no record.
     fs::remove_dir_all(path.join("member-state")).unwrap();
+    let submit_recorded = submit.replace("salaries", "recorded");
+    assert_prints(path, &submit_recorded, "finalized: 2");
     network.switch_to_version_2();
-    for _ in 0..2 {
+    for paid_rows in ["", "1,20,EUR\n", "1,20,EUR\n"] {
         write_batch("1,21,EUR\n");
         assert_fails_with(path, &submit, "an edited row");
-        write_batch("1,20,EUR\n");
-        assert_prints(path, &submit, "already_finalized: 2");
+        write_batch(paid_rows);
+        assert_prints(path, &submit, "already_finalized");
     }
+    assert_prints(path, &submit_recorded, "already_finalized: 2");
     write_batch("1,20,EUR\n1,30,EUR\n");
-    assert_prints(path, &submit, "finalized: 1");
+    assert_fails_with(path, &submit, "an edited row");
+    assert_prints(path, &submit_recorded, "finalized: 1");
 }
 
 #[test]
