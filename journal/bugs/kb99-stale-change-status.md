@@ -6,7 +6,7 @@
 
 **Fix.** `governance/statuses.rs` asks every listed validator, and drops statuses below the highest proved slot. Each remaining validator gets the record for its own status. Success needs the proof of a slot that is stamped after the call: its `configuration_hash` names the last scheduled configuration, and the proved history must contain that one.
 
-**False change numbers.** No proof covers the number, and one of two validators could lower the median. `propose` then wrote a change that could not be executed, and a suspension was a window late.
+**False change numbers.** No served proof reveals the number, and one of two validators could lower the median. `propose` then wrote a change that could not be executed, and a suspension was a window late.
 
 - Proved configurations give a lower bound (`count_proved_changes`), and a status below it is dropped. The bound misses cancellations, and changes that look like a member's own suspension or a validator's own move.
 - `propose` and `show` take the number and validator index that all remaining validators or `f + 1` state, and no median. Otherwise they ask again after 500 ms, since an honest validator may be a slot behind.
@@ -19,5 +19,10 @@
 
 **Limit.** One liar stops `propose` until it is unlisted, or `f + 1` others are listed: with one status for each of two numbers, either can be the true one. If only liars are current, their number is used.
 `one_of_two_validators_cannot_block_a_proposal` is expected to fail.
+No client can fix this with today's API. A change of the set and its cancellation raise the number by 2 and leave no configuration. So the same verifiable proofs accompany "1" and "3", whichever validator is the honest one.
+Taking the lower number would bring back the proposal that cannot be executed.
+
+**A fix that was not built.** Each slot's proved `schedule_hash` covers the change count and the next validator index. A route that serves its preimage would let one honest validator prove both, and `fetch_confirmed_status` would ask for it when statuses differ.
+The preimage names the coming leaders, so only operators should get it. Slots of protocol version 1 have no such hash.
 
 **Cost.** A hung listed validator adds 2 s to each poll. Repeating a finished command fails in a halt, or if this machine's clock is ahead by more than `--timeout`.

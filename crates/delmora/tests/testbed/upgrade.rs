@@ -481,19 +481,17 @@ fn a_distant_expiry_confirms_a_row_only_in_protocol_version_1() {
     pay_row("early");
     network.switch_to_version_2();
     pay_row("late");
-    for command in [
-        "transfer status",
-        "transfer submit",
-        "reconcile --from 1 --compare",
+    for (command, expected) in [
+        ("transfer status early.csv", "finalized in slot"),
+        ("transfer status late.csv", "paid_after_date"),
+        ("transfer submit early.csv", "finalized in slot"),
+        ("transfer submit late.csv", "paid_after_date"),
+        ("reconcile --from 1 --compare early.csv", "missing: 0"),
+        ("reconcile --from 1 --compare late.csv", "missing: 1"),
     ] {
-        for (id, expected_code) in [("early", 0), ("late", 1)] {
-            let arguments = format!("{command} {id}.csv --date {old_date} --config member.toml");
-            let output = build_command(path, &arguments).output().unwrap();
-            assert_eq!(
-                output.status.code(),
-                Some(expected_code),
-                "{arguments}: {output:?}"
-            );
-        }
+        let arguments = format!("{command} --date {old_date} --config member.toml");
+        let output = build_command(path, &arguments).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(text.contains(expected), "{command}: {text}");
     }
 }
