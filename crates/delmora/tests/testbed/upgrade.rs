@@ -464,3 +464,34 @@ fn submissions_wait_for_the_proof_of_the_switch() {
         }
     });
 }
+
+#[test]
+fn a_distant_expiry_confirms_a_row_only_in_protocol_version_1() {
+    let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
+    let (path, date) = (network.directory.path(), jiff::Timestamp::now());
+    let expiry_ms = date.as_millisecond() + 3_600_000;
+    let old_date = date - jiff::SignedDuration::from_hours(96);
+    let pay_row = |id: &str| {
+        let text =
+            format!("id,creditor_member,amount,currency,expires_at_ms\n{id},1,5,EUR,{expiry_ms}\n");
+        fs::write(path.join(format!("{id}.csv")), text).unwrap();
+        let submit = format!("transfer submit {id}.csv --date {date} --config member.toml");
+        run_successfully(path, &submit);
+    };
+    pay_row("early");
+    network.switch_to_version_2();
+    pay_row("late");
+    for (command, expected) in [
+        ("transfer status early.csv", "finalized in slot"),
+        ("transfer status late.csv", "paid_after_date"),
+        ("transfer submit early.csv", "finalized in slot"),
+        ("transfer submit late.csv", "paid_after_date"),
+        ("reconcile --from 1 --compare early.csv", "missing: 0"),
+        ("reconcile --from 1 --compare late.csv", "missing: 1"),
+    ] {
+        let arguments = format!("{command} --date {old_date} --config member.toml");
+        let output = build_command(path, &arguments).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(text.contains(expected), "{command}: {text}");
+    }
+}
