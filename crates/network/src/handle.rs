@@ -18,8 +18,6 @@ use crate::send_spill::SendMemory;
 use crate::spill::SpillStore;
 use crate::{Counters, Lane, Outgoing, Topology};
 
-/// The memory of all send queues, as a multiple of the capacity of a live one: that of one peer.
-const SEND_MEMORY_FACTOR: usize = 4;
 const PAGE_PEER_COUNT: usize = 128;
 const PAGE_COUNT: usize = (u16::MAX as usize + 1) / PAGE_PEER_COUNT;
 
@@ -157,22 +155,26 @@ impl Handle {
                 continue;
             }
             let payload = shared.send_memory.charge_payload(payload);
-            let spill_store = (shared.send_memory.get_used_bytes()
-                > SEND_MEMORY_FACTOR * queue_bytes)
-                .then_some(&shared.spill_store);
             for peer in recipients {
                 if peer == shared.own_index {
                     continue;
                 }
                 let link = LinkId { lane, peer };
-                let outcome =
-                    shared
-                        .lock_queue(link)
-                        .push_message(lane, &payload, queue_bytes, spill_store);
+                let outcome = shared.lock_queue(link).push_message(
+                    lane,
+                    &payload,
+                    queue_bytes,
+                    &shared.send_memory,
+                    &shared.spill_store,
+                );
                 match outcome {
                     PushOutcome::Scheduled => scheduled_links.push(link),
                     PushOutcome::Appended => {}
                     PushOutcome::Dropped => shared.counters.lock_row(link).messages_dropped += 1,
+                    PushOutcome::DroppedAndScheduled => {
+                        shared.counters.lock_row(link).messages_dropped += 1;
+                        scheduled_links.push(link);
+                    }
                 }
             }
         }

@@ -8,11 +8,15 @@ use bytes::Bytes;
 use crate::Lane;
 use crate::message::MESSAGE_OVERHEAD_BYTES;
 use crate::permit::SMALL_MESSAGE_BYTES;
-use crate::send_spill::SpilledFrames;
+use crate::send_spill::{SendMemory, SpilledFrames};
 use crate::spill::SpillStore;
 
 /// The number of entries that an empty queue keeps allocated.
 const IDLE_CAPACITY: usize = 16;
+/// The memory of all send queues, as a multiple of the capacity of a live one: that of one peer.
+const SEND_MEMORY_FACTOR: usize = 4;
+/// The same with the messages that wait for the disk.
+const MAX_SEND_MEMORY_FACTOR: usize = 8;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum PushOutcome {
@@ -22,6 +26,8 @@ pub(crate) enum PushOutcome {
     Appended,
     /// The peer is disconnected or the queue has overflowed.
     Dropped,
+    /// Like `Dropped`, and the network thread must be notified of the overflow.
+    DroppedAndScheduled,
 }
 
 /// After an overflow the queue keeps what it holds and drops every new message until it has
@@ -38,13 +44,15 @@ pub(crate) struct SendQueue {
 }
 
 impl SendQueue {
-    /// With a `spill_store`, the queue keeps at most `SMALL_MESSAGE_BYTES` more in memory.
+    /// Once `memory` is used up, the queue keeps at most `SMALL_MESSAGE_BYTES` more in memory. It
+    /// spills the rest, and overflows if the disk is too slow for that.
     pub fn push_message(
         &mut self,
         lane: Lane,
         payload: &Bytes,
         capacity_bytes: usize,
-        spill_store: Option<&SpillStore>,
+        memory: &SendMemory,
+        spill_store: &SpillStore,
     ) -> PushOutcome {
         let lane_factor = if lane == Lane::Sync { 2 } else { 1 };
         let queued_bytes = self.queued_bytes + payload.len() + MESSAGE_OVERHEAD_BYTES;
@@ -54,17 +62,22 @@ impl SendQueue {
         }
         self.queued_bytes = queued_bytes;
         let was_empty = self.is_empty();
-        if let Some(store) = spill_store.filter(|_| queued_bytes > SMALL_MESSAGE_BYTES) {
-            (self.spilled).get_or_insert_with(|| SpilledFrames::new(store.create_file()));
+        let used_bytes = memory.get_used_bytes();
+        if used_bytes > SEND_MEMORY_FACTOR * capacity_bytes && queued_bytes > SMALL_MESSAGE_BYTES {
+            (self.spilled).get_or_insert_with(|| SpilledFrames::new(spill_store.create_file()));
         }
         match &mut self.spilled {
-            Some(frames) => frames.append_message(payload),
+            Some(_) if used_bytes > MAX_SEND_MEMORY_FACTOR * capacity_bytes => {
+                self.has_overflowed = true
+            }
+            Some(frames) => frames.append_message(payload, memory),
             None => self.messages.push_back(payload.clone()),
         }
-        if was_empty {
-            PushOutcome::Scheduled
-        } else {
-            PushOutcome::Appended
+        match (self.has_overflowed, was_empty) {
+            (false, true) => PushOutcome::Scheduled,
+            (false, false) => PushOutcome::Appended,
+            (true, true) => PushOutcome::DroppedAndScheduled,
+            (true, false) => PushOutcome::Dropped,
         }
     }
 

@@ -66,10 +66,11 @@ impl SpilledFrames {
         }
     }
 
-    pub fn append_message(&mut self, payload: &Bytes) {
+    /// The prefix is charged to `memory`, since each recipient of a payload has its own writes.
+    pub fn append_message(&mut self, payload: &Bytes, memory: &SendMemory) {
         self.message_count += 1;
         for bytes in [
-            Bytes::copy_from_slice(&encode_prefix(payload)),
+            memory.charge_payload(Bytes::copy_from_slice(&encode_prefix(payload))),
             payload.clone(),
         ] {
             self.byte_count += bytes.len();
@@ -78,6 +79,7 @@ impl SpilledFrames {
     }
 
     /// Returns the next chunk, which is empty until its read has ended. Then `link` becomes ready.
+    /// Even an empty file is read, so that an overflow lasts until the earlier writes have ended.
     pub fn poll_chunk(
         &mut self,
         link: LinkId,
@@ -89,7 +91,7 @@ impl SpilledFrames {
             None => Vec::new(),
         };
         self.read_bytes += chunk.len();
-        if !self.is_finished() {
+        if self.pending_read.take().is_none() || self.read_bytes < self.byte_count {
             let range = self.read_bytes..self.byte_count.min(self.read_bytes + CHUNK_BYTES);
             let ready_links = Arc::clone(ready_links);
             self.pending_read = Some(
@@ -100,7 +102,8 @@ impl SpilledFrames {
         Ok(chunk)
     }
 
+    /// Returns whether the preceding [`Self::poll_chunk`] returned the last chunk.
     pub fn is_finished(&self) -> bool {
-        self.read_bytes == self.byte_count
+        self.pending_read.is_none()
     }
 }

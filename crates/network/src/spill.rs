@@ -1,7 +1,7 @@
 //! Temporary files for messages that do not fit the memory budgets.
 //!
 //! One thread performs all file operations, so the network thread never waits for the disk.
-//! Receive windows and send queue capacities bound its queue.
+//! The data of each write stays charged to a receive window or to the send memory until it ends.
 
 use std::collections::HashMap;
 use std::fs::File;

@@ -20,6 +20,7 @@ sockopt_impl!(
     libc::SO_RCVLOWAT,
     usize
 );
+sockopt_impl!(BufferLock, SetOnly, libc::SOL_SOCKET, SO_BUF_LOCK, usize);
 sockopt_impl!(
     UnsentLowWatermark,
     SetOnly,
@@ -62,6 +63,10 @@ sockopt_impl!(
     TCP_DELACK_MAX_US,
     usize
 );
+
+// From `asm-generic/socket.h` and `linux/socket.h`, since Linux 5.15.
+const SO_BUF_LOCK: libc::c_int = 72;
+const SOCK_RCVBUF_LOCK: usize = 2;
 
 // From `linux/tcp.h`, since Linux 6.15.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
@@ -189,6 +194,12 @@ pub fn measure_queues(socket: &impl AsFd) -> io::Result<QueueSizes> {
 pub fn grow_receive_buffer(socket: &impl AsFd) -> io::Result<()> {
     setsockopt(socket, ReceiveLowWatermark, &BURST_BYTES)?;
     Ok(setsockopt(socket, ReceiveLowWatermark, &1)?)
+}
+
+/// Keeps the receive buffer of `socket` at its present size. Autotuning enlarges it up to the maximum
+/// of `net.ipv4.tcp_rmem`, which remains the limit on a kernel without this option.
+pub fn lock_receive_buffer(socket: &impl AsFd) {
+    let _ = setsockopt(socket, BufferLock, &SOCK_RCVBUF_LOCK);
 }
 
 #[cfg(test)]

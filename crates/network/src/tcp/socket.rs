@@ -52,6 +52,7 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
     delmora_tcp::grow_receive_buffer(stream)?;
+    delmora_tcp::lock_receive_buffer(stream);
     delmora_tcp::tune_for_bursts(stream);
     socket.set_tcp_user_timeout(Some(HANDSHAKE_USER_TIMEOUT))?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;

@@ -2,11 +2,13 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::sync::mpsc;
 
 use delmora_types::ValidatorIndex;
 
 use super::harness::*;
 use super::timeouts::{GREETING_0_3_1, connect_silent_peer};
+use crate::framing::encode_prefix;
 use crate::permit::{LANE_MEMORY_BYTES, MIN_WINDOW_BYTES, SMALL_MESSAGE_BYTES};
 use crate::{Event, Lane};
 
@@ -193,4 +195,120 @@ fn unread_replies_to_faulty_peers_fit_the_memory_allowance_and_block_no_message(
     wait_until("the memory and the files are released", || {
         memory.get_used_bytes() + measure_spilled_bytes(&cluster) == 0
     });
+}
+
+/// Blocks the thread of `validator`'s temporary files until the result is dropped.
+fn block_spill_thread(validator: &Validator) -> mpsc::Sender<()> {
+    let (sender, receiver) = mpsc::channel();
+    let file = validator.handle.0.spill_store.create_file();
+    let result = file.start_read(0..0, move || _ = receiver.recv());
+    result.recv().unwrap().unwrap();
+    sender
+}
+
+#[test]
+fn unwritten_messages_are_bounded_while_the_disk_hangs() {
+    let cluster = Cluster::new();
+    let [mut sender, mut honest] = cluster.start_connected();
+    let limit_bytes = 8 * sender.handle.0.topology.lock().get_send_queue_bytes();
+    let blocker = block_spill_thread(&sender);
+    let _other_queues =
+        (sender.handle.0.send_memory).charge_payload(vec![0; limit_bytes / 2].into());
+    // Each connection starts with an empty queue.
+    for _ in 0..8 {
+        let connection = connect_silent_peer(&cluster, 2, Lane::Consensus, GREETING_0_3_1);
+        sender.wait_for_event(|event| matches!(event, Event::Reset { .. }));
+        let replies = (0..100).map(|sequence| build_payload(sequence, 100_000));
+        sender.send_messages(ValidatorIndex(2), Lane::Sync, replies);
+        drop(connection);
+        sender.wait_for_event(|event| matches!(event, Event::Disconnected { .. }));
+    }
+    let used_bytes = sender.handle.0.send_memory.get_used_bytes();
+    assert!(
+        used_bytes <= limit_bytes + SMALL_MESSAGE_BYTES,
+        "used_bytes {used_bytes} exceeds {limit_bytes}"
+    );
+
+    exchange_on_all_lanes(&mut sender, &mut honest, b"short");
+    sender.send_messages(honest.index, Lane::Sync, [build_payload(0, 200_000)]);
+    // An earlier `Reset` would repeat the dropped message in a loop.
+    sender.assert_no_event();
+    drop(blocker);
+    sender.wait_for_event(|event| matches!(event, Event::Reset { .. }));
+    assert_mixed_sizes_arrive(&sender, &mut honest);
+}
+
+/// A missing directory fails each write, like a full or read-only disk.
+#[test]
+fn an_unsent_message_that_cannot_be_spilled_is_released_and_followed_by_a_reset() {
+    let cluster = Cluster::new();
+    let [mut sender, mut receiver] = cluster.start_connected();
+    let shared = sender.handle.0.clone();
+    let budget_bytes = 4 * shared.topology.lock().get_send_queue_bytes();
+    let other_queues = shared
+        .send_memory
+        .charge_payload(vec![0; budget_bytes].into());
+    std::fs::remove_dir(&cluster.spill_directory).unwrap();
+    sender.send_messages(receiver.index, Lane::Sync, [build_payload(0, 200_000)]);
+    drop(other_queues);
+    sender.wait_for_event(|event| matches!(event, Event::Reset { .. }));
+    assert_eq!(shared.send_memory.get_used_bytes(), 0);
+    exchange_on_all_lanes(&mut sender, &mut receiver, b"reconnected");
+}
+
+/// Floods a link of which the receiver processes only `event_count` events. Returns the bytes that
+/// its kernel then queues.
+fn measure_unread_bytes(event_count: usize) -> usize {
+    let cluster = Cluster::new();
+    let mut receiver = cluster.start_validator(0);
+    let (mut session, mut socket) = connect_silent_peer(&cluster, 2, Lane::Sync, GREETING_0_3_1);
+    let ports = [socket.peer_addr(), socket.local_addr()]
+        .map(|address| format!(":{:04X}", address.unwrap().port()));
+    socket.set_write_timeout(Some(SILENCE)).unwrap();
+    session.set_buffer_limit(None);
+    let payload = build_payload(0, SMALL_MESSAGE_BYTES);
+    let frame = [&encode_prefix(&payload), &payload[..]].concat();
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| {
+            (0..event_count).for_each(|_| drop(receiver.receive_event(TIMEOUT).unwrap()))
+        });
+        while session.write_tls(&mut socket).is_ok() || !reader.is_finished() {
+            if !session.wants_write() {
+                session.writer().write_all(&frame).unwrap();
+            }
+        }
+    });
+    // The table omits rows while other sockets close.
+    let mut byte_count = None;
+    wait_until("the connection is listed", || {
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        byte_count = (table
+            .lines()
+            .map(|line| Vec::from_iter(line.split_whitespace())))
+        .find(|fields| fields[1].ends_with(&ports[0]) && fields[2].ends_with(&ports[1]))
+        .and_then(|fields| usize::from_str_radix(fields[4].split_once(':')?.1, 16).ok());
+        byte_count.is_some()
+    });
+    byte_count.unwrap()
+}
+
+#[test]
+fn fast_reads_do_not_enlarge_the_kernel_queue_of_a_link() {
+    let byte_count = measure_unread_bytes(10_000);
+    // The kernel can accept one packet beyond the buffer.
+    assert!(
+        byte_count <= (4 << 20) + (64 << 10),
+        "the kernel queues {byte_count} bytes"
+    );
+}
+
+/// KB272.
+#[test]
+#[should_panic = "exceed the fixed allowance"]
+fn the_kernel_queues_of_faulty_peers_fit_the_fixed_allowance() {
+    let byte_count = FAULTY_PEER_COUNT * Lane::ALL.len() * measure_unread_bytes(0);
+    assert!(
+        byte_count <= 80 << 20,
+        "{byte_count} bytes exceed the fixed allowance"
+    );
 }
