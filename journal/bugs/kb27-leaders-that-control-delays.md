@@ -7,7 +7,7 @@ The simulator's campaign showed three effects ([findings](../simulator-findings.
 L5 left the leader views after `2n` blocks from at most `f` proposers. Since S6, any `f + 1` consecutive slots have distinct first leaders, so the second rotation only prolonged the attack. The threshold is now `n`.
 It leaves `2f` slots for faulty leaders and for honest ones that are suspects (L6). A lower one would let `f` faulty leaders force coin views without any control of the delays.
 
-- **Test.** `a_censoring_leader_delays_transfers_by_at_most_one_leader_rotation`, which was expected to fail before.
+- **Test.** `a_censoring_leader_delays_transfers_by_at_most_two_leader_rotations`, which was expected to fail before.
 - **Cost.** Coin views begin after `n` such blocks also if the honest leaders are merely slow.
 - **No rule ends it.** To a validator, an honest proposal that is delayed beyond its deadline looks like that of a crashed leader, so the next leader must get the slot. A block that omits a batch looks like one whose proposer never got it. `a_censoring_leader_delays_transfers_only_by_its_own_slot` is expected to fail.
 

@@ -221,7 +221,7 @@ fn includes_transfers_although_only_a_censoring_leader_meets_its_deadlines() -> 
 
 /// See `journal/chain-quality.md`.
 #[test]
-fn a_censoring_leader_delays_transfers_by_at_most_one_leader_rotation() {
+fn a_censoring_leader_delays_transfers_by_at_most_two_leader_rotations() {
     assert_censorship_ends_within(4);
 }
 
@@ -256,7 +256,7 @@ fn count_censored_slots(seed: u64) -> u64 {
     result.unwrap();
     // A batch whose proposal loses a coin view is proposed again after the slots that were open with it.
     let slot_count = simulation.get_tip().0 - first_slot.0;
-    assert!(slot_count <= 4 + 8, "seed {seed} takes {slot_count} slots");
+    assert!(slot_count <= 8, "seed {seed} takes {slot_count} slots");
     let backup_views = simulation.get_scenario().parameters.backup_views;
     let get_view = |count| {
         simulation

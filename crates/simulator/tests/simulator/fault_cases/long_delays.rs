@@ -109,3 +109,31 @@ fn an_empty_disk_fetches_configuration_proofs_over_a_long_round_trip() -> Verdic
     )?;
     Ok(())
 }
+
+/// Requires a slot in the second ten minutes of four idle validators, with `bytes_per_second` for each peer.
+fn assert_progress_on_narrow_links(bytes_per_second: u64) {
+    let mut simulation = start_network(Scenario::new(1, 4), 3_000).unwrap();
+    simulation.set_load_running(false);
+    simulation.run_for(3_000).unwrap();
+    let fault = Fault::Bandwidth {
+        validators: simulation.get_all(),
+        bytes_per_second: 3 * bytes_per_second,
+    };
+    simulation.start_fault(fault).unwrap();
+    simulation.run_for(600_000).unwrap();
+    let first_slot = simulation.get_tip();
+    simulation.run_for(600_000).unwrap();
+    assert!(simulation.get_tip() > first_slot, "no slot is finalized");
+}
+
+#[test]
+fn the_chain_advances_over_links_of_1000_bytes_a_second() {
+    assert_progress_on_narrow_links(1_000);
+}
+
+/// See `journal/bugs/kb270-periodic-messages-fill-a-narrow-link.md`.
+#[test]
+#[should_panic = "no slot is finalized"]
+fn the_chain_advances_over_links_of_500_bytes_a_second() {
+    assert_progress_on_narrow_links(500);
+}
