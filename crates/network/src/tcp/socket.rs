@@ -61,3 +61,29 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     // retains unsent data.
     socket.set_linger(Some(Duration::ZERO))
 }
+
+#[cfg(test)]
+mod tests {
+    use nix::sys::socket::getsockopt;
+    use nix::{getsockopt_impl, sockopt_impl};
+
+    use super::*;
+
+    const SO_BUF_LOCK: libc::c_int = 72;
+    sockopt_impl!(BufferLock, GetOnly, libc::SOL_SOCKET, SO_BUF_LOCK, usize);
+
+    #[test]
+    fn the_receive_buffer_of_a_link_is_not_autotuned() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = start_connect(listener.local_addr().unwrap(), None).unwrap();
+        let (locked_stream, _) = listener.accept().unwrap();
+        SockRef::from(&locked_stream)
+            .set_recv_buffer_size(1 << 16)
+            .unwrap();
+        configure_stream(&stream).unwrap();
+        assert_eq!(
+            getsockopt(&stream, BufferLock),
+            getsockopt(&locked_stream, BufferLock)
+        );
+    }
+}

@@ -256,28 +256,22 @@ fn an_unsent_message_that_cannot_be_spilled_is_released_and_followed_by_a_reset(
     exchange_on_all_lanes(&mut sender, &mut receiver, b"reconnected");
 }
 
-/// Floods a link of which the receiver processes only `event_count` events. Returns the bytes that
-/// its kernel then queues.
-fn measure_unread_bytes(event_count: usize) -> usize {
+/// Floods a link whose receiver processes no message, and returns the bytes that its kernel queues.
+fn measure_unread_bytes() -> usize {
     let cluster = Cluster::new();
-    let mut receiver = cluster.start_validator(0);
+    let _receiver = cluster.start_validator(0);
     let (mut session, mut socket) = connect_silent_peer(&cluster, 2, Lane::Sync, GREETING_0_3_1);
     let ports = [socket.peer_addr(), socket.local_addr()]
         .map(|address| format!(":{:04X}", address.unwrap().port()));
-    socket.set_write_timeout(Some(SILENCE)).unwrap();
+    socket.set_write_timeout(Some(5 * SILENCE)).unwrap();
     session.set_buffer_limit(None);
     let payload = build_payload(0, SMALL_MESSAGE_BYTES);
     let frame = [&encode_prefix(&payload), &payload[..]].concat();
-    std::thread::scope(|scope| {
-        let reader = scope.spawn(|| {
-            (0..event_count).for_each(|_| drop(receiver.receive_event(TIMEOUT).unwrap()))
-        });
-        while session.write_tls(&mut socket).is_ok() || !reader.is_finished() {
-            if !session.wants_write() {
-                session.writer().write_all(&frame).unwrap();
-            }
+    while session.write_tls(&mut socket).is_ok() {
+        if !session.wants_write() {
+            session.writer().write_all(&frame).unwrap();
         }
-    });
+    }
     // The table omits rows while other sockets close.
     let mut byte_count = None;
     wait_until("the connection is listed", || {
@@ -292,21 +286,11 @@ fn measure_unread_bytes(event_count: usize) -> usize {
     byte_count.unwrap()
 }
 
-#[test]
-fn fast_reads_do_not_enlarge_the_kernel_queue_of_a_link() {
-    let byte_count = measure_unread_bytes(10_000);
-    // The kernel can accept one packet beyond the buffer.
-    assert!(
-        byte_count <= (4 << 20) + (64 << 10),
-        "the kernel queues {byte_count} bytes"
-    );
-}
-
 /// KB272.
 #[test]
 #[should_panic = "exceed the fixed allowance"]
 fn the_kernel_queues_of_faulty_peers_fit_the_fixed_allowance() {
-    let byte_count = FAULTY_PEER_COUNT * Lane::ALL.len() * measure_unread_bytes(0);
+    let byte_count = FAULTY_PEER_COUNT * Lane::ALL.len() * measure_unread_bytes();
     assert!(
         byte_count <= 80 << 20,
         "{byte_count} bytes exceed the fixed allowance"
