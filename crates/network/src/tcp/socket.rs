@@ -52,6 +52,7 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
     delmora_tcp::grow_receive_buffer(stream)?;
+    delmora_tcp::lock_receive_buffer(stream);
     delmora_tcp::tune_for_bursts(stream);
     socket.set_tcp_user_timeout(Some(HANDSHAKE_USER_TIMEOUT))?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
@@ -59,4 +60,30 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     // Closing sends RST: the peer learns of it even behind a full buffer, and no orphaned socket
     // retains unsent data.
     socket.set_linger(Some(Duration::ZERO))
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::sys::socket::getsockopt;
+    use nix::{getsockopt_impl, sockopt_impl};
+
+    use super::*;
+
+    const SO_BUF_LOCK: libc::c_int = 72;
+    sockopt_impl!(BufferLock, GetOnly, libc::SOL_SOCKET, SO_BUF_LOCK, usize);
+
+    #[test]
+    fn the_receive_buffer_of_a_link_is_not_autotuned() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = start_connect(listener.local_addr().unwrap(), None).unwrap();
+        let (locked_stream, _) = listener.accept().unwrap();
+        SockRef::from(&locked_stream)
+            .set_recv_buffer_size(1 << 16)
+            .unwrap();
+        configure_stream(&stream).unwrap();
+        assert_eq!(
+            getsockopt(&stream, BufferLock),
+            getsockopt(&locked_stream, BufferLock)
+        );
+    }
 }
