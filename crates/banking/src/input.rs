@@ -7,6 +7,7 @@ mod csv_file;
 mod date;
 mod identity;
 mod json_lines;
+mod misdecoding;
 mod options;
 mod padded_quotes;
 mod row;
@@ -86,7 +87,7 @@ impl TransferFile {
                 .matches('\n')
                 .count();
             bail!(
-                "line {line} is not valid {}; save the file as UTF-8 or pass --encoding, such as --encoding windows-1252",
+                "line {line} is not valid {}; convert the lines in another encoding to UTF-8, and leave the others unchanged. Only if the whole file has one other encoding, pass it, as in --encoding windows-1252",
                 encoding.name()
             );
         }
@@ -104,6 +105,7 @@ impl TransferFile {
             "this is a JSON array; expected JSON Lines, with one object on each line"
         );
         let file = RowCollector::collect_rows(configuration, options, |collector| {
+            collector.encoding = encoding;
             if text.trim_start().starts_with('{') {
                 json_lines::read_rows(&text, collector);
                 return Ok(());

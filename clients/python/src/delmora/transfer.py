@@ -19,6 +19,7 @@ from .bundle import MAX_BUNDLE_TRANSFERS, TAG_SUFFIX, Bundle, is_run
 from .codec import Reader, VerificationError, compute_hash, encode_text, is_signature_valid, require
 from .deadline import check_deadline, compute_deadline_ms
 from .genesis import Genesis
+from .misdecoding import describe_misdecoding
 
 FIXED_FIELDS = struct.Struct(">I16sIQ3sQ")
 EXPIRY = slice(FIXED_FIELDS.size - 8, FIXED_FIELDS.size)
@@ -63,7 +64,7 @@ def derive_transfer_id(reference: str, *, ignore_leading_zeros: bool = False) ->
     """Return the id that `delmora transfer` gives to a value of the `id` column: a UUID itself, or a hash.
 
     "0777" and "777" have one id, so the first is refused unless `ignore_leading_zeros`.
-    So is a reference whose id would depend on the client or on its Unicode version.
+    So is a reference whose id would depend on the client or on its Unicode version, or that is misdecoded.
     """
     text = unicodedata.normalize("NFC", " ".join(filter(None, re.split(r"[^\S\x1c-\x1f]", reference))))
     if not text:
@@ -80,6 +81,11 @@ def derive_transfer_id(reference: str, *, ignore_leading_zeros: bool = False) ->
         text = text.lstrip("0") or "0"
     digest = int.from_bytes(compute_hash(encode_text("delmora/v1/reference-id") + text.encode())[:16])
     id = UUID(int=digest & ~(15 << 76 | 3 << 62) | 8 << 76 | 2 << 62)
+    if evidence := describe_misdecoding(reference):
+        raise ValueError(
+            f"reference {reference!r} {evidence}, which changes its id. Restore the original text. "
+            f"Only if it was first submitted with the present text, or that text is intended, use {id}"
+        )
     if UUID_PATTERN.fullmatch(text.lower()):
         cause = "its urn:uuid: prefix is not in lower case"
     elif unassigned := [character for character in text if unicodedata.category(character) == "Cn"]:

@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use anyhow::{Result, anyhow, bail, ensure};
 use delmora_types::currency::{check_currency_code, get_decimal_count};
 use delmora_types::{Configuration, MemberId, Signature, TransferBody, TransferKey};
+use encoding_rs::{Encoding, UTF_8};
 use uuid::Uuid;
 
 use super::date::{compute_expiry_ms, parse_date};
@@ -12,6 +13,7 @@ use super::identity::{
     ContentIds, ID_COLUMN_HINT, check_leading_zeros, check_portability, is_integer, is_rewritable,
     is_scientific_notation, parse_id,
 };
+use super::misdecoding::describe_misdecoding;
 use super::spreadsheet::is_convertible;
 use super::{Column, InputOptions, Row, TransferFile, UnknownMemberError};
 use crate::amount::{DecimalSeparator, parse_amount};
@@ -26,12 +28,12 @@ pub(super) const TEXT_COLUMNS: [Column; 3] = [
     Column::Remittance,
 ];
 
-/// The trimmed values of one row by column; an absent column is empty.
+/// The values of one row by column; an absent column is empty.
 struct Fields<'a>([&'a str; Column::ALL.len()]);
 
 impl<'a> Fields<'a> {
     fn get_text(&self, column: Column) -> &'a str {
-        self.0[column as usize]
+        self.0[column as usize].trim()
     }
 
     /// Parses a non-empty value, and names the column in an error.
@@ -63,6 +65,7 @@ pub(super) struct RowCollector<'a> {
     pub is_export: bool,
     /// Set for CSV, which a spreadsheet may have saved or may save again.
     pub csv_delimiter: Option<u8>,
+    pub encoding: &'static Encoding,
     /// The decimal separators of the unambiguous amounts, collected only if an amount needs them.
     observed_separators: Option<BTreeSet<DecimalSeparator>>,
     /// The decimal separator that resolves amounts such as KWD `1.250`.
@@ -124,6 +127,7 @@ impl<'a> RowCollector<'a> {
             options,
             is_export: false,
             csv_delimiter: None,
+            encoding: UTF_8,
             observed_separators: None,
             inferred_separator: None,
             needs_separator: false,
@@ -145,7 +149,7 @@ impl<'a> RowCollector<'a> {
     ) -> Result<(), String> {
         let mut fields = Fields(Default::default());
         for (column, value) in values {
-            fields.0[column as usize] = value.trim();
+            fields.0[column as usize] = value;
             self.columns.insert(column);
         }
         let mut body = self.parse_body(&fields)?;
@@ -404,6 +408,9 @@ impl<'a> RowCollector<'a> {
         if *self.has_ids.get_or_insert(id.is_some()) != id.is_some() {
             return Err("id: some rows have an id and others do not".into());
         }
+        if !self.options.is_lookup {
+            self.check_decoding(fields, id)?;
+        }
         if let Some(id) = id {
             return Ok(id);
         }
@@ -417,7 +424,26 @@ impl<'a> RowCollector<'a> {
             ));
         }
         let batch_id = self.options.batch_id.as_deref().unwrap_or_default();
-        self.content_ids.derive_id(body, batch_id, date_ms)
+        (self.content_ids).derive_id(body, batch_id, date_ms, self.options.is_lookup)
+    }
+
+    /// Refuses a misdecoded value that determines the id. `id` is that of the id column.
+    fn check_decoding(&self, fields: &Fields<'_>, id: Option<[u8; 16]>) -> Result<(), String> {
+        for &column in id.map_or(&TEXT_COLUMNS[..], |_| &[Column::Id]) {
+            let text = fields.0[column as usize];
+            if let Some(evidence) = describe_misdecoding(text, self.encoding) {
+                let advice = id
+                    .map(Uuid::from_bytes)
+                    .map_or(ID_COLUMN_HINT.into(), |id| {
+                        format!("replace it with {id}, which is the same id")
+                    });
+                return Err(format!(
+                    "{}: {text:?} {evidence}, which changes the row's id. Restore the original text, and save every line as UTF-8. Only if the row was first submitted with the present text, or that text is intended, {advice}",
+                    column.get_name()
+                ));
+            }
+        }
+        Ok(())
     }
 }
 

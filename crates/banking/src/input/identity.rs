@@ -3,6 +3,7 @@
 //! These derivations are a stored format: changing one would pay old files again.
 
 use std::collections::HashMap;
+use std::hash::BuildHasher;
 
 use delmora_types::{Hash, TransferBody};
 use unicode_normalization::UnicodeNormalization;
@@ -79,8 +80,8 @@ pub(super) fn check_leading_zeros(text: &str) -> Result<(), String> {
 /// Derives ids from content. Identical rows are numbered, so each is paid once in any row order.
 #[derive(Default)]
 pub(super) struct ContentIds {
-    /// The number of rows with each content, and their date.
-    occurrences: HashMap<Hash, (u64, Option<u64>)>,
+    /// The number of rows with each content, their date, and a hash of their exact text.
+    occurrences: HashMap<Hash, (u64, Option<u64>, u64)>,
 }
 
 impl ContentIds {
@@ -90,14 +91,29 @@ impl ContentIds {
         body: &TransferBody,
         batch_id: &str,
         date_ms: Option<u64>,
+        is_lookup: bool,
     ) -> Result<[u8; 16], String> {
         let content_hash = hash_content(body, batch_id);
-        let (occurrence_count, first_date_ms) =
-            self.occurrences.entry(content_hash).or_insert((0, date_ms));
+        let texts = [
+            &body.debtor_account,
+            &body.creditor_account,
+            &body.remittance,
+        ];
+        let text_hash = self.occurrences.hasher().hash_one(texts);
+        let (occurrence_count, first_date_ms, first_text_hash) = self
+            .occurrences
+            .entry(content_hash)
+            .or_insert((0, date_ms, text_hash));
         // Reordering such rows would give a paid id a later deadline.
         if *first_date_ms != date_ms {
             return Err(format!(
                 "an earlier row differs only in its date; {ID_COLUMN_HINT}"
+            ));
+        }
+        // Reordering such rows would exchange their ids.
+        if *first_text_hash != text_hash && !is_lookup {
+            return Err(format!(
+                "an earlier row differs only in the leading zeros, spacing or Unicode composition of an account or the remittance, so their ids depend on their order; {ID_COLUMN_HINT}"
             ));
         }
         *occurrence_count += 1;

@@ -576,3 +576,85 @@ fn a_date_that_a_spreadsheet_saved_is_read_if_it_is_unambiguous() {
         assert!(parse_date(date).is_err(), "{date}");
     }
 }
+
+#[test]
+fn a_misdecoded_value_is_refused_if_it_determines_the_id() {
+    let cases: std::collections::HashMap<String, Vec<String>> =
+        serde_json::from_str(include_str!("../misdecoding_cases.json")).unwrap();
+    for reference in cases.values().flatten() {
+        parse_amounts(&format_reference_file(reference)).unwrap();
+    }
+    for original in &cases["originals"] {
+        let (windows_text, ..) = encoding_rs::WINDOWS_1252.decode(original.as_bytes());
+        for value in [
+            windows_text.into_owned(),
+            original.bytes().map(char::from).collect(),
+            original.replace(|character: char| !character.is_ascii(), "\u{fffd}"),
+        ] {
+            let (text, id) = (
+                format_reference_file(&value),
+                parse_id(&value, true).unwrap(),
+            );
+            assert_refused(&text, &Uuid::from_bytes(id).to_string());
+            let rows = parse_rows(&text, &get_lookup_options()).unwrap();
+            assert_eq!(rows[0].get_key().id, id);
+            let header = "creditor_member,amount,currency,remittance";
+            let text = format!("{header}\n1,5,EUR,{value}\n");
+            let error = parse_rows(&text, &get_batch_options("january")).unwrap_err();
+            assert!(error.contains("add an id column"), "{error}");
+            parse_amounts(&format!("id,{header}\nA,1,5,EUR,{value}\n")).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_utf_8_row_is_refused_in_a_file_with_another_encoding() {
+    for (label, utf_8_reference, references) in [
+        ("windows-1252", "Müller-1", ["Köhler-2", "JOSÉ’S"]),
+        ("windows-1250", "Łódź-1", ["Kraków-2", "SPÓŁKA"]),
+        ("windows-1251", "Счёт-1", ["Счёт-2", "ЛІ-3"]),
+        ("gbk", "发票-1", ["发票-2", "小-3"]),
+    ] {
+        let options = InputOptions {
+            encoding: Some(label.into()),
+            ..get_default_options()
+        };
+        let text = format_reference_file(references[0]) + references[1] + ",1,5,EUR\n";
+        let encoding = encoding_rs::Encoding::for_label(label.as_bytes()).unwrap();
+        let mut bytes = encoding.encode(&text).0.into_owned();
+        TransferFile::parse(&bytes, &GENESIS, &options).unwrap();
+        bytes.extend(format!("{utf_8_reference},1,5,EUR\n").bytes());
+        let error = TransferFile::parse(&bytes, &GENESIS, &options).unwrap_err();
+        let expected = format!("looks like the UTF-8 of {utf_8_reference:?}");
+        assert!(error.to_string().contains(&expected), "{error}");
+    }
+}
+
+#[test]
+fn rows_without_ids_that_differ_only_before_normalization_are_refused() {
+    let mut options = get_batch_options("refunds");
+    let format_file = |first, second| {
+        format!(
+            "creditor_member,amount,currency,creditor_account\n1,5,EUR,{first}\n1,5,EUR,{second}\n"
+        )
+    };
+    for (first, second) in [("12345", "0012345"), ("A B", "A  B"), ("ü", "u\u{308}")] {
+        options.is_lookup = false;
+        let error = parse_rows(&format_file(first, second), &options).unwrap_err();
+        assert!(error.contains("ids depend on their order"), "{error}");
+        let equal_rows = parse_rows(&format_file(second, second), &options).unwrap();
+        options.is_lookup = true;
+        let rows = parse_rows(&format_file(first, second), &options).unwrap();
+        assert!((rows.iter().map(Row::get_key)).eq(equal_rows.iter().map(Row::get_key)));
+    }
+}
+
+/// A limit: `journal/bugs/kb238-misdecoded-references.md`.
+#[test]
+#[should_panic = "the converted reference has a new id"]
+fn a_reference_that_lost_its_diacritics_is_not_a_new_payment() {
+    let id = parse_id("Łódź-1", false).unwrap();
+    let result = parse_rows(&format_reference_file("Lodz-1"), &get_default_options());
+    let has_new_id = result.is_ok_and(|rows| rows[0].get_key().id != id);
+    assert!(!has_new_id, "the converted reference has a new id");
+}
