@@ -3,7 +3,7 @@
 import re
 
 # An isolated letter and suffix of ordinary text, such as a capital before an apostrophe, whose bytes are also UTF-8.
-ORDINARY_PAIR = re.compile("(?![ÎÐ])[Æ-ß][\xa0\xad\u2019“”\u2013—…®™©\xb4·ŠŽšž]")
+ORDINARY_PAIR = re.compile("(?![ÎÐ]|È™)[Æ-ß][\xa0\xad\u2019“”\u2013—…®™©\xb4·ŠŽšž]")
 
 
 def describe_misdecoding(text: str) -> str | None:

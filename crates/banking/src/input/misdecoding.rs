@@ -33,6 +33,8 @@ fn restore_windows_1252(text: &str) -> Option<String> {
     };
     let is_ordinary = |run: &str| match Vec::from_iter(run.chars())[..] {
         [] => true,
+        // This is the Romanian `ș`.
+        ['È', '™'] => false,
         // `Î` and `Ð` start the Greek and Cyrillic capitals.
         [letter @ 'Æ'..='ß', suffix] => {
             !"ÎÐ".contains(letter) && ORDINARY_SUFFIXES.contains(suffix)
