@@ -404,12 +404,13 @@ impl<'a> RowCollector<'a> {
         body: &TransferBody,
         date_ms: Option<u64>,
     ) -> Result<[u8; 16], String> {
+        // The advice of the later checks would keep a misdecoded id.
+        if !self.options.is_lookup {
+            self.check_decoding(fields)?;
+        }
         let id = fields.parse_optional(Column::Id, |text| self.parse_reference(text))?;
         if *self.has_ids.get_or_insert(id.is_some()) != id.is_some() {
             return Err("id: some rows have an id and others do not".into());
-        }
-        if !self.options.is_lookup {
-            self.check_decoding(fields, id)?;
         }
         if let Some(id) = id {
             return Ok(id);
@@ -427,16 +428,22 @@ impl<'a> RowCollector<'a> {
         (self.content_ids).derive_id(body, batch_id, date_ms, self.options.is_lookup)
     }
 
-    /// Refuses a misdecoded value that determines the id. `id` is that of the id column.
-    fn check_decoding(&self, fields: &Fields<'_>, id: Option<[u8; 16]>) -> Result<(), String> {
-        for &column in id.map_or(&TEXT_COLUMNS[..], |_| &[Column::Id]) {
+    /// Refuses a misdecoded value that determines the id.
+    fn check_decoding(&self, fields: &Fields<'_>) -> Result<(), String> {
+        let columns = match fields.get_text(Column::Id) {
+            "" => &TEXT_COLUMNS[..],
+            _ => &[Column::Id],
+        };
+        for &column in columns {
             let text = fields.0[column as usize];
             if let Some(evidence) = describe_misdecoding(text, self.encoding) {
-                let advice = id
-                    .map(Uuid::from_bytes)
-                    .map_or(ID_COLUMN_HINT.into(), |id| {
-                        format!("replace it with {id}, which is the same id")
-                    });
+                let advice = match column {
+                    Column::Id => format!(
+                        "replace it with {}, which is the same id",
+                        Uuid::from_bytes(parse_id(text, true)?)
+                    ),
+                    _ => ID_COLUMN_HINT.into(),
+                };
                 return Err(format!(
                     "{}: {text:?} {evidence}, which changes the row's id. Restore the original text, and save every line as UTF-8. Only if the row was first submitted with the present text, or that text is intended, {advice}",
                     column.get_name()
