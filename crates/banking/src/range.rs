@@ -108,7 +108,7 @@ pub struct RangeReader {
 impl RangeReader {
     /// Validates `range` against the chain and starts reading.
     pub async fn open(client: &Client, range: Range) -> Result<Self> {
-        let (first_slot, last_slot, progress) = resolve_range(client, range).await?;
+        let (first_slot, last_slot, progress) = resolve_block_range(client, range).await?;
         Ok(Self {
             follower: client.follow_blocks(first_slot, last_slot),
             range,
@@ -151,8 +151,30 @@ impl RangeReader {
     }
 }
 
-/// Validates `range` against the chain. Returns the first and last slot of a run that covers it, and a bar for its slots.
+/// Like [`resolve_block_range`], for a statement. Protocol version 1 has none, so the run omits
+/// its slots if their certified headers all precede `range.from_time`.
 pub(crate) async fn resolve_range(
+    client: &Client,
+    range: Range,
+) -> Result<(Slot, Option<Slot>, ProgressBar)> {
+    let (first_slot, last_slot, progress) = resolve_block_range(client, range).await?;
+    let last_version_1_slot = client.get_configuration().get_last_version_1_slot();
+    let window = client.get_genesis().get_parameters().window;
+    let is_near_switch = (first_slot..first_slot + window).contains(&last_version_1_slot);
+    let Some(from_time) = range.from_time.filter(|_| is_near_switch) else {
+        return Ok((first_slot, last_slot, progress));
+    };
+    for slot in (first_slot.0..=last_version_1_slot.0).rev() {
+        let header = client.get_certified_header(Slot(slot)).await?;
+        if header.is_none_or(|header| header.timestamp_ms >= from_time.0) {
+            return Ok((first_slot, last_slot, progress));
+        }
+    }
+    Ok((last_version_1_slot.next(), last_slot, progress))
+}
+
+/// Validates `range` against the chain. Returns the first and last slot of a run that covers it, and a bar for its slots.
+async fn resolve_block_range(
     client: &Client,
     range: Range,
 ) -> Result<(Slot, Option<Slot>, ProgressBar)> {

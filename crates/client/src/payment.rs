@@ -242,6 +242,24 @@ impl Findings {
         self.add_uses(probe.uses, parameters, has_same_content);
     }
 
+    /// Keeps the payment open while a body with its stated expiry can take effect, if its first deadline
+    /// is at most `switch_deadline_ms`: protocol version 1 may have admitted that body.
+    pub fn add_version_1_body(&mut self, switch_deadline_ms: Option<u64>, now_ms: u64) {
+        let first_ms = (self.evidence.previous.unwrap_or(self.evidence.own)).deadline_ms;
+        if let Some(expiry_ms) = self.version_1_expiry_ms
+            && expiry_ms >= now_ms
+            && first_ms <= switch_deadline_ms
+        {
+            self.reason = format!(
+                "its date precedes the switch from protocol version 1, so a transfer with its expires_at_ms = {expiry_ms} may still take effect. Only if release 0.1.0 never submitted the row, remove that value; otherwise renew it with --previous-date and a --date at most one window before that expiry"
+            );
+            self.unproved_windows.push(BodyEvidence {
+                deadline_ms: Some(expiry_ms),
+                state: BodyState::Unknown,
+            });
+        }
+    }
+
     /// Iterates over the searched windows that may have a use that is not known.
     fn iter_open_windows(&self) -> impl Iterator<Item = &BodyEvidence> {
         (self.unproved_windows.iter()).filter(|window| self.evidence.is_body_open(window))

@@ -238,7 +238,8 @@ impl Admitter {
         let revoked = find_invalid(&references, |transfers| {
             tip.get_configuration().get_number() == 0 || verifier.verify_batch(&[], transfers)
         });
-        (self.pending).restore_transfers(transfers, &revoked, &receiver.shared());
+        let now_ms = self.backend.get_clock_ms().max(tip.get_next_start_ms());
+        (self.pending).restore_transfers(transfers, &revoked, now_ms, &receiver.shared());
     }
 
     /// The search for a bad signature costs up to ten times more than a verification. So a request
@@ -356,7 +357,8 @@ impl Admitter {
         let items = Vec::from_iter(chunks.iter().flat_map(|chunk| &chunk.unverified));
         let identities = items.iter().map(|item| item.identity);
         let decisions = (self.pending).insert_transfers(identities, &receiver.shared());
-        self.pending.refuse_outdated(tip.get_configuration());
+        self.pending
+            .refuse_outdated(tip.get_configuration(), tip.get_next_start_ms());
         let (indices, time_ms) = (self.check_index(&decisions, policy), get_unix_time_ms());
         let indices = indices
             .inspect_err(|cause| tracing::warn!(%cause, "failed to read the transfer index"))

@@ -206,6 +206,7 @@ impl PendingTable {
         &self,
         transfers: &[Transfer],
         revoked: &[usize],
+        now_ms: u64,
         persistence: &Persistence,
     ) {
         self.update_table(|inner| {
@@ -213,7 +214,10 @@ impl PendingTable {
                 let identity =
                     TransferIdentity::new(transfer, inner.configuration.get_parameters());
                 (inner.quota).charge_bytes(identity.key.debtor_member, identity.byte_size);
-                if revoked.binary_search(&index).is_err() {
+                // The origin may drop it (D10), so a resubmission must not wait for this entry.
+                let is_early = (inner.configuration.get_parameters().deduplication_window_ms)
+                    .is_some_and(|window_ms| identity.deadline_ms > now_ms + window_ms);
+                if !is_early && revoked.binary_search(&index).is_err() {
                     inner.insert_entry(identity, persistence.clone());
                 }
             }
@@ -302,8 +306,8 @@ impl PendingTable {
 
     /// Call it after an insertion of transfers that were verified under `verified`, since a block
     /// may have changed the configuration meanwhile.
-    pub(super) fn refuse_outdated(&self, verified: &Configuration) {
-        self.update_table(|inner| inner.refuse_outdated(verified));
+    pub(super) fn refuse_outdated(&self, verified: &Configuration, now_ms: u64) {
+        self.update_table(|inner| inner.refuse_outdated(verified, now_ms));
     }
 
     /// Returns whether `member` has enough pending transfers to stay busy during a `Retry-After`.
@@ -330,7 +334,7 @@ impl PendingTable {
                 inner.quota.record_finalized(key.debtor_member, *byte_size);
             }
             inner.resolve_past_deadline(tip.get_next_start_ms());
-            inner.change_configuration(tip.get_configuration());
+            inner.change_configuration(tip.get_configuration(), tip.get_next_start_ms());
             matches
         });
         if !matches.is_empty() {
@@ -490,27 +494,29 @@ impl Inner {
     }
 
     /// Refuses the entries that were admitted under a key or a deadline rule that no longer holds.
-    fn change_configuration(&mut self, new: &Configuration) {
+    fn change_configuration(&mut self, new: &Configuration, now_ms: u64) {
         if new.get_number() == self.configuration.get_number() {
             return;
         }
         let old = std::mem::replace(&mut self.configuration, new.clone());
         self.quota.set_member_count(new.get_members().len());
-        self.refuse_outdated(&old);
+        self.refuse_outdated(&old, now_ms);
     }
 
-    fn refuse_outdated(&mut self, old: &Configuration) {
+    fn refuse_outdated(&mut self, old: &Configuration, now_ms: u64) {
         if old.get_number() >= self.configuration.get_number() {
             return;
         }
         let new = self.configuration.clone();
         let has_new_deadline_rule = old.get_parameters().deduplication_window_ms
             != new.get_parameters().deduplication_window_ms;
+        let max_deadline_ms = now_ms + new.get_parameters().get_deduplication_window_ms();
         for key in Vec::from_iter(self.entries.keys().copied()) {
             let is_revoked =
                 old.find_member(key.debtor_member) != new.find_member(key.debtor_member);
             let is_outdated = |entry: &Arc<PendingTransfer>| {
-                is_revoked || (has_new_deadline_rule && entry.identity.deadline_ms == u64::MAX)
+                is_revoked
+                    || (has_new_deadline_rule && entry.identity.deadline_ms > max_deadline_ms)
             };
             for entry in self.remove_entries(key, is_outdated) {
                 entry.set_retryable("the configuration has changed");

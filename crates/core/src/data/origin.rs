@@ -12,7 +12,7 @@ use std::sync::Arc;
 use delmora_types::{Configuration, MemberId, Slot, Transfer, TransferRef, find_invalid};
 
 pub(crate) use self::restored::RestoredTransfers;
-use super::backlog::{Backlog, Queued, get_valid_range_ms};
+use super::backlog::{Backlog, Queued, compute_max_start_ms, get_valid_range_ms};
 use super::credit::CREDIT_BLOCKS;
 use super::records::Records;
 use super::repeats::Repeats;
@@ -98,13 +98,15 @@ impl Origin {
         self.backlog.retain_transfers(is_retained);
     }
 
-    /// Drops the transfers that are past their deadline, and releases the quota of all that this
+    /// Drops the transfers that are expired or far from valid, and releases the quota of all that this
     /// origin no longer holds. Nothing else releases it, so the driver's quota bounds the backlog.
     pub fn release_quota(&mut self, context: &Context, outbox: &mut Outbox) {
         let next_start_ms = context.chain.state.get_next_start_ms();
+        let max_start_ms = compute_max_start_ms(context, self.committee.get_parameters());
         let mut held_bytes = BTreeMap::<_, usize>::new();
         self.retain_transfers(|queued| {
-            let is_held = *queued.valid_ms.end() >= next_start_ms;
+            let is_held =
+                *queued.valid_ms.end() >= next_start_ms && *queued.valid_ms.start() <= max_start_ms;
             if is_held {
                 *held_bytes.entry(queued.get_member()).or_default() +=
                     queued.transfer.get_pending_size();

@@ -271,6 +271,60 @@ fn statements_start_at_the_upgrade_and_reconcile_reads_earlier_blocks() {
 }
 
 #[test]
+fn a_row_from_before_the_switch_stays_open_until_its_stated_expiry() {
+    let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
+    let (path, start) = (network.directory.path(), jiff::Timestamp::now());
+    let expiry_ms = start.as_millisecond() + 30 * 86_400_000;
+    let text = format!("id,creditor_member,amount,currency,expires_at_ms\nX,1,5,EUR,{expiry_ms}\n");
+    fs::write(path.join("distant.csv"), text).unwrap();
+    network.switch_to_version_2();
+    let format_command =
+        |name, date| format!("transfer {name} distant.csv --date {date} --config member.toml");
+    let expired_date = start - jiff::SignedDuration::from_hours(100);
+    for (name, date) in [("submit", start), ("status", expired_date)] {
+        let output = build_command(path, &format_command(name, date))
+            .output()
+            .unwrap();
+        assert_eq!(output.status.code(), Some(3), "{output:?}");
+        assert!(
+            format!("{output:?}").contains("precedes the switch"),
+            "{output:?}"
+        );
+    }
+    run_successfully(path, &format_command("submit", jiff::Timestamp::now()));
+}
+
+#[test]
+fn a_statement_starts_at_a_time_just_after_the_switch() {
+    let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
+    let path = network.directory.path();
+    network.switch_to_version_2();
+    let statement = "statement --format csv --config member.toml";
+    run_successfully(path, statement);
+    let shown = run_successfully(path, "configuration show --json --config member.toml");
+    let shown: Value = serde_json::from_str(&shown).unwrap();
+    let first_slot = shown["configuration"]["first_slot"].as_u64().unwrap();
+    let fetch_timestamp_ms = |slot| {
+        let text =
+            fetch_response(&network.api_addresses[0], &format!("/v1/blocks/{slot}")).unwrap();
+        let (_, rest) = text.split_once("\"timestamp_ms\":").unwrap();
+        (rest.split(|character: char| !character.is_ascii_digit()))
+            .find_map(|digits| digits.parse::<i64>().ok())
+    };
+    let last_ms = (1..first_slot)
+        .filter_map(fetch_timestamp_ms)
+        .max()
+        .unwrap();
+    let format_command = |time_ms| {
+        let time = jiff::Timestamp::from_millisecond(time_ms).unwrap();
+        format!("{statement} --from-time {time}")
+    };
+    fs::remove_dir_all(path.join("member-state")).unwrap();
+    run_successfully(path, &format_command(last_ms + 1));
+    assert_fails_with(path, &format_command(last_ms), "statements begin at slot");
+}
+
+#[test]
 fn a_statement_waits_for_the_proof_of_a_scheduled_switch() {
     let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
     let path = network.directory.path();
