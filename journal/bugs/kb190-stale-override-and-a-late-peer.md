@@ -8,5 +8,22 @@
 - **Test.** `a_late_answer_from_a_later_chain_revokes_an_override` violates `SingleSignature` without the fix.
 - **Cost.** An overriding validator that falls a window behind at once waits for a floor.
 
-A whole quorum with stale flags and such backups can still fork before any intact peer answers. Its disks, flags and messages equal those of the first override, which must resume the chain. The runbook says to remove the flag.
-The rule also misses a peer that is at most a window ahead when its answer arrives. A sync overtook the answer in a simulated run whose peer resumed with the queued requests of 150 restarts.
+## The flag itself
+
+That rule left three forks: a whole quorum with stale flags, a peer that is at most a window ahead, and a sync that overtakes the answer. All have one cause: the operator's consent was stored in a command line, and so outlived its incident.
+
+| Option | Result |
+|---|---|
+| A token in the flag, which the validator draws at the loss and stores | Rejected: a backup from before the restart with the flag has the same token |
+| An expiry time in the flag | Rejected: it depends on the clock, and covers a second restore within that time |
+| A file that the next start consumes | Rejected: a backup can contain it |
+| A request to the running process | Chosen |
+
+`delmora override-signing-floor` creates a file in `data_dir` and locks it. The validator takes the request only while it is locked and names its finalized slot. The flag is refused.
+
+**Safety.** The core holds the request only in memory, and drops it when it detects a new loss. A restore ends the process, and no backup holds a lock. So each override follows an operator's command for the loss that it covers.
+The conditions under which an override applies are unchanged. One that an operator repeats by mistake can still fork, as the runbook says, so the revocation stays ([KB235](kb235-restart-revokes-an-override.md)).
+
+**Tests.** `an_override_does_not_apply_to_a_later_restore_of_its_slot`, `an_override_does_not_apply_to_a_later_loss_in_the_same_process` and `a_request_counts_only_while_its_command_runs`.
+
+**Cost.** An upgrade step, and one failed `open` every 250 ms.

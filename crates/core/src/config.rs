@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use delmora_types::governance::{Participant, TrustedConfiguration};
-use delmora_types::{Genesis, SecretKey, Signer, Slot, ValidatorIndex, Verifier};
+use delmora_types::{Genesis, SecretKey, Signer, ValidatorIndex, Verifier};
 use serde::{Deserialize, Serialize};
 
 /// How votes, timeouts and coin shares reach the validators that need their certificate.
@@ -119,10 +119,6 @@ pub struct Config {
     pub verification_batch_size: usize,
     /// A validator that is further behind skips to a recent state (R11).
     pub max_replayed_slots: u64,
-    /// Sign despite lost state or a signing floor if the chain is halted after this slot (R6.4).
-    /// Set only by an operator's command.
-    #[serde(skip)]
-    pub override_signing_floor: Option<Slot>,
     /// Override the floor at every slot, as the simulator's Byzantine validators do.
     #[serde(skip)]
     pub ignores_lost_state: bool,
@@ -145,7 +141,6 @@ impl Default for Config {
             verification_batch_size: 4_096,
             // Range sync executes these in about a minute, and leaves no gap to restore.
             max_replayed_slots: 4_096,
-            override_signing_floor: None,
             ignores_lost_state: false,
             requests_stalled_state: true,
             #[cfg(feature = "mutations")]

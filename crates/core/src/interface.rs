@@ -40,6 +40,8 @@ pub enum Input {
     LinkClosed(ValidatorIndex),
     /// Whether more than `f` peers see two processes with this validator's key. It may be repeated.
     DuplicateKeyReported(bool),
+    /// An operator's order to sign despite lost state or a floor, if the chain is halted after this slot (R6.4).
+    OverrideSigningFloor(Slot),
     /// Transfers whose signatures the driver verified. The driver charges each its
     /// [`Transfer::get_pending_size`], until [`Action::ReleaseQuota`], and bounds the total.
     Submit {

@@ -13,6 +13,7 @@ mod init;
 mod keygen;
 mod load;
 mod logging;
+mod override_signing_floor;
 mod scenario_arguments;
 mod testbed;
 mod validator;
@@ -42,6 +43,11 @@ enum Command {
     Init(init::Arguments),
     /// Runs one validator until SIGINT or SIGTERM.
     Validator(validator::Arguments),
+    /// Makes a running validator sign although it lost state, if the chain is halted.
+    ///
+    /// Use it only when more than f validators lost their disks, and read the runbook in
+    /// docs/operations.md first: it can fork the chain.
+    OverrideSigningFloor(override_signing_floor::Arguments),
     /// Creates or resumes a local network and runs it until SIGINT or SIGTERM.
     Devnet(devnet::Arguments),
     /// Submits transfers and looks them up.
@@ -103,6 +109,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Init(arguments) => init::run_command(arguments),
         Command::Validator(arguments) => validator::run_command(arguments),
+        Command::OverrideSigningFloor(arguments) => override_signing_floor::run_command(arguments),
         Command::Devnet(arguments) => devnet::run_command(arguments),
         Command::Transfer(command) => banking::transfer::run_command(command),
         Command::Statement(arguments) => banking::statement::run_command(arguments),

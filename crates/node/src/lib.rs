@@ -19,6 +19,7 @@ mod consensus;
 mod copy_detection;
 mod disk_health;
 mod error;
+mod floor_override;
 mod health;
 mod history;
 mod inbox;
@@ -44,6 +45,7 @@ use delmora_api::log_throttle;
 
 pub use config::{Config, HistoryConfig};
 pub use error::Error;
+pub use floor_override::request_floor_override;
 pub use log_queue::QueuedStderr;
 pub use outgoing::convert_lane;
 pub use process::run_validator;

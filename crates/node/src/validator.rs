@@ -17,6 +17,7 @@ use crate::clock::Clock;
 use crate::clock_record::ClockRecorder;
 use crate::consensus::{ConsensusLoop, Sinks, build_topology};
 use crate::copy_detection::{mark_copied_wal, renew_origin};
+use crate::floor_override::forward_overrides;
 use crate::history::HistoryServer;
 use crate::inbox::{Command, Inbox};
 use crate::ingress::start_ingress;
@@ -196,6 +197,7 @@ impl Validator {
                 () = shutdown => {}
                 _ = state.stop_reason.wait() => {}
                 () = clock_recorder.record_changes(&state) => {}
+                () = forward_overrides(directory.get_root().get_path(), &state, &inbox) => {}
             }
         };
         server.serve(api, shutdown).await;
@@ -236,11 +238,6 @@ fn load_setup(config: &Config) -> Result<(Setup, Arc<ValidatorKeys>), Error> {
             genesis_file: config.genesis_file.clone(),
             cause,
         })?;
-    if let Some(slot) = config.consensus.override_signing_floor {
-        tracing::warn!(
-            "the signing floor is overridden if the chain is halted after slot {slot}: this validator may contradict its lost votes"
-        );
-    }
     let setup = Setup {
         verifier: Arc::new(GenesisVerifier::new(&genesis)),
         secret_key: Arc::new(keys.get_secret_key().clone()),

@@ -127,7 +127,7 @@ impl Simulation {
         let (validator, is_honest) = (self.nodes[node].validator, self.nodes[node].is_honest);
         let mut config = self.scenario.configs[validator.to_usize()].clone();
         config.ignores_lost_state = !is_honest;
-        config.override_signing_floor = self.nodes[node].overridden_slot;
+        self.nodes[node].overridden_slot = None;
         let joining = self.scenario.get_joining_validators();
         let setup = Setup {
             verifier: self.keyring.verifier.clone(),

@@ -36,7 +36,7 @@ pub(crate) struct Node {
     pub complete_through: Slot,
     /// The latest configuration for whose set every block has been read (G5).
     pub verified_configuration: u64,
-    /// The value of `--override-signing-floor` at the next start.
+    /// The slot of the last override that the running process received.
     pub overridden_slot: Option<Slot>,
     /// Counts crashes.
     pub incarnation: u32,

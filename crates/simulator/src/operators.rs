@@ -101,7 +101,7 @@ impl Simulation {
         self.operators.has_bootstrap_peers = true;
     }
 
-    /// Restarts `validators` with `--override-signing-floor SLOT`, which stays on their command lines.
+    /// Runs `delmora override-signing-floor SLOT` for the running `validators`.
     pub fn override_signing_floor(&mut self, validators: ValidatorSet, slot: Slot) -> Verdict {
         for validator in validators.iter() {
             (self.history).record_override(validator, slot, self.queue.now_ms);
@@ -110,8 +110,9 @@ impl Simulation {
             if self.history.has_lost_disk(validator) {
                 self.history.record_disk_loss(validator, slot);
             }
+            self.push_input(validator.to_usize(), Input::OverrideSigningFloor(slot));
         }
-        self.run_with_fault(Fault::Crash(validators, Crash::Kill), 100)
+        self.run_for(100)
     }
 
     /// Tells `validator` whether its peers see a second process with its key.

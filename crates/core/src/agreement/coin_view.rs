@@ -46,7 +46,7 @@ impl Instance {
     /// R6.4: returns whether to release the coin share without `q` lock certificates. A proposer
     /// that forgot its block gets no votes for another, so those may never form.
     fn poll_override_deadline(&self, context: &Context, outbox: &mut Outbox) -> bool {
-        let is_overridden = (context.config.override_signing_floor)
+        let is_overridden = (context.overridden_slot)
             .is_some_and(|slot| self.slot.saturating_sub(context.get_parameters().window) <= slot);
         let Some(begin_ms) = self.get_view_begin_ms().filter(|_| is_overridden) else {
             return false;

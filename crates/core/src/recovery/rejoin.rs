@@ -31,6 +31,8 @@ pub(crate) struct Rejoin {
     start_position: Position,
     /// The WAL certified every slot through this one at the start, so clients may have seen them.
     pub restored_through: Slot,
+    /// The WAL held a commit vote from after the last loss of state, so a quorum has voted since.
+    pub has_restored_commit_vote: bool,
     /// R6.1 is done.
     pub is_ready: bool,
     /// This process has applied an override, so the watermarks of earlier ones prove nothing new.
@@ -60,6 +62,7 @@ impl Rejoin {
             answers: BTreeMap::new(),
             start_position: Position::default(),
             restored_through: Slot(0),
+            has_restored_commit_vote: false,
             is_ready: false,
             has_overridden: false,
             is_key_duplicated: false,
@@ -266,7 +269,10 @@ impl Rejoin {
         outbox: &mut Outbox,
         is_catching_up: bool,
     ) -> Option<Slot> {
-        if context.signs_above.is_some() {
+        let is_blocked =
+            self.state.is_state_lost || self.get_signing_floor() > context.chain.get_finalized();
+        let is_overriding = is_blocked && self.is_override_due(context);
+        if context.signs_above.is_some() && !is_overriding {
             return None;
         }
         self.is_ready = self.is_ready || (!is_catching_up && self.has_caught_up(context));
@@ -278,9 +284,6 @@ impl Rejoin {
             .clone()
             .map(|answer| answer.position)
             .fold(self.state.position, Position::max);
-        let is_blocked =
-            self.state.is_state_lost || self.get_signing_floor() > context.chain.get_finalized();
-        let is_overriding = is_blocked && self.is_override_due(context);
         self.has_overridden = context.config.ignores_lost_state || is_overriding;
         if self.has_overridden {
             (self.state.position, self.state.is_floor_overridden) = (returned, true);
@@ -328,21 +331,25 @@ impl Rejoin {
         Some(self.get_signing_floor().max(self.state.pruned_through))
     }
 
-    /// R6.4: returns whether the chain is still at the slot that the operator named. An override
-    /// that remains on a command line is void once the chain has moved on.
+    /// R6.4: returns whether the chain is still at the slot that the operator named.
     fn is_override_due(&self, context: &Context) -> bool {
         let chain = &context.chain;
-        context.config.override_signing_floor == Some(chain.get_finalized())
+        context.overridden_slot == Some(chain.get_finalized())
             && (self.answers.values())
                 .all(|answer| answer.highest_certified <= chain.get_window_end())
     }
 
     /// R6.4: returns whether a late answer with `highest_certified` would have prevented an override
-    /// of the last window. Its slot follows from the logged floor, so a restart changes nothing.
+    /// of the last window, whose slot follows from the logged floor. If the chain resumed before this
+    /// process started, later certificates are the override's result.
     fn is_override_refuted(&self, context: &Context, highest_certified: Slot) -> bool {
         let (chain, window) = (&context.chain, context.get_parameters().window);
+        let logged_floor = self.state.position.signing_floor;
+        let has_resumed =
+            self.has_restored_commit_vote || self.restored_through + 3 * window >= logged_floor;
         self.state.is_floor_overridden
-            && chain.get_finalized() + 2 * window < self.state.position.signing_floor
+            && (self.has_overridden || !has_resumed)
+            && chain.get_finalized() + 2 * window < logged_floor
             && highest_certified > chain.get_window_end()
     }
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use delmora_core::StopReason;
-use delmora_node::{Error, Validator, initialize_data_directory};
+use delmora_node::{Error, Validator, initialize_data_directory, request_floor_override};
 use delmora_storage::{ArchiveReader, SLOTS_PER_SEGMENT};
 use delmora_types::{Slot, Transfer};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -179,9 +179,9 @@ async fn more_than_f_lost_disks_halt_until_floor_is_overridden() {
     }
     let halted_slot = cluster.fetch_status(0).await.finalized_slot;
 
-    cluster.stop_validators([2]);
-    cluster.configs[2].consensus.override_signing_floor = Some(halted_slot);
-    cluster.start_validators([2]).await;
+    let data_path = cluster.get_data_path(2).to_owned();
+    let request = move || request_floor_override(&data_path, halted_slot, WAIT_TIMEOUT);
+    assert!(tokio::task::spawn_blocking(request).await.unwrap().unwrap());
     assert!(cluster.finalize_transfer(0, &cluster.sign_transfer()).await > halted_slot);
     cluster
         .wait_for_text(3, "/metrics", "\ndelmora_ready 1")

@@ -181,7 +181,7 @@ fn an_override_applies_only_at_the_slot_that_it_names() -> Verdict {
         simulation.get_lowest_finalized(simulation.get_all()) >= floor
     })?;
 
-    // The flag is still set, and the sync passes through its slot.
+    // The sync passes through the override's slot.
     simulation.lose_disk(overriding, DiskLoss::Wipe)?;
     let signed = simulation.get_highest_signed(overriding);
     simulation.wait_for_signing(overriding.into(), 60_000)?;
@@ -226,7 +226,6 @@ fn override_after_two_restores() -> Verdict<Simulation> {
     let slot = simulation.get_tip();
     simulation.override_signing_floor(overriding.into(), slot)?;
     simulation.wait_for_signing(overriding.into(), 60_000)?;
-    // The flag remains set, and has no effect once the validator is past `slot`.
     for _ in 0..6_000 {
         if simulation.get_lowest_finalized(simulation.get_all()) > slot {
             return Ok(simulation);
@@ -268,6 +267,7 @@ fn an_override_without_the_intact_peers_answer_survives_a_restart() -> Verdict {
     let (all, slot) = (simulation.get_all(), simulation.get_tip());
     for overriding in [0..1, 1..2].map(ValidatorSet::from) {
         let pause = simulation.start_fault(Fault::Pause((3..4).into()))?;
+        simulation.run_with_fault(Fault::Crash(overriding, Crash::Kill), 100)?;
         simulation.override_signing_floor(overriding, slot)?;
         simulation.wait_for_signing(overriding, 10_000)?;
         simulation.end_fault(pause)?;
@@ -278,13 +278,14 @@ fn an_override_without_the_intact_peers_answer_survives_a_restart() -> Verdict {
     simulation.require_full_recovery()
 }
 
-/// Applies the override on `overriding` while validator 3 is paused.
+/// Restarts `overriding` and applies the override while validator 3 is paused.
 fn override_without_intact_peer(
     simulation: &mut Simulation,
     overriding: ValidatorSet,
     slot: Slot,
 ) -> Verdict {
     let pause = simulation.start_fault(Fault::Pause((3..4).into()))?;
+    simulation.run_with_fault(Fault::Crash(overriding, Crash::Kill), 100)?;
     simulation.override_signing_floor(overriding, slot)?;
     simulation.run_for(8_000)?;
     for validator in overriding.iter() {
@@ -314,8 +315,7 @@ fn a_watermark_of_a_forgotten_override_halts_a_restart_until_the_next_override()
     lose_disks(&mut simulation, lost, DiskLoss::MarkedRollback)?;
     override_without_intact_peer(&mut simulation, first, slot)?;
     simulation.end_fault(pause)?;
-    // A flag with another slot has no effect, like a removed one.
-    simulation.override_signing_floor(first, slot.saturating_sub(1))?;
+    simulation.run_with_fault(restart, 100)?;
     simulation.override_signing_floor((1..2).into(), slot)?;
     assert_eq!(simulation.count_slots(20_000)?, 0);
     simulation.override_signing_floor(first, slot)?;
@@ -328,9 +328,64 @@ fn a_late_answer_from_a_later_chain_revokes_an_override() -> Verdict {
     [false, true].into_iter().try_for_each(require_revocation)
 }
 
-/// An open bug: `journal/bugs/kb235-restart-revokes-an-override.md`.
+/// A quorum returns to backups of its override's slot, and the intact validator answers late.
 #[test]
-#[should_panic = "an intact disk awaits a floor"]
+fn an_override_does_not_apply_to_a_later_restore_of_its_slot() -> Verdict {
+    // The intact validator is within a window of that slot, or beyond it.
+    for slot_count in [4, 40] {
+        let mut scenario = Scenario::new(1, 4);
+        scenario.parameters.window = 8;
+        let (mut simulation, lost) = (start_network(scenario, 3_000)?, ValidatorSet::from(0..3));
+        let slot = halt_by_two_lost_disks(&mut simulation)?;
+        (lost.iter()).for_each(|validator| simulation.create_backup(validator));
+        simulation.override_signing_floor(lost, slot)?;
+        simulation.run_until("the chain resumes", 60_000, |simulation| {
+            simulation.get_tip() >= slot + slot_count
+        })?;
+        let partition = simulation.start_fault(Fault::Partition(lost, LinkEffect::Disconnect))?;
+        lose_disks(&mut simulation, lost, DiskLoss::MarkedRollback)?;
+        simulation.run_for(10_000)?;
+        simulation.end_fault(partition)?;
+        simulation.run_for(10_000)?;
+        assert_awaiting_floor(&simulation, lost);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_override_does_not_apply_to_a_later_loss_in_the_same_process() -> Verdict {
+    let (mut simulation, intact) = (
+        start_network(Scenario::new(1, 4), 3_000)?,
+        ValidatorIndex(0),
+    );
+    let slot = halt_by_two_lost_disks(&mut simulation)?;
+    simulation.override_signing_floor(intact.into(), slot)?;
+    for is_duplicated in [true, false] {
+        simulation.report_duplicate_key(intact, is_duplicated);
+        simulation.run_for(2_000)?;
+    }
+    assert!(simulation.get_report(intact).unwrap().is_awaiting_floor);
+    Ok(())
+}
+
+#[test]
+fn an_override_lifts_a_floor_that_is_already_set() -> Verdict {
+    let (mut simulation, first) = (
+        start_network(Scenario::new(1, 4), 3_000)?,
+        ValidatorIndex(2),
+    );
+    lose_disks(&mut simulation, first.into(), DiskLoss::Wipe)?;
+    simulation.run_for(5_000)?;
+    lose_disks(&mut simulation, (3..4).into(), DiskLoss::Wipe)?;
+    simulation.run_for(5_000)?;
+    let slot = simulation.get_tip();
+    assert!(simulation.get_report(first).unwrap().signing_floor > slot);
+    simulation.override_signing_floor(first.into(), slot)?;
+    simulation.wait_for_signing(simulation.get_all(), 60_000)?;
+    simulation.require_full_recovery()
+}
+
+#[test]
 fn a_long_outage_just_after_an_override_sets_no_floor() {
     let mut scenario = Scenario::new(1, 4);
     scenario.parameters.window = 8;
@@ -361,8 +416,8 @@ fn a_long_outage_just_after_an_override_sets_no_floor() {
     assert!(!report.is_awaiting_floor, "an intact disk awaits a floor");
 }
 
-/// The flag remains set, and three validators return to backups of its slot.
-fn require_revocation(restarts_without_flag: bool) -> Verdict {
+/// Three validators return to backups of an override's slot, and an operator repeats the override.
+fn require_revocation(has_restarts: bool) -> Verdict {
     let mut scenario = Scenario::new(1, 4);
     scenario.parameters.window = 8;
     let (mut simulation, lost) = (start_network(scenario, 3_000)?, ValidatorSet::from(0..3));
@@ -374,7 +429,7 @@ fn require_revocation(restarts_without_flag: bool) -> Verdict {
     let crash = simulation.start_fault(Fault::Crash((3..4).into(), Crash::Kill))?;
     lose_disks(&mut simulation, lost, DiskLoss::MarkedRollback)?;
     override_without_intact_peer(&mut simulation, overriding.into(), slot)?;
-    if restarts_without_flag {
+    if has_restarts {
         // The watermark then exceeds that of the first override, and proves no rollback.
         for _ in 0..150 {
             override_without_intact_peer(&mut simulation, overriding.into(), Slot(0))?;
