@@ -38,7 +38,13 @@ Test: `stale_page_that_a_migration_missed_is_found_in_the_background`.
 
 Cost, only for an index that release 0.1.0 created: one background read for each slot of protocol version 1, and one of all live tables after each start until that is done.
 
-## What remains
+## No answer before the comparison
 
-Until the comparison reaches a missing entry, a repeat of its id gets a wrong outcome, as it would have under release 0.1.0. Only the blocks show that the entry is missing.
-So a validator that executes while they are unreadable acts alike with a stale and an intact index. `stale_page_of_version_1_is_found_without_the_cold_store` is the expected failure.
+Until the comparison reached a missing entry, a repeat of its id still got a wrong outcome. Only the blocks show that an entry is missing, so no validator can both execute without them and be right.
+
+**Fix.** Every lookup and execution fails with `IndexUnavailable` while a migrated slot is uncompared, as for a live gap. Unlike the dropped option, the process starts, and `/readyz` gives the reason.
+A group's gap is added before its slots count as compared. A missing block makes a gap too, which peers fill. The comparison precedes the other work of its task, and reads 16 records at a time.
+
+**Test.** `stale_page_of_version_1_is_found_without_the_cold_store` was the expected failure. Two tests that required answers before the comparison now require it first.
+
+**Cost.** Once, such a validator counts as one of the `f` faults until its comparison ends, also during an outage of its cold store. At 30 ms a read, that is 11 minutes for each day of cold slots of protocol version 1 (calculated).

@@ -33,6 +33,8 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
         has_duplicate_key(state)
             .then(|| "duplicate key: more than f peers see two processes with this key".to_owned()),
         (missing_count > 0).then(|| format!("restoring index: {missing_count} slots are missing")),
+        (index.uncompared_slot_count > 0)
+            .then(|| format!("comparing the migrated index: {} slots remain", index.uncompared_slot_count)),
         // Replacing another disk now could destroy the last copies of these blocks.
         (missing_block_count > 0 && report.is_restoration_urgent(state.get_committee().get_quorum()))
             .then(|| format!("restoring the archive: {missing_block_count} slots are missing, and {}", describe_holders(report))),

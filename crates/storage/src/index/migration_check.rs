@@ -12,6 +12,7 @@ use super::{DiskIndex, KeyListSource};
 use crate::Result;
 use crate::checksum::{decode_checked, encode_checked};
 use crate::file_system::OpenMode;
+use crate::parallel::run_in_threads;
 
 /// It holds the last slot whose result the saved manifest has, or `COMPLETE`.
 const PROGRESS_NAME: &str = "v2-migration.progress";
@@ -31,8 +32,8 @@ struct Comparison {
     ranges: Box<dyn Iterator<Item = Interval> + Send>,
     cursors: Vec<(Interval, Cursor)>,
     sorter: EntrySorter,
-    /// For each group of slots, its distinct entries minus its applied transfers through `checked_slot`.
-    differences: Vec<i64>,
+    /// For each group of slots, its distinct entries.
+    entry_counts: Vec<u64>,
     checked_slot: u64,
     last_slot: u64,
 }
@@ -54,7 +55,7 @@ impl Comparison {
                 tables.map(|table| (table.descriptor.bounds.positions, Cursor::new(table, 0))),
             ),
             sorter: EntrySorter::new(manifest.tip.window_ms),
-            differences: vec![0; last_slot.div_ceil(SLOTS_PER_GROUP) as usize],
+            entry_counts: vec![0; last_slot.div_ceil(SLOTS_PER_GROUP) as usize],
             checked_slot,
             last_slot,
         }
@@ -75,7 +76,7 @@ impl Comparison {
             (self.cursors).retain(|(positions, _)| positions.last > range.last);
             for entry in self.sorter.sort_entries(&entries[0], range) {
                 if (1..=self.last_slot).contains(&entry.get_slot()) {
-                    self.differences[get_group_index(entry.get_slot())] += 1;
+                    self.entry_counts[get_group_index(entry.get_slot())] += 1;
                 }
             }
         }
@@ -84,13 +85,19 @@ impl Comparison {
 }
 
 impl DiskIndex {
+    /// Makes lookups fail until [`Self::run_migration_check_step`] has compared every migrated slot.
+    pub(crate) fn require_migration_check(&self, source: &dyn KeyListSource) -> Result<()> {
+        *self.migration_check.lock() = self.start_migration_check(source)?;
+        Ok(())
+    }
+
     /// Makes a gap of the next group of slots if its entries are not as many as its applied
-    /// transfers. It waits while `count_applied` fails, or returns `None` for a missing block.
+    /// transfers, or `count_applied` returns `None` for a missing block. It waits while that fails.
     /// Returns whether the next step is due at once.
     pub(crate) fn run_migration_check_step(
         &self,
         source: &dyn KeyListSource,
-        count_applied: impl Fn(Slot) -> Result<Option<u64>>,
+        count_applied: impl Fn(Slot) -> Result<Option<u64>> + Sync,
     ) -> Result<bool> {
         let mut check = self.migration_check.lock();
         if !check.is_complete && check.comparison.is_none() {
@@ -107,19 +114,16 @@ impl DiskIndex {
         let index = get_group_index(comparison.checked_slot + 1);
         let first = index as u64 * SLOTS_PER_GROUP + 1;
         let last = comparison.last_slot.min(first + SLOTS_PER_GROUP - 1);
-        while comparison.checked_slot < last {
-            let Some(count) = count_applied(Slot(comparison.checked_slot + 1))? else {
-                return Ok(false);
-            };
-            comparison.differences[index] -= count as i64;
-            comparison.checked_slot += 1;
-        }
+        let slots = Vec::from_iter((first..=last).map(Slot));
+        let counts = run_in_threads(&slots, |slot| count_applied(*slot));
+        let applied_count: Option<u64> = counts.into_iter().sum::<Result<_>>()?;
+        comparison.checked_slot = last;
         let mut maintenance = self.lock_maintenance();
-        if comparison.differences[index] != 0 {
+        if applied_count != Some(comparison.entry_counts[index]) {
             tracing::error!(
                 first_slot = first,
                 last_slot = last,
-                "the migrated transfer index is stale; restoring its entries from the blocks"
+                "the migrated transfer index is stale or a block is missing; restoring its entries from the blocks"
             );
             let gap = Gap {
                 slots: Interval { first, last },
@@ -128,7 +132,9 @@ impl DiskIndex {
             };
             maintenance.change_manifest(|manifest| manifest.add_gaps([gap]));
         }
+        let uncompared_slot_count = comparison.last_slot - last;
         check.is_complete = (check.comparison.take_if(|done| done.last_slot == last)).is_some();
+        self.state.lock().uncompared_slot_count = uncompared_slot_count;
         maintenance.save_manifest()?;
         drop(maintenance);
         let progress = if check.is_complete { COMPLETE } else { last };
@@ -148,8 +154,9 @@ impl DiskIndex {
         if checked_slot < last_slot
             && let Some(file) = (self.context.directory).find_file(PROGRESS_NAME, OpenMode::Read)?
         {
-            checked_slot = decode_checked(&file.read_all()?).unwrap_or(0);
+            checked_slot = decode_checked(&file.wait_for_content()?).unwrap_or(0);
         }
+        self.state.lock().uncompared_slot_count = last_slot.saturating_sub(checked_slot);
         let is_complete = checked_slot >= last_slot;
         Ok(MigrationCheck {
             is_complete,

@@ -65,6 +65,8 @@ struct State {
     /// The slots after those.
     active: Memtable,
     cache: LookupCache,
+    /// Migrated slots that may lack entries, since they are not compared with their blocks yet.
+    uncompared_slot_count: u64,
     /// The slots that each gap of `DiskIndex::loads` still lacks.
     load_progress: Vec<(gap::Gap, Interval)>,
     damaged_object: Option<HistoryItem>,
@@ -163,6 +165,7 @@ impl DiskIndex {
                 cache: LookupCache::default(),
                 load_progress: Vec::new(),
                 damaged_object: None,
+                uncompared_slot_count: 0,
             }),
             context,
         };
@@ -231,7 +234,7 @@ impl DiskIndex {
 
     fn lock_complete_state(&self) -> Result<MutexGuard<'_, State>> {
         Some(self.state.lock())
-            .filter(|state| !state.manifest.has_live_gap())
+            .filter(|state| !state.manifest.has_live_gap() && state.uncompared_slot_count == 0)
             .ok_or(StorageError::IndexUnavailable)
     }
 

@@ -97,8 +97,13 @@ impl Shared {
         match task {
             BackgroundTask::ArchiveSync => _ = self.sync_archive()?,
             BackgroundTask::ArchiveAdopt => {
+                // Execution waits for the comparison, so it comes first.
+                let comparison_result = self.check_migrated_index();
+                if matches!(comparison_result, Ok(true)) {
+                    return Ok(true);
+                }
                 archive.adopt_stored_blocks(|slot| self.find_chain_hash(slot))?;
-                return Ok(self.verify_archive()? | self.check_migrated_index()?);
+                return Ok(self.verify_archive()? | comparison_result?);
             }
             // A start replays the slots after the flushed one, which must not wait for the cold store.
             BackgroundTask::ArchiveEvict => {

@@ -128,7 +128,8 @@ impl KeyListSource for Shared {
     }
 }
 
-/// Lookups fail with `IndexUnavailable` while [`Self::list_missing_ranges`] is not empty.
+/// Lookups fail with `IndexUnavailable` while [`Self::list_missing_ranges`] is not empty, or
+/// [`IndexStatistics::uncompared_slot_count`] is not 0.
 impl LedgerReader {
     /// Returns the latest entry of each of `keys`. It may omit one whose retention has ended. The
     /// slot of an entry is readable. The reads run in parallel, and execution reuses their results.

@@ -91,6 +91,7 @@ impl Ledger {
             data_directory: data_directory.clone(),
         });
         shared.align_index(&shared.get_state());
+        shared.index.require_migration_check(&*shared)?;
         // From the first unreadable block on, a background task continues and reports the error.
         while is_migrating && shared.check_migrated_index().unwrap_or(false) {}
         Ok(Self {
