@@ -40,6 +40,8 @@ pub enum Input {
     LinkClosed(ValidatorIndex),
     /// Whether more than `f` peers see two processes with this validator's key. It may be repeated.
     DuplicateKeyReported(bool),
+    /// Whether the WAL or the archive cannot be written, so that signing stalls. It may be repeated.
+    DiskFailureReported(bool),
     /// An operator's order to sign despite lost state or a floor, if the chain is halted after this slot (R6.4).
     OverrideSigningFloor(Slot),
     /// Transfers whose signatures the driver verified. The driver charges each its

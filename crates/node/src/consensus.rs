@@ -14,7 +14,7 @@ use delmora_types::{Assertion, Hash, SignatureSet, ValidatorIndex};
 use tokio::sync::oneshot;
 
 use crate::clock::Clock;
-use crate::health::{describe_retirement, has_duplicate_key};
+use crate::health::{describe_retirement, has_duplicate_key, is_disk_failing};
 use crate::history::HistoryServer;
 use crate::inbox::Command;
 use crate::jobs::JobPool;
@@ -260,6 +260,8 @@ impl ConsensusLoop {
         }
         self.next_snapshot_ms = now.monotonic_ms + SNAPSHOT_INTERVAL_MS;
         let report = Input::DuplicateKeyReported(has_duplicate_key(&self.state));
+        self.replica.handle_input(now, report);
+        let report = Input::DiskFailureReported(is_disk_failing(&self.state));
         self.replica.handle_input(now, report);
         let snapshot = CoreSnapshot::new(&self.replica);
         if has_become_ready {

@@ -69,6 +69,12 @@ pub(crate) fn get_liveness_failure(state: &SharedState) -> Option<String> {
     (!reasons.is_empty()).then(|| reasons.join("; "))
 }
 
+/// Returns whether a write fails, or votes wait for a hung WAL.
+pub(crate) fn is_disk_failing(state: &SharedState) -> bool {
+    state.get_disk_failure().is_some()
+        || state.wal_health.get_operation_duration() > HUNG_DISK_THRESHOLD
+}
+
 /// Names the store whose operation neither succeeds nor fails.
 pub(crate) fn describe_hung_disk(state: &SharedState) -> Option<String> {
     let waits = [

@@ -9,7 +9,7 @@ pub struct Status {
     pub finalized: Slot,
     /// Bit `i` is set if the sender holds the commit certificate of `finalized + 1 + i`.
     pub certified: u64,
-    /// The sender signs only above this slot. `None` until its rejoin ends.
+    /// The sender signs only above this slot. `None` until its rejoin ends, and while its disk fails.
     pub signs_above: Option<Slot>,
     /// The number of configuration proofs that the sender serves (G6).
     pub proof_count: u64,
@@ -84,7 +84,7 @@ impl Status {
         }
     }
 
-    /// Returns whether the sender would set [`RejoinAnswer::is_active`].
+    /// Returns whether the sender would set [`RejoinAnswer::is_active`], and has a working disk.
     pub fn is_active(&self) -> bool {
         self.signs_above
             .is_some_and(|floor| floor <= self.finalized)

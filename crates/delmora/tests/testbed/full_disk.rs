@@ -49,6 +49,7 @@ fn full_disks_halt_the_chain_with_a_reason_and_free_space_resumes_it() {
         limit_file_size(full, 0);
         wait_for_readiness_text(full, "disk failing");
         wait_for_readiness_text(healthy, "halted");
+        wait_for_readiness_text(validators, "unable to sign: validators 2, 3");
         limit_file_size(full, INFINITY);
         assert_eq!(load.join().unwrap()["unfinished_transfers"], 0);
     });
