@@ -11,7 +11,7 @@ The guard compared the wall clock with the process's own monotonic clock, so a n
 
 After a reboot the elapsed time is unknown. If a step was on hold, the validator continues from the recorded time and holds again. Otherwise the wall clock applies.
 
-What remains has no fix: hosts that boot together with wrong clocks see exactly what they would see after a long shutdown. A step that lasts five minutes is accepted too, and the chain's time never moves back,
+What remains has no fix: hosts that boot together with clocks that stay wrong see exactly what they would see after a long shutdown. A step that lasts five minutes is accepted too, and the chain's time never moves back,
 because expiry proofs rest on it. Both are outside the fault model, which allows `f` wrong clocks.
 
 Test: `a_start_continues_from_the_accepted_time`, which fails if the record is ignored. The tester's script passes.
@@ -32,6 +32,17 @@ Test: `a_rolling_reboot_into_wrong_clocks_never_reaches_the_chain` violates `Val
 Cost: if most of the first `2f + 1` clocks are behind, a right one is held too, for up to five minutes.
 
 A model tester found that a restart of all validators ended that hold. `clock.json` now has it too: `a_lead_over_the_first_calibration_stays_on_hold_after_a_restart`.
+
+## A common reboot
+
+A step during a reboot of all hosts entered the chain at once, even if the clocks were corrected seconds later. Holding the old time is wrong after a real outage (see the table below), but signing nothing is right in both runs.
+A validator now ends its rejoin only once the host's uptime is a fifth of its clock's lead over the next slot, or five minutes, or `f + 1` peers can sign. A correction removes the lead, and so ends the wait.
+It is safe because it only delays the rejoin, by a bounded time. It uses the uptime, so a restart of the process neither bypasses nor repeats it.
+
+A first version measured the lead on the wall clock. A corrected validator then rejoined while the median was still an hour ahead, and its transfers stayed pending. The calibrated clock avoids that, and `f` wrong clocks cause no wait.
+
+Test: `a_common_reboot_into_briefly_wrong_clocks_never_reaches_the_chain`. The expected failure is now `a_lasting_step_of_all_clocks_never_reaches_the_chain`. It replaces a unit test that required the rejected hold.
+Cost: an outage that ends with a reboot of a quorum lasts up to a quarter longer, and at most five minutes. `a_common_reboot_extends_an_outage_by_at_most_a_quarter` checks the first bound.
 
 ## Why no rule closes the rest
 

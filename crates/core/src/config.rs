@@ -119,6 +119,9 @@ pub struct Config {
     pub verification_batch_size: usize,
     /// A validator that is further behind skips to a recent state (R11).
     pub max_replayed_slots: u64,
+    /// The host's uptime at the start, if it is known (S8).
+    #[serde(skip)]
+    pub start_uptime_ms: Option<u64>,
     /// Override the floor at every slot, as the simulator's Byzantine validators do.
     #[serde(skip)]
     pub ignores_lost_state: bool,
@@ -141,6 +144,7 @@ impl Default for Config {
             verification_batch_size: 4_096,
             // Range sync executes these in about a minute, and leaves no gap to restore.
             max_replayed_slots: 4_096,
+            start_uptime_ms: None,
             ignores_lost_state: false,
             requests_stalled_state: true,
             #[cfg(feature = "mutations")]

@@ -187,23 +187,4 @@ mod tests {
         let (_, start) = ClockRecorder::open_at(&directory, "first", clock, now);
         assert_eq!(start.wall_ms, TIME_MS);
     }
-
-    /// An open bug: `journal/bugs/kb21-clock-step-at-restart.md`.
-    #[test]
-    #[should_panic = "the clock step is accepted"]
-    fn a_clock_step_during_a_reboot_is_held() {
-        let temporary = tempfile::tempdir().unwrap();
-        let directory = DiskFileSystem::get_directory(temporary.path()).unwrap();
-        let get_start_ms = |boot_id, wall_ms| {
-            let now = Now {
-                monotonic_ms: 1_000,
-                wall_ms,
-            };
-            let (_, start) = ClockRecorder::open_at(&directory, boot_id, Clock::new(), now);
-            start.wall_ms
-        };
-        assert_eq!(get_start_ms("first", TIME_MS), TIME_MS);
-        let start_ms = get_start_ms("second", TIME_MS + 4 * DAY_MS);
-        assert!(start_ms < TIME_MS + DAY_MS, "the clock step is accepted");
-    }
 }

@@ -7,6 +7,7 @@ use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::oneshot;
 
+use crate::clock::Clock;
 use crate::log_queue::{FLUSH_TIMEOUT, flush_log};
 use crate::threads::lower_thread_priority;
 use crate::{Config, Error, Validator};
@@ -22,11 +23,13 @@ pub fn run_validator(config: &Config) -> Result<(), Error> {
     let termination = watch_termination_signals()?;
     let runtime = build_runtime()?;
     let mut hangup = register_signal(&runtime, SignalKind::hangup())?;
+    let (clock, mut config) = (Clock::new(), config.clone());
+    config.consensus.start_uptime_ms = Some(clock.get_uptime_ms(clock.get_now()));
     let result = runtime.block_on(async {
         // `spawn_blocking` panics if it has no thread and cannot start one. With this thread, jobs
         // queue instead when the process reaches a thread limit.
         drop(tokio::task::spawn_blocking(|| {}));
-        let validator = Validator::start(config).await?;
+        let validator = Validator::start(&config).await?;
         // The chain's threads have started, so only those of the API inherit this.
         lower_thread_priority();
         tokio::spawn(async move {

@@ -24,6 +24,8 @@ struct Answer {
 pub(crate) struct Rejoin {
     pub state: RejoinState,
     nonce: [u8; 32],
+    /// The monotonic time of the start.
+    start_ms: u64,
     /// The monotonic time of the first of `answers`. No peer can answer during the WAL's recovery.
     first_answer_ms: Option<u64>,
     answers: BTreeMap<ValidatorIndex, Answer>,
@@ -54,10 +56,11 @@ fn iter_live_committees(context: &Context) -> impl Iterator<Item = &Arc<Committe
 }
 
 impl Rejoin {
-    pub fn new(nonce: [u8; 32]) -> Self {
+    pub fn new(nonce: [u8; 32], start_ms: u64) -> Self {
         Self {
             state: RejoinState::default(),
             nonce,
+            start_ms,
             first_answer_ms: None,
             answers: BTreeMap::new(),
             start_position: Position::default(),
@@ -356,7 +359,7 @@ impl Rejoin {
     /// R6.1.
     fn has_caught_up(&self, context: &Context) -> bool {
         if context.chain.get_finalized() < self.restored_through
-            || self.is_awaiting_all_peers(context)
+            || self.is_quorum_restart_delayed(context)
         {
             return false;
         }
@@ -382,17 +385,24 @@ impl Rejoin {
     }
 
     /// R6.1: a quorum that starts from unmarked snapshots confirms its own stale chain, and only
-    /// the remaining peers can prove the rollback. `f + 1` active peers have already waited.
-    fn is_awaiting_all_peers(&self, context: &Context) -> bool {
+    /// the remaining peers can prove the rollback. S8: one that has just booted confirms its own
+    /// wrong clocks, which may yet be corrected. `f + 1` active peers have already waited for both.
+    fn is_quorum_restart_delayed(&self, context: &Context) -> bool {
         let committee = &context.committee;
         let is_unanswered = |peer| peer != context.own_index && !self.answers.contains_key(&peer);
         let active_answers = (self.iter_answers(committee)).filter(|answer| answer.is_active);
         let next_start_ms = context.chain.state.get_next_start_ms();
         let tip_age_ms = context.now.wall_ms.saturating_sub(next_start_ms);
         let timeout_ms = timing::get_all_answers_timeout_ms(tip_age_ms);
-        (self.first_answer_ms).is_none_or(|time_ms| context.now.monotonic_ms < time_ms + timeout_ms)
+        let now_ms = context.now.monotonic_ms;
+        let is_awaiting_peers = committee.iter_validators().any(is_unanswered)
+            && (self.first_answer_ms).is_none_or(|time_ms| now_ms < time_ms + timeout_ms);
+        let is_awaiting_clock = (context.config.start_uptime_ms).is_some_and(|uptime_ms| {
+            let lead_ms = context.get_clock_ms().saturating_sub(next_start_ms);
+            uptime_ms + (now_ms - self.start_ms) < timing::get_min_uptime_ms(lead_ms)
+        });
+        (is_awaiting_peers || is_awaiting_clock)
             && active_answers.count() <= committee.get_max_faults()
-            && committee.iter_validators().any(is_unanswered)
     }
 
     fn iter_answers(&self, committee: &Committee) -> impl Iterator<Item = &Answer> {

@@ -35,7 +35,7 @@ impl Restorer {
         last_certificate: Option<CommitCertificate>,
         now: Now,
     ) -> Self {
-        let mut rejoin = Rejoin::new(setup.nonce);
+        let mut rejoin = Rejoin::new(setup.nonce, now.monotonic_ms);
         last_certificate
             .iter()
             .for_each(|certificate| rejoin.record_certificate(certificate));

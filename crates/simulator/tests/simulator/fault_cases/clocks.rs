@@ -1,9 +1,9 @@
 //! Wall clocks step.
 
-use delmora_simulator::{Crash, Fault, Simulation, Verdict};
+use delmora_simulator::{Crash, Fault, Scenario, Simulation, ValidatorSet, Verdict};
 use delmora_types::ValidatorIndex;
 
-use crate::support::{SLOT_MS, Steps, start_default_network};
+use crate::support::{SLOT_MS, Steps, configure_validators, start_default_network, start_network};
 
 /// Requires no stall over 1.5 s, and a slot count within 4 of the elapsed slot intervals.
 fn require_steady_slots(simulation: &mut Simulation) -> Verdict {
@@ -87,6 +87,72 @@ fn a_rolling_reboot_into_wrong_clocks_never_reaches_the_chain() -> Verdict {
     let offset_ms = get_clock_offset_ms(&simulation);
     assert!(offset_ms.abs() < 100, "offset_ms is {offset_ms}");
     simulation.require_full_recovery()
+}
+
+/// Each start of a validator is a boot of its host.
+fn start_booting_network(validator_count: usize) -> Verdict<Simulation> {
+    let scenario = configure_validators(Scenario::new(1, validator_count), |config| {
+        config.start_uptime_ms = Some(0)
+    });
+    start_network(scenario, 3_000)
+}
+
+/// `rebooted_count` hosts boot with clocks that are an hour ahead. After `duration_ms` they are
+/// corrected, 2 s apart.
+fn reboot_into_wrong_clocks(
+    validator_count: usize,
+    rebooted_count: usize,
+    duration_ms: u64,
+) -> Verdict {
+    let mut simulation = start_booting_network(validator_count)?;
+    let rebooted = ValidatorSet::from(0..rebooted_count);
+    let crash = simulation.start_fault(Fault::Crash(rebooted, Crash::Kill))?;
+    let mut steps = Vec::new();
+    for validator in rebooted.iter() {
+        steps.push(simulation.start_fault(Fault::ClockStep {
+            validators: validator.into(),
+            offset_ms: HOUR_MS,
+        })?);
+    }
+    simulation.end_fault(crash)?;
+    simulation.run_for(duration_ms)?;
+    for step in steps {
+        simulation.end_fault(step)?;
+        simulation.run_for(2_000)?;
+    }
+    simulation.run_for(10_000)?;
+    let offset_ms = get_clock_offset_ms(&simulation);
+    assert!(
+        offset_ms.abs() < 100,
+        "the chain is ahead by {offset_ms} ms"
+    );
+    simulation.require_full_recovery()
+}
+
+#[test]
+fn a_common_reboot_into_briefly_wrong_clocks_never_reaches_the_chain() -> Verdict {
+    for (validator_count, rebooted_count) in [(1, 1), (4, 4), (7, 7), (4, 3), (7, 5)] {
+        reboot_into_wrong_clocks(validator_count, rebooted_count, 30_000)?;
+    }
+    Ok(())
+}
+
+/// An open bug: `journal/bugs/kb21-clock-step-at-restart.md`.
+#[test]
+#[should_panic = "invariant: Validity"]
+fn a_lasting_step_of_all_clocks_never_reaches_the_chain() {
+    reboot_into_wrong_clocks(4, 4, 310_000).unwrap();
+}
+
+#[test]
+fn a_common_reboot_extends_an_outage_by_at_most_a_quarter() -> Verdict {
+    for validator_count in [1, 4] {
+        let mut simulation = start_booting_network(validator_count)?;
+        simulation.run_with_fault(Fault::Crash(simulation.get_all(), Crash::Kill), 60_000)?;
+        simulation.run_for(15_000)?;
+        assert!(simulation.count_slots(3_000)? > 0);
+    }
+    Ok(())
 }
 
 /// Requires 15 slots in every 16 intervals, and that the chain's lead shrinks accordingly.
