@@ -32,6 +32,19 @@ It does not help if the intact peers are down, or all belong to a later set that
 - Proofs from unknown dialers: the second chain can be finalized before they arrive.
 - The inode number alone: file systems reuse it after `rm` and `cp`. The change time: `chown -R` on all validators would halt the chain.
 
+**Why the rest has no fix.** Take the state of `q` whole machines at one moment. In one run they lose power and boot while the other validators are down. In the other they run on, and then boot from images of that state while all other messages are delayed.
+Disks, clocks and messages are equal, and the first run must sign without an operator. So a rule needs an input from outside the images, and each is absent in some permitted deployment:
+
+| Input | Why it does not close the bug |
+|---|---|
+| More peers, by a longer wait | Any finite wait loses to a longer delay. An unbounded one halts every restart of a quorum with one validator down |
+| The cold store | It is optional, holds only evicted segments, and a start must not wait for it |
+| A counter in `/run` | A boot clears it |
+| A TPM counter or a VM generation id | Not every host has one, and a generation id ignores the restore of one volume |
+| The banks' receipts | They can arrive after the second chain is finalized |
+
+The last four would detect some such rollbacks. None was built.
+
 **Tests.** `fault_cases::lost_quorum` in the simulator, `copy_detection::tests` and `startup::a_copied_directory_is_lost_state_without_any_peer` in the node.
 The tester's five variants show no fork. That includes the restored backups, with the script unchanged and so without the marker.
 

@@ -64,7 +64,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let (proposal, configuration) = print_proposal(&arguments.proposal, &arguments.offline)?;
     let index = configuration
         .get_validator_by_key(secret_key.get_public_key())
-        .context("--key-file")?
+        .context("--key-file (a validator of a scheduled or later set needs --config)")?
         .index;
     // The extra hour allows for the proposer's clock.
     let max_expiry_ms = get_unix_time_ms() + (MAX_VALIDITY_HOURS + 1) * HOUR_MS;

@@ -153,13 +153,16 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         );
         arguments.operations.extend_proposal(&mut proposal)?;
         client.check_change(&proposal.change).await?;
-        Ok((proposal, status, configuration))
+        Ok((proposal, status))
     };
-    let (proposal, status, configuration) = run_until_interrupt(build_proposal, "interrupted")?;
+    let (proposal, status) = run_until_interrupt(build_proposal, "interrupted")?;
     let path = (arguments.output)
         .unwrap_or_else(|| format!("change-{}.json", proposal.change.number).into());
     proposal.save(&path)?;
-    print_line!("{}", describe_change(&proposal, &fetch_baseline(&network)));
+    let baseline = fetch_baseline(&network);
+    // The validators of a scheduled set approve the next change.
+    let configuration = baseline.get_configuration();
+    print_line!("{}", describe_change(&proposal, &baseline));
     print_added_indexes(&proposal, &status);
     print_line!(
         "wrote {}; it needs the approvals of {} of the {} validators",

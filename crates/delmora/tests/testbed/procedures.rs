@@ -170,6 +170,29 @@ fn the_last_old_slots_have_proofs_in_a_halt_at_a_handover_to_a_disjoint_set() {
 }
 
 #[test]
+fn the_validators_of_a_scheduled_set_approve_the_next_change() {
+    let (network, _validators, directory) = start_network_with(250, 64);
+    let path = directory.path();
+    let [(entry, _)] = create_joiners(path);
+    let _joining = spawn_joining_validator(path, 4);
+    let submit = approve_change(path, "join", &format!("--add-validator {entry}"), 0..3);
+    let _submit = BackgroundProcess::spawn_command(&mut build_command(path, &submit));
+    wait_for_response_text(
+        &network.hosts[0].api_address,
+        "/v1/configuration/changes",
+        "\"latest_configuration_number\":1",
+    );
+    assert_prints(
+        path,
+        "configuration propose --suspend-member 1 --config member.toml",
+        "the approvals of 4 of the 5 validators",
+    );
+    // The key is accepted, and only the confirmation is missing.
+    let approve = "configuration approve change-2.json --key-file key-4.json --config member.toml";
+    assert_fails_with(path, approve, "without a terminal");
+}
+
+#[test]
 fn a_joining_validator_with_too_high_an_index_stops() {
     let (_network, _validators, directory) = start_network();
     let path = directory.path();
