@@ -72,7 +72,7 @@ impl SampleNetwork {
         }
     }
 
-    fn switch_to_version_2(&self) {
+    fn schedule_version_2(&self) {
         let path = self.directory.path();
         assert_prints(
             path,
@@ -89,6 +89,10 @@ impl SampleNetwork {
             &approve_change(path, "upgrade", "--protocol-version 2", 0..3),
             "in force from slot",
         );
+    }
+
+    fn switch_to_version_2(&self) {
+        self.schedule_version_2();
         for address in &self.api_addresses {
             wait_for_response_text(address, "/v1/configuration", "\"protocol_version\":2");
         }
@@ -271,6 +275,16 @@ fn statements_start_at_the_upgrade_and_reconcile_reads_earlier_blocks() {
 }
 
 #[test]
+fn a_statement_waits_for_the_proof_of_a_scheduled_switch() {
+    let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
+    network.schedule_version_2();
+    run_successfully(
+        network.directory.path(),
+        "statement --format csv --config member.toml",
+    );
+}
+
+#[test]
 fn a_member_certificate_reconciles_from_the_upgrade() {
     let mut network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
     network.switch_to_version_2();
@@ -388,15 +402,19 @@ fn an_edited_batch_of_version_1_is_refused_without_a_record() {
     assert_prints(path, &submit, "finalized: 2");
     // Release 0.1.0 wrote no record.
     fs::remove_dir_all(path.join("member-state")).unwrap();
+    let submit_recorded = submit.replace("salaries", "recorded");
+    assert_prints(path, &submit_recorded, "finalized: 2");
     network.switch_to_version_2();
-    for _ in 0..2 {
+    for paid_rows in ["", "1,20,EUR\n", "1,20,EUR\n"] {
         write_batch("1,21,EUR\n");
         assert_fails_with(path, &submit, "an edited row");
-        write_batch("1,20,EUR\n");
-        assert_prints(path, &submit, "already_finalized: 2");
+        write_batch(paid_rows);
+        assert_prints(path, &submit, "already_finalized");
     }
+    assert_prints(path, &submit_recorded, "already_finalized: 2");
     write_batch("1,20,EUR\n1,30,EUR\n");
-    assert_prints(path, &submit, "finalized: 1");
+    assert_fails_with(path, &submit, "an edited row");
+    assert_prints(path, &submit_recorded, "finalized: 1");
 }
 
 #[test]
@@ -430,4 +448,19 @@ fn a_new_batch_is_not_sent_without_the_proof_of_the_switch() {
     let stderr = String::from_utf8_lossy(&output.stderr);
     assert_eq!(output.status.code(), Some(3), "{stderr}");
     assert!(stderr.contains("has left protocol version 1"), "{stderr}");
+}
+
+#[test]
+fn submissions_wait_for_the_proof_of_the_switch() {
+    let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
+    let (path, date) = (network.directory.path(), jiff::Timestamp::now());
+    std::thread::scope(|scope| {
+        let switch = scope.spawn(|| network.switch_to_version_2());
+        for index in (0..).take_while(|_| !switch.is_finished()) {
+            let submit = format!(
+                "transfer submit --id INV-{index}X --to 1 --amount 1 --currency EUR --date {date} --config member.toml"
+            );
+            assert_prints(path, &submit, ": finalized in slot");
+        }
+    });
 }
