@@ -19,6 +19,6 @@ Real packets between two pairs of validators passed a FIFO queue of 2 kB/s, from
 
 - **A regression, KB189.** At first, and in the table, a path stayed slow for ten minutes. A model tester showed that one latency spike then delayed the recovery from later partitions by up to 6.8 s, and restored KB113 with a halt of 48 s.
   Its cases now give 0.2 s and 6.2 s, and the first two rows give minutes 4 and 5.
-- **Limit.** The last two rows leave 0.5 kB/s for each pair. In that halt the core sent about 0.9 kB/s to each peer, mostly watermarks, checkpoint votes and statuses, so its messages' delay keeps growing.
+- **Limit.** The last two rows leave 0.5 kB/s for each pair. In that halt the core sent about 0.9 kB/s to each peer, mostly watermarks, checkpoint votes and statuses, so its messages' delay keeps growing ([KB270](kb270-periodic-messages-fill-a-narrow-link.md)).
 - **Tests.** `dials_become_rare_while_a_peer_does_not_answer` and `a_fast_handshake_does_not_shorten_the_timeout_on_a_slow_path`. The omitted padding has none.
 - **Cost** (calculated). After a partition of over about 18 s, the first SYN can be up to 1 s late instead of 0.25 s. On a slow path it can be 8 s late, and a failure takes as long to detect as before KB113.

@@ -27,6 +27,8 @@ With 300 s of load, seed 2 finalizes all 4,598,609 transfers. The p99 is 4.0 s, 
 | A credit of ten blocks' throughput while behind | No clear gain, and more memory |
 
 - **Tests.** The 90 s case of `check-targets`, whose p99 is infinite without the fix, and the unit tests of `suspects.rs`.
+  Each part was later reverted alone. That case still passed without the main rule, with a p99 of 5.1 s, and no unit test needed the weight of an undersized block.
+  `l6_a_view_that_fails_while_the_chain_is_behind_makes_its_leader_a_suspect` and `an_undersized_block_does_not_replace_a_leader_whose_view_failed` fail without them.
 - **Cost.** An honest leader that misses a deadline while a backlog clears can become a suspect. That `retry-storm` has 54 backup slots instead of 36, and clears in 16.3 s instead of 15.4.
 - **Not examined.** Leaders that deliver just before each deadline, and so never fail. A flood that keeps the measured allowance over 100 ms still freezes the list.
 
@@ -35,5 +37,5 @@ With 300 s of load, seed 2 finalizes all 4,598,609 transfers. The p99 is 4.0 s, 
 Two tests depended on the timing of their seed.
 
 - `a_censoring_leader_delays_transfers_by_at_most_two_leader_rotations` required every transfer within four slots, but a proposal can lose its coin view, and the up to eight slots that are open with it omit its batches. Before this fix, four of seeds 1 to 8 missed that too; with it, five do.
-  It now requires in all eight that a coin view decides within four slots, and that every transfer is finalized within twelve, which is weaker; they take 3 to 8. It still fails with a threshold of `2n`.
+  It now requires in all eight that a coin view decides within four slots, and that every transfer is finalized within eight, which is weaker; they take 3 to 8. It still fails with a threshold of `2n`.
 - `an_override_applies_only_at_the_slot_that_it_names` could wipe a disk while another of the four validators was still below its floor. It now waits for that floor.

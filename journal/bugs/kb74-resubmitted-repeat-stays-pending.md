@@ -7,7 +7,7 @@ A model tester resubmitted a body that needs a `repeat_receipt`. Each answer aft
 2. A submission could reach the core between a block's publication to the API and its report to the core. The core took that block for the submission's decision, and the API's entry had missed it.
    The ledger thread and submissions now share a lock. Reporting to the core first was rejected, since the validator could then be ready before it had published the block.
 
-Test: `a_body_that_outlives_its_entry_is_answered_only_after_a_block_has_skipped_it` requires the answer without another block, and after a restart with one. The lock has no deterministic test: the race is between two threads of the node.
+Test: `a_body_that_outlives_its_entry_is_answered_only_after_a_block_has_skipped_it` requires the answer without another block, and after a restart with one. `submissions_and_the_publication_of_blocks_exclude_each_other` fails if either thread omits the lock; it does not reproduce the race.
 Both scripts pass; a resubmission is answered in under 0.1 s by any validator.
 
 Cost: 2 MiB, and a submission can wait for one block's publication. A body that the validator no longer remembers takes another block, and up to 16 s if an equal batch was finalized just before.

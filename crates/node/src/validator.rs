@@ -254,3 +254,6 @@ fn load_setup(config: &Config) -> Result<(Setup, Arc<ValidatorKeys>), Error> {
     };
     Ok((setup, keys))
 }
+
+#[cfg(test)]
+mod tests;

@@ -70,14 +70,19 @@ impl Suspects {
         let header = block.get_header();
         let failed = &leaders[..leaders.len().min(certificate.view.0 as usize)];
         self.record_failed_views(header.slot, header.timestamp_ms, failed);
-        if let Some(leader) = self.add_size(BlockSize {
+        let size = BlockSize {
             leader: (certificate.view == View(0)).then_some(header.proposer),
             batch_count: block.get_batches().len(),
             byte_count: block.get_byte_size(),
-        }) {
-            self.add_failure(header.slot, leader, 1);
-        }
+        };
+        self.record_size(header.slot, size);
         self.select_suspects(header.slot, max_faults);
+    }
+
+    fn record_size(&mut self, slot: Slot, size: BlockSize) {
+        if let Some(leader) = self.add_size(size) {
+            self.add_failure(slot, leader, 1);
+        }
     }
 
     fn record_failed_views(&mut self, slot: Slot, timestamp_ms: u64, leaders: &[ValidatorIndex]) {
@@ -195,6 +200,22 @@ mod tests {
         assert_eq!(fail_views(suspects, 9, 0, &[0]), [0, 1]);
         suspects.select_suspects(Slot(9) + FailedLeaders::RETENTION_SLOTS, 2);
         assert_eq!(suspects.leaders, []);
+    }
+
+    #[test]
+    fn an_undersized_block_does_not_replace_a_leader_whose_view_failed() {
+        let suspects = &mut Suspects::default();
+        fail_views(suspects, 1, 0, &[1, 2]);
+        for (slot, batch_count) in (2..).zip([90, 90, 90, 90, 0, 90, 90, 90, 90]) {
+            let size = BlockSize {
+                leader: Some(ValidatorIndex(0)),
+                batch_count,
+                byte_count: batch_count,
+            };
+            suspects.record_size(Slot(slot), size);
+        }
+        assert!(suspects.failures.contains_key(&ValidatorIndex(0)));
+        assert_eq!(fail_views(suspects, 11, 0, &[]), [1, 2]);
     }
 
     #[test]

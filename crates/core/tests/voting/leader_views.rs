@@ -159,3 +159,36 @@ fn l5_leader_views_are_timed_out_while_one_proposer_wins_every_slot() {
         voter.advance_clock(SLOT_INTERVAL_MS - 1);
     }
 }
+
+/// KB200. The block is the failed leader's own, so the schedule does not pass over that leader.
+#[test]
+fn l6_a_view_that_fails_while_the_chain_is_behind_makes_its_leader_a_suspect() {
+    let mut voter = Harness::start_voter();
+    let mut anchors = vec![NETWORK.genesis.get_network_id(); WINDOW as usize];
+    // The slot above the window is overdue.
+    let mut now_ms = START_MS + WINDOW * SLOT_INTERVAL_MS + 1_000;
+    voter.advance_clock(now_ms - START_MS);
+    let mut early_timeout_count = 0;
+    for slot in 1..=12 {
+        let leader = voter.ledger.state.get_leaders().get_leaders(Slot(slot))[0];
+        let start_ms = START_MS + (slot - 1) * SLOT_INTERVAL_MS;
+        if start_ms > now_ms {
+            voter.advance_clock(start_ms - 1 - now_ms);
+            now_ms = start_ms - 1;
+            let is_timed_out =
+                (voter.take_timeouts().iter()).any(|timeout| timeout.slot == Slot(slot));
+            assert_eq!(is_timed_out, leader == get_leader(0), "slot {slot}");
+            early_timeout_count += usize::from(is_timed_out);
+        }
+        let anchor = anchors[slot as usize - 1];
+        let block = Manifest::new(Slot(slot), leader, start_ms, anchor, Vec::new()).unwrap();
+        voter.deliver_certificate(build_statement(
+            u32::from(slot == 1),
+            VoteKind::Commit,
+            &block,
+        ));
+        voter.deliver_message(voter.quorum.0[0], Message::Manifest(block));
+        anchors.push(voter.ledger.state.get_link().chain_hash);
+    }
+    assert!(early_timeout_count > 0);
+}
