@@ -59,23 +59,42 @@ The case of `check-targets` now has a longest wait of 6.9 s and nothing unfinish
 
 With those rules, three of seeds 1 to 8 had a wait over 10 s, and in longer runs the backlog could grow for as long as the flood lasted. That cause is [KB200](kb200-frozen-suspects.md), and is fixed.
 
-## Still open: transfers that were sent to a faulty validator
+## Transfers that were sent to a faulty validator
 
-One of seeds 1 to 8 has a wait of 13.1 s; the others have 6.0 to 9.0 s. Which seed it is changes with any change of timing. Banks with an honest home wait at most 7.0 s in all eight.
+One of seeds 1 to 8 had a wait of 13.1 s; the others had 6.0 to 9.0 s. Which seed it is changes with any change of timing. Banks with an honest home wait at most 7.0 s in all eight.
 
 Such transfers were traced on builds shortly before the final one. They spent most of the wait at faulty validators, which sent their batches only to a leader. The client's retry budget kept most of them there:
 a resubmission is refunded only if it is finalized within 1.5 s, which few are under the flood. The budget then releases 5% of the new traffic and 4 KiB every 4 s.
 
-`transfers_leave_two_faulty_validators_of_a_slow_chain_within_ten_seconds` isolates that, with a chain that takes 1.6 s, and is expected to fail.
+`transfers_leave_two_faulty_validators_of_a_slow_chain_within_ten_seconds` isolates that, with a chain that takes 1.6 s.
 
 | Variant of that test | Longest wait |
 |---|---|
-| As it is | 439 transfers reach the submit timeout of 60 s |
+| Before the fix | 439 transfers reach the submit timeout of 60 s |
 | Only the first validator is faulty | 20.9 s |
 | No retry budget | 9.9 s |
 | Refunds up to 6 s | 12.4 s, and `failovers_past_saturation_resubmit_a_bounded_share` fails |
+| Rule A: the budget exempts a validator that has finalized nothing while another finalized a transfer that is 3 s newer | 11.6 s |
+| A, and a move is refunded if its validator stalled without any result | 9.9 s, and the same test fails |
+| A, and that refund only if no other validator had a result either | 9.9 s |
+| **Rule B (below) with that refund** | The test passes |
 
 Refunds up to 3 s left one of the eight seeds at 13.0 s. A fix has to distinguish a slow chain from a saturated one, where resubmissions add to the overload.
+Rule A did that by results, but a faulty validator evades it by finalizing one transfer in each slot: 657 transfers of `transfers_leave_two_throttling_validators_of_a_slow_chain` reached the submit timeout.
+
+**Fix.** Rule B compares delays instead: a request is exempt once the validator in use has finalized one that is 3 s newer. If the resubmissions saturate that validator, it finalizes no newer request, and they stop.
+
+| The flood above, seeds 1 to 8 | Seeds with a wait over 10 s | Longest wait, s |
+|---|---|---|
+| Before | 1 | 13.1 |
+| No retry budget | 1 | 10.4 |
+| A; with the refund | 1; 2 | 10.8; 12.8 |
+| **B with the refund** | 0 | 9.6 |
+
+The margin is small, and the budget is no longer what limits it: leaving two faulty validators in a row takes two stall timeouts.
+
+The Python client had the same fault, and has rule B. It needs no refund, since its exhausted budget releases a whole request every 4 s. It also chose a standby by the number of polls, so that request could return to the validator that it had left.
+It now takes the next one that proves progress. `test_exhausted_retry_budget_holds_a_request_only_until_a_later_one_is_resolved` fails without either change.
 
 ## Cost
 

@@ -8,7 +8,7 @@ from itertools import pairwise
 import httpx
 import pytest
 
-from delmora import Client, Status, UnavailableError
+from delmora import Client, Status, UnavailableError, failover
 from delmora.backoff import MIN_RATE_INTERVAL_S, RETURN_BACKOFF, Backoff, RetryBudget
 
 
@@ -47,6 +47,27 @@ def test_exhausted_retry_budget_regains_20_transfers_however_small_the_requests_
     refill_time = time.monotonic() + MIN_RATE_INTERVAL_S
     monkeypatch.setattr(time, "monotonic", lambda: refill_time)
     assert sum(budget.try_spend(1) for _ in range(30)) == 20
+
+
+def test_exhausted_retry_budget_holds_a_request_only_until_a_later_one_is_resolved(devnet, monkeypatch):
+    """KB2. Only the third validator resolves a request. It needs two polls, so its results earn no refund."""
+    now_s, resolution_times_s = 0, []
+    monkeypatch.setattr(time, "monotonic", lambda: now_s)
+    monkeypatch.setattr(failover, "is_chain_advancing", lambda *_: True)
+    with Client(devnet.genesis, devnet.urls[:3]) as client:
+        # The endpoints of each request's polls.
+        polls = {failover.Submission(client._pool, 1000): [0] for _ in range(8)}
+        while polls and now_s < 60:
+            now_s += failover.POLL_TIMEOUT_S
+            for submission, endpoints in list(polls.items()):
+                if endpoints[-2:] == [2, 2]:
+                    submission.record_poll(1000)
+                    resolution_times_s.append(now_s)
+                    del polls[submission]
+                else:
+                    submission.record_poll(0)
+                    endpoints.append(submission.select_endpoint(endpoints[-1], 1000, has_progress=False))
+    assert resolution_times_s == [7] + [9] * 7
 
 
 def test_retry_after_is_obeyed(devnet, start_proxy):

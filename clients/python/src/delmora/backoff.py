@@ -13,6 +13,8 @@ REFILL_RATIO = 0.05
 MIN_CAPACITY_COUNT = 20
 # An exhausted budget regains MIN_CAPACITY_COUNT transfers after this interval.
 MIN_RATE_INTERVAL_S = 4
+# The budget exempts a request once a validator has resolved one that it got this much later.
+RECOVERY_PERIOD_S = 3
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 import httpx
 
-from .backoff import MOVE_BACKOFF
+from .backoff import MOVE_BACKOFF, RECOVERY_PERIOD_S
 from .codec import JSON_ERRORS
 from .current_set import remove_unconfirmed_absences
 from .deadline import get_time_ms
@@ -72,6 +72,7 @@ class Submission:
     def record_poll(self, resolved_count: int) -> None:
         if resolved_count:
             self._pool.resolved_at = time.monotonic()
+            self._pool.resolved_since = max(self._pool.resolved_since, self._moved_at)
         if self._move_count > 0 and self._poll_count == 0:
             self._pool.retry_budget.refund_transfers(resolved_count)
         self._poll_count += 1
@@ -81,8 +82,8 @@ class Submission:
         pool, now = self._pool, time.monotonic()
         if len(pool.urls) == 1:
             return endpoint
-        # Each poll asks another standby, so that a faulty one cannot hide the chain's progress.
-        standby = (endpoint + 1 + (self._poll_count - 1) % (len(pool.urls) - 1)) % len(pool.urls)
+        # Each poll without a proof asks another standby, so that a faulty one cannot hide the chain's progress.
+        standby = (endpoint + 1 + self._unproved_count % (len(pool.urls) - 1)) % len(pool.urls)
         is_overdue = now >= self._moved_at + MOVE_BACKOFF.get_delay_s(self._move_count)
         is_stalled = not has_progress and self._move_count < len(pool.urls)
         if not (is_overdue or is_stalled):
@@ -94,7 +95,8 @@ class Submission:
                 self._backlog_until = now + min(2 * (now - self._moved_at), MOVE_BACKOFF.max_delay_s)
             return endpoint
         self._unproved_count = 0
-        if now < self._backlog_until or not pool.retry_budget.try_spend(open_count):
+        is_working = pool.resolved_since < self._moved_at + RECOVERY_PERIOD_S
+        if now < self._backlog_until or (is_working and not pool.retry_budget.try_spend(open_count)):
             return endpoint
         self._moved_at, self._move_count, self._poll_count = now, self._move_count + 1, 0
         pool.record_stall(endpoint)

@@ -124,6 +124,8 @@ class Pool:
         self.uplink = Uplink()
         # When a submitted transfer last got its result.
         self.resolved_at = -math.inf
+        # The latest time at which an endpoint got a transfer that it has resolved.
+        self.resolved_since = -math.inf
         # An empty context trusts nobody, and spares plain HTTP the loading of a CA bundle.
         context = tls or ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._http = httpx.Client(

@@ -201,6 +201,11 @@ impl Backlog {
         }
     }
 
+    /// Refunds the requests of the active validator, which has finalized none of them.
+    pub fn refund_open_bytes(&mut self) {
+        self.budget.refund_bytes(self.open_bytes);
+    }
+
     pub fn shrink_window(&mut self) {
         self.window_bytes = self
             .open_bytes
@@ -491,11 +496,11 @@ impl Backlog {
     }
 
     /// Queues the transfers whose retry or resubmission is due. The budget delays a request only if its
-    /// endpoint `is_connected` since it was sent; otherwise no validator may hold its transfers.
+    /// endpoint `is_working` since it was sent; otherwise no validator may finalize its transfers.
     /// Returns the endpoints whose trial timed out.
     pub fn requeue_due_transfers(
         &mut self,
-        is_connected: impl Fn(EndpointIndex, Time) -> bool,
+        is_working: impl Fn(EndpointIndex, Time) -> bool,
         outbox: &mut Outbox,
     ) -> Vec<EndpointIndex> {
         while let Some((_, transfers)) = self
@@ -508,7 +513,7 @@ impl Backlog {
         for submission in submissions.values_mut() {
             let due_at = match submission.role {
                 Role::Draining { resend_at }
-                    if is_connected(submission.endpoint, submission.due_at) =>
+                    if is_working(submission.endpoint, submission.due_at) =>
                 {
                     resend_at.max(self.budget.get_available_time())
                 }

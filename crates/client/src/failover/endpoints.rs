@@ -11,8 +11,8 @@ use super::outbox::Outbox;
 use super::ranking::Ranking;
 use super::timing::{
     COLD_RESPONSE_TIME, FAILURE_PENALTY, FAULT_WEIGHT, IDLE_DRAIN_DIVISOR, MAX_FAULT_SCORE,
-    MAX_REQUEST_TIMEOUT, PROOF_POLL_TIMEOUT, REGION_PENALTY, REQUEST_TIMEOUT, RETRY_BACKOFF,
-    SLOT_TOLERANCE, TRIAL_BACKOFF, estimate_response_time, get_link_delay,
+    MAX_REQUEST_TIMEOUT, PROOF_POLL_TIMEOUT, RECOVERY_PERIOD, REGION_PENALTY, REQUEST_TIMEOUT,
+    RETRY_BACKOFF, SLOT_TOLERANCE, TRIAL_BACKOFF, estimate_response_time, get_link_delay,
 };
 
 /// The validators besides the active one to which a connection is kept open.
@@ -70,6 +70,8 @@ pub(super) struct Endpoints {
     pub ranking: Ranking,
     /// The highest slot of any receipt or chain proof.
     pub proved_slot: Slot,
+    /// When any validator last finalized a transfer that had not been moved away from it.
+    pub finalized_at: Time,
     probes: BTreeMap<RequestId, Probe>,
     /// The time through which the fault scores have drained.
     drained_at: Time,
@@ -99,6 +101,7 @@ impl Endpoints {
             states: vec![state; regions.len()],
             ranking: Ranking::new(regions),
             proved_slot: Slot(0),
+            finalized_at: Time::ZERO,
             probes: BTreeMap::new(),
             drained_at: Time::ZERO,
         }
@@ -108,10 +111,13 @@ impl Endpoints {
         self.states.iter().all(|state| state.is_unauthorized)
     }
 
-    /// Returns whether `endpoint` has answered every probe from `since` on.
-    pub fn is_connected(&self, endpoint: EndpointIndex, since: Time) -> bool {
+    /// Returns whether `endpoint` may still finalize a request of `since`: it has answered every probe
+    /// from then on, and `finalized_since`, the time of a request that another has finalized, is not much later.
+    pub fn is_working(&self, endpoint: EndpointIndex, since: Time, finalized_since: Time) -> bool {
         let state = &self.states[endpoint];
-        state.answered_at.is_some() && state.connected_at <= since
+        state.answered_at.is_some()
+            && state.connected_at <= since
+            && finalized_since < since + RECOVERY_PERIOD
     }
 
     pub fn record_receipt(&mut self, now: Time, endpoint: EndpointIndex, slot: Slot) {

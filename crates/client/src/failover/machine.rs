@@ -218,6 +218,9 @@ impl Failover {
         }
         // The receipt of a repeat shows nothing about the validator's links to its peers.
         let has_new_receipt = receipt_slot > Some(submission.known_slot);
+        if has_new_receipt && submission.role != Role::Redundant {
+            self.selector.endpoints.finalized_at = now;
+        }
         if matches!(submission.role, Role::Draining { .. }) && has_new_receipt {
             self.backlog.previous_worked_at = self.backlog.previous_worked_at.and(Some(now));
         }
@@ -326,15 +329,18 @@ impl Failover {
         }
         self.backlog.proved_slot = self.selector.endpoints.proved_slot;
         loop {
-            let is_connected =
-                |endpoint, since| self.selector.endpoints.is_connected(endpoint, since);
-            for endpoint in (self.backlog).requeue_due_transfers(is_connected, &mut self.outbox) {
+            let (endpoints, finalized_since) =
+                (&self.selector.endpoints, self.backlog.finalized_since);
+            let is_working =
+                |endpoint, since| endpoints.is_working(endpoint, since, finalized_since);
+            for endpoint in (self.backlog).requeue_due_transfers(is_working, &mut self.outbox) {
                 self.selector.endpoints.suspect_endpoint(now, endpoint);
             }
             self.send_queued(planned_wake_at);
             let (waiting_since, open_bytes) =
                 (self.backlog.get_waiting_since(), self.backlog.open_bytes);
             let has_late_probe = self.selector.has_late_probe(now);
+            let is_stalled_from_start = self.selector.is_stalled_from_start(now);
             if !self.selector.poll_route(
                 waiting_since,
                 self.backlog.get_oldest_holders(),
@@ -342,6 +348,9 @@ impl Failover {
                 &mut self.outbox,
             ) {
                 break;
+            }
+            if is_stalled_from_start {
+                self.backlog.refund_open_bytes();
             }
             self.backlog.previous_worked_at = None;
             self.drain_route(|_| now);

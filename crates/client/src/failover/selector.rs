@@ -127,6 +127,13 @@ impl Selector {
         now < self.backlog_until || self.find_unproved_stall().is_some()
     }
 
+    /// Returns whether no validator has finalized a transfer during this route, although the chain advances.
+    pub fn is_stalled_from_start(&self, now: Time) -> bool {
+        self.endpoints.finalized_at < self.route.started_at
+            && self.route.searches.contains_key(&FailureKind::Stalled)
+            && !self.is_chain_backlogged(now)
+    }
+
     /// Returns the search of a stall for as long as no standby has proved that the chain advances.
     fn find_unproved_stall(&self) -> Option<&Search> {
         let search = self.route.searches.get(&FailureKind::Stalled);

@@ -28,6 +28,8 @@ pub enum Behavior {
     Lagging(u64),
     /// Seals only in one of this many slots.
     Intermittent(u64),
+    /// Seals only its oldest transfer in each slot.
+    Throttling,
     /// Never seals this transfer.
     Censoring(TransferId),
     /// Gives this answer at once, for one transfer or for all.
@@ -200,14 +202,18 @@ impl Network {
             .push(previous_ms.max(self.now_ms + self.agreement_ms));
         for (unsealed, &behavior) in self.unsealed.iter_mut().zip(&self.behaviors) {
             let is_sealed = |id: &TransferId| match behavior {
-                Behavior::Honest | Behavior::Lagging(_) => true,
+                Behavior::Honest | Behavior::Lagging(_) | Behavior::Throttling => true,
                 Behavior::Intermittent(period) => (self.now_ms / SLOT_MS).is_multiple_of(period),
                 Behavior::Censoring(excluded) | Behavior::Answering(_, Some(excluded)) => {
                     *id != excluded
                 }
                 _ => false,
             };
-            for id in unsealed.extract_if(.., is_sealed).take(self.batch_capacity) {
+            let capacity = match behavior {
+                Behavior::Throttling => 1,
+                _ => self.batch_capacity,
+            };
+            for id in unsealed.extract_if(.., is_sealed).take(capacity) {
                 self.applied_slots
                     .entry(id)
                     .or_insert(self.slot_times_ms.len() as u64);

@@ -104,9 +104,8 @@ fn the_budget_withholds_no_transfer_that_an_unreachable_validator_got() {
     }
 }
 
-/// KB2. Results this late earn no refund, so the retry budget withholds part of the transfers.
+/// KB2. Results this late earn no refund, so the retry budget stays exhausted.
 #[test]
-#[should_panic(expected = "exceeds 10 s")]
 fn transfers_leave_two_faulty_validators_of_a_slow_chain_within_ten_seconds() {
     let mut network = Network::start("aab", 10);
     network.agreement_ms = 1600;
@@ -117,6 +116,20 @@ fn transfers_leave_two_faulty_validators_of_a_slow_chain_within_ten_seconds() {
     network.drain_transfers();
     let max_ms = *network.latencies_ms.values().max().unwrap();
     assert!(max_ms <= 10_000, "max_ms {max_ms} exceeds 10 s");
+}
+
+/// KB2. A validator that finalizes a few transfers in each slot resembles a saturated one.
+#[test]
+fn transfers_leave_two_throttling_validators_of_a_slow_chain() {
+    let mut network = Network::start("aab", 10);
+    network.agreement_ms = 3000;
+    network.run_for(10_000);
+    network.behaviors[HOME] = Behavior::Throttling;
+    network.behaviors[2] = Behavior::Throttling;
+    network.run_for(30_000);
+    network.drain_transfers();
+    let count = network.abandoned.len();
+    assert!(count == 0, "{count} transfers reach submit_timeout");
 }
 
 #[test]
