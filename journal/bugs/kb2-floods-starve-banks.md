@@ -101,6 +101,7 @@ It now takes the next one that proves progress. `test_exhausted_retry_budget_hol
 In `saturation` the small banks' p99 rises from 4.0 to 7.2 s. A reply that is lost without a link reset is repeated by the same peer only after 2 s.
 
 With rule B, banks resubmit more after a halt of 120 s with 13 validators: 0.5 to 5.9% of their transfers in four runs, against 0.5 to 3.0%. The backlog clears in 54 to 55 s either way.
+The two cases in the first row below meet their limit again, with 1,127 and 1,348 ms.
 
 These limits of `check-targets` were met in release 0.3.1, and became known misses. Each rule was switched off alone to find the cause.
 
