@@ -107,7 +107,6 @@ def test_anchors_keep_a_receipt_valid_after_its_signers_have_left(devnet, monkey
         list(read_receipts(genesis, path))
 
 
-KB12 = pytest.mark.xfail(reason="A limit: journal/bugs/kb12-saved-proofs-after-set-change.md", strict=True)
 KB13 = pytest.mark.xfail(reason="A limit: journal/bugs/kb13-retired-keys-prove-expiry.md", strict=True)
 
 
@@ -128,6 +127,9 @@ def test_retired_keys_prove_no_expiry_without_an_honest_endpoint(
     with Client(Genesis.load(devnet.directory / "genesis.json"), lying_urls, timeout_s=3) as client:
         with suppress(UnavailableError):
             assert client.submit_transfers([transfer])[0].status == Status.INDETERMINATE
+
+
+KB12 = pytest.mark.xfail(reason="A limit: journal/bugs/kb12-saved-proofs-after-set-change.md", strict=True)
 
 
 @pytest.mark.parametrize("has_client", [True, pytest.param(False, marks=KB12)])
