@@ -24,6 +24,8 @@ struct Answer {
 pub(crate) struct Rejoin {
     pub state: RejoinState,
     nonce: [u8; 32],
+    /// The monotonic time of the start.
+    start_ms: u64,
     /// The monotonic time of the first of `answers`. No peer can answer during the WAL's recovery.
     first_answer_ms: Option<u64>,
     answers: BTreeMap<ValidatorIndex, Answer>,
@@ -31,6 +33,8 @@ pub(crate) struct Rejoin {
     start_position: Position,
     /// The WAL certified every slot through this one at the start, so clients may have seen them.
     pub restored_through: Slot,
+    /// The WAL held a commit vote from after the last loss of state, so a quorum has voted since.
+    pub has_restored_commit_vote: bool,
     /// R6.1 is done.
     pub is_ready: bool,
     /// This process has applied an override, so the watermarks of earlier ones prove nothing new.
@@ -52,14 +56,16 @@ fn iter_live_committees(context: &Context) -> impl Iterator<Item = &Arc<Committe
 }
 
 impl Rejoin {
-    pub fn new(nonce: [u8; 32]) -> Self {
+    pub fn new(nonce: [u8; 32], start_ms: u64) -> Self {
         Self {
             state: RejoinState::default(),
             nonce,
+            start_ms,
             first_answer_ms: None,
             answers: BTreeMap::new(),
             start_position: Position::default(),
             restored_through: Slot(0),
+            has_restored_commit_vote: false,
             is_ready: false,
             has_overridden: false,
             is_key_duplicated: false,
@@ -266,7 +272,10 @@ impl Rejoin {
         outbox: &mut Outbox,
         is_catching_up: bool,
     ) -> Option<Slot> {
-        if context.signs_above.is_some() {
+        let is_blocked =
+            self.state.is_state_lost || self.get_signing_floor() > context.chain.get_finalized();
+        let is_overriding = is_blocked && self.is_override_due(context);
+        if context.signs_above.is_some() && !is_overriding {
             return None;
         }
         self.is_ready = self.is_ready || (!is_catching_up && self.has_caught_up(context));
@@ -278,9 +287,6 @@ impl Rejoin {
             .clone()
             .map(|answer| answer.position)
             .fold(self.state.position, Position::max);
-        let is_blocked =
-            self.state.is_state_lost || self.get_signing_floor() > context.chain.get_finalized();
-        let is_overriding = is_blocked && self.is_override_due(context);
         self.has_overridden = context.config.ignores_lost_state || is_overriding;
         if self.has_overridden {
             (self.state.position, self.state.is_floor_overridden) = (returned, true);
@@ -328,28 +334,32 @@ impl Rejoin {
         Some(self.get_signing_floor().max(self.state.pruned_through))
     }
 
-    /// R6.4: returns whether the chain is still at the slot that the operator named. An override
-    /// that remains on a command line is void once the chain has moved on.
+    /// R6.4: returns whether the chain is still at the slot that the operator named.
     fn is_override_due(&self, context: &Context) -> bool {
         let chain = &context.chain;
-        context.config.override_signing_floor == Some(chain.get_finalized())
+        context.overridden_slot == Some(chain.get_finalized())
             && (self.answers.values())
                 .all(|answer| answer.highest_certified <= chain.get_window_end())
     }
 
     /// R6.4: returns whether a late answer with `highest_certified` would have prevented an override
-    /// of the last window. Its slot follows from the logged floor, so a restart changes nothing.
+    /// of the last window, whose slot follows from the logged floor. If the chain resumed before this
+    /// process started, later certificates are the override's result.
     fn is_override_refuted(&self, context: &Context, highest_certified: Slot) -> bool {
         let (chain, window) = (&context.chain, context.get_parameters().window);
+        let logged_floor = self.state.position.signing_floor;
+        let has_resumed =
+            self.has_restored_commit_vote || self.restored_through + 3 * window >= logged_floor;
         self.state.is_floor_overridden
-            && chain.get_finalized() + 2 * window < self.state.position.signing_floor
+            && (self.has_overridden || !has_resumed)
+            && chain.get_finalized() + 2 * window < logged_floor
             && highest_certified > chain.get_window_end()
     }
 
     /// R6.1.
     fn has_caught_up(&self, context: &Context) -> bool {
         if context.chain.get_finalized() < self.restored_through
-            || self.is_awaiting_all_peers(context)
+            || self.is_quorum_restart_delayed(context)
         {
             return false;
         }
@@ -375,17 +385,24 @@ impl Rejoin {
     }
 
     /// R6.1: a quorum that starts from unmarked snapshots confirms its own stale chain, and only
-    /// the remaining peers can prove the rollback. `f + 1` active peers have already waited.
-    fn is_awaiting_all_peers(&self, context: &Context) -> bool {
+    /// the remaining peers can prove the rollback. S8: one that has just booted confirms its own
+    /// wrong clocks, which may yet be corrected. `f + 1` active peers have already waited for both.
+    fn is_quorum_restart_delayed(&self, context: &Context) -> bool {
         let committee = &context.committee;
         let is_unanswered = |peer| peer != context.own_index && !self.answers.contains_key(&peer);
         let active_answers = (self.iter_answers(committee)).filter(|answer| answer.is_active);
         let next_start_ms = context.chain.state.get_next_start_ms();
         let tip_age_ms = context.now.wall_ms.saturating_sub(next_start_ms);
         let timeout_ms = timing::get_all_answers_timeout_ms(tip_age_ms);
-        (self.first_answer_ms).is_none_or(|time_ms| context.now.monotonic_ms < time_ms + timeout_ms)
+        let now_ms = context.now.monotonic_ms;
+        let is_awaiting_peers = committee.iter_validators().any(is_unanswered)
+            && (self.first_answer_ms).is_none_or(|time_ms| now_ms < time_ms + timeout_ms);
+        let is_awaiting_clock = (context.config.start_uptime_ms).is_some_and(|uptime_ms| {
+            let lead_ms = context.get_clock_ms().saturating_sub(next_start_ms);
+            uptime_ms + (now_ms - self.start_ms) < timing::get_min_uptime_ms(lead_ms)
+        });
+        (is_awaiting_peers || is_awaiting_clock)
             && active_answers.count() <= committee.get_max_faults()
-            && committee.iter_validators().any(is_unanswered)
     }
 
     fn iter_answers(&self, committee: &Committee) -> impl Iterator<Item = &Answer> {
