@@ -75,7 +75,8 @@ pub(crate) fn check_change(
     tip.check_change(&change).map_err(convert_error)
 }
 
-/// G8: requires that the validators which lack `version`, and so will stop, leave a fault margin.
+/// G8: requires that every validator implements `version`. Its leader rule enters the chain hash a
+/// window before its first slot, so the chain of a validator that lacks it diverges.
 fn check_version_support(
     backend: &dyn Backend,
     governance: &Governance,
@@ -120,11 +121,10 @@ fn check_version_support(
             .filter(|index| !is_supporting(*index))
             .map(|index| index.0),
     );
-    let max_missing_count = latest.get_max_faults().saturating_sub(1);
-    if missing.len() > max_missing_count {
+    if !missing.is_empty() {
         return Err(format!(
-            "{} validators must report that they implement version {version}, but {missing:?} do not; upgrade them first",
-            latest.get_validator_count() - max_missing_count
+            "{} validators must report that they implement version {version}, but {missing:?} do not; upgrade and start them, or remove them from the set",
+            latest.get_validator_count()
         ));
     }
     Ok(())

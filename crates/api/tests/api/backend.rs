@@ -73,12 +73,17 @@ pub struct MemoryBackend {
 
 impl MemoryBackend {
     pub fn new(deduplication_window_ms: Option<u64>) -> Self {
+        Self::with_validator_count(REGIONS.len(), deduplication_window_ms)
+    }
+
+    pub fn with_validator_count(count: usize, deduplication_window_ms: Option<u64>) -> Self {
         let parameters = Parameters {
             window: WINDOW,
             deduplication_window_ms,
             ..Parameters::new(GENESIS_TIME_MS)
         };
-        let locations = REGIONS.map(|region| (region, "127.0.0.1:0"));
+        let regions = REGIONS.into_iter().cycle().take(count);
+        let locations = Vec::from_iter(regions.map(|region| (region, "127.0.0.1:0")));
         let network = deal_network(1, parameters, &locations, 4).unwrap();
         Self {
             executor: Mutex::new(MemoryLedger::new(&network.genesis)),

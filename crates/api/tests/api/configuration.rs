@@ -6,6 +6,7 @@ use delmora_types::governance::{Change, ConfigurationHistory, GovernanceRecord, 
 use delmora_types::{MemberId, Slot, ValidatorIndex, View};
 
 use crate::authority::Authority;
+use crate::backend::MemoryBackend;
 use crate::fixture::*;
 
 const RECORDS_PATH: &str = "/v1/configuration/records";
@@ -91,7 +92,19 @@ async fn a_record_that_a_block_would_skip_is_refused_with_its_cause() {
 
 #[tokio::test]
 async fn a_version_switch_must_leave_a_fault_margin() {
-    let fixture = Fixture::start().await;
+    assert_all_reports_are_required(4).await;
+}
+
+#[tokio::test]
+async fn a_version_switch_needs_the_report_of_every_validator() {
+    assert_all_reports_are_required(7).await;
+}
+
+async fn assert_all_reports_are_required(validator_count: u16) {
+    let backend =
+        MemoryBackend::with_validator_count(validator_count.into(), Some(DEDUPLICATION_WINDOW_MS));
+    let fixture = Fixture::start_unready(backend.into(), Limits::default(), None).await;
+    fixture.api.set_ready();
     let change = Change {
         operations: vec![Operation::SetProtocolVersion {
             protocol_version: 3,
@@ -100,7 +113,9 @@ async fn a_version_switch_must_leave_a_fault_margin() {
         ..build_change(1)
     };
     // The second refusal is that of execution, since version 3 is already in force.
-    for (last_upgraded, is_margin_missing) in [(2, true), (3, false)] {
+    for (last_upgraded, is_report_missing) in
+        [(validator_count - 2, true), (validator_count - 1, false)]
+    {
         let build_peer = |index| PeerStatus {
             validator: ValidatorIndex(index),
             finalized_slot: None,
@@ -112,8 +127,10 @@ async fn a_version_switch_must_leave_a_fault_margin() {
             .build_post("/v1/configuration/dry-run")
             .json(&change);
         let problem = expect_problem(request.send().await.unwrap(), 422, Some("record")).await;
-        let has_reason = problem.detail.contains("4 validators must report");
-        assert_eq!(has_reason, is_margin_missing, "{problem:?}");
+        let has_reason = problem
+            .detail
+            .contains(&format!("{validator_count} validators must report"));
+        assert_eq!(has_reason, is_report_missing, "{problem:?}");
     }
 }
 
