@@ -85,7 +85,7 @@ pub enum Mutation {
     SignAsNonMember,
     /// G3: a slot's quorum is that of the genesis.
     KeepGenesisQuorum,
-    /// G4: a validator takes part in a key generation while it cannot sign.
+    /// G4: a validator takes part in a key generation while it, or a quorum of the new set, cannot sign.
     DealBelowFloor,
     /// G5: a validator may be stopped before the new set has the chain.
     RetireAtOnce,

@@ -509,6 +509,36 @@ fn a_cancelled_set_never_takes_over_and_the_old_one_shrinks() -> Verdict {
     Ok(())
 }
 
+/// Validators 4 and 5 take part first, and stop or lose their disks before a third one starts.
+#[test]
+fn a_set_is_scheduled_only_while_a_quorum_of_it_can_sign() -> Verdict {
+    for is_disk_lost in [false, true] {
+        let mut simulation = start_network(Scenario::new(1, 4).with_changes(4), 2_000)?;
+        let late_start = simulation.start_fault(Fault::Crash((6..8).into(), Crash::Kill))?;
+        simulation.plan_change(0, REPLACE_ALL);
+        simulation.run_for(10_000)?;
+        let change = simulation.get_governance().get_validator_change();
+        assert_eq!(change.unwrap().iter_dealers().count(), 2);
+
+        let outage = simulation.start_fault(Fault::Crash((4..6).into(), Crash::Kill))?;
+        if is_disk_lost {
+            (4..6).try_for_each(|index| {
+                simulation.lose_disk(ValidatorIndex(index), DiskLoss::Wipe)
+            })?;
+            simulation.end_fault(outage)?;
+        }
+        simulation.end_fault(late_start)?;
+        simulation.run_for(10_000)?;
+        assert_eq!(simulation.get_latest_validators(), (0..4).into());
+
+        simulation.end_all_faults()?;
+        simulation.require_planned_changes()?;
+        simulation.require_progress((4..8).into())?;
+        assert_eq!(simulation.get_latest_validators(), (4..8).into());
+    }
+    Ok(())
+}
+
 /// An open bug: `journal/bugs/kb24-no-fault-margin.md`.
 #[test]
 #[should_panic(expected = "the new set has no fault margin")]
