@@ -240,6 +240,8 @@ pub struct Report {
     pub awaited_configuration: Option<u64>,
     /// The configurations in force so far whose proofs cannot be served (G6).
     pub missing_proof_count: u64,
+    /// A configuration whose valid proof a peer serves, although the finalized chain contradicts it (G6).
+    pub contradicted_configuration: Option<u64>,
     /// The highest protocol version of each connected peer that has reported one (G8).
     pub supported_versions: BTreeMap<ValidatorIndex, u32>,
     /// One entry per validator of the current configuration.

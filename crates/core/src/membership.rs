@@ -140,6 +140,14 @@ impl Membership {
         self.roster = Arc::new(roster.assign_roles(self.finalized));
     }
 
+    /// Replaces the proved configurations after the genesis by `configurations`.
+    pub(crate) fn set_proved(&mut self, configurations: &[Configuration]) {
+        let roster = Arc::make_mut(&mut self.roster);
+        roster.proved.truncate(1);
+        roster.last_entries.clear();
+        self.add_proved(configurations);
+    }
+
     pub(crate) fn create_committee(&self, configuration: &Configuration) -> Arc<Committee> {
         Arc::new(Committee::new(
             configuration,

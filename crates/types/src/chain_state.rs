@@ -8,7 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::deduplication::{Deduplicated, Deduplicator};
 use crate::error::ensure;
 use crate::finalized_block::build_step;
-use crate::governance::{Change, Governance, GovernanceRecord, GovernanceSnapshot};
+use crate::governance::{
+    Change, ConfigurationProof, Governance, GovernanceRecord, GovernanceSnapshot,
+};
 use crate::mutation::WindowMutation;
 use crate::outcomes::OutcomeTree;
 use crate::salt::{read_salt_prefix, write_salt_prefix};
@@ -205,6 +207,18 @@ impl ChainState {
     pub fn check_record(&self, record: &GovernanceRecord) -> Result<()> {
         let slot = self.get_link().slot.next();
         (self.governance).check_record(slot, self.get_next_start_ms(), record)
+    }
+
+    /// G6: returns whether no continuation of this chain has the configuration `number` of `proof`.
+    /// This state does not decide that for a configuration before the anchored one.
+    pub fn contradicts_proof(&self, number: u64, proof: &ConfigurationProof) -> bool {
+        let (latest, slot) = (self.governance.get_latest(), self.get_link().slot);
+        if number > latest.get_number() {
+            return proof.amendment.first_slot < self.governance.compute_first_slot(slot.next());
+        }
+        let hash = proof.commitment.summary.configuration_hash;
+        (self.governance.get_configurations().iter())
+            .any(|own| own.get_number() == number && own.get_hash() != hash)
     }
 
     /// The link of the last slot.

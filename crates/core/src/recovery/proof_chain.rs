@@ -34,6 +34,8 @@ pub(crate) fn verify_proofs(
 pub(crate) struct ProofChain {
     /// From that of configuration 1.
     pub proofs: Vec<ConfigurationProof>,
+    /// The number of the last configuration whose valid proof the own chain contradicted.
+    pub contradicted_number: Option<u64>,
     /// Peers take turns, so one honest holder is enough.
     last_asked: Option<ValidatorIndex>,
     /// The peers with an unanswered request. A reply counts after any delay.

@@ -141,6 +141,7 @@ impl Replica {
         let context = &mut self.context;
         context.observe_slot_stage(&mut self.outbox, Stage::SlotStartToFinalized, link.slot);
         context.set_state(state);
+        self.discard_contradicted_proofs();
         self.apply_membership();
         let context = &self.context;
         self.execution_votes
@@ -171,6 +172,7 @@ impl Replica {
         self.sync.gaps.installed_slot = finalized;
         self.context.has_all_history = false;
         self.context.set_state(state);
+        self.discard_contradicted_proofs();
         self.apply_membership();
         while let Some(slot) = self
             .instances

@@ -1,7 +1,7 @@
 //! What a change of the configuration does to the components (G3, G5, G6).
 
 use delmora_types::governance::{GovernanceRecord, TrustedConfiguration};
-use delmora_types::{Slot, ValidatorIndex};
+use delmora_types::{Configuration, Slot, ValidatorIndex};
 
 use super::Replica;
 use crate::job::Task;
@@ -28,6 +28,44 @@ impl Replica {
             chain.extend(proofs);
             self.context.membership.add_proved(&configurations);
         }
+    }
+
+    /// G6: removes the first of `proved` that the finalized chain contradicts, and all later ones.
+    pub(super) fn truncate_at_contradiction(&mut self, proved: &mut ProvedConfigurations) {
+        let state = &self.context.chain.state;
+        if let Some(index) = (proved.iter()).position(|(proof, configuration)| {
+            state.contradicts_proof(configuration.get_number(), proof)
+        }) {
+            self.proof_chain.contradicted_number = Some(proved[index].1.get_number());
+            proved.truncate(index);
+        }
+    }
+
+    /// G6: like [`Self::truncate_at_contradiction`], for the proofs that were added ahead of the chain.
+    pub(super) fn discard_contradicted_proofs(&mut self) {
+        let (context, proofs) = (&mut self.context, &mut self.proof_chain.proofs);
+        let state = &context.chain.state;
+        let Some(index) = (proofs.iter().zip(1..))
+            .position(|(proof, number)| state.contradicts_proof(number, proof))
+        else {
+            return;
+        };
+        let mut latest = Configuration::clone(&context.genesis);
+        let configurations = Vec::from_iter(proofs[..index].iter().map_while(|proof| {
+            latest = proof.build_configuration(&latest).ok()?;
+            Some(latest.clone())
+        }));
+        proofs.truncate(configurations.len());
+        context.membership.set_proved(&configurations);
+    }
+
+    /// See [`crate::Report::contradicted_configuration`].
+    pub(super) fn get_contradicted_configuration(&self) -> Option<u64> {
+        let number = self.proof_chain.contradicted_number?;
+        let mut statuses = self.context.peers.iter_statuses();
+        (number > self.proof_chain.proofs.len() as u64
+            && statuses.any(|(_, status)| status.proof_count >= number))
+        .then_some(number)
     }
 
     /// Call it after each update of the membership.

@@ -85,6 +85,7 @@ impl Restorer {
             replica.context.membership.get_last_proved(),
             proofs,
         ));
+        replica.discard_contradicted_proofs();
         replica.apply_membership();
     }
 

@@ -1,7 +1,9 @@
-//! Two commit certificates for one slot, which more than `f` faulty validators can produce.
+//! Certificates and proofs of two chains, which an override or more than `f` faulty validators can produce.
 
-use delmora_core::message::VoteKind;
+use delmora_core::message::{Status, VoteKind};
 use delmora_core::{Message, StopReason};
+use delmora_types::governance::{ConfigurationProof, GovernanceRecord};
+use delmora_types::{Block, CertifiedBlock, Manifest, MemoryLedger};
 
 use crate::harness::Harness;
 use crate::peers::*;
@@ -34,4 +36,70 @@ fn second_commit_certificate_stops_the_replica_only_if_its_block_differs() {
             assert_ne!(voter.ledger.state.get_link().slot, SLOT);
         }
     }
+}
+
+/// Returns the proof of configuration 1 on a chain whose first block suspends the member.
+fn build_suspension_proof(quorum: Quorum) -> ConfigurationProof {
+    let (network_id, member_key) = (NETWORK.genesis.get_network_id(), &NETWORK.member_keys[0]);
+    let batch = GovernanceRecord::sign_suspension(&network_id, member_key, 0).to_batch();
+    let mut ledger = MemoryLedger::new(&NETWORK.genesis);
+    loop {
+        let state = &ledger.state;
+        let manifest = Manifest::new(
+            state.get_link().slot.next(),
+            get_leader(0),
+            state.get_next_start_ms(),
+            state.get_links()[0].chain_hash,
+            vec![batch.get_digest()],
+        )
+        .unwrap();
+        let statement = build_statement(0, VoteKind::Commit, &manifest);
+        let certificate = quorum
+            .certify_statement(statement)
+            .to_commit_certificate()
+            .unwrap();
+        if let Some(proof) =
+            (state.get_governance()).build_proof(manifest.get_header(), &certificate)
+        {
+            return proof;
+        }
+        let block = Block::new(manifest, vec![batch.clone()]).unwrap();
+        ledger.append_block(CertifiedBlock { block, certificate });
+    }
+}
+
+/// A peer serves the proof before the validator finalizes another first block, and again afterwards.
+#[test]
+fn a_proof_counts_only_until_the_finalized_chain_contradicts_it() {
+    let mut voter = Harness::start_voter();
+    let (peer, proof) = (voter.quorum.0[0], build_suspension_proof(voter.quorum));
+    let serve_proof = |voter: &mut Harness| {
+        let status = Status {
+            proof_count: 1,
+            ..Status::default()
+        };
+        voter.deliver_message(peer, Message::Status(status));
+        voter.deliver_message(peer, Message::Proofs(vec![proof.clone()]));
+    };
+    let get_numbers = |voter: &Harness| {
+        let current = voter.replica.get_membership().get_current().get_number();
+        (
+            current,
+            voter.replica.get_report().contradicted_configuration,
+        )
+    };
+    serve_proof(&mut voter);
+    assert_eq!(get_numbers(&voter), (1, None));
+
+    let block = build_empty_block(get_leader(0));
+    voter.deliver_proposal(0, &block);
+    voter.deliver_certificate(build_statement(0, VoteKind::Commit, &block));
+    assert_eq!(get_numbers(&voter), (0, None));
+
+    voter.advance_clock(SLOT_INTERVAL_MS / 2);
+    serve_proof(&mut voter);
+    assert_eq!(get_numbers(&voter), (0, Some(1)));
+    voter.deliver_status(peer, SLOT);
+    assert_eq!(get_numbers(&voter), (0, None));
+    assert_eq!(voter.stop_reasons, []);
 }

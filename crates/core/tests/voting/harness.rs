@@ -27,7 +27,7 @@ pub struct Harness {
     pub is_disk_stalled: bool,
     pub stop_reasons: Vec<StopReason>,
     pub ingress: Ingress,
-    replica: Replica,
+    pub replica: Replica,
     now_ms: u64,
     unsynced_records: Vec<Record>,
     pending_sync: Option<SyncId>,

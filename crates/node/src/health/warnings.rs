@@ -94,6 +94,9 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
                 report.missing_proof_count
             )
         }),
+        report.contradicted_configuration.map(|number| {
+            format!("a peer proves configuration {number} of another chain; compare the validators with `delmora verify`")
+        }),
         describe_unknown_set(configuration, &report, get_stall(state)),
         get_async_read_error()
             .map(|error| format!("slow index reads: asynchronous I/O is unavailable: {error}")),

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use delmora_types::Configuration;
 use delmora_types::governance::ConfigurationProof;
+use delmora_types::{ChainState, Configuration};
 use parking_lot::RwLock;
 
 use crate::checksum::{decode_seeded, encode_seeded};
@@ -74,6 +74,22 @@ impl ProofStore {
             }
         }
         self
+    }
+
+    /// Forgets the first proof that `state` contradicts, as after an override, and all later ones.
+    pub(super) fn discard_contradicted_proofs(&self, state: &ChainState) {
+        let mut proofs = self.proofs.write();
+        let anchored_number = state.get_governance().get_configurations()[0].get_number();
+        let mut candidates = proofs.range(anchored_number..);
+        if let Some((&number, _)) =
+            candidates.find(|(number, proof)| state.contradicts_proof(**number, proof))
+        {
+            tracing::warn!(
+                number,
+                "the finalized chain contradicts a stored configuration proof"
+            );
+            proofs.split_off(&number);
+        }
     }
 
     /// Durably stores the verified proof of configuration `number`, unless one of the same

@@ -90,6 +90,9 @@ impl Ledger {
             genesis: genesis.clone(),
             data_directory: data_directory.clone(),
         });
+        shared
+            .proofs
+            .discard_contradicted_proofs(&shared.get_state());
         shared.align_index(&shared.get_state());
         // From the first unreadable block on, a background task continues and reports the error.
         while is_migrating && shared.check_migrated_index().unwrap_or(false) {}
@@ -152,6 +155,7 @@ impl Ledger {
         let finalized = Arc::new(executed.to_finalized(certified.certificate));
         (self.shared.index).insert_slot((&executed.state).into(), &executed.index_updates);
         let state = Arc::new(executed.state);
+        self.shared.proofs.discard_contradicted_proofs(&state);
         self.shared.statements.add_state(state.clone());
         let mut tail = self.shared.tail.write();
         tail.state = state;

@@ -356,3 +356,25 @@ fn configuration_proof_of_another_network_is_not_served_and_is_replaced() {
         assert!(ledger.get_reader().list_configuration_proofs(0, 9) == [proof.clone()]);
     }
 }
+
+#[test]
+fn configuration_proof_is_served_only_until_the_own_chain_contradicts_it() {
+    let [source, target] = [1, 2].map(|seed| build_machine(seed, false));
+    let list_proofs = |ledger: &Ledger| ledger.get_reader().list_configuration_proofs(0, 9);
+    let proofs = list_proofs(&source.fill_ledger(LAST_SLOT));
+    let mut ledger = target.open_ledger().unwrap();
+    for (proof, number) in proofs.iter().zip(1..) {
+        ledger.store_proof(number, proof).unwrap();
+    }
+    CHAIN.append_through(&mut ledger, JOINING_SLOT - 1).unwrap();
+    assert!(proofs.len() == 3 && list_proofs(&ledger) == proofs);
+
+    let header = CHAIN.get_block(JOINING_SLOT).block.get_header();
+    let anchor = ledger.get_recent_links()[0].chain_hash;
+    let empty_block = build_block(header.slot, header.timestamp_ms, anchor, []);
+    ledger.append_block(empty_block).unwrap();
+    assert!(list_proofs(&ledger) == proofs[..1]);
+    ledger.sync_archive().unwrap();
+    drop(ledger);
+    assert!(list_proofs(&target.open_ledger().unwrap()) == proofs[..1]);
+}

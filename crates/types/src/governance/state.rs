@@ -138,6 +138,16 @@ impl Governance {
         self.get_configuration(Slot(u64::MAX))
     }
 
+    /// G3: returns the first slot of the next configuration, if the records of `slot` cause it.
+    pub(crate) fn compute_first_slot(&self, slot: Slot) -> Slot {
+        let latest = self.get_latest();
+        // Version 2 changes only execution, and its first slot must commit to the change.
+        match latest.get_protocol_version() {
+            1 => slot,
+            _ => slot + latest.get_parameters().window + 1,
+        }
+    }
+
     /// The number of the last executed [`Change`].
     pub fn get_change_count(&self) -> u64 {
         self.state.change_count

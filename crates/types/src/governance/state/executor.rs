@@ -287,12 +287,7 @@ impl<'a> Executor<'a> {
         }
         let (latest, mut configurations) = (parent.get_latest(), parent.configurations.clone());
         if contents != *latest.get_contents() {
-            // G3. Version 2 changes only execution, and its first slot must commit to the change.
-            let first_slot = match latest.get_protocol_version() {
-                1 => slot,
-                _ => slot + latest.get_parameters().window + 1,
-            };
-            let amendment = Amendment::compute(latest, contents, first_slot);
+            let amendment = Amendment::compute(latest, contents, parent.compute_first_slot(slot));
             let next = amendment.amend_configuration(latest);
             configurations.push(next.expect("execution validates every location and coin key"));
             state.scheduled.push(Scheduled {
