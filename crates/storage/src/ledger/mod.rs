@@ -94,6 +94,7 @@ impl Ledger {
             .proofs
             .discard_contradicted_proofs(&shared.get_state());
         shared.align_index(&shared.get_state());
+        shared.index.require_migration_check(&*shared)?;
         // From the first unreadable block on, a background task continues and reports the error.
         while is_migrating && shared.check_migrated_index().unwrap_or(false) {}
         Ok(Self {
