@@ -10,7 +10,7 @@
 
 **Fix.** Validators admit the switch only if all report the version. Admission is no input of execution, so this cannot fork or halt a chain.
 
-**Test.** `a_version_switch_needs_the_report_of_every_validator`.
+**Test.** `a_version_switch_needs_the_report_of_every_validator`. The tester's script now ends at `propose`, which refuses the switch.
 
 **Cost.** One absent or faulty validator blocks the switch until it returns or is removed, which needs only a quorum. Payments and other changes continue.
 

@@ -14,7 +14,8 @@ So dealings are sent as before, and `configuration show` still names the absent 
 **Safety.** The rule only delays records, which the network may do anyway. Execution is unchanged.
 **Liveness.** With at most `f` faults in the new set, its correct validators eventually hear each other and pass their floors, because the old set keeps the chain running. The key needed that quorum before too.
 
-**Test.** `a_set_is_scheduled_only_while_a_quorum_of_it_can_sign`, with stopped validators and with lost disks.
+**Test.** `a_set_is_scheduled_only_while_a_quorum_of_it_can_sign`, with stopped validators and with lost disks. The tester's script passes in its three modes.
+`the_last_old_slots_have_proofs_in_a_halt_at_a_handover_to_a_disjoint_set` caused its halt with two joining validators that could not reach each other. Such a set is no longer scheduled, so the test now stops one of them after the scheduling. Its assertions are unchanged.
 
 **Cost.** Validators of the new set that cannot reach each other no longer complete the key through the old set.
 

@@ -68,6 +68,28 @@ fn build_suspension_proof(quorum: Quorum) -> ConfigurationProof {
     }
 }
 
+/// An open bug: KB296 in `journal/bugs/kb287-abandoned-configuration-proof.md`.
+#[test]
+#[should_panic(expected = "the abandoned proof was adopted")]
+fn a_laggard_refuses_a_proof_that_its_peers_have_abandoned() {
+    let mut voter = Harness::start_voter();
+    let [holder, peers @ ..] = voter.quorum.0;
+    for peer in peers {
+        voter.deliver_status(peer, SLOT + WINDOW);
+    }
+    let status = Status {
+        proof_count: 1,
+        ..Status::default()
+    };
+    voter.deliver_message(holder, Message::Status(status));
+    voter.deliver_message(
+        holder,
+        Message::Proofs(vec![build_suspension_proof(voter.quorum)]),
+    );
+    let number = voter.replica.get_membership().get_current().get_number();
+    assert_eq!(number, 0, "the abandoned proof was adopted");
+}
+
 /// A peer serves the proof before the validator finalizes another first block, and again afterwards.
 #[test]
 fn a_proof_counts_only_until_the_finalized_chain_contradicts_it() {

@@ -128,20 +128,10 @@ fn a_validator_that_missed_the_replacement_of_its_peers_asks_for_bootstrap_peers
 
 #[test]
 fn the_last_old_slots_have_proofs_in_a_halt_at_a_handover_to_a_disjoint_set() {
-    let (_network, _validators, directory) = start_network();
+    let (network, _validators, directory) = start_network_with(250, 64);
     let path = directory.path();
     let joiners = create_joiners::<2>(path);
-    // They dial the old set but not each other, so they generate a key and certify no slot.
-    let _joining = [4, 5].map(|index| {
-        let config_path = path.join(format!("validator-{index}.toml"));
-        let config = fs::read_to_string(&config_path).unwrap();
-        let peer_setting = config
-            .lines()
-            .find(|line| line.starts_with("network.listen"));
-        let config = config.replace(peer_setting.unwrap(), "network.listen = '127.0.0.1:0'");
-        fs::write(config_path, config).unwrap();
-        spawn_joining_validator(path, index)
-    });
+    let [_observer, other_joiner] = [4, 5].map(|index| spawn_joining_validator(path, index));
     let entries = joiners.each_ref().map(|(entry, _)| entry.as_str());
     let operations = format!(
         "--remove-validator 0 1 2 3 --add-validator {}",
@@ -149,6 +139,13 @@ fn the_last_old_slots_have_proofs_in_a_halt_at_a_handover_to_a_disjoint_set() {
     );
     let submit = approve_change(path, "replace", &operations, 0..3);
     let _submit = BackgroundProcess::spawn_command(&mut build_command(path, &submit));
+    wait_for_response_text(
+        &network.hosts[0].api_address,
+        "/v1/configuration/changes",
+        "\"latest_configuration_number\":1",
+    );
+    // The scheduled set needs both of its validators, so it certifies no slot.
+    drop(other_joiner);
 
     let api_address = &joiners[0].1;
     wait_for_response_text(api_address, "/v1/configuration", "\"number\":1");
