@@ -5,14 +5,14 @@
 //!
 //! `NAME.v2` lists `id (16) ‖ date_ms be64`. `NAME.v1` lists only ids, and is only read.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
-use delmora_types::Hash;
+use delmora_types::{Hash, TransferKey};
 
 use crate::input::{Row, normalize_text};
 use crate::network::Network;
@@ -27,7 +27,7 @@ const ENTRY_BYTES: usize = ID_BYTES + size_of::<u64>();
 const UNRECORDED_DATE_MS: u64 = u64::MAX;
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-pub(crate) const EDIT_REMEDY: &str = "an edited row would be paid beside its original. Nothing was sent; put only the rows that expired or were never submitted into a file with a new --batch-id";
+pub(crate) const EDIT_REMEDY: &str = "an edited row would be paid beside its original. Nothing was sent; put a row into a file with a new --batch-id only if every version of it, edited or not, expired or was never submitted";
 
 /// The latest date under which an id was sent.
 #[derive(Clone, Copy, PartialEq)]
@@ -104,13 +104,17 @@ impl<'a> BatchRecord<'a> {
         self.dates.contains_key(&row.get_key().id)
     }
 
-    /// Fails if `rows` replace recorded rows, or give one a later date without a previous date from
-    /// which the search for other uses covers the recorded one.
-    pub fn check_rows(&self, rows: &[Row], options: &SubmitOptions) -> Result<()> {
+    pub fn iter_ids(&self) -> impl Iterator<Item = [u8; ID_BYTES]> {
+        self.dates.keys().copied()
+    }
+
+    /// Fails if `rows` replace recorded rows. A row in `paid_keys` is not new, whichever machine sent it.
+    pub fn check_new_rows(&self, rows: &[Row], paid_keys: &HashSet<TransferKey>) -> Result<()> {
         let batch_id = self.batch_id;
         let missing_count =
             self.dates.len() - rows.iter().filter(|row| self.contains_id(row)).count();
-        if let Some(row) = rows.iter().find(|row| !self.contains_id(row))
+        let is_new = |row: &&Row| !self.contains_id(row) && !paid_keys.contains(&row.get_key());
+        if let Some(row) = rows.iter().find(is_new)
             && missing_count > 0
         {
             bail!(InvalidInput(format!(
@@ -118,6 +122,13 @@ impl<'a> BatchRecord<'a> {
                 row.line
             )));
         }
+        Ok(())
+    }
+
+    /// Fails if one of `rows` has a later date than the recorded one, without a previous date from
+    /// which the search for other uses covers that.
+    pub fn check_dates(&self, rows: &[Row], options: &SubmitOptions) -> Result<()> {
+        let batch_id = self.batch_id;
         for row in rows.iter().filter(|_| !options.reuses_ids) {
             let (date_ms, previous_ms) = (row.date_ms.unwrap_or(0), options.previous_date_ms);
             // An earlier date repeats a run from before a renewal, which cannot pay: its deadline has passed.

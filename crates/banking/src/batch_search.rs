@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use delmora_client::{Client, Lookup, LookupKey, PROBE_RETRY_SLOTS, compute_horizon_ms};
 use delmora_types::{MemberId, Slot, TransferBody};
 
-use crate::batch_record::EDIT_REMEDY;
+use crate::batch_record::{BatchRecord, EDIT_REMEDY};
 use crate::input::{Row, compute_expiry_ms, iter_content_ids};
 use crate::range::{Range, TimeMs};
 use crate::results::{InvalidInput, OutcomeOpen, describe_content};
@@ -27,10 +27,11 @@ async fn wait_for_pending_rows(client: &Client) -> Result<Slot> {
 }
 
 /// Fails if a transfer of `batch_id` that `rows` lack took effect since their horizon, or since their
-/// date if ids are reused.
+/// date if ids are reused. A row in `record` is exempt: a file had it beside the rows to be sent.
 pub(crate) async fn check_paid_batch(
     client: &Client,
     batch_id: &str,
+    record: &BatchRecord<'_>,
     rows: &[Row],
     options: &SubmitOptions,
 ) -> Result<()> {
@@ -57,7 +58,9 @@ pub(crate) async fn check_paid_batch(
         from_time: from_time_ms.map(TimeMs),
         ..Range::default()
     };
-    let ids: HashSet<_> = rows.iter().map(|row| row.get_key().id).collect();
+    let ids: HashSet<_> = (rows.iter().map(|row| row.get_key().id))
+        .chain(record.iter_ids())
+        .collect();
     let is_missing = |body: &TransferBody| {
         iter_content_ids(body, batch_id).find(|id| !ids.contains(id)) == Some(body.id)
     };
@@ -65,7 +68,7 @@ pub(crate) async fn check_paid_batch(
         let found = find_sent_transfer(client, debtor, range, is_missing).await;
         if let Some(description) = found.with_context(OutcomeOpen::before_sending)? {
             bail!(InvalidInput(format!(
-                "{description} under --batch-id {batch_id:?}, but the file has new rows and lacks that one: {EDIT_REMEDY}"
+                "{description} under --batch-id {batch_id:?}, but the file has unpaid rows and lacks that one: {EDIT_REMEDY}"
             )));
         }
     }

@@ -1,11 +1,11 @@
 //! Decides which rows of a submission are safe to send (`journal/repeated-payments.md`).
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result};
 use delmora_client::{Client, LookupKey, Payment, PaymentResult, PaymentStatus, check_transfer};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Parameters, TransferRef, print_diagnostic};
+use delmora_types::{Parameters, TransferKey, TransferRef, print_diagnostic};
 
 use crate::batch_record::BatchRecord;
 use crate::batch_search::{check_paid_batch, check_unnamed_batch};
@@ -33,7 +33,7 @@ pub(crate) async fn select_payable_rows<'a>(
         None => None,
     };
     if let Some(record) = &record {
-        record.check_rows(rows, options)?;
+        record.check_dates(rows, options)?;
         if !options.reuses_ids && !rows.iter().all(|row| record.contains_id(row)) {
             check_unnamed_batch(client, rows).await?;
         }
@@ -44,13 +44,19 @@ pub(crate) async fn select_payable_rows<'a>(
     let checking = check_rows(client, rows, options, &mut renewals, &dates, writer);
     let checked = checking.await.with_context(OutcomeOpen::before_sending)?;
     let (payable_rows, payments): (Vec<_>, Vec<_>) = checked.payable.into_iter().unzip();
+    if let Some(record) = &record {
+        record.check_new_rows(rows, &checked.paid_keys)?;
+    }
     if !payable_rows.is_empty() {
         confirmation.with_context(OutcomeOpen::before_sending)?;
     }
     if let Some((record, batch_id)) = record.zip(options.batch_id.as_deref()) {
         if !payable_rows.iter().all(|row| record.contains_id(row)) {
             record.check_version_1_rows(&checked.version_1_rows)?;
-            check_paid_batch(client, batch_id, rows, options).await?;
+        }
+        // Since a row was recorded, another machine may have paid an edit of it.
+        if !payable_rows.is_empty() {
+            check_paid_batch(client, batch_id, &record, rows, options).await?;
         }
         match checked.version_1_rows.len() == rows.len() {
             true => record.append_version_1_rows(checked.version_1_rows),
@@ -101,6 +107,7 @@ pub(crate) fn build_payment(
 struct CheckedRows<'a> {
     /// The rows to send. There are none if a row blocks the file.
     payable: Vec<(&'a Row, Payment)>,
+    paid_keys: HashSet<TransferKey>,
     /// The rows that slots of protocol version 1 paid.
     version_1_rows: Vec<&'a Row>,
 }
@@ -141,6 +148,7 @@ async fn check_rows<'a>(
     let (mut payable_statuses, mut blocking_line) = (vec![None; due_rows.len()], None);
     let mut checked = CheckedRows {
         payable: Vec::new(),
+        paid_keys: HashSet::new(),
         version_1_rows: Vec::new(),
     };
     let compare =
@@ -171,6 +179,7 @@ async fn check_rows<'a>(
         let mut result = convert_result(Some(row), &payments[index], result, parameters);
         if result.status == RowStatus::Finalized {
             result.status = RowStatus::AlreadyFinalized;
+            checked.paid_keys.insert(row.get_key());
             if (result.proof.iter()).any(|(_, receipt)| receipt.get_commitment().is_none()) {
                 checked.version_1_rows.push(row);
             }

@@ -1,5 +1,6 @@
 //! Repeated and re-dated files on a mock chain whose timestamps cross deduplication windows.
 
+mod batch_records;
 mod other_uses;
 
 use std::collections::BTreeMap;
