@@ -203,7 +203,7 @@ fn convert_resolution(
     transfer: Transfer,
     resolution: Result<Resolution, Error>,
 ) -> Result<RowResult> {
-    let mut decide_unapplied = |duplicate| {
+    let mut decide_unapplied = |applied| {
         let renewals = match renewals {
             Some(renewals) => renewals,
             None => renewals.insert(RenewalRecord::open(submission.network)?),
@@ -211,7 +211,7 @@ fn convert_resolution(
         let configuration = submission.client.get_configuration();
         let parameters = configuration.get_parameters();
         let payment = build_payment(row, submission.options, renewals, parameters)?;
-        let result = payment.decide_unapplied(duplicate, parameters);
+        let result = payment.decide_unapplied(row.unsigned.as_ref(), applied, parameters);
         anyhow::Ok(convert_result(Some(row), &payment, result, parameters))
     };
     Ok(match resolution {
@@ -219,15 +219,11 @@ fn convert_resolution(
             let applied = finality.applied_transfer.take().unwrap_or(transfer);
             RowResult::from_finality(RowStatus::Finalized, applied, finality)
         }
-        Ok(Resolution::Duplicate(mut finality)) => {
+        Ok(Resolution::Duplicate(mut finality) | Resolution::Conflict(mut finality)) => {
             let applied = finality.applied_transfer.take();
-            let applied = applied.context("a duplicate has no applied transfer")?;
+            let applied = applied.context("a skipped transfer has no applied transfer")?;
             decide_unapplied(Some((applied, Box::new(finality))))?
         }
-        Ok(Resolution::Conflict) => RowResult::new(
-            RowStatus::Conflict,
-            "this id is finalized with other content, which `delmora transfer status` shows",
-        ),
         Ok(Resolution::Expired) => decide_unapplied(None)?,
         Err(error @ Error::Rejected { .. }) => {
             RowResult::new(RowStatus::Indeterminate, error.to_string())

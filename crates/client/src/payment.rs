@@ -100,25 +100,28 @@ impl Payment {
             || self.names_transfer(applied, parameters)
     }
 
-    /// Returns the status of a payable payment whose submission ended as a
-    /// [`Resolution::Duplicate`](crate::Resolution::Duplicate) of `duplicate`, or without one as expired.
+    /// Returns the status of a payable payment whose submission the ledger skipped because of
+    /// `applied`, or which expired if that is `None`.
     pub fn decide_unapplied(
         &self,
-        duplicate: Option<(Transfer, Box<Finality>)>,
+        submitted: TransferRef<'_>,
+        applied: Option<(Transfer, Box<Finality>)>,
         parameters: &Parameters,
     ) -> PaymentResult {
         let mut findings = Findings::new(self, parameters);
         let evidence = &mut findings.evidence;
         // The ledger has skipped the body, so no earlier use can be ignored.
         evidence.reuses_ids = false;
-        evidence.own.state = match duplicate {
+        evidence.own.state = match applied {
             Some(_) => BodyState::Skipped,
             None => BodyState::Absent,
         };
         if let Some(previous) = &mut evidence.previous {
             previous.state = BodyState::Absent;
         }
-        findings.add_uses(duplicate, parameters, |_| true);
+        findings.add_uses(applied, parameters, |other| {
+            submitted.is_same_payment(other)
+        });
         findings.into_result()
     }
 

@@ -13,7 +13,7 @@ pub struct Finality {
     pub validator: ValidatorIndex,
     /// The receipt, which [`ProofVerifier::verify_receipt`] accepts offline.
     pub receipt: Receipt,
-    /// The transfer that `receipt` proves, if its expiry differs from that of the submitted one.
+    /// The transfer that `receipt` proves, if its body differs from that of the submitted one.
     pub applied_transfer: Option<Transfer>,
 }
 
@@ -37,8 +37,9 @@ pub enum Resolution {
     /// A receipt proves that the id took effect with equal content under another deadline, that of
     /// `applied_transfer`. This transfer never does: it is unpaid, unless it renews that one.
     Duplicate(Finality),
-    /// A receipt proves that the id took effect with other content. This transfer never does.
-    Conflict,
+    /// A receipt proves that the id took effect with other content, that of `applied_transfer`. This
+    /// transfer never does.
+    Conflict(Finality),
     /// The signatures of f+1 validators prove that its deadline passed before it took effect.
     Expired,
 }

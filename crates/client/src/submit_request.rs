@@ -147,7 +147,7 @@ fn convert_result(
     verdict: Option<Verdict>,
 ) -> VerifiedResult {
     let resolution = match (verdict, result.receipt, result.status) {
-        (Some(Verdict::Finalized | Verdict::Duplicate), Some(receipt), _) => {
+        (Some(Verdict::Finalized | Verdict::Duplicate | Verdict::Conflict), Some(receipt), _) => {
             let is_other_body =
                 |applied: &Transfer| applied.as_ref().get_body() != transfer.as_ref().get_body();
             let finality = Finality {
@@ -156,6 +156,7 @@ fn convert_result(
             };
             match verdict {
                 Some(Verdict::Finalized) => Resolution::Finalized(finality),
+                Some(Verdict::Conflict) => Resolution::Conflict(finality),
                 _ => Resolution::Duplicate(finality),
             }
         }
@@ -167,7 +168,6 @@ fn convert_result(
                 ),
             };
         }
-        (Some(Verdict::Conflict), ..) => Resolution::Conflict,
         (Some(Verdict::Expired), ..) => Resolution::Expired,
         (.., TransferStatus::Pending) => return VerifiedResult::Pending,
         (.., TransferStatus::Overloaded) => return VerifiedResult::Overloaded,

@@ -72,10 +72,10 @@ async fn one_validator_proves_every_refusal() {
             ..body
         },
     );
-    assert_eq!(
+    assert!(matches!(
         client.submit_transfer(conflicting).await,
-        Ok(Resolution::Conflict)
-    );
+        Ok(Resolution::Conflict(_))
+    ));
 
     let expired = sign_body(
         &network,
@@ -195,10 +195,10 @@ async fn the_receipt_of_a_skipped_body_proves_neither_its_effect_nor_a_conflict(
     let lookup = start_client(&network).look_up_transfer(&skipped).await;
     assert!(matches!(lookup, Ok(Lookup::Finalized { transfer, .. }) if transfer == applied));
     expect_finality(start_client(&network).submit_transfer(applied).await);
-    assert_eq!(
+    assert!(matches!(
         start_client(&network).submit_transfer(skipped).await,
-        Ok(Resolution::Conflict)
-    );
+        Ok(Resolution::Conflict(finality)) if finality.applied_transfer.is_some()
+    ));
 }
 
 #[tokio::test]

@@ -96,3 +96,34 @@ async fn a_stated_expiry_beyond_the_window_of_its_date_does_not_confirm_the_row(
     let summary = look_up_key(&fixture.network, "A", key, date_ms, writer).await;
     assert_counts(&summary.unwrap(), &[(PaidAfterDate, 1)], false);
 }
+
+#[tokio::test]
+async fn a_sent_row_is_a_conflict_only_if_the_other_content_has_its_date() {
+    for (age, expected, reason) in [(4, IdInUse, "another date"), (1, Conflict, "in the ledger")] {
+        let fixture = Fixture::start(&format!("{HEADER}A,1,5,EUR"), 60).await;
+        fixture.mock.set_halted(true);
+        let wait_for_transfers = async |sent_count| {
+            while fixture.count_sent_transfers() < sent_count {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let submit_after = async |sent_count, amount, age| {
+            wait_for_transfers(sent_count).await;
+            (fixture.submit_text(&format_file(amount), age).await).unwrap()
+        };
+        let resume_chain = async {
+            while !(0..4)
+                .flat_map(|index| fixture.mock.list_submitted_transfers(index))
+                .any(|transfer| transfer.as_ref().get_amount_minor() == 600)
+            {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            fixture.mock.set_halted(false);
+        };
+        let (first, second, ()) =
+            tokio::join!(submit_after(0, 5, age), submit_after(1, 6, 1), resume_chain);
+        assert_counts(&first, &[(Finalized, 1)], false);
+        assert_counts(&second, &[(expected, 1)], false);
+        assert!(second.details[0].contains(reason), "{second}");
+    }
+}
