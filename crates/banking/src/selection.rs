@@ -3,7 +3,9 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result};
-use delmora_client::{Client, LookupKey, Payment, PaymentResult, PaymentStatus, check_transfer};
+use delmora_client::{
+    Client, Lookup, LookupKey, Payment, PaymentResult, PaymentStatus, check_transfer,
+};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Parameters, TransferKey, TransferRef, print_diagnostic};
 
@@ -104,6 +106,37 @@ pub(crate) fn build_payment(
     Ok(payment)
 }
 
+/// Returns the result of each of `rows` that cannot be signed and whose id has no receipt.
+async fn find_refusals(client: &Client, rows: &[Row]) -> Result<HashMap<TransferKey, RowResult>> {
+    let configuration = client.get_configuration();
+    let (mut refusals, mut keys) = (HashMap::new(), Vec::new());
+    for row in rows {
+        if let Err(error) = check_transfer(&row.unsigned, &configuration) {
+            let result = RowResult::new(RowStatus::Rejected, error.to_string());
+            refusals.insert(row.get_key(), result);
+            keys.push(LookupKey::from(&row.unsigned));
+        }
+    }
+    // Only protocol version 1 accepted an expiry that is over a window ahead.
+    if keys.is_empty() || client.get_genesis().get_protocol_version() > 1 {
+        return Ok(refusals);
+    }
+    let visit_lookup = |index: usize, lookup| {
+        let key = keys[index].key;
+        match lookup {
+            Lookup::Finalized { .. } | Lookup::OtherUse { .. } => refusals.remove(&key),
+            Lookup::Pending => refusals.insert(key, RowResult::new(RowStatus::Pending, "")),
+            Lookup::Indeterminate { reason } => {
+                refusals.insert(key, RowResult::new(RowStatus::Indeterminate, reason))
+            }
+            Lookup::Unknown | Lookup::Expired => None,
+        };
+        anyhow::Ok(())
+    };
+    client.visit_lookups(&keys, visit_lookup).await?;
+    Ok(refusals)
+}
+
 struct CheckedRows<'a> {
     /// The rows to send. There are none if a row blocks the file.
     payable: Vec<(&'a Row, Payment)>,
@@ -123,6 +156,7 @@ async fn check_rows<'a>(
 ) -> Result<CheckedRows<'a>> {
     let (configuration, now_ms) = (client.get_configuration(), get_unix_time_ms());
     let parameters = configuration.get_parameters();
+    let mut refusals = find_refusals(client, rows).await?;
     let (mut due_rows, mut payments) = (Vec::new(), Vec::new());
     for row in rows {
         if let Some(date) = row.date_ms.filter(|date_ms| *date_ms > now_ms).map(TimeMs) {
@@ -130,8 +164,8 @@ async fn check_rows<'a>(
                 "its date, {date}, has not come; a date without a time and offset means 00:00 UTC"
             );
             writer.write_row(row, RowResult::new(RowStatus::NotSent, reason))?;
-        } else if let Err(error) = check_transfer(&row.unsigned, &configuration) {
-            writer.write_row(row, RowResult::new(RowStatus::Rejected, error.to_string()))?;
+        } else if let Some(result) = refusals.remove(&row.get_key()) {
+            writer.write_row(row, result)?;
         } else {
             due_rows.push(row);
             payments.push(Payment {

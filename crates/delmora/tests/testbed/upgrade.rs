@@ -6,6 +6,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
+use delmora_banking::network::Network;
+use delmora_types::{MemberId, TransferBody};
 use nix::sys::signal::Signal;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, SanType};
 use serde_json::Value;
@@ -463,6 +465,48 @@ fn submissions_wait_for_the_proof_of_the_switch() {
             assert_prints(path, &submit, ": finalized in slot");
         }
     });
+}
+
+#[test]
+fn a_row_with_a_distant_expiry_is_rejected_only_if_it_is_unpaid() {
+    let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
+    let path = network.directory.path();
+    let member = Network::from_config_file(&path.join("member.toml")).unwrap();
+    let (key, network_id) = (
+        &member.member_keys[0],
+        member.get_configuration().get_network_id(),
+    );
+    let expires_at_ms = delmora_types::clock::get_unix_time_ms() + 30 * 86_400_000;
+    let body = TransferBody {
+        id: [1; 16],
+        debtor_member: member.get_default_member().unwrap(),
+        creditor_member: MemberId(1),
+        amount_minor: 500,
+        currency: "EUR".into(),
+        expires_at_ms,
+        ..TransferBody::default()
+    };
+    let transfer = body.sign(&network_id, &key.secret_key).unwrap();
+    let request = serde_json::json!({"transfers": [transfer]}).to_string();
+    wait_until("the transfer is finalized", || {
+        send_request(&network.api_addresses[0], "POST /v1/transfers", &request)
+            .filter(|response| response.contains("\"finalized\""))
+    });
+    network.switch_to_version_2();
+    for (id_byte, amount, expected, exit_status) in [
+        (1, 5, ": already_finalized", 0),
+        (1, 6, ": conflict", 1),
+        (2, 5, ": rejected", 1),
+    ] {
+        let id = uuid::Uuid::from_bytes([id_byte; 16]);
+        let arguments = format!(
+            "transfer submit --id {id} --to 1 --amount {amount} --currency EUR --expires-at-ms {expires_at_ms} --config member.toml"
+        );
+        let output = build_command(path, &arguments).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(text.contains(expected), "{arguments}: {text}");
+        assert_eq!(output.status.code(), Some(exit_status), "{text}");
+    }
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# KB281: a paid row with a distant expiry was `rejected`
+
+**Found** by a model tester. Release 0.1.0 paid a transfer with an expiry 30 days ahead and no date. After the switch to protocol version 2, the same command said `rejected` and exited with 1.
+
+**Cause.** The check that precedes signing ran before any lookup.
+
+**Fix.** On a network that began with version 1, a row that fails that check is looked up. With a receipt it gets the usual verdict. It stays open if a validator holds it or lacks the history, and is `rejected` otherwise. It is never signed.
+
+**Test.** `a_row_with_a_distant_expiry_is_rejected_only_if_it_is_unpaid`. The two open results have no test.
+
+**Cost.** One lookup for each such row.
+
+**Limit.** No absence has a proof before the expiry, so `rejected` rests on the answers of the validators that were asked.
