@@ -1,11 +1,13 @@
 //! Decides which rows of a submission are safe to send (`journal/repeated-payments.md`).
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result};
-use delmora_client::{Client, LookupKey, Payment, PaymentResult, PaymentStatus, check_transfer};
+use delmora_client::{
+    Client, Lookup, LookupKey, Payment, PaymentResult, PaymentStatus, check_transfer,
+};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Parameters, TransferRef, print_diagnostic};
+use delmora_types::{Parameters, TransferKey, TransferRef, print_diagnostic};
 
 use crate::batch_record::BatchRecord;
 use crate::batch_search::{check_paid_batch, check_unnamed_batch};
@@ -33,7 +35,7 @@ pub(crate) async fn select_payable_rows<'a>(
         None => None,
     };
     if let Some(record) = &record {
-        record.check_rows(rows, options)?;
+        record.check_dates(rows, options)?;
         if !options.reuses_ids && !rows.iter().all(|row| record.contains_id(row)) {
             check_unnamed_batch(client, rows).await?;
         }
@@ -44,13 +46,19 @@ pub(crate) async fn select_payable_rows<'a>(
     let checking = check_rows(client, rows, options, &mut renewals, &dates, writer);
     let checked = checking.await.with_context(OutcomeOpen::before_sending)?;
     let (payable_rows, payments): (Vec<_>, Vec<_>) = checked.payable.into_iter().unzip();
+    if let Some(record) = &record {
+        record.check_new_rows(rows, &checked.paid_keys)?;
+    }
     if !payable_rows.is_empty() {
         confirmation.with_context(OutcomeOpen::before_sending)?;
     }
     if let Some((record, batch_id)) = record.zip(options.batch_id.as_deref()) {
         if !payable_rows.iter().all(|row| record.contains_id(row)) {
             record.check_version_1_rows(&checked.version_1_rows)?;
-            check_paid_batch(client, batch_id, rows, options).await?;
+        }
+        // Since a row was recorded, another machine may have paid an edit of it.
+        if !payable_rows.is_empty() {
+            check_paid_batch(client, batch_id, &record, rows, options).await?;
         }
         match checked.version_1_rows.len() == rows.len() {
             true => record.append_version_1_rows(checked.version_1_rows),
@@ -98,9 +106,41 @@ pub(crate) fn build_payment(
     Ok(payment)
 }
 
+/// Returns the result of each of `rows` that cannot be signed and whose id has no receipt.
+async fn find_refusals(client: &Client, rows: &[Row]) -> Result<HashMap<TransferKey, RowResult>> {
+    let configuration = client.get_configuration();
+    let (mut refusals, mut keys) = (HashMap::new(), Vec::new());
+    for row in rows {
+        if let Err(error) = check_transfer(&row.unsigned, &configuration) {
+            let result = RowResult::new(RowStatus::Rejected, error.to_string());
+            refusals.insert(row.get_key(), result);
+            keys.push(LookupKey::from(&row.unsigned));
+        }
+    }
+    // Only protocol version 1 accepted an expiry that is over a window ahead.
+    if keys.is_empty() || client.get_genesis().get_protocol_version() > 1 {
+        return Ok(refusals);
+    }
+    let visit_lookup = |index: usize, lookup| {
+        let key = keys[index].key;
+        match lookup {
+            Lookup::Finalized { .. } | Lookup::OtherUse { .. } => refusals.remove(&key),
+            Lookup::Pending => refusals.insert(key, RowResult::new(RowStatus::Pending, "")),
+            Lookup::Indeterminate { reason } => {
+                refusals.insert(key, RowResult::new(RowStatus::Indeterminate, reason))
+            }
+            Lookup::Unknown | Lookup::Expired => None,
+        };
+        anyhow::Ok(())
+    };
+    client.visit_lookups(&keys, visit_lookup).await?;
+    Ok(refusals)
+}
+
 struct CheckedRows<'a> {
     /// The rows to send. There are none if a row blocks the file.
     payable: Vec<(&'a Row, Payment)>,
+    paid_keys: HashSet<TransferKey>,
     /// The rows that slots of protocol version 1 paid.
     version_1_rows: Vec<&'a Row>,
 }
@@ -116,6 +156,7 @@ async fn check_rows<'a>(
 ) -> Result<CheckedRows<'a>> {
     let (configuration, now_ms) = (client.get_configuration(), get_unix_time_ms());
     let parameters = configuration.get_parameters();
+    let mut refusals = find_refusals(client, rows).await?;
     let (mut due_rows, mut payments) = (Vec::new(), Vec::new());
     for row in rows {
         if let Some(date) = row.date_ms.filter(|date_ms| *date_ms > now_ms).map(TimeMs) {
@@ -123,8 +164,8 @@ async fn check_rows<'a>(
                 "its date, {date}, has not come; a date without a time and offset means 00:00 UTC"
             );
             writer.write_row(row, RowResult::new(RowStatus::NotSent, reason))?;
-        } else if let Err(error) = check_transfer(&row.unsigned, &configuration) {
-            writer.write_row(row, RowResult::new(RowStatus::Rejected, error.to_string()))?;
+        } else if let Some(result) = refusals.remove(&row.get_key()) {
+            writer.write_row(row, result)?;
         } else {
             due_rows.push(row);
             payments.push(Payment {
@@ -141,6 +182,7 @@ async fn check_rows<'a>(
     let (mut payable_statuses, mut blocking_line) = (vec![None; due_rows.len()], None);
     let mut checked = CheckedRows {
         payable: Vec::new(),
+        paid_keys: HashSet::new(),
         version_1_rows: Vec::new(),
     };
     let compare =
@@ -171,6 +213,7 @@ async fn check_rows<'a>(
         let mut result = convert_result(Some(row), &payments[index], result, parameters);
         if result.status == RowStatus::Finalized {
             result.status = RowStatus::AlreadyFinalized;
+            checked.paid_keys.insert(row.get_key());
             if (result.proof.iter()).any(|(_, receipt)| receipt.get_commitment().is_none()) {
                 checked.version_1_rows.push(row);
             }
