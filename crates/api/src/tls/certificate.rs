@@ -47,13 +47,20 @@ pub(super) struct ValidityPeriod {
 }
 
 impl ValidityPeriod {
+    pub fn from_certificate(certificate: &X509Certificate<'_>) -> Self {
+        Self {
+            not_before_seconds: certificate.validity().not_before.timestamp(),
+            not_after_seconds: certificate.validity().not_after.timestamp(),
+        }
+    }
+
     pub fn from_chain(chain: &[CertificateDer<'_>]) -> Result<Self, X509Error> {
         let (mut not_before_seconds, mut not_after_seconds) = (i64::MIN, i64::MAX);
         for encoded in chain {
             let (_, certificate) = parse_x509_certificate(encoded)?;
-            let validity = certificate.validity();
-            not_before_seconds = not_before_seconds.max(validity.not_before.timestamp());
-            not_after_seconds = not_after_seconds.min(validity.not_after.timestamp());
+            let validity = Self::from_certificate(&certificate);
+            not_before_seconds = not_before_seconds.max(validity.not_before_seconds);
+            not_after_seconds = not_after_seconds.min(validity.not_after_seconds);
         }
         Ok(Self {
             not_before_seconds,

@@ -7,7 +7,7 @@ use rustls::pki_types::CertificateDer;
 use x509_parser::certificate::X509Certificate;
 use x509_parser::parse_x509_certificate;
 
-use super::certificate::is_signed_by;
+use super::certificate::{ValidityPeriod, is_signed_by};
 use super::name::CanonicalName;
 use super::revocations::Revocations;
 
@@ -41,12 +41,13 @@ impl IssuerGraph {
 
     /// Returns whether one complete path from `start` has only valid certificates. An untrusted one
     /// counts only if every certificate for its key has such a path, so that it can undo neither a
-    /// revocation nor an expiry.
+    /// revocation nor an expiry. `is_current` must hold only on the path itself.
     pub fn has_valid_path(
         &self,
         start: usize,
         listed_count: usize,
         is_valid: impl Fn(usize) -> bool,
+        is_current: impl Fn(usize) -> bool,
     ) -> bool {
         let mut is_usable = Vec::from_iter((0..self.key_indexes.len()).map(is_valid));
         while let Some(index) = (listed_count..is_usable.len()).find(|index| {
@@ -55,7 +56,7 @@ impl IssuerGraph {
         }) {
             is_usable[index] = false;
         }
-        self.has_path(start, |index| is_usable[index])
+        self.has_path(start, |index| is_usable[index] && is_current(index))
     }
 
     /// Yields the indexes of all certificates for the key of certificate `index`.
@@ -133,6 +134,10 @@ impl<'a> Hierarchy<'a> {
 
     pub fn get_listed(&self) -> &[X509Certificate<'a>] {
         &self.certificates[..self.listed_count]
+    }
+
+    pub fn list_validities(&self) -> Vec<ValidityPeriod> {
+        Vec::from_iter((self.certificates.iter()).map(ValidityPeriod::from_certificate))
     }
 
     /// Returns the listed authorities, their ancestors, and the subordinates of both. Anyone can

@@ -60,7 +60,12 @@ pub(crate) async fn monitor_certificates(
     loop {
         for (setting, expiry) in acceptor.list_expiries() {
             let gauges = &metrics.certificate_expiry;
-            gauges.get_or_create(&[("setting", setting)]).set(expiry);
+            let labels = [("setting", setting)];
+            let Some(expiry) = expiry else {
+                gauges.remove(&labels);
+                continue;
+            };
+            gauges.get_or_create(&labels).set(expiry);
             log.report_expiry(format_args!("api.tls.{setting}"), expiry);
         }
         report_client_expiries(connections, metrics, &mut log);

@@ -56,7 +56,7 @@ pub(super) struct Revocations {
     by_issuer: HashMap<CanonicalName, Partitions>,
     /// The file's certificates, which show the ancestors of listed authorities and are not trusted.
     pub certificates: Vec<CertificateDer<'static>>,
-    /// The certificates of earlier files whose keys have none in `certificates`.
+    /// The certificates of earlier files that were revoked, or whose keys have none in `certificates`.
     pub kept_certificates: Vec<CertificateDer<'static>>,
 }
 
@@ -99,11 +99,20 @@ impl Revocations {
             )
         };
         let keys = Vec::from_iter(self.certificates.iter().filter_map(read_key));
+        // Without a revoked certificate, another one of its key would withdraw the revocation.
+        let was_revoked = |certificate: &CertificateDer<'_>| {
+            parse_x509_certificate(certificate)
+                .is_ok_and(|(_, parsed)| previous.contains_certificate(&parsed))
+        };
         self.kept_certificates = (previous
             .certificates
             .iter()
             .chain(&previous.kept_certificates))
-        .filter(|certificate| read_key(certificate).is_some_and(|key| !keys.contains(&key)))
+        .filter(|certificate| !self.certificates.contains(certificate))
+        .filter(|certificate| {
+            was_revoked(certificate)
+                || read_key(certificate).is_some_and(|key| !keys.contains(&key))
+        })
         .cloned()
         .collect();
         for (issuer, previous_partitions) in &previous.by_issuer {

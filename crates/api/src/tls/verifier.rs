@@ -69,6 +69,8 @@ pub(super) struct ClientVerifier {
     graph: IssuerGraph,
     /// By index in `graph`.
     is_revoked: Vec<bool>,
+    /// By index in `graph`.
+    validities: Vec<ValidityPeriod>,
 }
 
 impl ClientVerifier {
@@ -89,6 +91,7 @@ impl ClientVerifier {
         let hierarchy = Hierarchy::new(&listed, &untrusted);
         let verifier = Self {
             is_revoked: hierarchy.mark_revoked(&revocations),
+            validities: hierarchy.list_validities(),
             graph: hierarchy.graph,
             authorities,
             revocations,
@@ -96,23 +99,24 @@ impl ClientVerifier {
         (verifier, result.map_err(Into::into))
     }
 
-    /// Requires a path from the authority `index` to a root, on which nothing is revoked and each
-    /// listed authority is valid. A client can omit that path from its chain.
+    /// Yields the Unix time in seconds after which each untrusted certificate is expired.
+    pub fn iter_untrusted_expiries(&self) -> impl Iterator<Item = i64> {
+        let untrusted = &self.validities[self.authorities.authorities.len()..];
+        untrusted.iter().map(|validity| validity.not_after_seconds)
+    }
+
+    /// Requires a path from the authority `index` to a root, on which nothing is revoked or outside
+    /// its validity period. A client can omit that path from its chain.
     fn check_authority(&self, index: usize, now: UnixTime) -> Result<(), CertificateError> {
-        let authorities = &self.authorities.authorities;
-        authorities[index].validity.check_time(now)?;
-        let is_valid = |index: usize| {
-            (authorities.get(index)).is_none_or(|listed| listed.validity.check_time(now).is_ok())
-        };
+        let listed_count = self.authorities.authorities.len();
+        self.validities[index].check_time(now)?;
+        let is_current = |index: usize| self.validities[index].check_time(now).is_ok();
         let is_unrevoked = |index: usize| !self.is_revoked[index];
-        if (self.graph).has_valid_path(index, authorities.len(), |index| {
-            is_unrevoked(index) && is_valid(index)
-        }) {
+        // An expired untrusted certificate does not invalidate its successor.
+        let is_valid = |index| is_unrevoked(index) && (index >= listed_count || is_current(index));
+        if (self.graph).has_valid_path(index, listed_count, is_valid, is_current) {
             Ok(())
-        } else if self
-            .graph
-            .has_valid_path(index, authorities.len(), is_unrevoked)
-        {
+        } else if (self.graph).has_valid_path(index, listed_count, is_unrevoked, |_| true) {
             Err(CertificateError::Expired)
         } else {
             Err(CertificateError::Revoked)

@@ -1,6 +1,6 @@
 //! Signatures decide which authority issued a certificate, whatever its names and key identifiers.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -57,6 +57,15 @@ impl Hierarchy {
     fn issue_authority(&self, index: usize, has_key_id: bool) -> String {
         let serial = AUTHORITY_SERIAL + index as u64;
         self.certify_key(index, self.nodes[index].1, serial, has_key_id)
+    }
+
+    /// Returns another certificate for the key of authority `index`, from its parent.
+    fn issue_with_expiry(&self, index: usize, not_after: SystemTime) -> String {
+        let mut parameters = self.build_parameters(index);
+        parameters.not_after = not_after.into();
+        let issuer = self.build_issuer(self.nodes[index].1);
+        let certificate = parameters.signed_by(&self.keys[index], &issuer);
+        certificate.unwrap().pem()
     }
 
     /// Returns a certificate of authority `index` for its parent's key, which forms a cycle.
@@ -212,6 +221,71 @@ async fn an_untrusted_certificate_does_not_outlast_the_expiry_of_a_listed_one() 
             assert!(!is_served(&ca_file, &crl_file, &hierarchy.issue_client(2)).await);
         }
     }
+}
+
+#[tokio::test]
+async fn another_certificate_of_a_revoked_parent_withdraws_no_revocation() {
+    let hierarchy = Hierarchy::new(&[('R', 0), ('A', 0), ('B', 1)], &[]);
+    let (now, client) = (SystemTime::now(), hierarchy.issue_client(2));
+    let sign_list = |time, serials: &[u64]| {
+        sign_serial_numbers(
+            &hierarchy.build_issuer(0),
+            time,
+            serials.iter().copied(),
+            None,
+        )
+    };
+    for not_after in [now - YEAR, now + YEAR] {
+        let parent = hierarchy.issue_authorities(&[1]);
+        let crl_file = sign_list(now, &[AUTHORITY_SERIAL + 1]) + &parent;
+        let authority = write_files(&hierarchy.issue_authorities(&[0, 2]), &crl_file);
+        let server = Server::start(&authority).await;
+        // The refusal of the root's client shows that the older file is loaded.
+        let predecessor = hierarchy.issue_with_expiry(1, not_after);
+        server.install_lists(&[sign_list(now - YEAR, &[CLIENT_SERIAL]), predecessor]);
+        server
+            .wait_until_served(&hierarchy.issue_client(0), false)
+            .await;
+        assert!(!server.is_served(&client).await);
+
+        server.install_lists(&[sign_list(now, &[]), parent]);
+        server.wait_until_served(&client, true).await;
+    }
+}
+
+#[tokio::test]
+async fn a_parent_that_is_replaced_together_with_its_revocation_locks_out_nobody() {
+    let mut hierarchy = Hierarchy::new(&[('R', 0), ('A', 0), ('B', 1)], &[]);
+    let crl_file = hierarchy.sign_list(0) + &hierarchy.issue_authorities(&[1]);
+    let authority = write_files(&hierarchy.issue_authorities(&[0, 2]), &crl_file);
+    let server = Server::start(&authority).await;
+    hierarchy.revoked_serials = vec![AUTHORITY_SERIAL + 1, CLIENT_SERIAL];
+    let successor = hierarchy.issue_with_expiry(1, SystemTime::now() + YEAR);
+    server.install_lists(&[hierarchy.sign_list(0), successor]);
+    server
+        .wait_until_served(&hierarchy.issue_client(0), false)
+        .await;
+    assert!(server.is_served(&hierarchy.issue_client(2)).await);
+}
+
+#[tokio::test]
+async fn an_expired_untrusted_parent_is_reported_and_hides_no_revocation() {
+    let mut hierarchy = Hierarchy::new(&[('R', 0), ('A', 0), ('B', 1)], &[]);
+    let (ca_file, client) = (
+        hierarchy.issue_authorities(&[0, 2]),
+        hierarchy.issue_client(2),
+    );
+    let not_after = SystemTime::UNIX_EPOCH + Duration::from_secs(1_000_000_000);
+    let expired = hierarchy.issue_with_expiry(1, not_after);
+    let crl_file = hierarchy.sign_list(0) + &expired + &hierarchy.issue_authorities(&[1]);
+    assert!(is_served(&ca_file, &crl_file, &client).await);
+
+    hierarchy.revoked_serials.push(AUTHORITY_SERIAL + 1);
+    let authority = write_files(&ca_file, &(hierarchy.sign_list(0) + &expired));
+    let server = Server::start(&authority).await;
+    assert!(!server.is_served(&client).await);
+    let metric = "certificate_expiry_timestamp_seconds{setting=\"client_crl_file\"}";
+    server.fixture.wait_for_metric(metric, 1_000_000_000).await;
 }
 
 /// Authority 2 is unrelated. The absent authorities 3 and 4 have certified the root's key.
