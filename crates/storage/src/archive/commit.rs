@@ -78,9 +78,9 @@ impl Archive {
         change_catalog: impl Fn(&mut super::Catalog),
     ) -> Result<()> {
         let mut catalog = {
-            let catalog = &mut self.state.lock().catalog;
-            catalog.is_changed = false;
-            catalog.clone()
+            let mut state = self.state.lock();
+            state.catalog.is_changed = false;
+            state.build_saved_catalog()
         };
         change_catalog(&mut catalog);
         let result = files.save_catalog(&catalog, chain_state);

@@ -17,13 +17,14 @@ mod segment_hashes;
 mod staging;
 mod status;
 mod table;
+mod unreadable;
 mod verification;
 mod version_1;
 mod version_1_chain;
 mod writable_directory;
 mod writer;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use catalog::{Catalog, CatalogFiles};
 use delmora_types::api::BlockSummary;
@@ -41,10 +42,11 @@ pub(crate) use segment::Source;
 pub use staging::StagedBatch;
 use staging::Staging;
 pub use status::{ScrubStatus, StorageStatus};
+use unreadable::FailedRead;
 use verification::Verification;
 use writer::SegmentWriter;
 
-use crate::{ColdStore, Result, StorageError};
+use crate::{Result, StorageError};
 
 const MAX_SUSPECT_SEGMENT_COUNT: usize = 1024;
 
@@ -62,6 +64,10 @@ struct State {
     catalog: Catalog,
     /// Segments with a damaged slot, whose other slots are checked ahead of the scrub.
     suspect_segments: BTreeSet<u64>,
+    /// Evicted segments by number, until the scrub has repeated the read with success.
+    unreadable_segments: BTreeMap<u64, FailedRead>,
+    /// The next slot of the check for a stale cold store after a start, or 0.
+    stale_check_slot: Slot,
     /// Segments whose object of another chain the log has named.
     logged_foreign_segments: BTreeSet<u64>,
     /// The first slot of a gap that is being filled from this validator's own storage.
@@ -95,7 +101,8 @@ impl Archive {
             missing_slot_count: state.catalog.gaps.count_slots(),
             unverified_slot_count: state.verification.map_or(0, |pass| pass.next_slot.0),
             last_cold_slot: state.catalog.last_cold_slot,
-            cold_store: self.reader.cold_store.as_ref().map(ColdStore::get_status),
+            cold_store: (self.reader.cold_store.as_ref())
+                .map(|store| state.add_failed_read(store.get_status())),
             ..state.status
         }
     }
@@ -171,7 +178,8 @@ impl Archive {
         for _ in 0..2 {
             if let Some(value) = self
                 .reader
-                .read_any_copy(slot, self.get_tier(slot), read_copy)?
+                .read_any_copy(slot, self.get_tier(slot), read_copy)
+                .inspect_err(|error| self.record_failed_read(slot, error))?
             {
                 return Ok(Some(value));
             }

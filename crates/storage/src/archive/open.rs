@@ -65,6 +65,7 @@ impl Archive {
             }),
             staging: Default::default(),
             state: Mutex::new(State {
+                stale_check_slot: catalog.last_cold_slot,
                 catalog,
                 ..State::default()
             }),

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use delmora_types::{FinalizedBlock, Slot};
 
 use super::segment::Segment;
-use super::{Archive, Tier};
+use super::{Archive, Catalog, State, Tier};
 use crate::Result;
 
 const TABLES_PER_STEP: u64 = 4;
@@ -38,6 +38,18 @@ pub(super) struct TableReport {
     is_truncated: bool,
 }
 
+impl State {
+    /// Returns the catalog to save. Its table pass is at an unreadable segment, if there is any, so
+    /// that the first step after a restart finds that segment again.
+    pub(super) fn build_saved_catalog(&self) -> Catalog {
+        let mut catalog = self.catalog.clone();
+        if let Some(read) = self.get_failed_read() {
+            catalog.scrub_slots[Tier::Cold as usize][Depth::Tables as usize] = read.slot;
+        }
+        catalog
+    }
+}
+
 impl Archive {
     /// Advances both passes over `tier`. On average a step reads `step_bytes` of blocks more than
     /// the chain has grown, so a pass takes less time than the chain's age.
@@ -45,7 +57,11 @@ impl Archive {
         if let Some(chain) = &self.reader.version_1_chain {
             chain.save_hashes(&self.reader.directory, &self.reader.layout)?;
         }
-        let result = self.check_suspect_segment(tier);
+        let result = match tier {
+            Tier::Local => Ok(()),
+            Tier::Cold => self.retry_failed_reads().and(self.check_newest_objects()),
+        };
+        let result = result.and(self.check_suspect_segment(tier));
         let result = result.and(self.advance_pass(tier, Depth::Tables, TABLES_PER_STEP, 0));
         let growth_bytes = std::mem::take(&mut self.state.lock().scrub_growth_bytes[tier as usize]);
         result.and(self.advance_pass(tier, Depth::Blocks, step_bytes, growth_bytes))
@@ -79,7 +95,8 @@ impl Archive {
                 (slot, _) => slot,
             };
             drop(state);
-            let result = self.check_position(tier, depth, slot);
+            let result = (self.check_position(tier, depth, slot))
+                .inspect_err(|error| self.record_failed_read(slot, error));
             state = self.state.lock();
             // A pass that fails at its first slot must not follow the growing chain.
             state.catalog.scrub_slots[tier_index][depth_index] = slot;
@@ -143,6 +160,23 @@ impl Archive {
         Ok((first_slot.saturating_sub(1), cost))
     }
 
+    /// A stale copy of a cold store lacks the newest objects. So after a start their tables are read
+    /// at full speed, down to the first object that is present.
+    fn check_newest_objects(&self) -> Result<()> {
+        let mut slot = self.state.lock().stale_check_slot;
+        while slot > Slot(0) {
+            let (next_slot, _) = (self.check_position(Tier::Cold, Depth::Tables, slot))
+                .inspect_err(|error| self.record_failed_read(slot, error))?;
+            slot = if self.is_in_gap(slot) {
+                next_slot
+            } else {
+                Slot(0)
+            };
+            self.state.lock().stale_check_slot = slot;
+        }
+        Ok(())
+    }
+
     /// Damage is rarely confined to one block, so the rest of its segment is checked at full speed.
     fn check_suspect_segment(&self, tier: Tier) -> Result<()> {
         let (layout, numbers) = (
@@ -160,7 +194,7 @@ impl Archive {
         Ok(())
     }
 
-    fn check_tables(&self, number: u64) -> Result<()> {
+    pub(super) fn check_tables(&self, number: u64) -> Result<()> {
         let layout = &self.reader.layout;
         let read_report = || -> Result<TableReport> {
             // A slot that is restored during the read need not be in the tables.

@@ -63,7 +63,12 @@ pub(super) fn spawn_workers(shared: &Arc<Shared>) -> Result<Vec<(BackgroundTask,
             shared.clone(),
         );
         let run_step = move || shared.get_priority(task).run_task(|| shared.run_step(task));
-        Worker::spawn(task.into(), interval, run_step).map(|worker| (task, worker))
+        let worker = Worker::spawn(task.into(), interval, run_step)?;
+        // Until its first step, missing and unreadable objects count as stored.
+        if task == BackgroundTask::ColdScrub {
+            worker.request_run();
+        }
+        std::io::Result::Ok((task, worker))
     };
     (BackgroundTask::VARIANTS.iter())
         .filter(|task| shared.archive.reader.cold_store.is_some() || !task.needs_cold_store())

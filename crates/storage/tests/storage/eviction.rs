@@ -17,7 +17,7 @@ use crate::simulated::{
     scrub_ledger, write_file,
 };
 
-fn prepare_ledger(last_slot: u64) -> (Machine, MemoryFileSystem, Ledger) {
+pub fn prepare_ledger(last_slot: u64) -> (Machine, MemoryFileSystem, Ledger) {
     let machine = Machine::new(MemoryFileSystem::new(1), true);
     let (cold_disk, ledger) = (
         machine.cold_disk.clone().unwrap(),

@@ -3,6 +3,7 @@
 mod archive;
 mod assertions;
 mod chain;
+mod cold_scrub;
 mod cold_store;
 mod data_directory;
 mod eviction;

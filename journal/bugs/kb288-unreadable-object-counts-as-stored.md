@@ -1,0 +1,17 @@
+# KB288: an unreadable evicted object counted as stored
+
+- **Found by** a model tester, on real processes with an S3 mock.
+- **Symptom.** The oldest object of three validators of four got 403 `InvalidObjectState`. Between scrub passes all four answered `200 ok` with a history margin of 1, so the runbook permitted replacing the disk with the last readable copy.
+- **Cause.** Any successful request cleared the store's error, and the scrub skipped the segment without a record.
+- **Fix.** A failed read of an evicted segment is recorded, and the store counts as failing while any record exists. Each scrub step repeats those reads until one fails.
+  The saved position of the table pass is that segment, so the first step after a restart finds it again; no format changes. That step now runs at the start.
+- **Rejected, by reasoning.** Making the segment a gap: its repair would replace an object because a read failed.
+- **Tests.** `unreadable_evicted_object_is_a_failure_of_the_store_until_it_is_readable` and `failed_read_is_a_failure_of_the_store_until_its_object_is_moved_away` fail without the fix.
+- **Cost.** One failing read in each scrub step while an object is unreadable.
+- **Limit.** An object counts as stored until a read or the scrub meets it, and after a start until the first step's request returns.
+
+## A stale cold store
+
+The tester's lead reproduced: on a copy of its store that lacked the newest objects, a validator answered `200 ok` with no missing slot for 0.5 s. The table pass continues at its saved position, so on a long chain it would reach those objects only in its next pass.
+The first step after a start now reads the newest tables, down to the first object that is present. In the same run all 2,048 missing slots were then counted before `/readyz` turned 200.
+`first_scrub_step_finds_every_segment_that_a_stale_store_lacks` fails without that check. Readiness does not wait for it, since an outage of the store must not fail readiness.
