@@ -33,6 +33,8 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
         has_duplicate_key(state)
             .then(|| "duplicate key: more than f peers see two processes with this key".to_owned()),
         (missing_count > 0).then(|| format!("restoring index: {missing_count} slots are missing")),
+        (index.uncompared_slot_count > 0)
+            .then(|| format!("comparing the migrated index: {} slots remain", index.uncompared_slot_count)),
         // Replacing another disk now could destroy the last copies of these blocks.
         (missing_block_count > 0 && report.is_restoration_urgent(state.get_committee().get_quorum()))
             .then(|| format!("restoring the archive: {missing_block_count} slots are missing, and {}", describe_holders(report))),
@@ -65,6 +67,12 @@ pub(crate) fn get_liveness_failure(state: &SharedState) -> Option<String> {
         .map(|(name, duration)| format!("thread {name} is stuck for {} s", duration.as_secs()))
         .collect();
     (!reasons.is_empty()).then(|| reasons.join("; "))
+}
+
+/// Returns whether a write fails, or votes wait for a hung WAL.
+pub(crate) fn is_disk_failing(state: &SharedState) -> bool {
+    state.get_disk_failure().is_some()
+        || state.wal_health.get_operation_duration() > HUNG_DISK_THRESHOLD
 }
 
 /// Names the store whose operation neither succeeds nor fails.
