@@ -51,6 +51,21 @@ def test_a_chosen_id_needs_a_date(devnet):
         devnet.sign_transfer(id=derive_transfer_id("INV-1"))
 
 
+def test_the_probes_of_an_open_transfer_end_one_window_ago(devnet, monkeypatch):
+    window_ms, now_ms, expiries_ms = devnet.genesis.deduplication_window_ms, get_time_ms(), []
+    monkeypatch.setattr(devnet.genesis, "genesis_time_ms", now_ms - 3 * window_ms)
+    monkeypatch.setattr("delmora.id_check.get_time_ms", lambda: now_ms)
+    monkeypatch.setattr("delmora.id_check.wait_for_retry_slots", lambda *_: None)
+
+    def look_up_claims(claims):
+        expiries_ms.extend(int.from_bytes(claim[KEY_BYTES:]) for claim in claims)
+        return [MergedLookup(BodyState.INDETERMINATE) for _ in claims]
+
+    transfer = devnet.sign_transfer(expires_at_ms=now_ms - 3 * window_ms).decode_body()
+    check_transfers(create_reader(devnet.genesis, look_up_claims), [transfer])
+    assert sorted(expiries_ms) == [now_ms - age * window_ms for age in (3, 2, 1)]
+
+
 def test_probes_cover_every_window_since_an_old_deadline_and_that_of_a_uuid_v7(monkeypatch):
     def look_up_probes(claims):
         expiries_ms.extend(int.from_bytes(claim[KEY_BYTES:]) for claim in claims)
