@@ -69,10 +69,11 @@ pub(crate) fn get_liveness_failure(state: &SharedState) -> Option<String> {
     (!reasons.is_empty()).then(|| reasons.join("; "))
 }
 
-/// Returns whether a write fails, or votes wait for a hung WAL.
+/// Returns whether a write fails, votes wait for a hung WAL, or appends wait for an uncompared index.
 pub(crate) fn is_disk_failing(state: &SharedState) -> bool {
     state.get_disk_failure().is_some()
         || state.wal_health.get_operation_duration() > HUNG_DISK_THRESHOLD
+        || state.reader.get_index_statistics().uncompared_slot_count > 0
 }
 
 /// Names the store whose operation neither succeeds nor fails.
