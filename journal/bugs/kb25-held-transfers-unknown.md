@@ -6,4 +6,5 @@ The API dropped its entries in both cases, because it could not tell which of th
 The API keeps them now. One that a skipped slot has applied is sealed once more, and the block that skips it resolves the entry. A change of the protocol version had the same mistake; it now drops only entries without a deadline, at the change to version 2.
 
 Tests: `restored_transfers_are_pending_and_charged_even_without_an_index` and `a_pending_transfer_that_a_skipped_slot_applied_is_not_expired`, which used to expect the loss. Both scripts pass.
+`a_transfer_stays_pending_over_the_switch_to_version_3` covers the change of the version.
 Cost: a request that waits during a state sync is answered by a later block, and no longer with `overloaded` at once.

@@ -79,7 +79,10 @@ impl MemoryBackend {
             ..Parameters::new(GENESIS_TIME_MS)
         };
         let locations = REGIONS.map(|region| (region, "127.0.0.1:0"));
-        let network = deal_network(1, parameters, &locations, 4).unwrap();
+        Self::from_network(deal_network(1, parameters, &locations, 4).unwrap())
+    }
+
+    pub fn from_network(network: DealtNetwork) -> Self {
         Self {
             executor: Mutex::new(MemoryLedger::new(&network.genesis)),
             network: Arc::new(network),

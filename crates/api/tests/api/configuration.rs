@@ -1,11 +1,16 @@
 //! The admission of records, and the proofs and state of changes.
 
-use delmora_api::Limits;
-use delmora_types::api::{ChangeStatus, ConfigurationProofPage, PeerStatus, RecordRequest};
+use std::sync::Arc;
+
+use delmora_api::{Backend, Limits};
+use delmora_types::api::{
+    ChangeStatus, ConfigurationProofPage, PeerStatus, RecordRequest, TransferStatus,
+};
 use delmora_types::governance::{Change, ConfigurationHistory, GovernanceRecord, Operation};
 use delmora_types::{MemberId, Slot, ValidatorIndex, View};
 
 use crate::authority::Authority;
+use crate::backend::MemoryBackend;
 use crate::fixture::*;
 
 const RECORDS_PATH: &str = "/v1/configuration/records";
@@ -115,6 +120,31 @@ async fn a_version_switch_must_leave_a_fault_margin() {
         let has_reason = problem.detail.contains("4 validators must report");
         assert_eq!(has_reason, is_margin_missing, "{problem:?}");
     }
+}
+
+#[tokio::test]
+async fn a_transfer_stays_pending_over_the_switch_to_version_3() {
+    let network = Arc::into_inner(MemoryBackend::default().network).unwrap();
+    let backend = MemoryBackend::from_network(network.with_protocol_version(2).unwrap());
+    let fixture = Fixture::start_unready(backend.into(), Limits::default(), None).await;
+    fixture.api.set_ready();
+    let transfers = fixture.sign_transfers(0, [1]);
+    fixture.submit_now(&transfers).await;
+    let change = Change {
+        number: 1,
+        expires_at_ms: None,
+        operations: vec![Operation::SetProtocolVersion {
+            protocol_version: 3,
+            deduplication_window_ms: None,
+        }],
+    };
+    let batch = GovernanceRecord::from(approve_change(&fixture, change, 3)).to_batch();
+    (fixture.api).publish_block(fixture.execute_batches(vec![batch], View(0), 0));
+    (0..=WINDOW).for_each(|_| drop(fixture.finalize_block(&[])));
+    let state = fixture.backend.get_chain_state();
+    assert_eq!(state.get_configuration().get_protocol_version(), 3);
+    let result = fixture.look_up_transfer(&transfers[0]).await;
+    assert_eq!(result.status, TransferStatus::Pending);
 }
 
 #[tokio::test]
