@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import threading
 import time
 from dataclasses import replace
@@ -25,13 +26,15 @@ from delmora import (
 )
 from delmora.deadline import get_time_ms
 from delmora.findings import MergedLookup
-from delmora.id_check import PROBE_RETRY_SLOTS, ChainReader, check_transfers, list_probe_expiries, wait_for_retry_slots
+from delmora.id_check import PROBE_RETRY_SLOTS, ChainReader, check_transfers, wait_for_retry_slots
 from delmora.payment import BodyState
 from delmora.pool import SILENCE_TIMEOUT_S
 from delmora.response import Answer
 from delmora.statement_absences import StatementQuery
-from delmora.submission_check import list_window_ends
+from delmora.submission_check import find_refusals
 from delmora.tip import Tip
+from delmora.transfer import generate_transfer_id
+from delmora.uuid_search import MAX_BURST_ID_COUNT, SearchBudget
 from delmora.verdict import KEY_BYTES, verify_claim
 
 
@@ -48,26 +51,23 @@ def test_a_chosen_id_needs_a_date(devnet):
         devnet.sign_transfer(id=derive_transfer_id("INV-1"))
 
 
-def test_probes_cover_every_window_since_an_old_deadline_and_that_of_a_uuid_v7():
-    genesis = SimpleNamespace(deduplication_window_ms=80, genesis_time_ms=1)
-    uuid_v7 = UUID("00000000-0064-7000-8000-000000000000")
-    expiries_ms = list_probe_expiries(genesis, uuid_v7.bytes, deadline_ms=1000, end_ms=1420)
-    assert sorted(expiries_ms) == [170, 760, 840, 920, 1020, 1100, 1180, 1260, 1340, 1420]
-
-
-def test_the_probes_of_an_open_transfer_end_one_window_ago(devnet, monkeypatch):
-    window_ms, now_ms, expiries_ms = devnet.genesis.deduplication_window_ms, get_time_ms(), []
-    monkeypatch.setattr(devnet.genesis, "genesis_time_ms", now_ms - 3 * window_ms)
-    monkeypatch.setattr("delmora.id_check.get_time_ms", lambda: now_ms)
-    monkeypatch.setattr("delmora.id_check.wait_for_retry_slots", lambda *_: None)
-
-    def look_up_claims(claims):
+def test_probes_cover_every_window_since_an_old_deadline_and_that_of_a_uuid_v7(monkeypatch):
+    def look_up_probes(claims):
         expiries_ms.extend(int.from_bytes(claim[KEY_BYTES:]) for claim in claims)
-        return [MergedLookup(BodyState.INDETERMINATE) for _ in claims]
+        return [MergedLookup(BodyState.ABSENT) for _ in claims]
 
-    transfer = devnet.sign_transfer(expires_at_ms=now_ms - 3 * window_ms).decode_body()
-    check_transfers(create_reader(devnet.genesis, look_up_claims), [transfer])
-    assert sorted(expiries_ms) == [now_ms - age * window_ms for age in (3, 2, 1)]
+    genesis = SimpleNamespace(deduplication_window_ms=80, genesis_time_ms=1, slot_interval_ms=1)
+    fields = {"debtor_member": 0, "creditor_member": 1, "amount_minor": 1, "currency": "EUR"}
+    transfer = Transfer(id=UUID("00000000-0064-7000-8000-000000000000"), expires_at_ms=1000, **fields)
+    reader = replace(create_reader(genesis, lambda _: [MergedLookup()]), look_up_probes=look_up_probes)
+    monkeypatch.setattr("delmora.id_check.get_time_ms", lambda: 1500)
+    monkeypatch.setattr("delmora.id_check.search_old_windows", lambda *_: None)
+    # The probes end at a current block, or in a halt one window ago.
+    for tip_ms, expected_last_ms in [(None, []), (1500, [1500])]:
+        expiries_ms = []
+        monkeypatch.setattr("delmora.id_check.wait_for_retry_slots", lambda *_, tip_ms=tip_ms: tip_ms)
+        check_transfers(reader, [transfer])
+        assert sorted(expiries_ms) == [170, 760, 840, 920, 1020, 1100, 1180, 1260, 1340, 1420, *expected_last_ms]
 
 
 def test_an_expiry_from_before_an_upgrade_to_another_window_is_not_submitted(version_1_network, monkeypatch):
@@ -189,14 +189,60 @@ def test_a_plain_submission_under_a_new_date_does_not_pay_an_id_again(short_wind
             assert client.submit_transfers([redated], reuse_ids=reuse_ids)[0].transfer == redated
 
 
-def test_a_submission_searches_for_a_reference_and_not_for_a_random_id(devnet, monkeypatch):
-    genesis = devnet.genesis
-    deadline_ms = genesis.genesis_time_ms + 4 * genesis.deduplication_window_ms
-    for module in ("submission_check", "deadline"):
-        monkeypatch.setattr(f"delmora.{module}.get_time_ms", lambda: deadline_ms)
-    for id, expected_count in ((derive_transfer_id("A"), 3), (uuid4(), 0)):
-        transfer = devnet.sign_transfer(id=id, expires_at_ms=deadline_ms)
-        assert len(list_window_ends(genesis, transfer)) == expected_count
+def test_a_uuid_v4_or_a_post_dated_uuid_v7_is_not_paid_again(short_window_devnet, monkeypatch):
+    devnet, window_ms = short_window_devnet, short_window_devnet.genesis.deduplication_window_ms
+
+    def submit_ids(ids):
+        monkeypatch.setattr("delmora.uuid_search.search_budget", SearchBudget())
+        expires_at_ms = get_time_ms() + window_ms * 7 // 8
+        return client.submit_transfers(devnet.sign_transfer(id=id, expires_at_ms=expires_at_ms) for id in ids)
+
+    id_time_ms = get_time_ms() + 2 * window_ms
+    post_dated_id = UUID(int=id_time_ms << 80 | 7 << 76 | 2 << 62)
+    random_ids = [uuid4() for _ in range(2 * MAX_BURST_ID_COUNT)]
+    with Client(devnet.genesis, devnet.urls) as client:
+        assert {result.status for result in submit_ids([post_dated_id, *random_ids])} == {Status.FINALIZED}
+        next(block for block in client.follow_blocks() if block.header.timestamp_ms > id_time_ms)
+        for ids in ([post_dated_id], random_ids):
+            *refused, unused = submit_ids([*ids, uuid4()])
+            assert ({result.status for result in refused}, unused.status) == ({Status.INDETERMINATE}, Status.FINALIZED)
+            assert [result.other_use[0].id for result in refused] == ids
+
+
+def test_a_submission_searches_each_reference_and_other_uuids_within_the_budget(devnet, monkeypatch):
+    def look_up_claims(claims):
+        probes.extend(claims)
+        return [MergedLookup(BodyState.ABSENT) for _ in claims]
+
+    monkeypatch.setattr(devnet.genesis, "genesis_time_ms", 1)
+    monkeypatch.setattr("delmora.uuid_search.search_budget", SearchBudget())
+    monkeypatch.setattr("delmora.submission_check.time", clock := SimpleNamespace())
+    for time_s, generate_id, id_count, expected_count in [
+        (0, generate_transfer_id, 150, 0),
+        (0, uuid4, 150, 100),
+        (0, lambda: derive_transfer_id(f"R{uuid4()}"), 150, 150),
+        (10, uuid4, 20, 0),
+        (21, uuid4, 1, 1),
+        (22, uuid4, 1, 1),
+    ]:
+        probes, clock.monotonic, expires_at_ms = [], lambda time_s=time_s: time_s, get_time_ms() + 600_000
+        transfers = [devnet.sign_transfer(id=generate_id(), expires_at_ms=expires_at_ms) for _ in range(id_count)]
+        assert find_refusals(create_reader(devnet.genesis, look_up_claims), transfers) == {}
+        assert len(probes) == 3 * expected_count
+
+
+def test_a_uuid_is_sent_without_an_answer_about_earlier_windows(devnet, monkeypatch):
+    def look_up_claims(claims):
+        if claims:
+            is_sent.wait()
+            raise UnavailableError
+        return []
+
+    monkeypatch.setattr(devnet.genesis, "genesis_time_ms", 1)
+    monkeypatch.setattr("delmora.uuid_search.search_budget", SearchBudget())
+    reader, is_sent = replace(create_reader(devnet.genesis, look_up_claims), timeout_s=0.1), threading.Event()
+    assert find_refusals(reader, [devnet.sign_transfer(id=uuid4(), expires_at_ms=get_time_ms() + 600_000)]) == {}
+    is_sent.set()
 
 
 def test_a_search_that_starts_in_a_halt_ends_in_a_receipt(devnet, monkeypatch):
@@ -269,6 +315,26 @@ def test_a_check_finds_the_expiry_and_the_renewal_at_a_slow_validator(devnet, st
         assert client.get_finalized_slot() > 0
     assert check.status == (Status.DUPLICATE if is_renewed else Status.EXPIRED)
     assert (check.other_use and check.other_use[0]) == (renewal if is_renewed else None)
+
+
+def test_a_lookup_before_the_deadline_waits_for_the_only_current_validator(devnet, start_proxy):
+    def delay_request(_path: str) -> None:
+        time.sleep(SILENCE_TIMEOUT_S + 0.5)
+
+    with Client(devnet.genesis, devnet.urls) as client:
+        [paid] = client.submit_transfers([devnet.sign_transfer()])
+    urls = [start_proxy(bytes, intercept_path=intercept_path) for intercept_path in (state_lag, delay_request)]
+    with Client(devnet.genesis, urls) as client:
+        assert client.look_up_transfers(0, [paid.transfer.id])[0].status == Status.FINALIZED
+
+
+def test_a_current_validator_ends_the_wait_for_a_hung_one(devnet):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        urls = [devnet.urls[0], f"http://127.0.0.1:{listener.getsockname()[1]}"]
+        with Client(devnet.genesis, urls, timeout_s=120) as client:
+            started_at = time.monotonic()
+            assert client.look_up_transfers(0, [uuid4()])[0].status == Status.UNKNOWN
+            assert time.monotonic() - started_at < 120
 
 
 def test_a_check_ends_in_a_halt_with_a_hung_validator(devnet, start_proxy, past_expiry_ms, monkeypatch):

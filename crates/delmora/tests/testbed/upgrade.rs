@@ -72,7 +72,7 @@ impl SampleNetwork {
         }
     }
 
-    fn schedule_version_2(&self) {
+    fn switch_to_version_2(&self) {
         let path = self.directory.path();
         assert_prints(
             path,
@@ -89,10 +89,6 @@ impl SampleNetwork {
             &approve_change(path, "upgrade", "--protocol-version 2", 0..3),
             "in force from slot",
         );
-    }
-
-    fn switch_to_version_2(&self) {
-        self.schedule_version_2();
         for address in &self.api_addresses {
             wait_for_response_text(address, "/v1/configuration", "\"protocol_version\":2");
         }
@@ -277,11 +273,15 @@ fn statements_start_at_the_upgrade_and_reconcile_reads_earlier_blocks() {
 #[test]
 fn a_statement_waits_for_the_proof_of_a_scheduled_switch() {
     let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
-    network.schedule_version_2();
-    run_successfully(
-        network.directory.path(),
-        "statement --format csv --config member.toml",
-    );
+    let path = network.directory.path();
+    // This command ends only after the proof exists.
+    let submit = approve_change(path, "upgrade", "--protocol-version 2", 0..3);
+    let _submission = BackgroundProcess::spawn_command(&mut build_command(path, &submit));
+    for address in &network.api_addresses {
+        let expected = "\"latest_configuration_number\":1";
+        wait_for_response_text(address, "/v1/configuration/changes", expected);
+    }
+    run_successfully(path, "statement --format csv --config member.toml");
 }
 
 #[test]
@@ -463,4 +463,35 @@ fn submissions_wait_for_the_proof_of_the_switch() {
             assert_prints(path, &submit, ": finalized in slot");
         }
     });
+}
+
+#[test]
+fn a_distant_expiry_confirms_a_row_only_in_protocol_version_1() {
+    let network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
+    let (path, date) = (network.directory.path(), jiff::Timestamp::now());
+    let expiry_ms = date.as_millisecond() + 3_600_000;
+    let old_date = date - jiff::SignedDuration::from_hours(96);
+    let pay_row = |id: &str| {
+        let text =
+            format!("id,creditor_member,amount,currency,expires_at_ms\n{id},1,5,EUR,{expiry_ms}\n");
+        fs::write(path.join(format!("{id}.csv")), text).unwrap();
+        let submit = format!("transfer submit {id}.csv --date {date} --config member.toml");
+        run_successfully(path, &submit);
+    };
+    pay_row("early");
+    network.switch_to_version_2();
+    pay_row("late");
+    for (command, expected) in [
+        ("transfer status early.csv", "finalized in slot"),
+        ("transfer status late.csv", "paid_after_date"),
+        ("transfer submit early.csv", "finalized in slot"),
+        ("transfer submit late.csv", "paid_after_date"),
+        ("reconcile --from 1 --compare early.csv", "missing: 0"),
+        ("reconcile --from 1 --compare late.csv", "missing: 1"),
+    ] {
+        let arguments = format!("{command} --date {old_date} --config member.toml");
+        let output = build_command(path, &arguments).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(text.contains(expected), "{command}: {text}");
+    }
 }
