@@ -41,6 +41,8 @@ It is safe because it only delays the rejoin, by a bounded time. It uses the upt
 
 A first version measured the lead on the wall clock. A corrected validator then rejoined while the median was still an hour ahead, and its transfers stayed pending. The calibrated clock avoids that, and `f` wrong clocks cause no wait.
 
+A model tester found that nothing named the wait, and that it delayed a devnet. `/readyz` now names it, and a devnet sets `DELMORA_SKIP_BOOT_WAIT`.
+
 Test: `a_common_reboot_into_briefly_wrong_clocks_never_reaches_the_chain`. The expected failure is now `a_lasting_step_of_all_clocks_never_reaches_the_chain`. It replaces a unit test that required the rejected hold.
 Cost: an outage that ends with a reboot of a quorum lasts up to a quarter longer, and at most five minutes. `a_common_reboot_extends_an_outage_by_at_most_a_quarter` checks the first bound.
 

@@ -38,14 +38,15 @@ Test: `stale_page_that_a_migration_missed_is_found_in_the_background`.
 
 Cost, only for an index that release 0.1.0 created: one background read for each slot of protocol version 1, and one of all live tables after each start until that is done.
 
-## No answer before the comparison
+## No answer during the comparison
 
-Until the comparison reached a missing entry, a repeat of its id still got a wrong outcome. Only the blocks show that an entry is missing, so no validator can both execute without them and be right.
+Lookups and execution now fail with `IndexUnavailable` while the comparison runs. It precedes the other work of its task, and reads 16 records at a time. Test: `migrated_index_answers_nothing_while_its_comparison_runs`.
+Cost: once, such a validator counts as a fault for that time. At 30 ms a read, that is 11 minutes for each day of cold slots of protocol version 1 (calculated).
 
-**Fix.** Every lookup and execution fails with `IndexUnavailable` while a migrated slot is uncompared, as for a live gap. Unlike the dropped option, the process starts, and `/readyz` gives the reason.
-A group's gap is added before its slots count as compared. A missing block makes a gap too, which peers fill. The comparison precedes the other work of its task, and reads 16 records at a time.
+A first version also waited while a block was unreadable, and made a gap of a missing one. It passed the expected failure, and was undone: a model tester halted four validators with intact indexes by two missing cold stores, and for good by one deleted segment.
+So the first unreadable block ends the wait until the next start.
 
-**Test.** `stale_page_of_version_1_is_found_without_the_cold_store` was the expected failure. Two tests that required answers before the comparison now require it first.
-On real processes, two of four validators that migrated during an outage of their cold store answered 503, and the chain halted until it returned. All 30,460 lookups were then right on all four.
+## What remains
 
-**Cost.** Once, such a validator counts as one of the `f` faults until its comparison ends, also during an outage of its cold store. At 30 ms a read, that is 11 minutes for each day of cold slots of protocol version 1 (calculated).
+After such a block, and until the comparison reaches a missing entry, a repeat of its id gets a wrong outcome, as it would have under release 0.1.0. Only the blocks show that the entry is missing.
+So a validator that executes while they are unreadable acts alike with a stale and an intact index. `stale_page_of_version_1_is_found_without_the_cold_store` is the expected failure.

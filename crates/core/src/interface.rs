@@ -228,6 +228,8 @@ pub struct Report {
     pub is_ready: bool,
     /// State was lost and the signing floor is not known yet (R6.3).
     pub is_awaiting_floor: bool,
+    /// The rest of the wait after a boot (S8), unless `f + 1` peers can sign earlier.
+    pub boot_wait_ms: u64,
     pub signing_floor: Slot,
     pub finalized: Slot,
     /// The slot after `finalized` has a commit certificate, and its block has not arrived.

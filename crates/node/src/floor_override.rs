@@ -4,13 +4,14 @@
 //! locks it. No backup preserves a lock, so an override cannot apply to a later loss of state.
 
 use std::fs::{self, File, Permissions, TryLockError};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use delmora_core::Input;
 use delmora_types::Slot;
+use rustix::fs::OFlags;
 
 use crate::inbox::Inbox;
 use crate::state::SharedState;
@@ -37,16 +38,25 @@ pub fn request_floor_override(
     timeout: Duration,
 ) -> io::Result<bool> {
     let path = get_request_path(data_directory, slot);
-    remove_request(&path)?;
-    let file = File::create_new(&path)?;
+    let file = loop {
+        let file = File::options()
+            .append(true)
+            .create(true)
+            .custom_flags(OFlags::NOFOLLOW.bits() as i32)
+            .open(&path)?;
+        // A concurrent command holds the lock until its own request is removed.
+        file.lock()?;
+        if file.metadata()?.nlink() > 0 {
+            break file;
+        }
+    };
     // The validator can run as another user.
     file.set_permissions(Permissions::from_mode(0o644))?;
-    file.lock()?;
     let start = Instant::now();
-    while path.exists() && start.elapsed() < timeout {
+    while file.metadata()?.nlink() > 0 && start.elapsed() < timeout {
         thread::sleep(POLL_INTERVAL);
     }
-    Ok(!remove_request(&path)?)
+    Ok(file.metadata()?.nlink() == 0 || !remove_request(&path)?)
 }
 
 fn take_request(path: &Path) -> bool {
@@ -72,6 +82,18 @@ pub(crate) async fn forward_overrides(data_directory: &Path, state: &SharedState
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn overlapping_commands_both_fail_without_a_validator() {
+        let directory = tempfile::tempdir().unwrap();
+        let run_command =
+            || request_floor_override(directory.path(), Slot(7), 4 * POLL_INTERVAL).unwrap();
+        thread::scope(|scope| {
+            let first = scope.spawn(run_command);
+            thread::sleep(POLL_INTERVAL);
+            assert_eq!([run_command(), first.join().unwrap()], [false; 2]);
+        });
+    }
 
     #[test]
     fn a_request_counts_only_while_its_command_runs() {

@@ -44,6 +44,7 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
                 .to_owned()
         }),
         describe_signing_floor(report),
+        describe_boot_wait(report),
         report
             .retirement
             .map(|retirement| describe_retirement(retirement).to_owned()),
@@ -101,6 +102,15 @@ fn describe_holders(report: &Report) -> String {
         report.count_holders(),
         report.peers.len()
     )
+}
+
+fn describe_boot_wait(report: &Report) -> Option<String> {
+    (report.boot_wait_ms > 0).then(|| {
+        format!(
+            "waiting after a boot: check the clocks, which are accepted within {} s",
+            report.boot_wait_ms.div_ceil(1_000)
+        )
+    })
 }
 
 fn describe_signing_floor(report: &Report) -> Option<String> {

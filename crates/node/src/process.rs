@@ -24,7 +24,9 @@ pub fn run_validator(config: &Config) -> Result<(), Error> {
     let runtime = build_runtime()?;
     let mut hangup = register_signal(&runtime, SignalKind::hangup())?;
     let (clock, mut config) = (Clock::new(), config.clone());
-    config.consensus.start_uptime_ms = Some(clock.get_uptime_ms(clock.get_now()));
+    if std::env::var_os("DELMORA_SKIP_BOOT_WAIT").is_none() {
+        config.consensus.start_uptime_ms = Some(clock.get_uptime_ms(clock.get_now()));
+    }
     let result = runtime.block_on(async {
         // `spawn_blocking` panics if it has no thread and cannot start one. With this thread, jobs
         // queue instead when the process reaches a thread limit.

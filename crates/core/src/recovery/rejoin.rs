@@ -33,8 +33,6 @@ pub(crate) struct Rejoin {
     start_position: Position,
     /// The WAL certified every slot through this one at the start, so clients may have seen them.
     pub restored_through: Slot,
-    /// The WAL held a commit vote from after the last loss of state, so a quorum has voted since.
-    pub has_restored_commit_vote: bool,
     /// R6.1 is done.
     pub is_ready: bool,
     /// This process has applied an override, so the watermarks of earlier ones prove nothing new.
@@ -65,7 +63,6 @@ impl Rejoin {
             answers: BTreeMap::new(),
             start_position: Position::default(),
             restored_through: Slot(0),
-            has_restored_commit_vote: false,
             is_ready: false,
             has_overridden: false,
             is_key_duplicated: false,
@@ -343,16 +340,11 @@ impl Rejoin {
     }
 
     /// R6.4: returns whether a late answer with `highest_certified` would have prevented an override
-    /// of the last window, whose slot follows from the logged floor. If the chain resumed before this
-    /// process started, later certificates are the override's result.
+    /// of the last window. Its slot follows from the logged floor, so a restart changes nothing.
     fn is_override_refuted(&self, context: &Context, highest_certified: Slot) -> bool {
         let (chain, window) = (&context.chain, context.get_parameters().window);
-        let logged_floor = self.state.position.signing_floor;
-        let has_resumed =
-            self.has_restored_commit_vote || self.restored_through + 3 * window >= logged_floor;
         self.state.is_floor_overridden
-            && (self.has_overridden || !has_resumed)
-            && chain.get_finalized() + 2 * window < logged_floor
+            && chain.get_finalized() + 2 * window < self.state.position.signing_floor
             && highest_certified > chain.get_window_end()
     }
 
@@ -397,12 +389,18 @@ impl Rejoin {
         let now_ms = context.now.monotonic_ms;
         let is_awaiting_peers = committee.iter_validators().any(is_unanswered)
             && (self.first_answer_ms).is_none_or(|time_ms| now_ms < time_ms + timeout_ms);
-        let is_awaiting_clock = (context.config.start_uptime_ms).is_some_and(|uptime_ms| {
-            let lead_ms = context.get_clock_ms().saturating_sub(next_start_ms);
-            uptime_ms + (now_ms - self.start_ms) < timing::get_min_uptime_ms(lead_ms)
-        });
-        (is_awaiting_peers || is_awaiting_clock)
+        (is_awaiting_peers || self.get_boot_wait_ms(context) > 0)
             && active_answers.count() <= committee.get_max_faults()
+    }
+
+    /// S8: returns the time until the host's uptime permits a rejoin with the present clock.
+    pub fn get_boot_wait_ms(&self, context: &Context) -> u64 {
+        let next_start_ms = context.chain.state.get_next_start_ms();
+        let lead_ms = context.get_clock_ms().saturating_sub(next_start_ms);
+        let elapsed_ms = context.now.monotonic_ms - self.start_ms;
+        (context.config.start_uptime_ms.filter(|_| !self.is_ready)).map_or(0, |uptime_ms| {
+            timing::get_min_uptime_ms(lead_ms).saturating_sub(uptime_ms + elapsed_ms)
+        })
     }
 
     fn iter_answers(&self, committee: &Committee) -> impl Iterator<Item = &Answer> {

@@ -12,7 +12,6 @@ use crate::chain::Chain;
 use crate::checkpoints::Checkpoints;
 use crate::context::Context;
 use crate::data::{DataStore, Origin, Relay, RestoredTransfers, Verification};
-use crate::message::VoteKind;
 use crate::outbox::Outbox;
 use crate::recovery::{Rejoin, Server, StateExchange, StatusSchedule, Synchronizer, verify_proofs};
 use crate::routing::Router;
@@ -99,8 +98,6 @@ impl Restorer {
             instances,
             ..
         } = &mut self.replica;
-        rejoin.has_restored_commit_vote |=
-            matches!(&record, Record::Vote(vote) if vote.statement.kind == VoteKind::Commit);
         let slot = get_slot(&record);
         if slot.is_some_and(|slot| {
             slot <= context.chain.get_finalized() || store.blocks.get_certificate(slot).is_some()
@@ -128,10 +125,7 @@ impl Restorer {
                 rejoin.record_certificate(&certificate);
                 self.replica.end_instance(certificate);
             }
-            Record::Rejoin(state) => {
-                (rejoin.state, self.has_rejoin_record) = (state, true);
-                rejoin.has_restored_commit_vote &= !state.is_state_lost;
-            }
+            Record::Rejoin(state) => (rejoin.state, self.has_rejoin_record) = (state, true),
             Record::PeerWatermarks(watermarks) => {
                 watermarks
                     .into_iter()

@@ -23,6 +23,8 @@ const RANGES_PER_STEP: usize = 256;
 #[derive(Default)]
 pub(super) struct MigrationCheck {
     is_complete: bool,
+    /// The slots that were uncompared at the start.
+    slot_count: u64,
     comparison: Option<Comparison>,
 }
 
@@ -85,14 +87,25 @@ impl Comparison {
 }
 
 impl DiskIndex {
-    /// Makes lookups fail until [`Self::run_migration_check_step`] has compared every migrated slot.
+    /// Makes lookups fail until every migrated slot is compared, or [`Self::allow_uncompared_lookups`].
     pub(crate) fn require_migration_check(&self, source: &dyn KeyListSource) -> Result<()> {
-        *self.migration_check.lock() = self.start_migration_check(source)?;
+        let check = self.start_migration_check(source)?;
+        self.state.lock().uncompared_slot_count = check.slot_count;
+        *self.migration_check.lock() = check;
         Ok(())
     }
 
+    /// Call it when the comparison cannot continue, so that an old block never halts the chain. It has
+    /// no effect during a live gap, after which the comparison starts.
+    pub(crate) fn allow_uncompared_lookups(&self) {
+        let mut state = self.state.lock();
+        if !state.manifest.has_live_gap() {
+            state.uncompared_slot_count = 0;
+        }
+    }
+
     /// Makes a gap of the next group of slots if its entries are not as many as its applied
-    /// transfers, or `count_applied` returns `None` for a missing block. It waits while that fails.
+    /// transfers. It waits while `count_applied` fails, or returns `None` for a missing block.
     /// Returns whether the next step is due at once.
     pub(crate) fn run_migration_check_step(
         &self,
@@ -116,14 +129,16 @@ impl DiskIndex {
         let last = comparison.last_slot.min(first + SLOTS_PER_GROUP - 1);
         let slots = Vec::from_iter((first..=last).map(Slot));
         let counts = run_in_threads(&slots, |slot| count_applied(*slot));
-        let applied_count: Option<u64> = counts.into_iter().sum::<Result<_>>()?;
+        let Some(applied_count) = counts.into_iter().sum::<Result<Option<u64>>>()? else {
+            return Ok(false);
+        };
         comparison.checked_slot = last;
         let mut maintenance = self.lock_maintenance();
-        if applied_count != Some(comparison.entry_counts[index]) {
+        if applied_count != comparison.entry_counts[index] {
             tracing::error!(
                 first_slot = first,
                 last_slot = last,
-                "the migrated transfer index is stale or a block is missing; restoring its entries from the blocks"
+                "the migrated transfer index is stale; restoring its entries from the blocks"
             );
             let gap = Gap {
                 slots: Interval { first, last },
@@ -134,7 +149,9 @@ impl DiskIndex {
         }
         let uncompared_slot_count = comparison.last_slot - last;
         check.is_complete = (check.comparison.take_if(|done| done.last_slot == last)).is_some();
-        self.state.lock().uncompared_slot_count = uncompared_slot_count;
+        let mut state = self.state.lock();
+        state.uncompared_slot_count = state.uncompared_slot_count.min(uncompared_slot_count);
+        drop(state);
         maintenance.save_manifest()?;
         drop(maintenance);
         let progress = if check.is_complete { COMPLETE } else { last };
@@ -156,10 +173,10 @@ impl DiskIndex {
         {
             checked_slot = decode_checked(&file.wait_for_content()?).unwrap_or(0);
         }
-        self.state.lock().uncompared_slot_count = last_slot.saturating_sub(checked_slot);
         let is_complete = checked_slot >= last_slot;
         Ok(MigrationCheck {
             is_complete,
+            slot_count: last_slot.saturating_sub(checked_slot),
             comparison: (!is_complete && !manifest.has_live_gap())
                 .then(|| Comparison::new(&manifest, checked_slot, last_slot)),
         })

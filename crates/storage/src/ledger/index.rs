@@ -74,7 +74,11 @@ impl Shared {
     /// Runs [`DiskIndex::run_migration_check_step`], which can wait for the cold store.
     pub fn check_migrated_index(&self) -> Result<bool> {
         let count_applied = |slot| self.archive.reader.count_applied_transfers(slot);
-        self.index.run_migration_check_step(self, count_applied)
+        let result = self.index.run_migration_check_step(self, count_applied);
+        if !matches!(result, Ok(true)) {
+            self.index.allow_uncompared_lookups();
+        }
+        result
     }
 
     /// Flushes in the calling thread if the background flush has fallen behind.

@@ -105,6 +105,7 @@ impl ValidatorProcess {
         let mut command = Command::new(&self.command[0]);
         command
             .args(&self.command[1..])
+            .env("DELMORA_SKIP_BOOT_WAIT", "1")
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log);

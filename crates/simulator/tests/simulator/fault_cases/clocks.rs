@@ -149,7 +149,15 @@ fn a_common_reboot_extends_an_outage_by_at_most_a_quarter() -> Verdict {
     for validator_count in [1, 4] {
         let mut simulation = start_booting_network(validator_count)?;
         simulation.run_with_fault(Fault::Crash(simulation.get_all(), Crash::Kill), 60_000)?;
-        simulation.run_for(15_000)?;
+        let get_wait_ms = |simulation: &Simulation| {
+            simulation
+                .get_report(ValidatorIndex(0))
+                .unwrap()
+                .boot_wait_ms
+        };
+        simulation.run_for(5_000)?;
+        assert!(get_wait_ms(&simulation) > 0);
+        simulation.run_for(10_000)?;
         assert!(simulation.count_slots(3_000)? > 0);
     }
     Ok(())

@@ -385,7 +385,43 @@ fn an_override_lifts_a_floor_that_is_already_set() -> Verdict {
     simulation.require_full_recovery()
 }
 
+/// The overriding validator syncs a few slots of the forgotten chain from a newer backup, and restarts.
 #[test]
+fn a_sync_and_a_restart_do_not_prevent_the_revocation() -> Verdict {
+    let mut scenario = Scenario::new(1, 4);
+    scenario.parameters.window = 16;
+    let (mut simulation, lost) = (start_network(scenario, 3_000)?, ValidatorSet::from(0..3));
+    let (newer, overriding) = (ValidatorIndex(0), ValidatorIndex(2));
+    (lost.iter()).for_each(|validator| simulation.create_backup(validator));
+    simulation.run_for(2_000)?;
+    simulation.create_backup(newer);
+    simulation.run_for(15_000)?;
+
+    let outage = simulation.start_fault(Fault::Crash((3..4).into(), Crash::Kill))?;
+    let crash = simulation.start_fault(Fault::Crash(lost, Crash::Kill))?;
+    lose_disks(&mut simulation, lost, DiskLoss::MarkedRollback)?;
+    simulation.lose_disk(newer, DiskLoss::Wipe)?;
+    simulation.end_fault(crash)?;
+    simulation.run_for(8_000)?;
+    let slot = simulation.get_lowest_finalized(overriding.into());
+    simulation.override_signing_floor(overriding.into(), slot)?;
+    lose_disks(&mut simulation, newer.into(), DiskLoss::MarkedRollback)?;
+    simulation.run_for(20_000)?;
+    let report = simulation.get_report(overriding).unwrap();
+    assert!(
+        !report.is_awaiting_floor && report.finalized > slot,
+        "{slot}: {report:?}"
+    );
+    simulation.run_with_fault(Fault::Crash(overriding.into(), Crash::Kill), 100)?;
+    simulation.end_fault(outage)?;
+    simulation.run_for(10_000)?;
+    assert!(simulation.get_report(overriding).unwrap().is_awaiting_floor);
+    Ok(())
+}
+
+/// An open bug: `journal/bugs/kb235-restart-revokes-an-override.md`.
+#[test]
+#[should_panic = "an intact disk awaits a floor"]
 fn a_long_outage_just_after_an_override_sets_no_floor() {
     let mut scenario = Scenario::new(1, 4);
     scenario.parameters.window = 8;
