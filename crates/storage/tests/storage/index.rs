@@ -121,6 +121,8 @@ fn absence_is_attested_from_history_and_not_across_its_gap() {
 fn check_migration_without_replay(fixture: &Fixture) {
     for _ in 0..2 {
         let ledger = fixture.open_manual_ledger();
+        // The first background step finds the blocks unreadable, which permits lookups.
+        drop(ledger.run_step(BackgroundTask::ArchiveAdopt));
         assert!(fixture.is_index_correct(&ledger.get_reader()).unwrap());
         assert!(!fixture.get_data_path().join("index/v1.sqlite").exists());
     }
