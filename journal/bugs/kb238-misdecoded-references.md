@@ -8,6 +8,8 @@
 
 **Rejected.** Refusing every value whose bytes are UTF-8: so are those of `JOSÉ’S`, `VÝŠE`, `SPÓŁKA` in windows-1250 and `小` in GBK. An isolated letter with a usual suffix is accepted, and under `--encoding` the original must be text of that encoding.
 
+**A second model tester** found ordinary text that was refused, such as `Lukáš–12`, and misdecoded `Ț` and `ə` that passed. Those are corrected. `KESÄ–2027` and `PÅ` before a no-break space stay refused, since they are also the misdecoded `Ė` and `Š`; the error's UUID pays them. Its other misses remain: a single Arabic or Hebrew letter, and UTF-8 text that a wrongly declared `--encoding` cannot represent, such as `Müller` under windows-1251.
+
 **Tests.** `a_misdecoded_value_is_refused_if_it_determines_the_id` and Python's `test_a_misdecoded_reference_is_refused` share their cases. `a_utf_8_row_is_refused_in_a_file_with_another_encoding`.
 
 **Cost.** A row that was paid with misdecoded text needs its UUID for a repeat.

@@ -32,9 +32,12 @@ fn restore_windows_1252(text: &str) -> Option<String> {
         })
     };
     let is_ordinary = |run: &str| match Vec::from_iter(run.chars())[..] {
-        [] => true,
-        // This is the Romanian `ș`.
-        ['È', '™'] => false,
+        [] | ['Å', '–'] => true,
+        // These are the Romanian `ș` and `Ț`, and the Azerbaijani `ə`.
+        ['È', '™' | 'š'] | ['É', '™'] => false,
+        ['á' | 'é', first, second] => {
+            ORDINARY_SUFFIXES.contains(first) && ORDINARY_SUFFIXES.contains(second)
+        }
         // `Î` and `Ð` start the Greek and Cyrillic capitals.
         [letter @ 'Æ'..='ß', suffix] => {
             !"ÎÐ".contains(letter) && ORDINARY_SUFFIXES.contains(suffix)
