@@ -146,8 +146,11 @@ impl<'a> BatchRecord<'a> {
     /// this record. That version has no statements, so only the record can show the batch's other rows.
     pub fn check_version_1_rows(&self, paid_rows: &[&Row]) -> Result<()> {
         let unrecorded = paid_rows.iter().filter(|row| {
-            (self.dates.get(&row.get_key().id))
-                .is_none_or(|date| *date == RecordedDate::Exactly(UNRECORDED_DATE_MS))
+            // Release 0.2.0 also recorded rows that it found paid.
+            matches!(
+                self.dates.get(&row.get_key().id),
+                None | Some(RecordedDate::Exactly(UNRECORDED_DATE_MS) | RecordedDate::AtMost(_))
+            )
         });
         if let Some(line) = unrecorded.map(|row| row.line).min() {
             bail!(InvalidInput(format!(
@@ -243,6 +246,12 @@ mod tests {
             let record = BatchRecord::open(&network, batch_id, &file.rows)
                 .await
                 .unwrap();
+            let extension = record.check_version_1_rows(&Vec::from_iter(&file.rows));
+            assert_eq!(
+                extension.is_ok(),
+                batch_id == "bonus",
+                "batch_id: {batch_id}"
+            );
             Vec::from_iter(
                 file.rows
                     .iter()
