@@ -6,6 +6,7 @@
 
 **Fix.** A file without a final newline is refused if its last value is an amount without the currency's decimals while all other amounts have them, or a date such as `2027-01-1` (`input/truncation.rs`).
 A cut id paid the row under another id, and a cut account paid another account. So a last value is refused too if it starts like a UUID or an IBAN and is none, while those of all other rows are.
+A model tester showed that this missed UUIDs without hyphens, in braces or as URNs, and IBANs that were cut to one to three characters, which it now covers. An empty last account still passes, because a complete row may omit it.
 `compute_expiry_ms` of the libraries refuses a date in the future.
 
 **Rejected.** Requiring the final newline: editors and spreadsheets save complete files without one.

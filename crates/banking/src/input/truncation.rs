@@ -37,7 +37,7 @@ impl TruncationDetector {
             Column::DebtorAccount | Column::CreditorAccount => {
                 let remainder = compute_iban_remainder(value);
                 self.detect_outlier(remainder == Some(1) && value.len() >= MIN_IBAN_LENGTH)
-                    && remainder.is_some()
+                    && is_iban_prefix(value)
             }
             Column::Date => value.split(['-', '/', '.']).map(str::len).eq([4, 2, 1]),
             _ => false,
@@ -54,8 +54,21 @@ impl TruncationDetector {
 }
 
 fn is_uuid_prefix(text: &str) -> bool {
-    (Uuid::nil().to_string().get(text.len()..))
-        .is_some_and(|suffix| Uuid::try_parse(&format!("{text}{suffix}")).is_ok())
+    let nil = Uuid::nil();
+    let forms = [
+        nil.to_string(),
+        nil.simple().to_string(),
+        nil.braced().to_string(),
+        nil.urn().to_string(),
+    ];
+    (forms.iter().filter_map(|form| form.get(text.len()..)))
+        .any(|suffix| Uuid::try_parse(&format!("{text}{suffix}")).is_ok())
+}
+
+/// An empty `text` is none, because a complete row may omit its account.
+fn is_iban_prefix(text: &str) -> bool {
+    let suffix = "AA00".get(text.len()..).unwrap_or_default();
+    !text.is_empty() && compute_iban_remainder(&format!("{text}{suffix}")).is_some()
 }
 
 /// Returns the remainder modulo 97, which is 1 for a valid IBAN, or `None` if `text` has another form.

@@ -124,6 +124,21 @@ fn a_cut_in_the_last_uuid_or_iban_is_refused_if_the_other_rows_have_whole_ones()
             "a3b19c70-2e4d-4f58-8b06-c91d7e5a3f42",
         ),
         (
+            "remittance,id",
+            "5f0c1a527d3b4c1e9a640b8d2f7e6c11",
+            "a3b19c702e4d4f588b06c91d7e5a3f42",
+        ),
+        (
+            "remittance,id",
+            "{5F0C1A52-7D3B-4C1E-9A64-0B8D2F7E6C11}",
+            "{A3B19C70-2E4D-4F58-8B06-C91D7E5A3F42}",
+        ),
+        (
+            "remittance,id",
+            "urn:uuid:5f0c1a52-7d3b-4c1e-9a64-0b8d2f7e6c11",
+            "urn:uuid:a3b19c70-2e4d-4f58-8b06-c91d7e5a3f42",
+        ),
+        (
             "id,creditor_account",
             "DE02120300000000202051",
             "FR76 3000 6000 0112 3456 7890 189",
@@ -132,7 +147,7 @@ fn a_cut_in_the_last_uuid_or_iban_is_refused_if_the_other_rows_have_whole_ones()
         let format_file = |first: &str, last: &str| {
             format!("creditor_member,currency,amount,{names}\n1,EUR,5,A,{first}\n1,EUR,5,B,{last}")
         };
-        for length in 4..last.len() {
+        for length in 1..last.len() {
             assert_refused(&format_file(first, &last[..length]), "may be truncated");
         }
         let prefix = &last[..14];
