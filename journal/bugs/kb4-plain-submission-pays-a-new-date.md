@@ -46,7 +46,12 @@ Tests: `a_uuid_v4_is_not_paid_again_under_a_new_date`, `a_post_dated_uuid_v7_is_
 
 With a silent first mock validator, Rust refused a paid id after 7.1 s, and one among 100 after 9.1 s.
 
-**What remains.** Beyond the budget or its 10 s, such an id is paid again: `a_uuid_v4_beyond_the_search_budget_is_not_paid_again` is expected to fail.
+A model tester found two faults in that search:
+
+- Retries of a refused id exhausted the budget, and were then paid. Both clients now keep each key with a found use in memory, and always check it: `retries_of_a_refused_uuid_are_refused_beyond_the_search_budget`, and the end of Python's test above. Refunding the budget was rejected, because other ids can still exhaust it.
+- With hung cold stores, the 10 s outlasted a validity of 8 s. The search now takes at most a quarter of the remaining validity: `a_uuid_search_ends_before_the_deadline_of_each_transfer` and `test_a_uuid_search_takes_a_quarter_of_the_validity`. Python sends a call's transfers together, so the shortest validity limits the search for all.
+
+**What remains.** Beyond the budget or its timeout, such an id is paid again: `a_uuid_v4_beyond_the_search_budget_is_not_paid_again` is expected to fail.
 A stored random id and a new one have the same distribution, so a client without state distinguishes them only by a read of history for each. The main job has 100 times more ids than those reads admit.
 
 **Cost.** On a chain that is older than one window, a transfer with a reference waits for one more round of requests, and for 2 to 12 s more if the first validator hangs. Any other hung one adds 2 s once a minute (KB13). On an idle devnet of 41 windows, Python's calls with 1 and 1,000 transfers ended within one slot of 250 ms with and without it, in three runs each.

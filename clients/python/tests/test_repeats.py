@@ -207,6 +207,10 @@ def test_a_uuid_v4_or_a_post_dated_uuid_v7_is_not_paid_again(short_window_devnet
             *refused, unused = submit_ids([*ids, uuid4()])
             assert ({result.status for result in refused}, unused.status) == ({Status.INDETERMINATE}, Status.FINALIZED)
             assert [result.other_use[0].id for result in refused] == ids
+        # Retries need no budget. The sample had only the first of these ids.
+        monkeypatch.setattr(SearchBudget, "admit_ids", lambda *_: 0)
+        for id in random_ids[:2]:
+            assert submit_ids([id])[0].status == Status.INDETERMINATE
 
 
 def test_a_submission_searches_each_reference_and_other_uuids_within_the_budget(devnet, monkeypatch):
@@ -243,6 +247,21 @@ def test_a_uuid_is_sent_without_an_answer_about_earlier_windows(devnet, monkeypa
     reader, is_sent = replace(create_reader(devnet.genesis, look_up_claims), timeout_s=0.1), threading.Event()
     assert find_refusals(reader, [devnet.sign_transfer(id=uuid4(), expires_at_ms=get_time_ms() + 600_000)]) == {}
     is_sent.set()
+
+
+@pytest.mark.parametrize(
+    ("validities_ms", "expected_timeout_s"), [([600_000], 10), ([600_000, 8000], 2), ([600_000, -1], 10)]
+)
+def test_a_uuid_search_takes_a_quarter_of_the_validity(devnet, monkeypatch, validities_ms, expected_timeout_s):
+    now_ms, timeouts_s = get_time_ms(), []
+    thread = SimpleNamespace(start=lambda: None, join=timeouts_s.append)
+    monkeypatch.setattr(devnet.genesis, "genesis_time_ms", 1)
+    monkeypatch.setattr("delmora.uuid_search.search_budget", SearchBudget())
+    monkeypatch.setattr("delmora.uuid_search.threading", SimpleNamespace(Thread=lambda **_: thread))
+    monkeypatch.setattr("delmora.submission_check.get_time_ms", lambda: now_ms)
+    transfers = [devnet.sign_transfer(id=uuid4(), expires_at_ms=now_ms + validity_ms) for validity_ms in validities_ms]
+    assert find_refusals(create_reader(devnet.genesis, lambda _: []), transfers) == {}
+    assert timeouts_s == [expected_timeout_s]
 
 
 def test_a_search_that_starts_in_a_halt_ends_in_a_receipt(devnet, monkeypatch):

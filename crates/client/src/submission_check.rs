@@ -1,13 +1,13 @@
 //! Withholds a submitted transfer until its id is known to have no use that the ledger has forgotten.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use delmora_types::Parameters;
 use delmora_types::api::{EvidenceVerifier, MAX_KEYS_PER_LOOKUP};
 use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{Parameters, TransferKey};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep};
@@ -29,6 +29,8 @@ pub(crate) struct CheckQueues {
     checks: UnboundedSender<Entry>,
     uuid_searches: UnboundedSender<Entry>,
     budget: Mutex<SearchBudget>,
+    /// The UUIDs of which a search found a use. Their retries are checked without the budget.
+    used_keys: Arc<Mutex<HashSet<TransferKey>>>,
 }
 
 impl CheckQueues {
@@ -45,9 +47,11 @@ impl CheckQueues {
             submissions.clone(),
         ));
         let (uuid_searches, receiver) = unbounded_channel();
+        let used_keys = Arc::default();
         tokio::spawn(run_uuid_searches(
             pool.clone(),
             submit_timeout,
+            Arc::clone(&used_keys),
             receiver,
             checks.clone(),
             submissions.clone(),
@@ -57,6 +61,7 @@ impl CheckQueues {
             checks,
             uuid_searches,
             budget: Mutex::new(SearchBudget { refilled_at }),
+            used_keys,
         })
     }
 
@@ -66,7 +71,8 @@ impl CheckQueues {
         key: LookupKey,
         parameters: &Parameters,
     ) -> Option<&UnboundedSender<Entry>> {
-        let queue = if !may_be_new_uuid(key, parameters) {
+        let queue = if !may_be_new_uuid(key, parameters) || self.used_keys.lock().contains(&key.key)
+        {
             &self.checks
         } else if !is_generated_id(&key.key.id) && self.budget.lock().admit_id(Instant::now()) {
             &self.uuid_searches

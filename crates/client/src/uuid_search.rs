@@ -2,14 +2,16 @@
 //! those (`journal/bugs/kb4-plain-submission-pays-a-new-date.md`).
 
 use std::collections::HashSet;
+use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use delmora_types::Parameters;
 use delmora_types::api::EvidenceVerifier;
+use delmora_types::clock::get_unix_time_ms;
+use delmora_types::{Parameters, TransferKey};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 use uuid::{Uuid, Version};
 
 use crate::LookupKey;
@@ -66,28 +68,73 @@ impl SearchBudget {
     }
 }
 
-/// Passes each entry of `receiver` to `checks` if a use of its id is soon proved, and otherwise to
-/// `submissions`. So missing history stops no payment.
+/// Returns when `entry` stops waiting for its search, which takes at most a quarter of its remaining validity.
+fn compute_search_deadline(
+    entry: &Entry,
+    submit_timeout: Duration,
+    parameters: &Parameters,
+) -> Instant {
+    let deadline = entry.submitted_at + OLD_SEARCH_TIMEOUT.min(submit_timeout / 2);
+    (entry.transfer.as_ref())
+        .get_deadline_ms(parameters.get_deduplication_window_ms())
+        .and_then(|deadline_ms| deadline_ms.checked_sub(get_unix_time_ms()))
+        .and_then(|validity_ms| Instant::now().checked_add(Duration::from_millis(validity_ms / 4)))
+        .map_or(deadline, |limit| limit.min(deadline))
+}
+
+/// Passes each entry of `receiver` to `checks` and adds it to `used_keys` if a use of its id is soon proved,
+/// and otherwise passes it to `submissions`. So missing history stops no payment.
 pub(crate) async fn run_uuid_searches(
     pool: Arc<Pool>,
     submit_timeout: Duration,
+    used_keys: Arc<Mutex<HashSet<TransferKey>>>,
     mut receiver: UnboundedReceiver<Entry>,
     checks: UnboundedSender<Entry>,
     submissions: UnboundedSender<Entry>,
 ) {
-    let mut entries = Vec::new();
-    while receiver.recv_many(&mut entries, usize::MAX).await > 0 {
+    let add_deadline = |entry: Entry| {
         let parameters = pool.verifier.get_parameters();
-        let build_id = |entry: &Entry| build_id_windows((&entry.transfer).into(), &parameters);
-        let ids = entries.iter().map(build_id).enumerate().collect();
-        let mut has_use = vec![false; entries.len()];
+        (
+            compute_search_deadline(&entry, submit_timeout, &parameters),
+            entry,
+        )
+    };
+    let forward_entry = |(_, entry): (Instant, Entry)| {
+        let key = LookupKey::from(&entry.transfer).key;
+        let has_use = used_keys.lock().contains(&key);
+        entry.send_to(if has_use { &checks } else { &submissions });
+    };
+    let mut queued = Vec::new();
+    loop {
+        if queued.is_empty() {
+            let Some(entry) = receiver.recv().await else {
+                return;
+            };
+            queued.push(add_deadline(entry));
+        }
+        queued.extend(std::iter::from_fn(|| receiver.try_recv().ok()).map(add_deadline));
+        let mut searched = std::mem::take(&mut queued);
+        let keys =
+            Vec::from_iter((searched.iter()).map(|(_, entry)| LookupKey::from(&entry.transfer)));
+        let parameters = pool.verifier.get_parameters();
+        let build_id = |key: &LookupKey| build_id_windows(*key, &parameters);
+        let ids = keys.iter().map(build_id).enumerate().collect();
         let search = visit_windows(&pool, ids, Duration::ZERO, |index, _, probe| {
-            has_use[index] |= !probe.uses.is_empty();
+            if !probe.uses.is_empty() {
+                used_keys.lock().insert(keys[index].key);
+            }
         });
-        let deadline = entries[0].submitted_at + OLD_SEARCH_TIMEOUT.min(submit_timeout / 2);
-        let _ = timeout_at(deadline, search).await;
-        for (entry, has_use) in entries.drain(..).zip(has_use) {
-            entry.send_to(if has_use { &checks } else { &submissions });
+        let mut search = pin!(search);
+        while let Some(&(first_deadline, _)) = searched.first() {
+            let deadlines = searched.iter().chain(&queued).map(|item| item.0);
+            let next_deadline = deadlines.fold(first_deadline, Instant::min);
+            tokio::select! {
+                _ = &mut search => searched.drain(..).for_each(forward_entry),
+                Some(entry) = receiver.recv() => queued.push(add_deadline(entry)),
+                () = sleep_until(next_deadline) => for entries in [&mut searched, &mut queued] {
+                    entries.extract_if(.., |item| item.0 <= next_deadline).for_each(forward_entry);
+                },
+            }
         }
     }
 }

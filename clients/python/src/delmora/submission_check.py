@@ -1,5 +1,6 @@
 """Withholds a submitted transfer unless its id is known to have no use that the ledger has forgotten."""
 
+import math
 import time
 
 from . import uuid_search
@@ -38,8 +39,15 @@ def list_probes(
     return all_findings, probes
 
 
+def compute_validity_s(genesis: Genesis, transfers: list[SignedTransfer]) -> float:
+    """Return the time until the first deadline of `transfers` that has not passed."""
+    now_ms = get_time_ms()
+    validities_ms = ((transfer.get_deadline_ms(genesis) or 0) - now_ms for transfer in transfers)
+    return min((validity_ms / 1000 for validity_ms in validities_ms if validity_ms >= 0), default=math.inf)
+
+
 def select_searched_indices(reader: ChainReader, transfers: list[SignedTransfer]) -> list[int]:
-    """UUIDs that may be new are selected only if one in an evenly spaced sample of them has a forgotten use."""
+    """UUIDs that may be new are selected only if an evenly spaced sample or an earlier call finds a use of one."""
     indices, uuid_indices = [], []
     for index, transfer in enumerate(transfers):
         if not may_be_new_uuid(reader.genesis, transfer):
@@ -49,7 +57,10 @@ def select_searched_indices(reader: ChainReader, transfers: list[SignedTransfer]
     count = uuid_search.search_budget.admit_ids(len(uuid_indices), time.monotonic())
     sample = [uuid_indices[position * len(uuid_indices) // count] for position in range(count)]
     _, probes = list_probes(reader.genesis, transfers, sample)
-    return indices + uuid_indices if uuid_search.has_forgotten_use(reader, probes) else indices
+    if probes:
+        uuid_search.search_forgotten_uses(reader, probes, compute_validity_s(reader.genesis, transfers))
+    has_use = any(transfers[index].get_key() in uuid_search.used_keys for index in uuid_indices)
+    return indices + uuid_indices if has_use else indices
 
 
 def find_refusals(reader: ChainReader, transfers: list[SignedTransfer]) -> dict[int, Result]:
@@ -57,6 +68,9 @@ def find_refusals(reader: ChainReader, transfers: list[SignedTransfer]) -> dict[
     all_findings, probes = list_probes(reader.genesis, transfers, select_searched_indices(reader, transfers))
     probe_windows(reader, probes, reader.timeout_s)
     open_findings = [findings for findings in all_findings.values() if findings.build_refusal()]
+    uuid_search.record_forgotten_uses(
+        findings for index, findings in all_findings.items() if may_be_new_uuid(reader.genesis, transfers[index])
+    )
     lookups = reader.look_up_claims([findings.claims[0] for findings in open_findings])
     for findings, lookup in zip(open_findings, lookups, strict=True):
         findings.add_body_lookup(0, lookup)

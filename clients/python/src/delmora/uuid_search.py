@@ -2,11 +2,13 @@
 
 import math
 import threading
+from collections.abc import Iterable
 from contextlib import suppress
 
 from .findings import Findings
 from .id_check import OLD_SEARCH_TIMEOUT_S, ChainReader, probe_windows
 from .pool import UnavailableError
+from .verdict import KEY_BYTES
 
 # A process searches this many ids at once, and then each id while they are ID_INTERVAL_S apart.
 MAX_BURST_ID_COUNT = 100
@@ -30,18 +32,25 @@ class SearchBudget:
 
 # It is shared, because a program may create a client for each call.
 search_budget = SearchBudget()
+# The keys of UUIDs of which a search found a forgotten use. Their retries are searched without the budget.
+used_keys = set[bytes]()
 
 
-def has_forgotten_use(reader: ChainReader, probes: list[tuple[Findings, int]]) -> bool:
-    """Return whether `probes` soon prove a use that the ledger has forgotten. Missing history stops no payment."""
+def record_forgotten_uses(all_findings: Iterable[Findings]) -> None:
+    for findings in all_findings:
+        if findings.evidence.uses and findings.evidence.is_body_open(findings.evidence.own):
+            used_keys.add(findings.claims[0][:KEY_BYTES])
+
+
+def search_forgotten_uses(reader: ChainReader, probes: list[tuple[Findings, int]], validity_s: float) -> None:
+    """Record the uses that `probes` prove within a quarter of `validity_s`. Missing history stops no payment."""
 
     def send_probes() -> None:
         # httpx raises RuntimeError once the client is closed.
         with suppress(UnavailableError, RuntimeError):
             probe_windows(reader, probes, 0)
 
-    if probes:
-        thread = threading.Thread(target=send_probes, daemon=True)
-        thread.start()
-        thread.join(min(OLD_SEARCH_TIMEOUT_S, reader.timeout_s / 2))
-    return any(item.evidence.uses and item.evidence.is_body_open(item.evidence.own) for item, _ in probes)
+    thread = threading.Thread(target=send_probes, daemon=True)
+    thread.start()
+    thread.join(min(OLD_SEARCH_TIMEOUT_S, reader.timeout_s / 2, validity_s / 4))
+    record_forgotten_uses(findings for findings, _ in probes)

@@ -10,11 +10,15 @@ use super::*;
 
 /// Returns a network, a body that it paid 2.5 windows ago, and the expiry for the current date.
 async fn start_network_with_old_payment() -> (MockNetwork, TransferBody, u64) {
+    start_network_with_paid_id([1; 16]).await
+}
+
+async fn start_network_with_paid_id(id: [u8; 16]) -> (MockNetwork, TransferBody, u64) {
     let (now_ms, parameters) = (get_unix_time_ms(), Parameters::new(0));
     let age_ms = parameters.get_deduplication_window_ms() * 5 / 2;
     let network = MockNetwork::start_in_past(4, age_ms).await;
     let paid = TransferBody {
-        id: [1; 16],
+        id,
         expires_at_ms: compute_expiry_ms(now_ms - age_ms, &parameters).unwrap(),
         ..build_body()
     };
@@ -337,6 +341,24 @@ async fn a_uuid_v4_is_not_paid_again_under_a_new_date() {
     }
 }
 
+#[tokio::test]
+async fn retries_of_a_refused_uuid_are_refused_beyond_the_search_budget() {
+    let id = build_uuid_v4(1).into_bytes();
+    let (network, mut body, expires_at_ms) = start_network_with_paid_id(id).await;
+    body.expires_at_ms = expires_at_ms;
+    let (client, transfer) = (start_client(&network), sign_body(&network, &body));
+    for attempt_count in [1, 200] {
+        let attempts = (0..attempt_count).map(|_| client.submit_transfer(transfer.clone()));
+        for attempt in Vec::from_iter(attempts) {
+            let result = attempt.await;
+            assert!(
+                matches!(result, Err(Error::Indeterminate { .. })),
+                "{result:?}"
+            );
+        }
+    }
+}
+
 /// A limit: `journal/bugs/kb4-plain-submission-pays-a-new-date.md`.
 #[tokio::test]
 #[should_panic = "the id is paid again"]
@@ -374,6 +396,25 @@ async fn each_withheld_transfer_ends_at_its_own_timeout() {
         measure_duration_s(9)
     );
     assert_eq!(durations_s, (10, 10, 10));
+}
+
+#[tokio::test]
+async fn a_uuid_search_ends_before_the_deadline_of_each_transfer() {
+    let (network, paid, expires_at_ms) = start_network_with_old_payment().await;
+    (0..4).for_each(|index| network.set_behavior(index, Behavior::SlowLookups(0)));
+    let client = start_client(&network);
+    let submit_uuid = |byte, expires_at_ms| {
+        let body = TransferBody {
+            id: build_uuid_v4(byte).into_bytes(),
+            expires_at_ms,
+            ..paid.clone()
+        };
+        client.submit_transfer(sign_body(&network, &body))
+    };
+    let _searched = submit_uuid(1, expires_at_ms);
+    // The next transfer is queued behind that search, whose timeout is 10 s.
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    expect_finality(submit_uuid(2, get_unix_time_ms() + 9_000).await);
 }
 
 #[tokio::test]
