@@ -482,8 +482,8 @@ fn check_candidate<'a>(
         Some(deadline_ms) if deadline_ms <= now_ms + window_ms => return Ok(checked),
         Some(deadline_ms) => format!(
             "invalid expires_at_ms: the deadline {deadline_ms} is more than \
-             deduplication_window_ms = {window_ms} ahead; sign an earlier one with the same id, \
-             or submit this transfer from {} on",
+             deduplication_window_ms = {window_ms} ahead; submit it from {} on, or sign an earlier \
+             one with the same id only if nobody will resubmit this transfer: both could be paid",
             deadline_ms - window_ms
         ),
         None => format!(

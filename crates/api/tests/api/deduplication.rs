@@ -110,7 +110,7 @@ async fn a_missing_or_distant_deadline_is_rejected_unless_the_id_took_effect() {
     let distant = sign_payment(&fixture, 1, 100, get_unix_time_ms() + 2 * WINDOW_MS);
     for (transfer, advice) in [
         (&undated, "set expires_at_ms"),
-        (&distant, "sign an earlier one"),
+        (&distant, "same id only if nobody will resubmit"),
     ] {
         let result = submit_verified(&fixture, transfer).await;
         assert_eq!(result.status, Rejected);

@@ -190,6 +190,92 @@ fn version_1_switches_in_the_slot_of_its_change_and_keeps_its_ids() {
     );
 }
 
+/// KB291, open: `journal/bugs/kb237-pending-across-the-switch.md`.
+#[test]
+#[should_panic = "both bodies of the id are applied"]
+fn a_version_1_body_with_a_distant_expiry_is_not_applied_after_its_replacement() {
+    let build_batch = |lifetime_ms| {
+        let body = TransferBody {
+            expires_at_ms: GENESIS_TIME_MS + lifetime_ms,
+            ..build_body(1)
+        };
+        Batch::from_transfers(&[body.with_signature(Signature([0; 64])).unwrap()]).unwrap()
+    };
+    let (original, replacement) = (build_batch(5_000), build_batch(1_000));
+    let version_1_block = Chain::new(4, None).append_block(vec![original.clone()]);
+    assert_eq!(version_1_block.outcomes, [Outcome::Applied]);
+
+    let mut chain = Chain::new(4, None);
+    let upgrade = chain.approve_change(vec![Operation::SetProtocolVersion {
+        protocol_version: 2,
+        deduplication_window_ms: Some(1_000),
+    }]);
+    chain.append_block(vec![upgrade.to_batch()]);
+    let finalized = chain.append_block(vec![original.clone(), replacement]);
+    assert_eq!(finalized.outcomes[1], Outcome::Applied);
+    while chain.ledger.state.get_next_start_ms() < GENESIS_TIME_MS + 4_000 {
+        chain.append_block(Vec::new());
+    }
+    assert_ne!(
+        chain.append_block(vec![original]).outcomes,
+        [Outcome::Applied],
+        "both bodies of the id are applied"
+    );
+}
+
+/// Appends a block. Returns whether its chain hash commits to the leaders that the rule of the
+/// genesis version draws.
+fn append_and_check_leaders(chain: &mut Chain, batches: Vec<Batch>) -> bool {
+    let mut expected_leaders = chain.ledger.state.get_leaders().clone();
+    let start_ms = chain.ledger.state.get_next_start_ms();
+    let finalized = chain.append_block(batches);
+    let (genesis, header) = (&chain.network.genesis, finalized.block.get_header());
+    expected_leaders.append_block(genesis, header, start_ms);
+
+    let mut snapshot = borsh::to_vec(&chain.ledger.state.to_snapshot()).unwrap();
+    let leader_bytes = borsh::to_vec(chain.ledger.state.get_leaders()).unwrap();
+    let offset = (snapshot.windows(leader_bytes.len()))
+        .position(|bytes| bytes == leader_bytes)
+        .unwrap();
+    snapshot.splice(
+        offset..offset + leader_bytes.len(),
+        borsh::to_vec(&expected_leaders).unwrap(),
+    );
+    ChainState::from_snapshot(genesis, borsh::from_slice(&snapshot).unwrap())
+        .unwrap()
+        .check_commitment(header, &finalized.get_commitment().unwrap())
+        .is_ok()
+}
+
+/// KB295, open: release 0.2.0 executes every slot of version 2 with that version's leader rule.
+/// See `journal/bugs/kb285-old-release-diverges-at-the-switch.md`.
+#[test]
+#[should_panic = "a chain hash of version 2 depends on the leader rule of version 3"]
+fn a_chain_hash_of_version_2_is_independent_of_the_leader_rule_of_version_3() {
+    let locations = ["a", "b", "c", "d", "a", "b", "c"].map(|region| (region, "host:1"));
+    let network = dealer::deal_network(1, Parameters::new(GENESIS_TIME_MS), &locations, 2);
+    let mut chain = Chain::from_network(network.unwrap().with_protocol_version(2).unwrap());
+    assert!((0..8).all(|_| append_and_check_leaders(&mut chain, Vec::new())));
+    let switch = chain.approve_change(vec![Operation::SetProtocolVersion {
+        protocol_version: 3,
+        deduplication_window_ms: None,
+    }]);
+    let mut batches = vec![switch.to_batch()];
+    while chain
+        .ledger
+        .state
+        .get_configuration()
+        .get_protocol_version()
+        == 2
+    {
+        assert!(
+            append_and_check_leaders(&mut chain, std::mem::take(&mut batches)),
+            "a chain hash of version 2 depends on the leader rule of version 3"
+        );
+        assert_eq!(chain.get_governance().get_change_count(), 1);
+    }
+}
+
 fn build_suspension_change(number: u64, expires_at_ms: Option<u64>) -> Change {
     Change {
         number,
