@@ -44,6 +44,7 @@ pub(crate) fn get_unready_reason(state: &SharedState) -> Option<String> {
                 .to_owned()
         }),
         describe_signing_floor(report),
+        describe_boot_wait(report),
         report
             .retirement
             .map(|retirement| describe_retirement(retirement).to_owned()),
@@ -69,10 +70,11 @@ pub(crate) fn get_liveness_failure(state: &SharedState) -> Option<String> {
     (!reasons.is_empty()).then(|| reasons.join("; "))
 }
 
-/// Returns whether a write fails, or votes wait for a hung WAL.
+/// Returns whether a write fails, votes wait for a hung WAL, or appends wait for an uncompared index.
 pub(crate) fn is_disk_failing(state: &SharedState) -> bool {
     state.get_disk_failure().is_some()
         || state.wal_health.get_operation_duration() > HUNG_DISK_THRESHOLD
+        || state.reader.get_index_statistics().uncompared_slot_count > 0
 }
 
 /// Names the store whose operation neither succeeds nor fails.
@@ -100,6 +102,15 @@ fn describe_holders(report: &Report) -> String {
         report.count_holders(),
         report.peers.len()
     )
+}
+
+fn describe_boot_wait(report: &Report) -> Option<String> {
+    (report.boot_wait_ms > 0).then(|| {
+        format!(
+            "waiting after a boot: check the clocks, which are accepted within {} s",
+            report.boot_wait_ms.div_ceil(1_000)
+        )
+    })
 }
 
 fn describe_signing_floor(report: &Report) -> Option<String> {
