@@ -8,6 +8,7 @@
 
 - An origin drops a body whose validity starts over half a window ahead. One that it keeps is valid while the ledger still knows a repeat's id. The API forgets such entries at the switch and at a start, so that a later resubmission reaches the origin.
 - Anyone who has the signed bytes can still submit them. So an unpaid row with such an expiry and a date before the switch is `indeterminate` until that expiry: it is neither signed again nor called expired. A renewal in the last window signs the first body.
+- A model tester repeated kept bodies under a date after the switch, and then stopped their origin for a window: 13,882 of 14,000 ids were paid twice. So such a row is also `indeterminate` under a later date, if it expires within two windows after the switch: `a_date_after_the_switch_is_not_payable_while_an_origin_may_keep_the_stated_expiry`.
 
 **Rejected.** Never replacing a distant expiry on an upgraded network: new files with such a column could not be paid.
 
@@ -15,4 +16,4 @@
 
 **Cost.** Such a row blocks its file, and waits until one window before its expiry.
 
-**Remains (KB291).** A second body can still be signed: by a library or an earlier release, under a date after the switch, or before the switch, if it is then pending too. If someone resubmits the first body in its last window, both are paid. Nothing in a body shows when it was signed, so the ledger cannot tell it from a permitted reuse of the id.
+**Remains (KB291).** A second body can still be signed: by a library or an earlier release, under a date after the switch if it expires over two windows after it, or before the switch, if it is then pending too. If someone resubmits the first body in its last window, both are paid. Nothing in a body shows when it was signed, so the ledger cannot tell it from a permitted reuse of the id.

@@ -369,11 +369,11 @@ impl Client {
         .await?;
 
         // The first change of a network of protocol version 1 is its switch.
-        let switch_deadline_ms = (pool.verifier.list_proofs(0).first())
-            .map(|proof| crate::compute_dated_deadline_ms(proof.header.timestamp_ms, &parameters));
+        let switch_ms =
+            (pool.verifier.list_proofs(0).first()).map(|proof| proof.header.timestamp_ms);
         let (mut queries, mut positions) = (Vec::new(), Vec::new());
         for (position, (index, findings)) in open_payments.iter_mut().enumerate() {
-            findings.add_version_1_body(switch_deadline_ms, tip_ms.unwrap_or(now_ms));
+            findings.add_version_1_body(switch_ms, tip_ms.unwrap_or(now_ms), &parameters);
             let (payment, evidence) = (&payments[*index], &mut findings.evidence);
             evidence.has_undecided_body |= payment.searched_expiries_ms.iter().any(|time_ms| {
                 let (deadline_ms, state) = (Some(*time_ms), BodyState::Unknown);

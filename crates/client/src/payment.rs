@@ -245,16 +245,27 @@ impl Findings {
         self.add_uses(probe.uses, parameters, has_same_content);
     }
 
-    /// Keeps the payment open while a body with its stated expiry can take effect, if its first deadline
-    /// is at most `switch_deadline_ms`: protocol version 1 may have admitted that body.
-    pub fn add_version_1_body(&mut self, switch_deadline_ms: Option<u64>, now_ms: u64) {
+    /// Keeps the payment open while a body with its stated expiry can take effect, if protocol version 1
+    /// may have admitted that body: its first date precedes `switch_ms`, or its origin may have kept it.
+    pub fn add_version_1_body(
+        &mut self,
+        switch_ms: Option<u64>,
+        now_ms: u64,
+        parameters: &Parameters,
+    ) {
+        let switch_deadline_ms =
+            switch_ms.map(|time_ms| crate::compute_dated_deadline_ms(time_ms, parameters));
+        // An origin keeps an expiry of up to 1.5 windows ahead. The rest is a margin.
+        let max_kept_expiry_ms =
+            switch_ms.map(|time_ms| time_ms + 2 * parameters.get_deduplication_window_ms());
         let first_ms = (self.evidence.previous.unwrap_or(self.evidence.own)).deadline_ms;
         if let Some(expiry_ms) = self.version_1_expiry_ms
             && expiry_ms >= now_ms
-            && first_ms <= switch_deadline_ms
+            && (first_ms <= switch_deadline_ms
+                || first_ms < Some(expiry_ms) && Some(expiry_ms) <= max_kept_expiry_ms)
         {
             self.reason = format!(
-                "its date precedes the switch from protocol version 1, so a transfer with its expires_at_ms = {expiry_ms} may still take effect. Only if release 0.1.0 never submitted the row, remove that value; otherwise renew it with --previous-date and a --date at most one window before that expiry"
+                "its date precedes the switch from protocol version 1 or is within one window after it, so a transfer with its expires_at_ms = {expiry_ms} may still take effect. Only if release 0.1.0 never submitted the row, remove that value; otherwise renew it with --previous-date and a --date at most one window before that expiry"
             );
             self.unproved_windows.push(BodyEvidence {
                 deadline_ms: Some(expiry_ms),
@@ -354,4 +365,35 @@ pub(crate) fn convert_lookup(
     let mut findings = Findings::new(&key.into(), parameters);
     findings.add_body_lookup(0, merged, parameters, |_| true);
     findings.into_result().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_date_after_the_switch_is_not_payable_while_an_origin_may_keep_the_stated_expiry() {
+        let parameters = Parameters::new(0);
+        let window_ms = parameters.get_deduplication_window_ms();
+        let (switch_ms, date_ms) = (10 * window_ms, 10 * window_ms + 1000);
+        let key = LookupKey {
+            key: TransferKey {
+                debtor_member: delmora_types::MemberId(0),
+                id: [1; 16],
+            },
+            expires_at_ms: Some(crate::compute_dated_deadline_ms(date_ms, &parameters)),
+        };
+        for (offset_ms, expected) in [
+            (window_ms * 3 / 2, PaymentStatus::Indeterminate),
+            (window_ms * 3, PaymentStatus::Unknown),
+        ] {
+            let payment = Payment {
+                version_1_expiry_ms: Some(switch_ms + offset_ms),
+                ..key.into()
+            };
+            let mut findings = Findings::new(&payment, &parameters);
+            findings.add_version_1_body(Some(switch_ms), date_ms, &parameters);
+            assert_eq!(findings.into_result().status, expected);
+        }
+    }
 }
