@@ -61,6 +61,8 @@ body.expires_at_ms = match compute_expiry_ms(date_ms, configuration.get_paramete
 };
 ```
 
+Since KB283 it also needs `Resolution::Conflict(_)`, and since KB190's second fix the scripts that pass `--override-signing-floor` need the command of that name. The results below precede both.
+
 | Bug | Script | Result |
 |---|---|---|
 | KB4 | `clients/kb4_new_date_pays_again.py` | Passes. It does not cover the triggers that remain in the README |

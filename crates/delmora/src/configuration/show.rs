@@ -160,11 +160,11 @@ pub(super) fn describe_progress(status: &ChangeStatus) -> Vec<String> {
                 .filter(|index| !generation.dealers.contains(index))
                 .map(|index| index.0),
         );
+        let quorum = count - Configuration::compute_max_faults(count);
         lines.push(format!(
-            "key generation of change {}: {} of {count} validators have caught up and dealt, and {} must; missing: {missing:?}",
+            "key generation of change {}: {} of {count} validators have caught up and dealt, and {quorum} must; missing: {missing:?}. It ends once {quorum} of them run, can sign and reach each other",
             generation.change_number,
             generation.dealers.len(),
-            count - Configuration::compute_max_faults(count),
         ));
     }
     lines
