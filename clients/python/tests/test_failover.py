@@ -70,6 +70,21 @@ def test_exhausted_retry_budget_holds_a_request_only_until_a_later_one_is_resolv
     assert resolution_times_s == [7] + [9] * 7
 
 
+@pytest.mark.xfail(reason="journal/bugs/kb297-python-waits-after-a-halt.md", raises=AssertionError, strict=True)
+def test_a_request_leaves_an_isolated_validator_once_later_ones_resolve_after_a_halt(devnet, monkeypatch):
+    now_s = 0
+    monkeypatch.setattr(time, "monotonic", lambda: now_s)
+    monkeypatch.setattr(failover, "is_chain_advancing", lambda *_: now_s > 15)
+    with Client(devnet.genesis, devnet.urls[:2]) as client:
+        submission = failover.Submission(client._pool, 1)
+        now_s = 15
+        submission.select_endpoint(0, 1, has_progress=False)
+        now_s = 20
+        failover.Submission(client._pool, 1).record_poll(1)
+        now_s = 30
+        assert submission.select_endpoint(0, 1, has_progress=False) == 1
+
+
 def test_retry_after_is_obeyed(devnet, start_proxy):
     refusals = [httpx.Response(429, headers={"Retry-After": "1"}) for _ in range(2)]
     url, times = start_recording_proxy(start_proxy, lambda: refusals.pop() if refusals else None)
