@@ -99,3 +99,5 @@ Three limits that release 0.3.1 met became known misses. Every transfer is final
 | `repeat-flooder,...`, seed 5 | p99 of 1,507, 1,707 and 1,523 ms on three builds; limit 1,500 | A cost of KB67: replays fill spare bytes, which voters must fetch |
 | `leader-only-origin,...` at 100 validators | p99 of 1,563, 1,658 and 1,675 ms; 1,494 in 0.3.1, where another seed had 2,180 | It met the limit by 6 ms. Not traced |
 | `retry-storm` with `silent-relay,leader-only-origin,late-leader` | Cleared in 18.5, 19.3 and 15.4 s; limit 15 | The timeline of the second shows no queue over 15 ms and no starvation: the backlog falls to a seventh in 13 s, and the chain stalls for a second at a time in views that end at their deadline |
+
+`receipt_proves_exactly_its_transfer` failed once by chance. Its transfers repeat after 101, so the batch sizes `[37, 5, 5, 32, 22, 37]` gave two equal batches, which a manifest rightly refuses. The generator now omits a repeated batch and draws such a case on purpose. The assertions are unchanged.

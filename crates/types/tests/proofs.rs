@@ -253,13 +253,21 @@ fn invalid_coin_share_is_attributed() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(64))]
+    #![proptest_config(ProptestConfig::with_cases(72))]
 
     #[test]
-    fn receipt_proves_exactly_its_transfer(batch_sizes in vec(1..40usize, 0..7)) {
+    fn receipt_proves_exactly_its_transfer(
+        batch_sizes in prop_oneof![15 => vec(1..40usize, 0..7), 1 => Just(vec![37, 32, 32, 37])],
+    ) {
         let mut transfers = (0..).map(|index| sign_transfer(index * index % 101));
-        let batches: Vec<Vec<_>> =
-            batch_sizes.iter().map(|size| transfers.by_ref().take(*size).collect()).collect();
+        let mut batches = Vec::new();
+        for size in batch_sizes {
+            let batch = Vec::from_iter(transfers.by_ref().take(size));
+            // A valid block can repeat a transfer, but not a whole batch.
+            if !batches.contains(&batch) {
+                batches.push(batch);
+            }
+        }
         let absent = sign_transfer(101);
         let finalized = Ledger::from_genesis().append_block(GENESIS_TIME_MS, &batches);
         let builder = ReceiptBuilder::new(&finalized);
