@@ -15,7 +15,7 @@ A later change required it after every amount or member that more digits could f
 **Tests.** `a_cut_in_the_last_amount_is_refused_only_with_evidence`, `a_cut_in_the_last_uuid_or_iban_is_refused_if_the_other_rows_have_whole_ones`, and Python's `test_a_future_date_gives_no_expiry`.
 
 **Limit: no fix is possible.** `A,1,EUR,125` without a final newline is a complete row as an editor saves it, which must pay 125.00. It is also the first 11 bytes of `A,1,EUR,12500.00`, which must not. The command, the chain and the local records are equal too, so any reader answers both alike.
-The same holds for every cut that leaves an ordinary file: in `amount_minor`, in free text, or at the end of a line. The tester's script has such a single row, and still shows that half.
+The same holds for every cut that leaves an ordinary file: in `amount_minor`, in free text, or at the end of a line. The tester's script has such a single row, and still shows that half. `a_cut_in_the_amount_of_a_single_row_is_refused` is expected to fail.
 `--control-sum` and `--expected-rows` detect the cuts of amounts and rows.
 
 **Cost.** A complete file of that shape needs a final newline or `--control-sum`.

@@ -6,7 +6,7 @@ Found by a model tester. Three of four disks were lost while the fourth validato
 
 **Fix.** `/readyz` names such a slot, and the runbook has the step: stop all validators, move every `wal/` away, and override at the finalized slot.
 
-Discarding the certificate under `--override-signing-floor` was rejected. It would give up a decided block, for which banks may hold receipts, under a flag that promises only to sign again.
+Discarding the certificate in an override was rejected. It would give up a decided block, for which banks may hold receipts, under a command that promises only to sign again.
 It would also have to happen on all validators at once, since one remaining copy spreads again or stops its holder with `ConflictingChain`.
 
 **Tests.** `a_validator_reports_a_certificate_whose_block_was_on_lost_disks_only` and `a_halt_names_a_certified_slot_without_its_block`. The simulator counts a second decision of a slot as a violation, so the step itself ran only on real processes, in a copy of the tester's script.

@@ -1,6 +1,6 @@
 # KB14: a lookup of old receipts failed on every attempt
 
-- **Found by** a model tester, from a suspicion in the notes.
+- **Found by** a model tester.
 - **Symptom.** On a disk of 20 MB/s, a lookup of 120 transfers in 120 full blocks got 503 after 10 s, each time.
 - **Cause.** All blocks of a request shared one timeout, and a failed or cancelled request discarded what it had read.
 - **Fix.** A lookup's timeout starts again with each block that it completes. A request that has run for 0.5 s also puts the paths that it reads into a cache of 4 MiB, so a client that times out first finds them at its retry.

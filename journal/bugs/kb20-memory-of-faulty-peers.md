@@ -19,4 +19,4 @@
 - **Tests.** `incomplete_messages_of_faulty_peers_fit_the_memory_allowance` now has real links and a limit of 9.3 MB, where its predecessor multiplied one decoder's size and allowed 80 MiB.
   `faulty_peers_that_occupy_the_budget_block_no_message`, `a_window_is_small_while_the_budget_is_used_up` and `a_message_that_cannot_be_spilled_is_followed_by_a_reset`.
 - **Cost.** One thread. Faulty peers can cause unsynced writes at their links' rate, and make honest peers' long messages pass through the page cache. So can a catch-up with over 6 MiB in flight. Throughput was not compared.
-- **Limit.** A link still has up to 88 KiB of messages and its TLS buffers, which the fixed allowance covers. The kernel's socket buffers are in no budget.
+- **Limit.** A link still has up to 88 KiB of messages and its TLS buffers, which the fixed allowance covers. The kernel's socket buffers are in no budget ([KB272](kb272-kernel-receive-buffers.md)).

@@ -3,7 +3,7 @@
 - **Found by** a model tester, as a regression of [KB190](kb190-stale-override-and-a-late-peer.md).
 - **Symptom.** A validator stopped within `W` slots of a valid override, and returned over `W` slots behind with an intact disk. It awaited a signing floor, so with another of four down the chain halted.
 - **Cause.** `is_override_refuted` takes the chain that the override resumed for one that it contradicts.
-- **Not fixed.** Without that rule a stale flag and a restart fork the chain, which is worse. The runbook says when to restart. An override itself needs none any more.
+- **Not fixed.** Without that rule an override that an operator repeats by mistake, and a restart, fork the chain, which is worse. The runbook says when to restart. An override itself needs none any more.
 - **Tried and undone.** A later process did not revoke if its WAL held a certified next slot or an own commit vote. That ended the halt, and a model tester then forked the chain: a slot that was synced from a newer backup counted as progress.
   A commit vote can rest on a forgotten prepare certificate in the same way. `a_sync_and_a_restart_do_not_prevent_the_revocation` is the tester's schedule.
 - **Test.** `a_long_outage_just_after_an_override_sets_no_floor` is expected to fail.

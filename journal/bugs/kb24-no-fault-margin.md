@@ -3,7 +3,7 @@
 Known from the documents' caveats. A model tester showed both forms on release 0.3.1.
 
 **Protocol version: fixed.** Validators admitted a switch once a quorum implemented the version. The others then stopped, `submit` exited with 0, and one more failure halted the chain.
-They now admit it only if more than a quorum, or all, report the version. `a_version_switch_must_leave_a_fault_margin` shows it. The cost is that four to six validators must all be running for a switch.
+They now admit it only if all report the version ([KB285](kb285-old-release-diverges-at-the-switch.md)). `a_version_switch_must_leave_a_fault_margin` shows it. The cost is that all validators must be running for a switch.
 
 **Validator set: open.** A new set takes over once a quorum of it has reviewed the key generation, also if its other `f` validators were never started. `submit` then exits with 3 and names them.
 `a_set_with_a_fault_margin_waits_until_its_successor_has_one` is expected to fail.

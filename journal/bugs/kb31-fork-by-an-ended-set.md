@@ -45,7 +45,7 @@ Disks, clocks and messages are equal, and the first run must sign without an ope
 
 The last four would detect some such rollbacks. None was built.
 
-**Tests.** `fault_cases::lost_quorum` in the simulator, `copy_detection::tests` and `startup::a_copied_directory_is_lost_state_without_any_peer` in the node.
+**Tests.** `fault_cases::lost_quorum` in the simulator, `copy_detection::tests` and `startup::a_copied_directory_is_lost_state_without_any_peer` in the node. `a_quorum_of_unmarked_snapshots_halts` is expected to fail.
 The tester's five variants show no fork. That includes the restored backups, with the script unchanged and so without the marker.
 
 **The way back (P4).** The lost validators do not rejoin by themselves if no intact validator that they know still runs: they accept no link from an unknown key. After 90 s all four variants of the tester's script still showed

@@ -13,7 +13,7 @@ The report carries the ledger's last slot, so one from before a state sync canno
 
 **Cost.** A retirement waits while more than `f` successors' cold stores fail.
 
-**The case that never retires.** `retired_before_history_is_stored.py` never restores the successor's cold store. In a copy that does, the validator retired 102 s later on a loaded machine, and no block was lost.
+**The case that never retires.** One of the tester's scripts never restores the successor's cold store. In a copy that does, the validator retired 102 s later on a loaded machine, and no block was lost.
 
 ## Unread damage, and successors on release 0.3.1
 

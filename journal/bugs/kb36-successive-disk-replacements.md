@@ -7,7 +7,7 @@ Found by two model testers independently, on release 0.3.1.
 **Cause.** A validator is ready once it has a recent state, one window of ids and its floor. Old blocks follow in the background, and neither `/readyz` nor the runbook waited for them.
 
 **Fix.** A *holder* responds, can sign and stores the whole chain. `/readyz` fails on a validator with missing blocks while there are 1 to `q - 1` holders, and every validator warns below `q`.
-`delmora_history_margin` and `DelmoraHistoryAtRisk` report the same. The runbook counts a lost disk as a fault until no slot is missing.
+`delmora_history_margin` and `DelmoraHistoryAtRisk` report the same. The runbook counts a lost disk as a fault until no slot is missing and the validator has passed its floor ([KB225](kb225-next-disk-too-early.md)).
 
 **Rejected option.** Failing on any gap: one block that all validators have lost would take all of them out of their load balancers. For the same reason the guard is off with no holder.
 

@@ -18,6 +18,6 @@ and Python's `test_the_receipt_of_another_deadline_does_not_finalize_a_transfer`
 The model test (`crates/banking/tests/banking/model.rs`) runs 24 seeds of 30 steps with one shared id: dates, renewals, repeats, edits, halts, and two of three listed validators that are down, lag or lie.
 It compares every exit status of 0 or 1 with the final chain. Its windows pass in real time on mock validators, so a seed fixes the operations but not their timing.
 
-**Cost.** A paid row whose `expires_at_ms` is changed now exits with 1. Callers of the libraries have one more result to handle. No request was added.
+**Cost.** A paid row whose `expires_at_ms` is changed now exits with 1, or with 3 while no proof excludes its new deadline (KB118). Callers of the libraries have one more result to handle. No request was added.
 
 **Regression.** `reconcile --compare --incoming --date` applied the member's date to rows that other debtors had signed, and listed each as missing and extra. Only a column dates those now: `the_date_option_of_a_comparison_does_not_apply_to_incoming_rows`.

@@ -25,5 +25,6 @@ The advice was to write the decimals, which JPY and `amount_minor` lack. It now 
 
 **Limit: no fix is possible.** Under a header that ends in `creditor_account,remittance`, `A,1,EUR,12.00,Smith,John` is the valid row of the account `Smith` with the remittance `John`, which must be paid. An exporter that neither quotes nor writes an empty last field gives the same bytes for the account `Smith,John`.
 Other rows reveal that exporter only if one has another number of fields, which is refused. With other delimiters the rule for a space is not applied: a cell with a leading space has those bytes too.
+`an_unquoted_comma_in_an_account_is_refused_in_a_row_without_its_last_field` is expected to fail.
 
 **Regression.** A model tester found that the rule refused `KWD,12.500,1,12345678`, because it took the point for a thousands separator. With three decimals it no longer does: `an_amount_with_three_decimals_is_accepted_before_numeric_fields`.

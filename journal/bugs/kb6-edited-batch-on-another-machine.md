@@ -22,6 +22,7 @@ That is about 300,000 transfers of the statement a second. A statement of days, 
 
 - *The original is still undecided after those blocks.* No block has it, and its edited row's id derives from content that this machine lacks. So every proved answer equals that of a run without an original, in which the file must be sent. The ledger cannot refuse it, since a body does not name its batch.
 - *The file has a new date beyond the horizon, and every sampled row is edited.* The original shows only by hashing each transfer of the debtor's statement, and an unread slot may hold it. From the first slot that takes 4.4 hours for each new batch and year at 150 transfers a second (calculated from the rate above), without bound. A local index of the statement refused such a file, but its first run is as slow: [KB5](kb5-new-date-beyond-the-horizon.md) has the measurements. `an_edited_batch_that_another_machine_paid_is_refused_beyond_the_horizon` is expected to fail.
+- *Protocol version 1 paid the original, and every row is edited.* Those slots have no statement ([KB229](kb229-edited-batch-of-version-1.md)).
 
 Both arguments assume that a command sends only its file's rows, under their present ids. The two designs that drop this were rejected:
 

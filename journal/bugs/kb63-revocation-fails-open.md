@@ -13,7 +13,7 @@ An authority with several listed certificates of its issuer needs one valid path
 
 ## An ancestor that is not listed
 
-A list names a certificate by issuer and serial number, so a validator cannot recognize the revocation of an authority that is neither listed nor presented. It now fails closed (`ancestors.rs`).
+A list names a certificate by issuer and serial number, so a validator cannot recognize the revocation of an authority that is neither listed nor presented. It now fails closed (`hierarchy.rs`).
 While the certificate of a listed authority's issuer is missing, a list of any authority that is not below that issuer is an error, and its first entry ends the access through the listed authority.
 The error comes with the empty list, so an operator meets it at a start and not at an unrelated revocation. Certificates in `client_crl_file` complete the path.
 
@@ -28,7 +28,7 @@ A model tester broke the first version twice.
 
 | Trigger | Cause | Fix | Test |
 |---|---|---|---|
-| The missing parent has a successor with its name and a new key, and the client was served | Parents were found by name | A parent must have signed its child. Key identifiers decide for an unsupported algorithm | `a_new_key_under_the_name_of_a_missing_parent_does_not_replace_it` |
+| The missing parent has a successor with its name and a new key, and the client was served | Parents were found by name | A parent must have signed its child. With an unsupported algorithm it counts as missing ([KB167](kb167-rollover-certificate-counts-as-root.md)) | `a_new_key_under_the_name_of_a_missing_parent_does_not_replace_it` |
 | An empty or truncated file locked out valid clients | Its earlier entries were kept, but not its certificates | A certificate is kept until the file has another for its key | `a_file_that_lost_the_certificate_of_a_parent_locks_out_nobody` |
 
 Other tests: `the_revocation_of_an_unlisted_parent_authority_ends_access`, `an_authority_is_trusted_without_its_root` and `an_older_list_withdraws_no_revocation`.

@@ -21,7 +21,7 @@ So a present value is printed only if it is proved. `fetch_scheduled_configurati
 | A recent slot proof in the proposal | Rejected: it only shortens the interval, and 0.3.1 refuses the new field |
 
 Tests: `the_agreed_hash_covers_the_configuration_that_is_shown`, `an_unconfirmed_baseline_contributes_only_the_keys_of_validators`, and `present_values_*` in `lagging_endpoints.rs`.
-They replace the expected failure `a_proposal_without_its_latest_configuration_proof_is_refused`, which required a refusal that no offline machine can decide.
+They replace an expected failure that required the refusal of a proposal without its latest configuration proof, which no offline machine can decide.
 The tester's script also resumes a member without a new key, which validators now refuse. A copy without that operation passes.
 
 Cost: 0.3.1 prints another hash for the same proposal. An offline approver sees no present values. The other commands wait for one more slot, or 10 s in a halt.

@@ -24,4 +24,4 @@ Tests, in `isolation.rs`: `conflicts_at_every_origin_leave_the_capacity_to_other
 The tester's script passes: 19,465 of 19,470 transfers applied, as in its control, and a latency of 0.2 s.
 
 Cost: replays fill spare bytes, and so the archive. Under `replayer` at three eighths of the capacity, repeats are 34% of all transfers instead of 5%.
-One seed of `repeat-flooder,silent-relay,abstainer,premature-timeouts` at 31 validators has a p99 of 1,507 ms instead of 937, and is now a known miss.
+One seed of `repeat-flooder,silent-relay,abstainer,premature-timeouts` at 31 validators had a p99 of 1,507 ms instead of 937. It meets its limit again since the later fixes of [KB2](kb2-floods-starve-banks.md#cost).

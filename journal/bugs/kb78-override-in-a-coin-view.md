@@ -6,11 +6,11 @@ Found by a model tester, on release 0.3.1.
 
 **Cause.** The overriding validator had forgotten its proposal, and made another. Its peers had voted for the first, so neither got a lock certificate. The coin needs `q` of those, and the view has no timer.
 
-**Fix.** A validator that was started with the flag releases its coin share after 10 s in a full view, for one window of slots after the named one. The coin needs `f + 1` shares, so the runbook gives the flag to that many, preferably intact ones.
+**Fix.** A validator that has received `delmora override-signing-floor` releases its coin share after 10 s in a full view, for one window of slots after the named one. The coin needs `f + 1` shares, so the runbook runs that command on that many, preferably intact ones.
 Safety does not depend on when a share is released.
 
 **Rejected option.** That timeout for every validator: an adversary that delays messages would learn each coin in time to defeat its view.
 
-**Test.** `an_override_on_f_plus_1_validators_ends_a_full_coin_view`, which first shows the halt with one flag. The tester's script was adapted to pass the slot and to follow the new runbook step.
+**Test.** `an_override_on_f_plus_1_validators_ends_a_full_coin_view`, which first shows the halt with one override. The tester's script was adapted to pass the slot and to follow the new runbook step.
 
 **Cost.** One more runbook step in that case.

@@ -5,4 +5,4 @@ On a network that release 0.2.0 had upgraded to another window, a model tester c
 Rust's `compute_expiry_ms` now fails for parameters of protocol version 1, the only ones whose window can still change. `Client::compute_expiry_ms` fetches the configuration in that case, and the example uses it. Both also refuse a future date (KB11).
 Python already refused such an expiry when it was submitted.
 
-Test: `no_expiry_is_computed_from_outdated_parameters_or_a_future_date`. The tester's script needs a binary of release 0.1.0, and was not run. Cost: the function returns a `Result`.
+Test: `no_expiry_is_computed_from_outdated_parameters_or_a_future_date`. The tester's script [passes](../tester-scripts.md#scripts-that-use-the-rust-driver). Cost: the function returns a `Result`.

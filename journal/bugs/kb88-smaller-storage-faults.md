@@ -12,6 +12,8 @@ Found by model testers on release 0.3.1. The tests are in `crates/storage/tests/
 
 One part was an error of the manual: `docs/api.md` gave the limits on incomplete TLS handshakes as 1,024, and 768 for one address. It was corrected to 640 and 480, which the code enforces.
 
+`verify DIRECTORY` also accepted a backup without its WAL, index and configuration proofs. It still checks only the blocks, and now prints that.
+
 ## Case
 
 The testers' six cases for these faults pass.

@@ -1,0 +1,223 @@
+# Bugs
+
+KB1 to KB97 were known in release 0.3.1. The later ones were found while those were fixed, and some were never released. The numbers after KB128 have gaps.
+Each cost is the one that the bug's file records, which also has the conditions and says whether a figure is measured or calculated.
+
+## Open and partly fixed
+
+These are the README's [known issues](../../README.md#known-issues), which give each trigger, workaround and test.
+
+| Id | Bug | State | Cost | Tried |
+|---|---|---|---|---|
+| [KB4](kb4-plain-submission-pays-a-new-date.md) | Libraries pay an id again under a new date | Partly fixed | One more round of requests for a reference; 80 to 140 a second from a cold store | A search of every random id was built, and exceeds the validators' reads. UUIDs get a budget |
+| [KB5](kb5-new-date-beyond-the-horizon.md) | A new date beyond the horizon pays again | Partly fixed | 24 bytes for each row; up to 10 s of search; recurring ids need `--reuse-ids` | A date record and a sampled search are merged. A local index was built; its first run takes hours for each year of the chain |
+| [KB6](kb6-edited-batch-on-another-machine.md) | Another machine pays an edited batch | Partly fixed | 2 s and three windows of the statement for each batch | The local index of KB5. Ids by line number and a lock transfer were rejected |
+| [KB10](kb10-renewal-takes-a-later-payment.md) | A renewal is taken for a separate payment | Partly fixed | 24 bytes for each renewal; a repeat must keep `--previous-date` | A renewal record is merged. Inference from the date record left rows unsent, and was reverted |
+| [KB11](kb11-cut-amount-and-future-date.md) | A cut CSV file pays less | Partly fixed | Some complete files need a final newline or `--control-sum` | Requiring the newline refused complete files, and was reverted |
+| [KB12](kb12-saved-proofs-after-set-change.md) | Saved proofs fail after a set change | Partly fixed | Commands that save proofs end 16 s later; 930 bytes for each anchor | A wait in `delmora.write_receipts` took 16.2 s for each call, and was reverted |
+| [KB13](kb13-retired-keys-prove-expiry.md) | Retired keys prove false answers | Partly fixed | A few requests a minute; no `expired` after a minute of a halt, or with a clock a minute ahead | Asking all endpoints and a recent anchor are merged. Refusing the rest would end receipts and payments in a halt |
+| [KB14](kb14-lookup-of-old-receipts.md) | Slow disks: lookups fail, backlogs clear late | Partly fixed | 4 MiB of cache | Lookups are fixed. A longer wait for the previous proposal cleared no backlog |
+| [KB15](kb15-backlog-past-cpu-saturation.md) | Goodput collapses past CPU saturation | Open | None recorded | Measured in eight settings; no change of the code |
+| [KB17](kb17-long-recheck.md) | A recheck of 12 hours after 0.2.0 | Partly fixed | One more manifest save for 256 flush intervals | Two longer waits are fixed. No sound check without the blocks was found |
+| [KB21](kb21-clock-step-at-restart.md) | A lasting clock step enters the chain | Partly fixed | A common reboot extends an outage by up to a quarter, at most five minutes | `clock.json`, a hold at the first calibration and a wait after a boot are merged. Four further rules were rejected |
+| [KB22](kb22-invalid-lists-keys-and-handshakes.md) | Invalid revocation lists, readable keys, handshakes | Partly fixed | Readable keys need `chmod`; some withdrawals need a restart | All but the forged list are fixed. It equals a key rollover, so no code was tried |
+| [KB24](kb24-no-fault-margin.md) | A change leaves no fault margin | Partly fixed | That of KB285 | The version switch is fixed. Waiting for joining validators violated liveness in three tests |
+| [KB26](kb26-stale-index.md) | A stale index gives wrong outcomes | Partly fixed | An index of 0.1.0 answers nothing during one comparison; a non-atomic copy can rebuild its index | Waiting for unreadable blocks was built twice, and stopped intact validators |
+| [KB27](kb27-leaders-that-control-delays.md) | Byzantine leaders that control delays | Partly fixed | Coin views begin after `n` slow blocks instead of `2n` | Censorship is halved. The rest has an argument that no fix exists |
+| [KB28](kb28-faults-of-protocol-version-2.md) | Faults of protocol version 2 | Open | None recorded | None in version 2, whose execution cannot change. Version 3 has the fixes |
+| [KB31](kb31-fork-by-an-ended-set.md) | A restored quorum forks the chain | Partly fixed | `delmora init`; a floor of 32 s for a moved directory; up to 5 s at a quorum's restart | Copy detection and a wait for peers are merged. Four inputs from outside a snapshot were not built |
+| [KB42](kb42-shifted-csv-columns.md) | An unquoted delimiter shifts columns | Partly fixed | Some valid files need quotes or a trailing delimiter | Rules for amounts and for a comma with a space are merged. The rest has the bytes of a valid row |
+| [KB44](kb44-rewritten-references.md) | A rewritten reference pays again | Partly fixed | References such as `OUT-27` need their UUID | Known conversions are refused. A wider rule refused ordinary references, and was narrowed |
+| [KB47](kb47-pending-renewal-is-expired.md) | A row with a pending renewal is `expired` | Partly fixed | 2 s for a command with expired rows; no `expired` in a halt | A record and a wait of eight blocks are merged. Believing `pending` lets one liar block a row |
+| [KB91](kb91-slow-links.md) | Clients fail on slow links | Partly fixed | In a halt with a hung validator, some lookups take their whole timeout | Growing timeouts and waits for slow validators are merged. Waiting after `f + 1` answers would delay every call in a halt |
+| [KB99](kb99-stale-change-status.md) | Configuration commands trust false statuses | Partly fixed | A hung validator adds 2 s to each poll; a repeat fails in a halt | A proved lower bound and `f + 1` equal statuses are merged. A route that proves the number was not built |
+| [KB104](kb104-rollback-in-a-halt.md) | A rollback in a halt goes undetected | Partly fixed | At most one fsync every 2 s | Watermarks get their own fsync. The rest is as in KB31 |
+| [KB115](kb115-accept-timeout-growth.md) | Idle connections extend the accept timeout | Partly fixed | Slow handshakes can need more attempts | It now grows only while a link is down. A cap restores KB70 |
+| [KB235](kb235-restart-revokes-an-override.md) | An outage revokes a fresh override | Open | None recorded | Keeping the override after progress forked the chain, and was reverted |
+| [KB270](kb270-periodic-messages-fill-a-narrow-link.md) | Periodic messages fill 0.5 kB/s | Open | None recorded | Two longer periods only lower the needed rate, and are not merged |
+| [KB272](kb272-kernel-receive-buffers.md) | Faulty peers fill kernel buffers | Partly fixed | A link carries 2 to 4 MiB in a round trip | Locked buffers cut 3,168 MiB to 396. Four further options were not built |
+| [KB290](kb290-converted-references.md) | A converted reference pays again | Open | None recorded | The checks of KB238. The rest has the bytes of a new reference |
+| [KB291](kb291-resubmitted-version-1-body.md) | A version 1 body is paid after its replacement | Open | None recorded | Validators drop such bodies, and the commands sign fewer replacements. Execution cannot change |
+| [KB295](kb295-rollback-during-a-switch.md) | A rollback to 0.2.0 during the switch diverges | Open | None recorded | None: no rule of this release runs in that process |
+| [KB296](kb296-abandoned-proof-without-a-chain.md) | Clients and laggards accept an abandoned proof | Open | None recorded | A runbook step; no code |
+| [KB297](kb297-python-waits-after-a-halt.md) | Python stays with an isolated validator | Open | None recorded | None |
+| [KB298](kb298-abandoned-set-bans-its-peers.md) | A validator of an abandoned set bans its peers | Open | None recorded | None |
+| [KB299](kb299-waits-for-a-current-slot.md) | Two waits for a current slot | Open | None recorded | None |
+
+## Closed
+
+† marks a file that records a remaining limit, which is not among the known issues. "See" names the known issue that remains of a bug, or that its fix caused.
+
+| Id | Bug | State | Cost |
+|---|---|---|---|
+| [KB1](kb1-accepted-transfers-expire.md) | Accepted transfers expired | Fixed | With KB72, a halt under attack clears in 14.0 s instead of 12.2 |
+| [KB2](kb2-floods-starve-banks.md) | Floods starved honest banks | Fixed † | Small banks' p99 in `saturation` is 7.2 s instead of 4.0; new known misses; more resubmissions |
+| [KB3](kb3-listed-validators-clear-an-id.md) | Two validators' statuses cleared an id | Fixed | With at most `f` listed, 200,000 rows take 22.2 s instead of 14.5 |
+| [KB7](kb7-repeat-without-id.md) | A repeat without `--id` paid twice | Fixed | `--config` needs `--id` |
+| [KB8](kb8-stale-parameters.md) | Stale parameters gave two deadlines | Fixed | `compute_expiry_ms` returns a `Result` |
+| [KB9](kb9-unpaid-with-later-date.md) | Another date proved a paid row unpaid | Fixed | `not_paid` needs the whole statement and a network |
+| [KB16](kb16-backlog-on-narrow-links.md) | A backlog did not clear on narrow links | Fixed | QUIC is removed, whose p99 at 1% loss was 566 ms against 623; repeats up to 4 s later |
+| [KB18](kb18-lookups-that-never-finish.md) | Slow lookups never finished | Fixed † | None recorded |
+| [KB19](kb19-slow-headers-hold-a-python-call.md) | Slow headers held a Python call | Fixed | A response below 100 kB/s can fail |
+| [KB20](kb20-memory-of-faulty-peers.md) | Faulty peers added memory | Fixed; see KB272 | One thread; temporary files |
+| [KB23](kb23-unsafe-settings.md) | Three operator mistakes | Fixed † | A duplicate key costs 30 s and a floor; a resumption needs a new key |
+| [KB25](kb25-held-transfers-unknown.md) | Held transfers were `unknown` | Fixed | A request during a state sync waits for a block |
+| [KB29](kb29-testbed-reports.md) | The testbed reported P6 and P4 | No product bug found | None recorded |
+| [KB30](kb30-forbidden-submission.md) | A 403 gave `Indeterminate` | Fixed | None recorded |
+| [KB30](kb30-monitoring-gaps.md) | Missing alerts | Fixed | One `statvfs` every 10 s |
+| [KB32](kb32-empty-quorum-forks.md) | Empty directories forked the chain | Fixed | With over `2f` lost disks, no answers until an override |
+| [KB33](kb33-transient-read-errors.md) | A read error destroyed data | Fixed | A bad sector is repaired 60 s later; a longer outage can need an operator |
+| [KB34](kb34-adopted-lost-tables.md) | A paid transfer was proved `expired` | Fixed | An index that lost a table is rechecked, and can be unready meanwhile |
+| [KB35](kb35-retired-too-early.md) | `retired` came too early | Fixed | A retirement waits 1.5 to 4 hours for each day of a fully loaded chain |
+| [KB36](kb36-successive-disk-replacements.md) | Successive disk replacements lost blocks | Fixed | A restoring validator is unready while `f` others are down or restoring |
+| [KB37](kb37-abort-at-every-start.md) | An abort at every start | Fixed | One more copy of the pending transfers in the WAL for each start |
+| [KB38](kb38-backlog-outlives-quota.md) | One member grew the memory and the WAL | Fixed | One pass over the pending transfers for each block |
+| [KB39](kb39-set-below-its-floors.md) | A set took over below its floors | Fixed | Such a change waits up to 32 s |
+| [KB40](kb40-unpaid-row-is-confirmed.md) | An unpaid row was confirmed | Fixed | A changed expiry no longer confirms a row; one more result type |
+| [KB41](kb41-status-id-confirms-another-date.md) | `status --id` confirmed another date | Fixed | None |
+| [KB43](kb43-lagging-validators-hide-the-tip.md) | Lagging validators hid the tip | Fixed † | New batches and open comparisons wait for a block, and fail in a halt |
+| [KB45](kb45-reused-id-with-other-content.md) | A reused id did not stop its file | Fixed | None |
+| [KB46](kb46-second-renewal-with-reuse-ids.md) | A second renewal paid again | Fixed | With `--reuse-ids`, a probe for each window |
+| [KB48](kb48-forged-period-and-fields.md) | `verify` accepted forged fields | Fixed | An export takes 6.3 s in a debug build, against 3.8 s in 0.3.1 |
+| [KB49](kb49-unpaid-with-creditor-statement.md) | The creditor's statement proved non-payment | Fixed | `--genesis` needs `--member` |
+| [KB50](kb50-three-decimal-amount.md) | JOD `1.250` was misread | Fixed | Such a file needs `--decimal-separator` |
+| [KB51](kb51-local-failure-exits-with-1.md) | A full volume gave exit status 1 | Fixed | Mistyped paths give 3 |
+| [KB52](kb52-ignored-options.md) | Options were ignored | Fixed | Jobs that pass them fail |
+| [KB53](kb53-concurrent-exports.md) | Concurrent exports destroyed one | Fixed | Empty files are kept as backups too |
+| [KB54](kb54-sigint-is-lost.md) | SIGINT was lost | Fixed | Other commands end by its default action while they fetch the configuration |
+| [KB55](kb55-lookup-names-another-payment.md) | A lookup named another payment | Fixed | One more history query for a reused id |
+| [KB56](kb56-post-dated-uuid-is-unknown.md) | A post-dated UUIDv7 was `unknown` | Fixed | An unused one without an expiry is `indeterminate` |
+| [KB57](kb57-aborted-stream-in-http-1-0.md) | An aborted HTTP/1.0 stream looked complete | Fixed | Proxies need HTTP/1.1 |
+| [KB58](kb58-statement-limit-after-smaller-blocks.md) | Smaller blocks broke old statements | Fixed | A reader's memory bound never falls |
+| [KB59](kb59-remedy-replaced-no-receipt.md) | The remedy for old receipts did nothing | Fixed | None recorded |
+| [KB60](kb60-later-configuration-header.md) | A variant proof broke saved files | Fixed | None |
+| [KB61](kb61-python-accepts-more-than-rust.md) | Python accepted more than Rust | Fixed † | Two more proofs for each statement stream; a malformed state file must be deleted |
+| [KB62](kb62-python-response-headers.md) | A header raised `ValueError` | Fixed | None |
+| [KB63](kb63-revocation-fails-open.md) | Revocation failed open | Fixed | Missing ancestors can prevent a start; an older list needs a restart |
+| [KB64](kb64-stale-approval-text.md) | `approve` printed false values | Fixed | No present values offline; another hash than in 0.3.1; a wait of one slot |
+| [KB65](kb65-ceremony-downgrade.md) | The ceremony could be downgraded | Fixed | An unconfirmed ceremony of 0.2.0 starts again |
+| [KB66](kb66-rejection-reasons.md) | Reasons and heads were uncharged | Fixed | Large heads get 429 sooner |
+| [KB67](kb67-conflicts-cut-capacity.md) | Conflicts cut the capacity | Fixed | Under `replayer`, 34% of transfers are repeats instead of 5% |
+| [KB68](kb68-host-suspension.md) | A suspension halted the chain | Fixed † | `f` Byzantine validators and one booting host can end the hold of a clock step |
+| [KB69](kb69-silent-link-never-replaced.md) | A silent link was never replaced | Fixed | 40 packets a second; a peer that freezes for 18 s is disconnected |
+| [KB70](kb70-fixed-link-timeouts.md) | No link over a round trip of 2 s | Fixed † | One descriptor for each unreachable peer; KB115 |
+| [KB71](kb71-second-clock-step.md) | A second clock step passed the guard | Fixed | A clock that keeps jumping is not accepted |
+| [KB72](kb72-pending-memory.md) | Pending transfers exceeded their budget | Fixed | A member's queue holds 22,000 transfers instead of 60,000 |
+| [KB73](kb73-expired-backlog-fills-blocks.md) | Expired transfers filled blocks | Fixed | None |
+| [KB74](kb74-resubmitted-repeat-stays-pending.md) | A repeat stayed `pending` | Fixed | 2 MiB; a submission can wait for a block's publication |
+| [KB75](kb75-early-transfers.md) | A fast clock admitted early transfers | Fixed | None |
+| [KB76](kb76-no-chain-proof-while-behind.md) | A laggard served no chain proof | Fixed | 300 kB |
+| [KB77](kb77-no-state-sync-in-a-halt.md) | No state sync in a halt | Fixed | 3 s, and a replay of up to `W + 64` slots |
+| [KB78](kb78-override-in-a-coin-view.md) | An override did not end a coin view | Fixed | One runbook step |
+| [KB79](kb79-wrong-validator-index.md) | A joiner with a wrong index never voted | Fixed | None |
+| [KB80](kb80-non-signers-count-as-healthy.md) | Non-signers counted as healthy | Fixed | None |
+| [KB81](kb81-sole-holder-not-used.md) | A block's only holder was not used | Fixed | None |
+| [KB82](kb82-cold-store-bad-sector.md) | A cold bad sector was never repaired | Fixed | A long read outage marks one segment a minute as damaged |
+| [KB83](kb83-statement-rebuild-delay.md) | Statements were rebuilt late | Fixed | A few reads a second |
+| [KB84](kb84-export-starves-lookups.md) | An export starved lookups | Fixed | One thread |
+| [KB84](kb84-hung-cold-store-lookups.md) | A hung cold store blocked lookups | Fixed † | One thread; checks take up to 2/5 of a core instead of 1/5 |
+| [KB85](kb85-failed-requests-stay-charged.md) | Failed requests stayed charged | Fixed | None |
+| [KB86](kb86-paused-http2-reader.md) | A paused reader was disconnected | Fixed | A vanished client is noticed after 75 s instead of 50 |
+| [KB87](kb87-abort-at-thread-limit.md) | An abort at a thread limit | Fixed | Idle threads keep their stacks |
+| [KB88](kb88-smaller-storage-faults.md) | Smaller faults of storage | Fixed † | S3 servers must send `NoSuchKey` |
+| [KB89](kb89-one-validator-blocks-lookups.md) | One validator blocked lookups | Fixed | None recorded |
+| [KB90](kb90-reads-stay-with-a-hung-validator.md) | Reads stayed with a hung validator | Fixed | A client whose clock is 3 s ahead reopens its streams |
+| [KB92](kb92-one-response-takes-gigabytes.md) | One response took gigabytes | Fixed † | None recorded |
+| [KB93](kb93-one-validator-holds-a-client.md) | One validator held a client | Fixed | `AccessError` can take `timeout_s` |
+| [KB94](kb94-submitter-panic.md) | The Rust submitter panicked | Fixed | None recorded |
+| [KB95](kb95-expired-uuid-stays-unknown.md) | An expired UUIDv7 stayed `unknown` | Fixed | A second lookup |
+| [KB95](kb95-small-refusals-and-invalid-files.md) | Small refusals and invalid files | Fixed | None |
+| [KB96](kb96-quic-one-way-cut-test.md) | A QUIC test failed by chance | Fixed | None |
+| [KB96](kb96-tests-that-fail-by-chance.md) | Other tests failed by chance | Fixed † | None recorded |
+| [KB97](kb97-status-page-after-a-restart.md) | The status page was wrong after a restart | Fixed † | None |
+| [KB98](kb98-expired-then-finalized.md) | The same bytes were `expired` and `finalized` | Fixed | One attestation |
+| [KB100](kb100-no-receipts-in-a-halt-at-a-handover.md) | No receipts in a halt at a handover | Fixed † | Clients of 0.3.1 refuse that proof |
+| [KB101](kb101-escaped-export-refused.md) | A counterparty's text broke a statement | Fixed | None |
+| [KB102](kb102-verify-after-cold-store.md) | `verify` asked for a removed cold store | Fixed | One read for each segment |
+| [KB103](kb103-override-with-an-intact-laggard.md) | A laggard signed nothing after an override | Fixed | None |
+| [KB105](kb105-streams-on-retired-validator.md) | Streams hung on a retired validator | Fixed | Its streams of old blocks are aborted too |
+| [KB106](kb106-paid-transfer-pending-after-state-sync.md) | A paid transfer was `pending` | Fixed | One index read for each such resubmission |
+| [KB107](kb107-read-outages-add-up.md) | Two read outages added up | Fixed | One thread, and one read a second for each failed range |
+| [KB108](kb108-indeterminate-inside-the-window.md) | A fresh payment was `indeterminate` | Fixed | One header read |
+| [KB109](kb109-stream-proofs.md) | Proofs in streams | Two leads fixed; the report is lost | None recorded |
+| [KB110](kb110-bad-sector-in-origin.md) | A bad sector failed every start | Fixed | Such a start takes 60 s more, and sets a floor |
+| [KB111](kb111-one-object-blocks-eviction.md) | One object blocked the eviction | Fixed | Skipped segments stay local |
+| [KB112](kb112-operator-certificate-fails-submit.md) | An operator's certificate failed `submit` | Fixed | None |
+| [KB113](kb113-timeout-after-partitions.md) | Partitions lengthened a timeout | Fixed | A path that stalls for 6 s reconnects, as in 0.3.1 |
+| [KB114](kb114-long-json-strings.md) | Long JSON strings were uncharged | Fixed | A JSON transfer above 64 KiB is rejected |
+| [KB116](kb116-history-of-another-chain.md) | The index adopted a fork's history | Fixed † | A disk that is lost before this release's first start rebuilds all history |
+| [KB117](kb117-restart-after-an-override.md) | A restart undid an override | Fixed | One unlink and fsync |
+| [KB118](kb118-unproved-paid-before-date.md) | `paid_before_date` had no proof | Fixed | A re-dated file can exit with 3 until its deadline; reads of the statement |
+| [KB119](kb119-copies-starve-another-member.md) | Copies starved another member | Fixed | More and smaller batches after a halt |
+| [KB120](kb120-unknown-member-behind-a-laggard.md) | A new member was invalid input | Fixed | A mistyped member takes one more slot, and gives 3 in a halt |
+| [KB121](kb121-append-to-a-torn-receipt-line.md) | Python appended to a torn line | Fixed | A caller that holds the file's `flock` waits for ever |
+| [KB122](kb122-unproved-content-in-saved-files.md) | Saved files had unproved content | Fixed | One more encoding of each line |
+| [KB123](kb123-unmarked-failures-gave-exit-status-1.md) | Local failures gave exit status 1 | Fixed | A mistyped input path gives 3 |
+| [KB124](kb124-index-gap-restores-paid-transfers.md) | A lost table restored paid transfers | Fixed | Such a restart reads blocks, and takes up to 70 MB |
+| [KB125](kb125-certificate-without-its-block.md) | No step passed a certificate without its block | Fixed | None |
+| [KB126](kb126-restart-long-after-an-override.md) | A later restart undid an override | Fixed | Another loss can get a floor `W` slots higher |
+| [KB127](kb127-version-1-receipts-after-set-change.md) | Version 1 receipts stopped verifying | Fixed | One request for each slot; a refresh after each set change |
+| [KB128](kb128-large-transfers-take-other-shares.md) | Large transfers took other shares | Fixed | `overload` is a known miss, probably by noise |
+| [KB140](kb140-objects-of-a-fork.md) | A fork's cold objects were served | Fixed † | 52 bytes for each segment; three reads for each statement file |
+| [KB141](kb141-restoration-and-scrub-rates.md) | Slow restoration and scrub | Fixed | 3.1 MB/s more reads of each tier at the full load |
+| [KB150](kb150-retransmission-timeout-below-round-trip.md) | TCP links failed over long round trips | Fixed † | None up to a round trip of 500 ms |
+| [KB151](kb151-false-fault-margin-alarm.md) | A false alarm of `configuration submit` | Fixed | 4 s if a validator is down |
+| [KB152](kb152-uncharged-receipt-paths.md) | Receipt paths were undercharged | Fixed | A cache hit is charged three times its size |
+| [KB153](kb153-old-address-of-a-retired-validator.md) | A retired validator's old address was dialed | Fixed | One entry for each validator |
+| [KB160](kb160-advice-names-only-the-earliest-use.md) | An advice named only the earliest use | Fixed | Such a row makes all probes |
+| [KB161](kb161-expired-on-a-lagging-validator.md) | A laggard gave `expired` for a renewed row | Fixed | One more slot; no `expired` if the clock's lead exceeds the timeout |
+| [KB162](kb162-python-stays-indeterminate.md) | Python stayed `INDETERMINATE` | Fixed | Two windows of the statement |
+| [KB163](kb163-recovery-uses-up-the-wait-for-peers.md) | A slow recovery skipped the wait for peers | Fixed | The wait of 5 s starts later |
+| [KB164](kb164-append-only-receipts-file.md) | Python refused an append-only file | Fixed | None |
+| [KB165](kb165-changelog-checks.md) | Two checks of the changelog did not work | Fixed | None recorded |
+| [KB166](kb166-new-id-after-an-incomplete-search.md) | A paid row was told to take a new id | Fixed | Three statuses take eight more slots, and are `indeterminate` in a halt |
+| [KB167](kb167-rollover-certificate-counts-as-root.md) | A rollover certificate counted as a root | Fixed † | An unverifiable signature, such as Ed448, can prevent a start |
+| [KB168](kb168-revoked-authority-of-the-same-name.md) | An authority with the same name locked out clients | Fixed | That of KB167 |
+| [KB170](kb170-batch-check-without-the-upgrade-proof.md) | The earlier number of KB231 | Fixed | That of KB231 |
+| [KB185](kb185-delta-list-without-its-base.md) | A delta list withdrew revocations | Fixed † | None recorded |
+| [KB186](kb186-dials-congest-a-narrow-link.md) | Dials congested a narrow link | Fixed; see KB270 | A dial after a long partition is up to 1 s late, or 8 s on a slow path |
+| [KB187](kb187-send-queues-of-faulty-peers.md) | Faulty peers held send queues | Fixed | One allocation for each message; temporary files |
+| [KB188](kb188-untrusted-certificate-hides-an-expiry.md) | An untrusted certificate hid an expiry | Fixed | None recorded |
+| [KB189](kb189-latency-spike-delays-recovery.md) | A latency spike delayed later recoveries | Fixed | None recorded |
+| [KB190](kb190-stale-override-and-a-late-peer.md) | A stale override forked the chain | Fixed; see KB235 | A command replaces the flag; one failed `open` every 250 ms |
+| [KB191](kb191-second-override-at-one-slot.md) | A restart after a second override halts | No bug: the halt is promised | None recorded |
+| [KB192](kb192-conflicting-object-counts-as-failure.md) | A fork's object counted as a store failure | Fixed | The fork's statement files are replaced |
+| [KB193](kb193-early-checkpoint-of-an-ended-quorum.md) | An ended quorum's checkpoint came early | Fixed | A laggard proves those slots up to 5 s later |
+| [KB194](kb194-no-advice-with-a-genesis-of-one.md) | A joiner got no advice | Fixed | None |
+| [KB200](kb200-frozen-suspects.md) | A flood froze the list of suspects | Fixed † | One `retry-storm` clears in 16.3 s instead of 15.4; one test is weaker |
+| [KB210](kb210-padded-quotes.md) | A padded value kept its quotes | Fixed | Rows that were paid with them are `conflict` |
+| [KB211](kb211-duration-reference.md) | `10012:01` was paid twice | Fixed | Such references need their UUID |
+| [KB212](kb212-incoming-date.md) | `--date` applied to received rows | Fixed | None recorded |
+| [KB213](kb213-open-row-prevents-anchors.md) | An open row prevented anchors | Fixed | Such a run ends up to 16 s later |
+| [KB214](kb214-follow-ignores-sigint.md) | `--follow` ignored SIGINT | Fixed | None recorded |
+| [KB215](kb215-renewal-steps.md) | The renewal steps left rows unpaid | Fixed | None recorded |
+| [KB216](kb216-compare-refusals.md) | `--compare` refused valid statements | Fixed | None recorded |
+| [KB217](kb217-json-amounts-and-refusals.md) | A JSON amount was multiplied by 1,000 | Fixed | None recorded |
+| [KB225](kb225-next-disk-too-early.md) | The runbook replaced disks too early | Fixed | None |
+| [KB226](kb226-only-one-object-is-logged.md) | The log named only one object of a fork | Fixed | Two log lines a minute |
+| [KB227](kb227-leaving-validators-not-upgraded.md) | The upgrade steps omitted leaving validators | Fixed | None |
+| [KB228](kb228-member-with-a-joining-validators-key.md) | A member took a joining validator's key | Fixed † | None |
+| [KB229](kb229-edited-batch-of-version-1.md) | An edited batch of 0.1.0 was paid again | Fixed; see KB6 | Its further rows need their own file and name |
+| [KB230](kb230-distant-expiry-of-version-1.md) | A version 1 payment was `paid_after_date` | Fixed | None recorded |
+| [KB231](kb231-batch-check-without-the-upgrade-proof.md) | A missing proof skipped the batch check | Fixed | In version 1, one more slot, and failure in a halt |
+| [KB232](kb232-void-receipt-hides-the-valid-one.md) | A void receipt hid the valid one | Fixed † | `verify --config` makes one request for each slot |
+| [KB233](kb233-show-without-proofs.md) | `show` printed a replaced key | Fixed | None recorded |
+| [KB234](kb234-statement-after-the-switch.md) | `statement` failed after the switch | Fixed | None recorded |
+| [KB236](kb236-no-submission-after-the-switch.md) | Submissions failed after the switch | Fixed; see KB299 | They pause for one window |
+| [KB237](kb237-pending-across-the-switch.md) | A transfer was paid twice across the switch | Fixed; see KB291 | Such a row blocks its file until a window before its expiry |
+| [KB238](kb238-misdecoded-references.md) | A misdecoded reference was paid again | Fixed; see KB290 | A row that was paid so needs its UUID |
+| [KB239](kb239-recorded-batch-skips-the-statement.md) | A batch record skipped the statement | Fixed | A resumed batch costs as much as a new one (KB6) |
+| [KB260](kb260-full-disk-counts-as-a-signer.md) | A full disk counted as a signer | Fixed | A validator with a failing archive loses its views |
+| [KB261](kb261-approvers-of-a-scheduled-set.md) | `propose` stated the old quorum | Fixed | None |
+| [KB271](kb271-unwritten-messages-on-a-hung-disk.md) | Messages for a hung disk were unbounded | Fixed | A burst far ahead of the disk is sent again |
+| [KB273](kb273-deferral-in-the-future.md) | A clock step prolonged a deferral | Fixed | Two origins can then seal one transfer |
+| [KB280](kb280-rows-that-exchange-ids.md) | Rows exchanged their ids | Fixed | Such a file needs ids |
+| [KB281](kb281-paid-row-is-rejected.md) | A paid row was `rejected` | Fixed † | One lookup for each such row |
+| [KB282](kb282-paid-row-is-new.md) | A paid batch was refused as edited | Fixed | An edit is refused after the lookups |
+| [KB283](kb283-conflict-under-another-date.md) | Another date was a `conflict` | Fixed | `Resolution::Conflict` has a field |
+| [KB284](kb284-statement-time-after-the-switch.md) | `--from-time` failed after the switch | Fixed | Up to a window of header requests |
+| [KB285](kb285-old-release-diverges-at-the-switch.md) | Release 0.2.0 diverged at the switch | Fixed; see KB295 | One absent validator blocks a version switch |
+| [KB286](kb286-stale-reviews.md) | Stale reviews scheduled a set | Fixed † | The new validators must reach each other |
+| [KB287](kb287-abandoned-configuration-proof.md) | An abandoned proof spread | Fixed; see KB296 | One comparison for each proof and block |
+| [KB288](kb288-unreadable-object-counts-as-stored.md) | An unreadable object counted as stored | Fixed † | One failing read in each scrub step |
+| [KB289](kb289-predecessor-withdraws-a-revocation.md) | A predecessor hid a revocation | Fixed † | Appended certificates must be renewed |
