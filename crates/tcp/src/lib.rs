@@ -8,6 +8,7 @@ pub use linux::{
     advance_warm_up, get_bbr_failure_count, get_round_trip, grow_receive_buffer,
     has_short_ack_delay, limit_retransmission_timeout, limit_unsent_bytes, lock_receive_buffer,
     measure_queues, shorten_retransmission_timeout, tune_for_any_peer, tune_for_bursts,
+    unlock_receive_buffer,
 };
 
 /// Does nothing: only Linux can grow a receive buffer without disabling its autotuning.

@@ -202,6 +202,11 @@ pub fn lock_receive_buffer(socket: &impl AsFd) {
     let _ = setsockopt(socket, BufferLock, &SOCK_RCVBUF_LOCK);
 }
 
+/// Reverts [`lock_receive_buffer`], under which [`grow_receive_buffer`] has no effect.
+pub fn unlock_receive_buffer(socket: &impl AsFd) {
+    let _ = setsockopt(socket, BufferLock, &0);
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};

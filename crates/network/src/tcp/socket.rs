@@ -51,7 +51,6 @@ pub(crate) fn start_connect(
 pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
-    delmora_tcp::grow_receive_buffer(stream)?;
     delmora_tcp::lock_receive_buffer(stream);
     delmora_tcp::tune_for_bursts(stream);
     socket.set_tcp_user_timeout(Some(HANDSHAKE_USER_TIMEOUT))?;
@@ -60,6 +59,14 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     // Closing sends RST: the peer learns of it even behind a full buffer, and no orphaned socket
     // retains unsent data.
     socket.set_linger(Some(Duration::ZERO))
+}
+
+/// Enlarges the receive buffer of an authenticated connection.
+pub(crate) fn configure_link(stream: &TcpStream) -> io::Result<()> {
+    delmora_tcp::unlock_receive_buffer(stream);
+    delmora_tcp::grow_receive_buffer(stream)?;
+    delmora_tcp::lock_receive_buffer(stream);
+    Ok(())
 }
 
 #[cfg(test)]
@@ -80,10 +87,12 @@ mod tests {
         SockRef::from(&locked_stream)
             .set_recv_buffer_size(1 << 16)
             .unwrap();
-        configure_stream(&stream).unwrap();
-        assert_eq!(
-            getsockopt(&stream, BufferLock),
-            getsockopt(&locked_stream, BufferLock)
-        );
+        for configure in [configure_stream, configure_link] {
+            configure(&stream).unwrap();
+            assert_eq!(
+                getsockopt(&stream, BufferLock),
+                getsockopt(&locked_stream, BufferLock)
+            );
+        }
     }
 }

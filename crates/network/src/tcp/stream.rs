@@ -9,7 +9,7 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use socket2::SockRef;
 
-use super::socket::configure_stream;
+use super::socket::{configure_link, configure_stream};
 use crate::Lane;
 use crate::link::LinkId;
 use crate::stream::{MAX_HANDSHAKE_BYTES, Sink, Traffic};
@@ -142,7 +142,9 @@ impl TlsStream {
                 return Err(convert_error(error));
             }
         }
-        tls.identify_link(session).map_err(convert_error)
+        let link = tls.identify_link(session).map_err(convert_error)?;
+        configure_link(&self.socket)?;
+        Ok(link)
     }
 
     /// Passes about `buffer.len()` bytes at most to `sink`, and may overwrite `buffer`.
@@ -212,3 +214,6 @@ impl TlsStream {
         mem::take(&mut self.traffic)
     }
 }
+
+#[cfg(test)]
+mod tests;
