@@ -70,7 +70,8 @@ pub fn run_submit(arguments: SubmitArguments) -> Result<()> {
     let configuration = network.get_configuration();
     let proposal = Proposal::load(&arguments.proposal, configuration.get_network_id())?;
     print_line!("{}", describe_change(&proposal, &fetch_baseline(&network)));
-    print_activations(&network, async |client| {
+    let preceding_number = proposal.configuration_proofs.len() as u64;
+    print_activations(&network, preceding_number, async |client| {
         let status = client.fetch_change_status().await?;
         let mut sets = (proposal.configuration_proofs.iter())
             .filter_map(|proof| proof.amendment.validator_set.as_ref());
@@ -181,7 +182,7 @@ pub fn run_suspend(arguments: SuspendArguments) -> Result<()> {
         MemberId(arguments.member),
     );
     let key = network.find_member_key(member)?;
-    print_activations(&network, async |client| {
+    print_activations(&network, 0, async |client| {
         Ok(client.suspend_member(key).await?)
     })
 }
@@ -189,15 +190,17 @@ pub fn run_suspend(arguments: SuspendArguments) -> Result<()> {
 pub fn run_set_address(arguments: AddressArguments) -> Result<()> {
     check_address(&arguments.address)?;
     let secret_key = SecretKey::load(&arguments.key_file)?;
-    print_activations(&arguments.network.load_network()?, async |client| {
+    print_activations(&arguments.network.load_network()?, 0, async |client| {
         Ok(client
             .set_validator_address(&secret_key, &arguments.address)
             .await?)
     })
 }
 
+/// The configurations through `preceding_number` existed before the change.
 fn print_activations(
     network: &Network,
+    preceding_number: u64,
     submit: impl AsyncFnOnce(Client) -> Result<Vec<Activation>>,
 ) -> Result<()> {
     let timeout = network.client_config.submit_timeout;
@@ -222,8 +225,12 @@ fn print_activations(
             (false, 1) => "the change",
             (false, _) => "the change, apart from the validator set,",
         };
+        let predicate = match *configuration_number > preceding_number {
+            true => "is",
+            false => "needs no new configuration: its values were already",
+        };
         print_line!(
-            "verified: {subject} is in force from slot {first_slot} (configuration {configuration_number})"
+            "verified: {subject} {predicate} in force from slot {first_slot} (configuration {configuration_number})"
         );
     }
     if let Some(set) = activations

@@ -520,3 +520,17 @@ fn assert_trusted_configuration_is_required(path: &Path) {
         "finalized: 2",
     );
 }
+
+#[test]
+fn a_change_is_not_reported_in_force_from_before_its_proposal() {
+    let (_network, _validators, directory) = start_network();
+    let path = directory.path();
+    for (name, expected) in [
+        ("first", "the change is in force from slot"),
+        ("repeated", "its values were already in force from slot"),
+    ] {
+        let submit = approve_change(path, name, "--max-block-bytes 1000000", 0..3);
+        // The second run finds the change executed.
+        (0..2).for_each(|_| assert_prints(path, &submit, expected));
+    }
+}
