@@ -4,6 +4,7 @@
 //! proof that nothing which was executed before the call replaces that configuration.
 
 pub(crate) mod effect;
+mod proved_status;
 mod statuses;
 
 use std::time::Duration;
@@ -48,7 +49,8 @@ impl Client {
     }
 
     /// Like [`Self::fetch_change_status`], but f + 1 of those validators, or all, must state its
-    /// change number and validator index. Otherwise the inner error names what each one states.
+    /// change number and validator indexes, or one must prove them, which needs the role operator.
+    /// Otherwise the inner error names what each one states.
     pub async fn fetch_confirmed_change_status(
         &self,
     ) -> Result<Result<ChangeStatus, String>, Error> {

@@ -15,7 +15,7 @@ use crate::mutation::WindowMutation;
 use crate::outcomes::OutcomeTree;
 use crate::salt::{read_salt_prefix, write_salt_prefix};
 use crate::{
-    AbsenceClaim, Block, ChainLink, CommitCertificate, Configuration, ExecutionRecord,
+    AbsenceClaim, Block, ChainLink, CommitCertificate, Configuration, Error, ExecutionRecord,
     ExecutionSummary, FinalizedBlock, Genesis, Hash, Header, HistoryQuery, IndexUpdate,
     LeaderSchedule, MemberId, Outcome, Result, Slot, SlotCommitment, StatementHead, StatementTree,
     TransferIndex, codec,
@@ -175,15 +175,26 @@ impl ChainState {
 
     /// Returns the `schedule_hash` of `slot`, the last one.
     fn hash_schedule(&self, slot: Slot) -> Hash {
+        Hash::compute(&[&self.encode_schedule(slot)])
+    }
+
+    /// Returns the preimage of the `schedule_hash` of `slot`, the last one.
+    pub fn encode_schedule(&self, slot: Slot) -> Vec<u8> {
         let earlier_links =
             &self.links[..self.links.len() - usize::from(self.get_link().slot == slot)];
         let mut bytes = Vec::new();
         codec::write_list(earlier_links, &mut bytes).expect("sequence lengths fit in u32");
-        Hash::compute(&[
-            &bytes,
-            &codec::encode_value(&self.leaders),
-            &self.governance.encode_state(slot),
-        ])
+        bytes.extend(codec::encode_value(&self.leaders));
+        bytes.extend(self.governance.encode_state(slot));
+        bytes
+    }
+
+    /// Returns the governance state in a result of [`Self::encode_schedule`].
+    pub(crate) fn decode_governance(genesis: &Genesis, mut schedule: &[u8]) -> Result<Governance> {
+        codec::read_list::<ChainLink, _>(&mut schedule)
+            .map_err(|error| Error::reject_field("schedule", error))?;
+        let (_, snapshot): (LeaderSchedule, _) = codec::decode_value("schedule", schedule)?;
+        Governance::from_snapshot(genesis, snapshot)
     }
 
     /// The configuration of the next slot.

@@ -1,6 +1,6 @@
 //! The configuration, its proofs and its changes.
 
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::response::Response;
 use delmora_types::Configuration;
 use delmora_types::api::{ChangeStatus, ConfigurationProofPage, RecordRequest};
@@ -9,6 +9,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::extract::{Context, ContextAfterRetirement, Query};
+use super::openapi::BinaryBody;
 use super::request_body::{decode_json, read_body};
 use super::response_body::build_response;
 use crate::access::Audience;
@@ -31,16 +32,26 @@ pub(super) struct ProofParameters {
     after: Option<u64>,
 }
 
-/// Runs `job` and encodes its result off the I/O thread, and charges the response to the client.
+/// Runs `encode` off the I/O thread, and charges the response to the client.
+async fn respond_with_bytes(
+    context: &Context,
+    format: Format,
+    encode: impl FnOnce(&State) -> Result<Bytes, ApiError> + Send + 'static,
+) -> Result<Response, ApiError> {
+    let state = context.state.clone();
+    let job = move || encode(&state);
+    let body = context.caller.run_job(WorkClass::Query, job).await??;
+    (context.caller.reservation).add_bytes(body.len(), Priority::Completion)?;
+    Ok(build_response(format.get_content_type(), body))
+}
+
+/// Like [`respond_with_bytes`], for the JSON encoding of the result of `job`.
 async fn respond_with_job<T: serde::Serialize>(
     context: &Context,
     job: impl FnOnce(&State) -> Result<T, ApiError> + Send + 'static,
 ) -> Result<Response, ApiError> {
-    let state = context.state.clone();
-    let encode = move || job(&state).map(|value| encode_json_line(&value));
-    let body = context.caller.run_job(WorkClass::Query, encode).await??;
-    (context.caller.reservation).add_bytes(body.len(), Priority::Completion)?;
-    Ok(build_response(Format::Json.get_content_type(), body))
+    let encode = move |state: &State| job(state).map(|value| encode_json_line(&value));
+    respond_with_bytes(context, Format::Json, encode).await
 }
 
 /// Get the configuration in force
@@ -91,6 +102,32 @@ pub(super) async fn list_proofs(
 pub(super) async fn get_change_status(context: Context) -> Result<Response, ApiError> {
     let job = |state: &State| Ok(ChangeStatus::from(&*state.backend.get_chain_state()));
     respond_with_job(&context, job).await
+}
+
+/// Get the preimage of the latest schedule hash
+///
+/// The body is this validator's finalized slot as a big-endian u64, then the bytes that the
+/// `schedule_hash` of that slot covers. The answer is 404 under protocol version 1.
+#[utoipa::path(
+    get,
+    path = "/v1/configuration/schedule",
+    responses((status = OK, description = "The slot and the preimage", content((BinaryBody = "application/vnd.delmora.v1")))),
+)]
+pub(super) async fn get_schedule(context: Context) -> Result<Response, ApiError> {
+    let encode = |state: &State| {
+        let slot = state.chain.get_finalized_slot();
+        let chain_state = state.backend.get_recent_state(slot).filter(|_| slot.0 > 0);
+        let chain_state = chain_state.ok_or_else(|| {
+            ApiError::service_unavailable(format!("no schedule of slot {slot} is in memory"))
+        })?;
+        if chain_state.get_configuration().get_protocol_version() < 2 {
+            let detail = format!("slot {slot} ran protocol version 1, which has no schedule_hash");
+            return Err(ApiError::not_found("slot", detail));
+        }
+        let schedule = chain_state.encode_schedule(slot);
+        Ok([&slot.0.to_be_bytes()[..], &schedule].concat().into())
+    };
+    respond_with_bytes(&context, Format::Binary, encode).await
 }
 
 /// Check a change without approvals

@@ -50,6 +50,7 @@ fn collect_endpoints() -> (Router<Arc<State>>, OpenApi) {
         (AnyRole, routes!(configuration::get_configuration)),
         (AnyRole, routes!(configuration::list_proofs)),
         (AnyRole, routes!(configuration::get_change_status)),
+        (Operator, routes!(configuration::get_schedule)),
         (Operator, routes!(configuration::check_change)),
         (MemberOrOperator, routes!(configuration::submit_record)),
         (Operator, routes!(health::get_metrics)),

@@ -41,6 +41,7 @@ const ROUTES: &[(&str, &str)] = &[
     ("GET /v1/configuration", ANY_ROLE),
     ("GET /v1/configuration/proofs", ANY_ROLE),
     ("GET /v1/configuration/changes", ANY_ROLE),
+    ("GET /v1/configuration/schedule", "o*"),
     ("POST /v1/configuration/dry-run", "o*"),
     ("POST /v1/configuration/records", "mMo*"),
     ("GET /metrics", "o*"),

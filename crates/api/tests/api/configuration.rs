@@ -218,3 +218,26 @@ async fn pages_of_proofs_and_the_scheduled_amendments_cover_every_configuration(
         (status.latest_configuration_number, Slot(21 + 2 * WINDOW))
     );
 }
+
+#[tokio::test]
+async fn only_the_unaltered_schedule_proves_the_change_status() {
+    let fixture = Fixture::start().await;
+    let (path, genesis) = ("/v1/configuration/schedule", &fixture.network.genesis);
+    expect_problem(fixture.get_binary(path).await, 503, None).await;
+    let batch = GovernanceRecord::from(approve_change(&fixture, build_change(1), 3)).to_batch();
+    (fixture.api).publish_block(fixture.execute_batches(vec![batch], View(0), 0));
+    fixture.set_checkpoint(1);
+    let body = fixture.get_binary(path).await.bytes().await.unwrap();
+    let schedule = body.strip_prefix(&1u64.to_be_bytes()).unwrap();
+    let response = fixture.get_path("/v1/slots/1/proof").await;
+    let proof = response.json().await.unwrap();
+
+    let status = ChangeStatus::from_schedule(genesis, &proof, schedule).unwrap();
+    assert_eq!((status.next_change_number, status.scheduled.len()), (2, 1));
+    assert_eq!(status, (&*fixture.backend.get_chain_state()).into());
+    for index in 0..schedule.len() {
+        let mut altered = schedule.to_vec();
+        altered[index] ^= 1;
+        assert!(ChangeStatus::from_schedule(genesis, &proof, &altered).is_err());
+    }
+}

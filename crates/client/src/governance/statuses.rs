@@ -3,10 +3,12 @@
 use delmora_types::Slot;
 use delmora_types::api::ChangeStatus;
 use delmora_types::clock::get_unix_time_ms;
+use delmora_types::governance::Participant;
 use tokio::time::{Instant, sleep};
 
 use super::POLL_INTERVAL;
 use super::effect::{count_proved_changes, list_configurations};
+use super::proved_status::fetch_proved_status;
 use crate::Error;
 use crate::failover::EndpointIndex;
 use crate::pool::Pool;
@@ -80,8 +82,15 @@ pub(super) fn find_median(statuses: &[(EndpointIndex, ChangeStatus)]) -> &Change
     sorted[(sorted.len() - 1) / 2]
 }
 
-fn get_counters(status: &ChangeStatus) -> (u64, u32) {
-    (status.next_change_number, status.next_validator_index)
+/// Returns what numbers a change and its added validators. A participant keeps its index.
+fn get_counters(status: &ChangeStatus) -> (u64, u32, &[Participant]) {
+    let participants =
+        (status.key_generation.as_ref()).map_or(&[][..], |generation| &generation.participants);
+    (
+        status.next_change_number,
+        status.next_validator_index,
+        participants,
+    )
 }
 
 /// Returns the median of the statuses whose counters `required_count` of `statuses` state.
@@ -102,6 +111,7 @@ fn find_agreed_status(
 pub(super) async fn fetch_confirmed_status(
     pool: &Pool,
 ) -> Result<Result<ChangeStatus, String>, Error> {
+    let start_ms = get_unix_time_ms();
     let (slot, mut statuses) = fetch_tip_statuses(pool).await?;
     let max_faults = pool.verifier.get_configuration().get_max_faults();
     if let Some(status) = find_agreed_status(&statuses, pool.connections.len().min(max_faults + 1))
@@ -113,11 +123,14 @@ pub(super) async fn fetch_confirmed_status(
     let repeated = fetch_plausible_statuses(pool, slot).await?;
     statuses.retain(|(endpoint, _)| repeated.iter().all(|(other, _)| other != endpoint));
     statuses.extend(repeated);
-    let agreed = find_agreed_status(&statuses, statuses.len().min(max_faults + 1));
-    Ok(agreed.ok_or_else(|| {
+    let confirmed = match find_agreed_status(&statuses, statuses.len().min(max_faults + 1)) {
+        None => fetch_proved_status(pool, start_ms).await,
+        agreed => agreed,
+    };
+    Ok(confirmed.ok_or_else(|| {
         let claims = statuses.iter().map(|(endpoint, status)| {
-            let (number, index) = get_counters(status);
-            let claim = format!("next_change_number is {number}, next_validator_index is {index}");
+            let (number, index, participants) = get_counters(status);
+            let claim = format!("next_change_number is {number}, next_validator_index is {index}, key_generation has {} participants", participants.len());
             pool.describe_failure(*endpoint, claim)
         });
         format!(
@@ -126,4 +139,38 @@ pub(super) async fn fetch_confirmed_status(
             2 * max_faults + 1
         )
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use delmora_types::api::KeyGeneration;
+    use delmora_types::{SecretKey, ValidatorIndex};
+
+    use super::*;
+
+    #[test]
+    fn one_of_two_validators_cannot_state_the_index_of_a_joining_key() {
+        let honest = ChangeStatus {
+            finalized_slot: Slot(9),
+            next_change_number: 1,
+            next_validator_index: 4,
+            latest_configuration_number: 0,
+            scheduled: Vec::new(),
+            key_generation: None,
+        };
+        let mut faulty = honest.clone();
+        faulty.key_generation = Some(KeyGeneration {
+            change_number: 0,
+            participants: vec![Participant {
+                index: ValidatorIndex(7),
+                public_key: SecretKey::from_seed([1; 32]).get_public_key(),
+                region: "eu-west".into(),
+                address: "a:1".into(),
+            }],
+            dealers: Vec::new(),
+        });
+        let statuses = [(0, faulty), (1, honest.clone()), (2, honest.clone())];
+        assert_eq!(find_agreed_status(&statuses[..2], 2), None);
+        assert_eq!(find_agreed_status(&statuses, 2), Some(honest));
+    }
 }

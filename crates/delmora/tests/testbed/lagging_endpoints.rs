@@ -13,26 +13,34 @@ use crate::support::*;
 
 const CHANGES_PATH: &str = "/v1/configuration/changes";
 const RECORDS_PATH: &str = "/v1/configuration/records";
+const SCHEDULE_PATH: &str = "/v1/configuration/schedule";
 const SUSPEND: &str = "configuration suspend --member 0 --config member.toml";
 
-fn fetch_json(address: &str, path: &str) -> Option<Value> {
-    let response = fetch_response(address, path)?;
-    let (head, body) = response.split_once("\r\n\r\n")?;
+fn fetch_body(address: &str, path: &str) -> Option<Vec<u8>> {
+    let response = fetch_response_bytes(address, &format!("GET {path}"), "")?;
+    let head_length = response.windows(4).position(|bytes| bytes == b"\r\n\r\n")?;
+    let head = String::from_utf8_lossy(&response[..head_length]);
     head.contains(" 200 ")
-        .then(|| serde_json::from_str(body).ok())?
+        .then(|| response[head_length + 4..].to_vec())
+}
+
+fn fetch_json(address: &str, path: &str) -> Option<Value> {
+    serde_json::from_slice(&fetch_body(address, path)?).ok()
 }
 
 /// Starts an endpoint that keeps stating the present state of `validator`, with the fields of
 /// `overrides` in its change status. It accepts every record and forwards none.
 fn start_stale_endpoint(runtime: &Runtime, validator: &str, overrides: &[(&str, u64)]) -> String {
-    start_recording_endpoint(runtime, validator, overrides).0
+    start_recording_endpoint(runtime, validator, overrides, HashMap::new()).0
 }
 
-/// Like [`start_stale_endpoint`], and also returns the path of each request.
+/// Like [`start_stale_endpoint`], and also serves `binary_bodies` by path, and returns the path of
+/// each request.
 fn start_recording_endpoint(
     runtime: &Runtime,
     validator: &str,
     overrides: &[(&str, u64)],
+    binary_bodies: HashMap<String, Vec<u8>>,
 ) -> (String, mpsc::Receiver<String>) {
     let (path_sender, path_receiver) = mpsc::channel();
     let paths = ["/v1/status", CHANGES_PATH, "/v1/configuration/proofs"];
@@ -43,6 +51,9 @@ fn start_recording_endpoint(
     let validator = validator.to_owned();
     let find_body = Arc::new(move |request: http::request::Parts| {
         let _ = path_sender.send(request.uri.path().to_owned());
+        if let Some(body) = binary_bodies.get(request.uri.path()) {
+            return Some(body.clone().into());
+        }
         match request.uri.path() {
             _ if request.method == http::Method::POST => Some(Value::Null),
             path if path.starts_with("/v1/checkpoints/") => fetch_json(&validator, path),
@@ -142,12 +153,14 @@ fn one_of_two_validators_cannot_lower_the_change_number() {
         run_successfully(path, &approve_change(path, name, operations, 0..3));
         let overrides = [("next_change_number", number), ("finalized_slot", u64::MAX)];
         let liar = start_stale_endpoint(&runtime, healthy, &overrides);
-        write_client_config(path, "member", &[(3, &liar), (0, healthy)]);
+        // Like release 0.3.1, it states the true number and serves no schedule.
+        let honest = start_stale_endpoint(&runtime, healthy, &overrides[1..]);
+        write_client_config(path, "member", &[(3, &liar), (0, &honest)]);
     };
     let propose = "configuration propose --suspend-member 0 --config member.toml";
     execute_change("size", "--max-block-bytes 1000000", 1);
     assert_prints(path, propose, "wrote change-2.json");
-    // No proof distinguishes this change from the member's own suspension.
+    // No configuration distinguishes this change from the member's own suspension.
     execute_change("suspension", "--suspend-member 1", 2);
     assert_fails_with(path, propose, "change number is not confirmed");
     let shown = run_successfully(path, "configuration show --config member.toml");
@@ -179,9 +192,7 @@ fn one_of_two_validators_cannot_lower_the_change_number() {
     assert_prints(path, propose, "wrote change-3.json");
 }
 
-/// A limit: `journal/bugs/kb99-stale-change-status.md`.
 #[test]
-#[should_panic = "change number is not confirmed"]
 fn one_of_two_validators_cannot_block_a_proposal() {
     let (network, _validators, directory) = start_network();
     let (path, runtime) = (directory.path(), Runtime::new().unwrap());
@@ -193,6 +204,32 @@ fn one_of_two_validators_cannot_block_a_proposal() {
     assert_prints(path, propose, "wrote change-1.json");
 }
 
+#[test]
+fn the_schedule_of_an_earlier_slot_proves_no_change_number() {
+    let (network, _validators, directory) = start_network();
+    let (path, runtime) = (directory.path(), Runtime::new().unwrap());
+    let healthy = network.hosts[0].api_address.as_str();
+    let fetch = |path: &str| wait_until(path, || fetch_body(healthy, path));
+    let schedule = fetch(SCHEDULE_PATH);
+    let slot = u64::from_be_bytes(*schedule.first_chunk().unwrap());
+    let proof_path = format!("/v1/slots/{slot}/proof");
+    let proof = fetch(&proof_path);
+    let bodies = HashMap::from([(SCHEDULE_PATH.to_owned(), schedule), (proof_path, proof)]);
+    run_successfully(
+        path,
+        &approve_change(path, "first", "--suspend-member 1", 0..3),
+    );
+
+    let overrides = [("next_change_number", 1), ("finalized_slot", u64::MAX)];
+    let (liar, _) = start_recording_endpoint(&runtime, healthy, &overrides, bodies);
+    let honest = start_stale_endpoint(&runtime, healthy, &overrides[1..]);
+    let propose = "configuration propose --suspend-member 0 --config member.toml";
+    write_client_config(path, "member", &[(3, &liar), (0, &honest)]);
+    assert_fails_with(path, propose, "change number is not confirmed");
+    write_client_config(path, "member", &[(3, &liar), (0, healthy)]);
+    assert_prints(path, propose, "wrote change-2.json");
+}
+
 /// A window outlasts the command, so a record that waits for the median's proof is never sent.
 #[test]
 fn a_suspension_is_signed_at_once_for_each_stated_count() {
@@ -202,7 +239,7 @@ fn a_suspension_is_signed_at_once_for_each_stated_count() {
     let healthy = network.hosts[0].api_address.as_str();
     let endpoints = [1, 2].map(|number| {
         let overrides = [("next_change_number", number), ("finalized_slot", u64::MAX)];
-        start_recording_endpoint(&runtime, healthy, &overrides)
+        start_recording_endpoint(&runtime, healthy, &overrides, HashMap::new())
     });
     write_client_config(
         path,

@@ -84,14 +84,19 @@ pub fn fetch_response(address: &str, path: &str) -> Option<String> {
 
 /// Like [`fetch_response`], with any method and a JSON `body`.
 pub fn send_request(address: &str, method_and_path: &str, body: &str) -> Option<String> {
-    let (mut stream, mut response) = (TcpStream::connect(address).ok()?, String::new());
+    String::from_utf8(fetch_response_bytes(address, method_and_path, body)?).ok()
+}
+
+/// Like [`send_request`], for a response that need not be text.
+pub fn fetch_response_bytes(address: &str, method_and_path: &str, body: &str) -> Option<Vec<u8>> {
+    let (mut stream, mut response) = (TcpStream::connect(address).ok()?, Vec::new());
     let request = format!(
         "{method_and_path} HTTP/1.0\r\nHost: localhost\r\nContent-Length: {}\r\n\
          Content-Type: application/json\r\n\r\n{body}",
         body.len()
     );
     stream.write_all(request.as_bytes()).ok()?;
-    stream.read_to_string(&mut response).ok().map(|_| response)
+    stream.read_to_end(&mut response).ok().map(|_| response)
 }
 
 /// Polls `path` until the response contains `expected`.

@@ -2,10 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::error::ensure;
 use crate::governance::{
-    Amendment, Change, ConfigurationProof, GovernanceRecord, Participant, ValidatorAction,
+    Amendment, Change, ConfigurationProof, Governance, GovernanceRecord, Participant,
+    ValidatorAction,
 };
-use crate::{ChainState, Configuration, MemberId, Signature, SignatureSet, Slot, ValidatorIndex};
+use crate::{
+    ChainState, Configuration, Genesis, Hash, MemberId, Result, Signature, SignatureSet, Slot,
+    SlotProof, ValidatorIndex,
+};
 
 /// One page of `GET /v1/configuration/proofs`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -55,13 +60,24 @@ impl ChangeStatus {
                 next.flatten().unwrap_or(previous)
             })
     }
-}
 
-impl From<&ChainState> for ChangeStatus {
-    fn from(state: &ChainState) -> Self {
-        let governance = state.get_governance();
+    /// Returns the status after the slot of the verified `proof`. Fails unless `schedule` is the
+    /// preimage of that slot's `schedule_hash`.
+    pub fn from_schedule(genesis: &Genesis, proof: &SlotProof, schedule: &[u8]) -> Result<Self> {
+        let (slot, hash) = (proof.header.slot, Hash::compute(&[schedule]));
+        ensure!(
+            (proof.get_commitment())
+                .is_some_and(|commitment| commitment.summary.schedule_hash == hash),
+            "schedule",
+            "slot {slot} does not have the schedule_hash {hash}"
+        );
+        let governance = ChainState::decode_governance(genesis, schedule)?;
+        Ok(Self::from_governance(slot, &governance))
+    }
+
+    fn from_governance(finalized_slot: Slot, governance: &Governance) -> Self {
         Self {
-            finalized_slot: state.get_link().slot,
+            finalized_slot,
             next_change_number: governance.get_change_count() + 1,
             next_validator_index: governance.get_next_validator_index(),
             latest_configuration_number: governance.get_latest().get_number(),
@@ -74,6 +90,12 @@ impl From<&ChainState> for ChangeStatus {
                     dealers: change.iter_dealers().collect(),
                 }),
         }
+    }
+}
+
+impl From<&ChainState> for ChangeStatus {
+    fn from(state: &ChainState) -> Self {
+        Self::from_governance(state.get_link().slot, state.get_governance())
     }
 }
 
