@@ -16,8 +16,8 @@ const RECORDS_PATH: &str = "/v1/configuration/records";
 const SCHEDULE_PATH: &str = "/v1/configuration/schedule";
 const SUSPEND: &str = "configuration suspend --member 0 --config member.toml";
 
-fn fetch_body(address: &str, path: &str) -> Option<Vec<u8>> {
-    let response = fetch_response_bytes(address, &format!("GET {path}"), "")?;
+fn fetch_body(address: &str, path: &str, header_lines: &str) -> Option<Vec<u8>> {
+    let response = fetch_response_bytes(address, &format!("GET {path}"), header_lines, "")?;
     let head_length = response.windows(4).position(|bytes| bytes == b"\r\n\r\n")?;
     let head = String::from_utf8_lossy(&response[..head_length]);
     head.contains(" 200 ")
@@ -25,7 +25,7 @@ fn fetch_body(address: &str, path: &str) -> Option<Vec<u8>> {
 }
 
 fn fetch_json(address: &str, path: &str) -> Option<Value> {
-    serde_json::from_slice(&fetch_body(address, path)?).ok()
+    serde_json::from_slice(&fetch_body(address, path, "")?).ok()
 }
 
 /// Starts an endpoint that keeps stating the present state of `validator`, with the fields of
@@ -209,11 +209,12 @@ fn the_schedule_of_an_earlier_slot_proves_no_change_number() {
     let (network, _validators, directory) = start_network();
     let (path, runtime) = (directory.path(), Runtime::new().unwrap());
     let healthy = network.hosts[0].api_address.as_str();
-    let fetch = |path: &str| wait_until(path, || fetch_body(healthy, path));
-    let schedule = fetch(SCHEDULE_PATH);
+    let accept_line = "Accept: application/vnd.delmora.v1\r\n";
+    let fetch_binary = |path: &str| wait_until(path, || fetch_body(healthy, path, accept_line));
+    let schedule = fetch_binary(SCHEDULE_PATH);
     let slot = u64::from_be_bytes(*schedule.first_chunk().unwrap());
     let proof_path = format!("/v1/slots/{slot}/proof");
-    let proof = fetch(&proof_path);
+    let proof = fetch_binary(&proof_path);
     let bodies = HashMap::from([(SCHEDULE_PATH.to_owned(), schedule), (proof_path, proof)]);
     run_successfully(
         path,

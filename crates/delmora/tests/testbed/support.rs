@@ -84,15 +84,20 @@ pub fn fetch_response(address: &str, path: &str) -> Option<String> {
 
 /// Like [`fetch_response`], with any method and a JSON `body`.
 pub fn send_request(address: &str, method_and_path: &str, body: &str) -> Option<String> {
-    String::from_utf8(fetch_response_bytes(address, method_and_path, body)?).ok()
+    String::from_utf8(fetch_response_bytes(address, method_and_path, "", body)?).ok()
 }
 
-/// Like [`send_request`], for a response that need not be text.
-pub fn fetch_response_bytes(address: &str, method_and_path: &str, body: &str) -> Option<Vec<u8>> {
+/// Like [`send_request`], with further `header_lines`, for a response that need not be text.
+pub fn fetch_response_bytes(
+    address: &str,
+    method_and_path: &str,
+    header_lines: &str,
+    body: &str,
+) -> Option<Vec<u8>> {
     let (mut stream, mut response) = (TcpStream::connect(address).ok()?, Vec::new());
     let request = format!(
         "{method_and_path} HTTP/1.0\r\nHost: localhost\r\nContent-Length: {}\r\n\
-         Content-Type: application/json\r\n\r\n{body}",
+         Content-Type: application/json\r\n{header_lines}\r\n{body}",
         body.len()
     );
     stream.write_all(request.as_bytes()).ok()?;
