@@ -11,3 +11,5 @@ Found by a model tester in the fix of KB99, before its release.
 **Rejected.** Skipping the proof after a 403: a lagging validator could then bring KB99 back. So the new commands need one upgraded validator, as the changelog says.
 
 **Tests.** The tables of roles in `crates/api/tests/api/access.rs` and `checker/tests/test_access.py`, which required the 403 before. **Cost.** None.
+
+Both fail when slot proofs are restricted to members and auditors again.

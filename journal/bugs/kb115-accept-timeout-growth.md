@@ -13,3 +13,4 @@
   `a_peer_whose_first_byte_exceeds_the_accept_timeout_connects_at_its_next_attempt` is that history. The host gains nothing either: under a fixed timeout it holds the same `3n + 64` connections by reopening them, and it displaces only its own.
 - **Tests.** `idle_connections_do_not_extend_the_timeouts_of_pending_handshakes` and `the_accept_timeout_is_not_extended_while_all_links_are_up`. `the_accept_timeout_is_not_extended_while_a_link_is_down` is expected to fail.
 - **Cost.** Handshakes that need over 10 s can take more attempts until the timeout has grown.
+- **Reviewed again** with [KB322](kb322-receive-buffers-before-authentication.md), which cuts each such connection's receive buffer from 4 MiB to 128 KiB. The argument above holds, so no further fix was tried.

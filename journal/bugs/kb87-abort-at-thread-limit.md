@@ -7,3 +7,4 @@
 - **Limit.** A validator cannot start while the limit leaves it too few threads.
 - **Test.** `process::tests::an_idle_blocking_thread_does_not_exit` in `delmora-node`. The tester's case, which sets the limit on a running validator, passes.
 - **Cost.** Idle threads keep their stacks.
+- **Without the fix.** The test fails without the API runtime's `thread_keep_alive`. It covers neither the first thread nor the cold store's runtime.

@@ -9,3 +9,5 @@
 | A range without slots gave an empty file, which `verify` called truncated | The trailer and the end line need a block | One line that says so. `verify` reports that it proves nothing | `a_range_without_slots_gives_a_file_that_says_so` |
 | A last line that a full disk cut hid all other receipts | Only the appender knew torn lines | All readers skip one with a warning, also if zeros follow it | `a_torn_last_line_hides_no_other_receipt` |
 | A full `state_directory` stopped lookups after a configuration change | One of two callers treated the failed write as fatal | It is a warning, in both clients | Python's `test_stored_proofs.py` |
+
+Each test fails with its fix reverted. For the empty range, only the recognition by `verify` was reverted; for the torn line, only Rust's reader; and for the full directory, only Python's warning.

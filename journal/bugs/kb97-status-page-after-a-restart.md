@@ -10,3 +10,4 @@
 
 - **Limit.** For its first 5 s a validator that restarts in a halt reports only that it is catching up. If the chain lagged behind its schedule before the halt, the reported duration includes that lag.
 - **Cost.** None.
+- **Without the fixes.** Each of the three tests fails with its fix reverted.
