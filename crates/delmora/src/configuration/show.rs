@@ -169,3 +169,33 @@ pub(super) fn describe_progress(status: &ChangeStatus) -> Vec<String> {
     }
     lines
 }
+
+#[cfg(test)]
+mod tests {
+    use delmora_types::api::KeyGeneration;
+    use delmora_types::dealer::deal_network;
+    use delmora_types::{Parameters, Slot};
+
+    use super::*;
+
+    #[test]
+    fn a_key_generation_without_missing_dealers_states_what_it_waits_for() {
+        let network = deal_network(1, Parameters::new(0), &[("region", "host:1"); 4], 1).unwrap();
+        let validators = network.genesis.get_validators();
+        let status = ChangeStatus {
+            finalized_slot: Slot(9),
+            next_change_number: 2,
+            next_validator_index: 4,
+            latest_configuration_number: 0,
+            scheduled: Vec::new(),
+            key_generation: Some(KeyGeneration {
+                change_number: 1,
+                participants: validators.iter().map(Into::into).collect(),
+                dealers: validators.iter().map(|validator| validator.index).collect(),
+            }),
+        };
+        let text = describe_progress(&status).concat();
+        let expected = "missing: []. It ends once 3 of them run, can sign and reach each other";
+        assert!(text.ends_with(expected), "{text}");
+    }
+}

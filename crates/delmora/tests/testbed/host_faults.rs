@@ -1,4 +1,5 @@
-//! A network of one validator whose log reader stalls, whose fsyncs hang, or that gets signals.
+//! A network of one validator whose log reader stalls, whose fsyncs hang, whose host has just
+//! booted, or that gets signals.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
@@ -22,14 +23,24 @@ fn start_validator(host: &Host, command: &mut Command) -> BackgroundProcess {
     process
 }
 
+/// Compiles `library_name`.c, and returns a validator command that preloads it.
+fn build_preloading_command(host: &Host, library_name: &str) -> Command {
+    let library = host.directory.join(format!("{library_name}.so"));
+    let source = format!(
+        "{}/tests/testbed/{library_name}.c",
+        env!("CARGO_MANIFEST_DIR")
+    );
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", &source, "-o"]);
+    assert!(compiler.arg(&library).status().unwrap().success());
+    let mut command = host.build_command();
+    command.env("LD_PRELOAD", library);
+    command
+}
+
 /// Starts the validator, and then blocks its fsyncs in the directory `store_name`.
 fn start_with_hung_store(host: &Host, store_name: &str) -> BackgroundProcess {
-    let library = host.directory.join("hang_fsync.so");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/testbed/hang_fsync.c");
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", source, "-o"]);
-    assert!(compiler.arg(&library).status().unwrap().success());
-    let process = start_validator(host, host.build_command().env("LD_PRELOAD", library));
+    let process = start_validator(host, &mut build_preloading_command(host, "hang_fsync"));
     File::create(host.directory.join(format!("hang-{store_name}"))).unwrap();
     process
 }
@@ -103,4 +114,25 @@ fn hung_wal_fsync_fails_both_probes_and_sigterm_still_ends_the_process() {
     host.wait_for_text("/livez", "thread wal is stuck");
     assert!(!process.stop_with(Signal::SIGTERM));
     assert!(host.read_log().contains("the shutdown timed out"));
+}
+
+#[test]
+fn clock_ahead_of_the_chain_is_accepted_only_five_minutes_after_a_boot() {
+    for (uptime_s, is_wait_skipped, expected) in [
+        ("0", false, "waiting after a boot"),
+        ("300", false, "200 OK"),
+        ("0", true, "200 OK"),
+    ] {
+        let parameters = Parameters::new(get_unix_time_ms() - 3_600_000);
+        let network = LocalNetwork::create(1, parameters, false);
+        let host = &network.hosts[0];
+        let mut command = build_preloading_command(host, "set_uptime");
+        command.env("UPTIME_S", uptime_s);
+        match is_wait_skipped {
+            true => command.env("DELMORA_SKIP_BOOT_WAIT", "1"),
+            false => command.env_remove("DELMORA_SKIP_BOOT_WAIT"),
+        };
+        let _process = BackgroundProcess::spawn_command(&mut command);
+        host.wait_for_text("/readyz", expected);
+    }
 }

@@ -117,12 +117,25 @@ fn absence_is_attested_from_history_and_not_across_its_gap() {
     }
 }
 
+#[track_caller]
+fn assert_index_unavailable(fixture: &Fixture, ledger: &Ledger) {
+    let result = fixture.is_index_correct(&ledger.get_reader());
+    assert!(
+        matches!(result, Err(StorageError::IndexUnavailable)),
+        "{result:?}"
+    );
+}
+
 /// Without the cold store, the entries of the first slots can only come from the old index.
 fn check_migration_without_replay(fixture: &Fixture) {
-    for _ in 0..2 {
+    for is_migrating in [true, false] {
         let ledger = fixture.open_manual_ledger();
-        // The first background step finds the blocks unreadable, which permits lookups.
-        drop(ledger.run_step(BackgroundTask::ArchiveAdopt));
+        assert_eq!(ledger.get_reader().list_missing_ranges(), []);
+        if !is_migrating {
+            // The comparison's first step finds the blocks unreadable, which permits lookups.
+            assert_index_unavailable(fixture, &ledger);
+            assert!(!ledger.run_step(BackgroundTask::ArchiveAdopt).unwrap());
+        }
         assert!(fixture.is_index_correct(&ledger.get_reader()).unwrap());
         assert!(!fixture.get_data_path().join("index/v1.sqlite").exists());
     }
@@ -261,7 +274,7 @@ fn migrated_index_answers_nothing_while_its_comparison_runs() {
     drop(directory);
     let ledger = open_sample(&fixture, &config).unwrap();
     let reader = ledger.get_reader();
-    assert!(!matches!(fixture.is_index_correct(&reader), Ok(false)));
+    assert_index_unavailable(&fixture, &ledger);
     while ledger.run_step(BackgroundTask::ArchiveAdopt).unwrap() {}
     while ledger.run_step(BackgroundTask::IndexRefill).unwrap() {}
     fixture.check_reader(&reader);

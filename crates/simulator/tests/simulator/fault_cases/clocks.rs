@@ -139,26 +139,36 @@ fn a_common_reboot_into_briefly_wrong_clocks_never_reaches_the_chain() -> Verdic
 
 /// An open bug: `journal/bugs/kb21-clock-step-at-restart.md`.
 #[test]
-#[should_panic = "invariant: Validity"]
+#[should_panic = "invariant: Validity, detail: \"timestamp of"]
 fn a_lasting_step_of_all_clocks_never_reaches_the_chain() {
     reboot_into_wrong_clocks(4, 4, 310_000).unwrap();
 }
 
 #[test]
 fn a_common_reboot_extends_an_outage_by_at_most_a_quarter() -> Verdict {
+    const OUTAGE_MS: u64 = 60_000;
+    let run_outage = |simulation: &mut Simulation| -> Verdict<u64> {
+        simulation.run_with_fault(Fault::Crash(simulation.get_all(), Crash::Kill), OUTAGE_MS)?;
+        Ok(simulation.get_now_ms())
+    };
     for validator_count in [1, 4] {
+        // Without a reboot, only the processes restart.
+        let mut control = start_network(Scenario::new(1, validator_count), 3_000)?;
+        let start_ms = run_outage(&mut control)?;
+        control.wait_for_next_block(3_000)?;
+        let max_delay_ms = control.get_now_ms() - start_ms + OUTAGE_MS / 4;
+
         let mut simulation = start_booting_network(validator_count)?;
-        simulation.run_with_fault(Fault::Crash(simulation.get_all(), Crash::Kill), 60_000)?;
-        let get_wait_ms = |simulation: &Simulation| {
-            simulation
-                .get_report(ValidatorIndex(0))
-                .unwrap()
-                .boot_wait_ms
-        };
-        simulation.run_for(5_000)?;
-        assert!(get_wait_ms(&simulation) > 0);
-        simulation.run_for(10_000)?;
-        assert!(simulation.count_slots(3_000)? > 0);
+        let start_ms = run_outage(&mut simulation)?;
+        simulation.run_for(OUTAGE_MS / 4 - 1_000)?;
+        let report = simulation.get_report(ValidatorIndex(0)).unwrap();
+        assert!(report.boot_wait_ms > 0);
+        simulation.wait_for_next_block(3_000)?;
+        let delay_ms = simulation.get_now_ms() - start_ms;
+        assert!(
+            delay_ms <= max_delay_ms,
+            "delay_ms is {delay_ms}, and max_delay_ms is {max_delay_ms}"
+        );
     }
     Ok(())
 }
