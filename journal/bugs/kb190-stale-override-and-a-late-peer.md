@@ -26,6 +26,6 @@ The conditions under which an override applies are unchanged. One that an operat
 
 **Tests.** `an_override_does_not_apply_to_a_later_restore_of_its_slot`, `an_override_does_not_apply_to_a_later_loss_in_the_same_process` and `a_request_counts_only_while_its_command_runs`.
 
-A model tester found that the second of two overlapping commands reported success without a validator. Commands now take turns by the lock: `overlapping_commands_both_fail_without_a_validator`.
+A model tester found that the second of two overlapping commands reported success without a validator. Commands now take turns by the lock: `overlapping_commands_both_fail_without_a_validator`. With that fix reverted, one command reports success and the test fails.
 
 **Cost.** An upgrade step, and one failed `open` every 250 ms.

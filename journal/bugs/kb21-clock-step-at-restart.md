@@ -45,6 +45,8 @@ A model tester found that nothing named the wait, and that it delayed a devnet. 
 
 Test: `a_common_reboot_into_briefly_wrong_clocks_never_reaches_the_chain`. The expected failure is now `a_lasting_step_of_all_clocks_never_reaches_the_chain`. It replaces a unit test that required the rejected hold.
 Cost: an outage that ends with a reboot of a quorum lasts up to a quarter longer, and at most five minutes. `a_common_reboot_extends_an_outage_by_at_most_a_quarter` checks the first bound.
+It compares with a restart of the processes alone. After 60 s, one validator resumes in 14,980 ms of 15,010 permitted, and four in 15,190 of 15,340. With a divisor of 4.8 in place of 5 it fails, at 15,830 ms.
+`clock_ahead_of_the_chain_is_accepted_only_five_minutes_after_a_boot` sets the uptime of a real process, and fails if the node does not pass it to the core.
 
 ## Why no rule closes the rest
 

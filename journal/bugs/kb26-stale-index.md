@@ -41,6 +41,7 @@ Cost, only for an index that release 0.1.0 created: one background read for each
 ## No answer during the comparison
 
 Lookups and execution now fail with `IndexUnavailable` while the comparison runs. It precedes the other work of its task, and reads 16 records at a time. Test: `migrated_index_answers_nothing_while_its_comparison_runs`.
+With the fix reverted, it gets a wrong answer in place of that error. `interrupted_migration_starts_again_and_reads_no_old_block` requires right answers at once from the start that migrates, and the error from the next start until its first step.
 Cost: once, such a validator counts as a fault for that time. At 30 ms a read, that is 11 minutes for each day of cold slots of protocol version 1 (calculated).
 
 A first version also waited while a block was unreadable, and made a gap of a missing one. It passed the expected failure, and was undone: a model tester halted four validators with intact indexes by two missing cold stores, and for good by one deleted segment.

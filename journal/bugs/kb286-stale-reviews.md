@@ -22,4 +22,4 @@ So dealings are sent as before, and `configuration show` still names the absent 
 **Not covered.** More than `f` of the new set can still fail between the last review and the handover, `W + 1` slots later, which is a halt outside the fault model. A faulty participant, or one of release 0.3.1, reviews regardless, but the others then post no early reviews for it to complete.
 The rule does not fix [KB24](kb24-no-fault-margin.md): waiting for more than a quorum is the trial that failed there.
 
-**A second model tester** found that `show` and `submit` printed only `missing: []` during that wait. They now state its condition. They still cannot name a dealer that has stopped, since a joining validator's links are not in the change status. No test checks that text.
+**A second model tester** found that `show` and `submit` printed only `missing: []` during that wait. They now state its condition. They still cannot name a dealer that has stopped, since a joining validator's links are not in the change status. `a_key_generation_without_missing_dealers_states_what_it_waits_for` fails without that text.
