@@ -17,6 +17,6 @@
 ## KB295, open: a rollback after the admission
 
 A validator that is restarted with 0.2.0 before it has executed those slots diverges in the same way, and so does one that a validator of 0.3.1 left out when it admitted the switch.
-From the code, not run: `f + 1` of them compute the same wrong hashes, so they can sign a checkpoint that the chain lacks. Its blocks and outcomes are the real ones, and only the leaders differ.
+`f + 1` of them compute the same wrong hashes, and [sign checkpoints that the chain lacks](kb295-rollback-during-a-switch.md). Its blocks and outcomes are the real ones, and only the leaders differ.
 No rule of this release runs in those processes, and a rollback to 0.2.0 must work until the switch, also for a directory that has not seen it yet. The runbook forbids that rollback.
 The `should_panic` test `a_chain_hash_of_version_2_is_independent_of_the_leader_rule_of_version_3` shows the cause without running 0.2.0: once the switch is scheduled, a state with version 2's leaders no longer matches the commitment of a version 2 slot.

@@ -1,5 +1,13 @@
 # KB298: a validator of an abandoned set bans its peers (open)
 
 - **Found by** a model tester, in 2 of 8 runs. After an override had given up a replacement, a validator started from a directory of the abandoned chain. It stayed at `awaiting signing floor` instead of exiting. The chain continued.
-- **Cause.** It takes the peers' messages for malformed under its own set, and the ban probably precedes the detection of the conflict. The peers' warning needs a current status of that validator, so it does not persist.
-- **Not fixed.** No fix was tried, and no test shows it.
+- **Cause.** Each side takes a certificate with a signer outside its own set for malformed, and bans the sender. The conflict is detected only by a certificate whose signers are all in both sets. The peers' warning needs a current status of that validator, so it does not persist.
+- **Not fixed.** The options below were rejected by reasoning. The runbook names the symptom.
+- **Test.** `a_validator_of_an_abandoned_set_exits_with_the_cause` is expected to fail. Every certificate of its chain needs the validator that the abandoned change removed.
+
+| Option | Result |
+|---|---|
+| Do not ban for an unknown signer | The validator still verifies no block of the real chain, so it does not exit |
+| Stop at a quorum certificate of an earlier set | Retired keys could stop every current validator |
+| Stop if `f + 1` of the own set report fewer proofs | So do validators that have lost a proof's file |
+| Stop if `f + 1` of the own set state another chain hash | The set of a backup may have ended, so `f + 1` retired keys could stop an intact validator and have its directory discarded |

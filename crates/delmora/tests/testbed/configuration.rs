@@ -520,3 +520,41 @@ fn assert_trusted_configuration_is_required(path: &Path) {
         "finalized: 2",
     );
 }
+
+/// An open bug: `journal/bugs/kb298-abandoned-set-bans-its-peers.md`.
+#[test]
+#[should_panic = "a ban prevents the exit of validator 3"]
+fn a_validator_of_an_abandoned_set_exits_with_the_cause() {
+    let (network, mut validators, directory) = start_network();
+    let (path, first_port) = (directory.path(), find_free_ports());
+    let get_address = |offset: u16| format!("127.0.0.1:{}", first_port + offset);
+    let entry = create_joining_validator(path, 4, &get_address(0), &get_address(1));
+    validators.push(spawn_joining_validator(path, 4));
+    let operations = format!("--remove-validator 2 --add-validator {entry}");
+    run_successfully(path, &approve_change(path, "replace", &operations, 0..3));
+    let (peers, host) = (&network.hosts[..3], &network.hosts[3]);
+    host.wait_for_slot(peers[0].fetch_metric("delmora_finalized_slot"));
+    let last_slot = host.fetch_metric("delmora_finalized_slot");
+    drop(validators);
+
+    // As after an override of slot 0. Every certificate of this chain needs validator 2.
+    for peer in peers {
+        fs::remove_dir_all(peer.directory.join("data")).unwrap();
+        run_successfully(&peer.directory, "init --config validator.toml");
+    }
+    let _validators = Vec::from_iter(peers.iter().map(|peer| peer.spawn_validator()));
+    for peer in peers {
+        peer.wait_until_ready();
+    }
+    peers[0].wait_for_slot(last_slot + 50);
+    let _validator = host.spawn_validator();
+    let has_exited = || host.read_log().contains("conflicts with a certified one");
+    wait_until("validator 3 exits, bans a peer or is banned", || {
+        let has_banned = (network.hosts.iter()).any(|host| {
+            host.read_log()
+                .contains("validator index is not in the configuration")
+        });
+        (has_banned || has_exited()).then_some(())
+    });
+    assert!(has_exited(), "a ban prevents the exit of validator 3");
+}
