@@ -68,6 +68,8 @@ tests:
       - { series: 'delmora_peer_duplicate_key{instance="peer-duplicate-key"}', values: 1x30 }
       - { series: 'delmora_cold_store_failing{instance="healthy"}', values: 0x30 }
       - { series: 'delmora_cold_store_failing{instance="cold-store-failing"}', values: 1x30 }
+      - { series: 'delmora_archive_unreadable_segments{instance="healthy"}', values: 0x30 }
+      - { series: 'delmora_archive_unreadable_segments{instance="archive-unreadable"}', values: 1x30 }
       - { series: 'delmora_archive_damaged_slots_total{instance="healthy"}', values: 0x30 }
       - { series: 'delmora_archive_damaged_slots_total{instance="data-damaged"}', values: 0+1x30 }
       - { series: 'delmora_archive_missing_slots{instance="healthy"}', values: 9000-100x30 }
@@ -106,6 +108,7 @@ tests:
           - { labels: '{alertname="DelmoraPeerBanned",instance="peer-banned"}', value: 1 }
           - { labels: '{alertname="DelmoraPeerDuplicateKey",instance="peer-duplicate-key"}', value: 1 }
           - { labels: '{alertname="DelmoraColdStoreFailing",instance="cold-store-failing"}', value: 1 }
+          - { labels: '{alertname="DelmoraArchiveUnreadable",instance="archive-unreadable"}', value: 1 }
           - { labels: '{alertname="DelmoraDataDamaged",instance="data-damaged"}', value: 1 }
           - { labels: '{alertname="DelmoraRestoreStalled",instance="restore-stalled"}', value: 1 }
           - { labels: '{alertname="DelmoraCertificateExpiring",instance="certificate-expiring"}', value: 1 }

@@ -135,6 +135,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The cold store fails or hangs, so the local disk fills and old blocks are unreadable.
+      - alert: DelmoraArchiveUnreadable
+        expr: delmora_archive_unreadable_segments > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A local segment cannot be read, and is not repaired. The log names the file.
       - alert: DelmoraDataDamaged
         expr: increase(delmora_archive_damaged_slots_total[1h]) > 0 or increase(delmora_index_repaired_pages_total[1h]) > 0 or increase(delmora_index_lost_tables_total[1h]) > 0
         labels: { severity: warning }

@@ -53,8 +53,9 @@ impl History for LedgerHistory<'_> {
 /// Returns what the ledger lacks, without I/O.
 pub fn build_gap_report(reader: &LedgerReader) -> GapReport {
     let (last_slot, status) = (reader.get_last_slot(), reader.get_status());
-    let has_unreadable_blocks = status.last_cold_slot > Slot(0)
-        && (status.cold_store).is_some_and(|store| store.is_failing());
+    let has_unreadable_blocks = status.unreadable_segment_count > 0
+        || (status.last_cold_slot > Slot(0)
+            && (status.cold_store).is_some_and(|store| store.is_failing()));
     GapReport {
         last_slot,
         gaps: reader.list_gaps(),

@@ -88,6 +88,8 @@ pub(crate) fn get_health(state: &SharedState) -> Health {
             .cold_store
             .as_ref()
             .and_then(describe_cold_store_failure),
+        (storage.unreadable_segment_count > 0)
+            .then(|| "archive unreadable: the log names the file and the error".to_owned()),
         (report.missing_proof_count > 0).then(|| {
             format!(
                 "{} configuration proofs cannot be served, so new clients and validators fail; unless a peer supplies them, restore data_dir/configurations from a backup",

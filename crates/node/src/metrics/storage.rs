@@ -16,6 +16,7 @@ pub(super) fn encode_storage(encoder: &mut DescriptorEncoder, reader: &LedgerRea
     encode_gauges(encoder, &[
         ("delmora_disk_operation_age_seconds", "Age of the oldest running disk operation.", archive.oldest_disk_operation_age.as_secs_f64()),
         ("delmora_archive_missing_slots", "Slots that are being restored.", archive.missing_slot_count as f64),
+        ("delmora_archive_unreadable_segments", "Local segments whose last read failed, other than by a bad sector.", archive.unreadable_segment_count as f64),
         ("delmora_archive_unverified_slots", "Slots that must be read before a leaving validator retires.", archive.unverified_slot_count as f64),
         ("delmora_archive_local_bytes", "Size of the local segments, with a cold store.", archive.local_segment_bytes as f64),
         ("delmora_cold_store_failing", "1 while the cold store fails or hangs.", describe_cold_store_failure(&cold_store).is_some().into()),

@@ -64,8 +64,8 @@ struct State {
     catalog: Catalog,
     /// Segments with a damaged slot, whose other slots are checked ahead of the scrub.
     suspect_segments: BTreeSet<u64>,
-    /// Evicted segments by number, until the scrub has repeated the read with success.
-    unreadable_segments: BTreeMap<u64, FailedRead>,
+    /// Segments by tier and number, until the scrub has repeated the read with success.
+    unreadable_segments: [BTreeMap<u64, FailedRead>; 2],
     /// The next slot of the check for a stale cold store after a start, or 0.
     stale_check_slot: Slot,
     /// Segments whose object of another chain the log has named.
@@ -100,6 +100,7 @@ impl Archive {
             oldest_disk_operation_age: self.reader.directory.get_oldest_operation_age(),
             missing_slot_count: state.catalog.gaps.count_slots(),
             unverified_slot_count: state.verification.map_or(0, |pass| pass.next_slot.0),
+            unreadable_segment_count: state.unreadable_segments[Tier::Local as usize].len(),
             last_cold_slot: state.catalog.last_cold_slot,
             cold_store: (self.reader.cold_store.as_ref())
                 .map(|store| state.add_failed_read(store.get_status())),

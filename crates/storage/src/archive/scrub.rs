@@ -39,12 +39,14 @@ pub(super) struct TableReport {
 }
 
 impl State {
-    /// Returns the catalog to save. Its table pass is at an unreadable segment, if there is any, so
+    /// Returns the catalog to save. Each table pass is at an unreadable segment, if there is any, so
     /// that the first step after a restart finds that segment again.
     pub(super) fn build_saved_catalog(&self) -> Catalog {
         let mut catalog = self.catalog.clone();
-        if let Some(read) = self.get_failed_read() {
-            catalog.scrub_slots[Tier::Cold as usize][Depth::Tables as usize] = read.slot;
+        for tier in [Tier::Local, Tier::Cold] {
+            if let Some(read) = self.get_failed_read(tier) {
+                catalog.scrub_slots[tier as usize][Depth::Tables as usize] = read.slot;
+            }
         }
         catalog
     }
@@ -57,10 +59,10 @@ impl Archive {
         if let Some(chain) = &self.reader.version_1_chain {
             chain.save_hashes(&self.reader.directory, &self.reader.layout)?;
         }
-        let result = match tier {
+        let result = self.retry_failed_reads(tier).and(match tier {
             Tier::Local => Ok(()),
-            Tier::Cold => self.retry_failed_reads().and(self.check_newest_objects()),
-        };
+            Tier::Cold => self.check_newest_objects(),
+        });
         let result = result.and(self.check_suspect_segment(tier));
         let result = result.and(self.advance_pass(tier, Depth::Tables, TABLES_PER_STEP, 0));
         let growth_bytes = std::mem::take(&mut self.state.lock().scrub_growth_bytes[tier as usize]);

@@ -23,6 +23,8 @@ pub struct StorageStatus {
     pub missing_slot_count: u64,
     /// The slots that have yet to be read since the last change of the validator set.
     pub unverified_slot_count: u64,
+    /// The local segments whose last read failed with an error that no repair ends, such as `EACCES`.
+    pub unreadable_segment_count: usize,
     /// The slots that were found damaged or lost.
     pub damaged_slot_count: u64,
     /// The missing slots that peers supplied.

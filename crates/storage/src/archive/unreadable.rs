@@ -1,9 +1,9 @@
-//! Evicted segments whose reads fail. They are no gaps, since a repair would replace their objects.
+//! Segments whose reads fail. They are no gaps, since a repair would replace their files or objects.
 
 use delmora_types::Slot;
 
 use super::segment::Segment;
-use super::{Archive, State};
+use super::{Archive, State, Tier};
 use crate::{ColdStoreStatus, Result, StorageError};
 
 /// The scrub finds further segments again.
@@ -15,14 +15,17 @@ pub(super) struct FailedRead {
 }
 
 impl State {
-    /// Returns the failed read of the oldest unreadable segment.
-    pub(super) fn get_failed_read(&self) -> Option<&FailedRead> {
-        self.unreadable_segments.values().next()
+    /// Returns the failed read of the oldest segment that is unreadable in `tier`.
+    pub(super) fn get_failed_read(&self, tier: Tier) -> Option<&FailedRead> {
+        self.unreadable_segments[tier as usize].values().next()
     }
 
     /// Makes `status` failing while a segment is unreadable, even if later requests have succeeded.
     pub(super) fn add_failed_read(&self, mut status: ColdStoreStatus) -> ColdStoreStatus {
-        if let Some(read) = self.get_failed_read().filter(|_| !status.is_failing()) {
+        if let Some(read) = self
+            .get_failed_read(Tier::Cold)
+            .filter(|_| !status.is_failing())
+        {
             (status.error, status.is_error_of_other_chain) = (Some(read.error.clone()), false);
         }
         status
@@ -30,12 +33,16 @@ impl State {
 }
 
 impl Archive {
-    /// Marks the segment of `slot` as unreadable if `error` is from the cold store.
+    /// Marks the segment of `slot` as unreadable in the tier that caused `error`.
     pub(super) fn record_failed_read(&self, slot: Slot, error: &StorageError) {
-        let segments = &mut self.state.lock().unreadable_segments;
-        if matches!(error, StorageError::ColdStore { .. })
-            && segments.len() < MAX_UNREADABLE_SEGMENT_COUNT
-        {
+        let tier = match error {
+            StorageError::ColdStore { .. } => Tier::Cold,
+            StorageError::Io { .. } => Tier::Local,
+            // `Unreadable` ends by itself, or becomes damage.
+            _ => return,
+        };
+        let segments = &mut self.state.lock().unreadable_segments[tier as usize];
+        if segments.len() < MAX_UNREADABLE_SEGMENT_COUNT {
             let (number, error) = (
                 self.reader.layout.get_segment_number(slot),
                 error.to_string(),
@@ -44,14 +51,14 @@ impl Archive {
         }
     }
 
-    /// Repeats the failed reads, oldest first, until one fails again.
-    pub(super) fn retry_failed_reads(&self) -> Result<()> {
-        let find_failed_slot = || Some(self.state.lock().get_failed_read()?.slot);
+    /// Repeats the failed reads of `tier`, oldest first, until one fails again.
+    pub(super) fn retry_failed_reads(&self, tier: Tier) -> Result<()> {
+        let find_failed_slot = || Some(self.state.lock().get_failed_read(tier)?.slot);
         while let Some(slot) = find_failed_slot() {
             let number = self.reader.layout.get_segment_number(slot);
             self.check_tables(number)?;
             self.find_slot(slot, Segment::read_record)?;
-            self.state.lock().unreadable_segments.remove(&number);
+            self.state.lock().unreadable_segments[tier as usize].remove(&number);
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! An outage of reads discards nothing, and a bad sector is repaired without losing its original.
 
 use delmora_storage::{
-    BackgroundTask, Ledger, MemoryFileSystem, StorageError, Wal, WalError, WalOptions,
+    BackgroundTask, DiskFault, Ledger, MemoryFileSystem, StorageError, Wal, WalError, WalOptions,
 };
 use delmora_types::Slot;
 use strum::VariantArray;
@@ -83,6 +83,45 @@ fn segment_with_bad_sectors_in_both_tables_is_kept_and_restored() {
     machine.repair_ledger(&ledger);
     let kept = read_file(&machine.disk, &format!("{path}.unreadable"));
     assert!(kept[2 * TABLE_BYTES..] == original[2 * TABLE_BYTES..] && kept[..96] == original[..96]);
+}
+
+#[test]
+fn segment_with_a_persistent_error_is_reported_until_it_is_readable_or_moved_away() {
+    for is_moved in [false, true] {
+        let (machine, path) = (
+            Machine::new(MemoryFileSystem::new(1), false),
+            get_segment_path(9),
+        );
+        let mut ledger = machine.fill_ledger(400);
+        let get_count = |ledger: &Ledger| ledger.get_reader().get_status().unreadable_segment_count;
+        // Each fault fails one read with `ETIMEDOUT`.
+        let run_failing_step = |ledger: &Ledger| {
+            (0..8).for_each(|_| assert!(machine.disk.inject_fault(DiskFault::FailedRead, &path)));
+            let result = ledger.run_step(BackgroundTask::LocalScrub);
+            machine.disk.clear_pending_faults();
+            result
+        };
+        assert!((0..200).any(|_| run_failing_step(&ledger).is_err()));
+        // These steps include the skip of the segment, and restarts after it.
+        for step in 1..=400 {
+            if step % 110 == 0 {
+                CHAIN.append_through(&mut ledger, 400 + step / 110).unwrap();
+                ledger.sync_archive().unwrap();
+                ledger = machine.open_ledger().unwrap();
+            }
+            _ = run_failing_step(&ledger);
+            assert_eq!(get_count(&ledger), 1, "step {step}");
+            assert_eq!(list_block_gaps(&ledger.get_reader()), []);
+        }
+        if is_moved {
+            machine.disk.get_root().rename_file(&path, "moved").unwrap();
+        }
+        ledger.run_step(BackgroundTask::LocalScrub).unwrap();
+        assert_eq!(get_count(&ledger), 0);
+        let expected = Vec::from_iter(is_moved.then_some(9..=16));
+        assert_eq!(list_block_gaps(&ledger.get_reader()), expected);
+        machine.repair_ledger(&ledger);
+    }
 }
 
 #[test]
