@@ -1,6 +1,8 @@
-# KB297: Python stays with an isolated validator after a halt (open)
+# KB297: Python stayed with an isolated validator after a halt
 
 - **Found by** a model tester. After a halt of 15 s, one validator stayed cut off for 20 s. Python's requests stayed with it for those 20 s, and Rust's did not. Nothing was lost.
-- **Cause.** `Submission.select_endpoint` waits for `_backlog_until`, even if other validators resolve later requests.
-- **Not fixed.** Ending that wait on such a result was not tried. It must not resubmit a whole backlog that is still clearing.
-- **Test.** `test_a_request_leaves_an_isolated_validator_once_later_ones_resolve_after_a_halt` is expected to fail.
+- **Cause.** `Submission.select_endpoint` waited for the halt's backlog, twice the halt's length, even at a validator that resolved nothing.
+- **Fix.** As in Rust, that wait ends once the chain has advanced for 6 s without a result from the validator. One that clears its backlog keeps its requests, and the retry budget still applies.
+- **Rejected.** Ending the wait when another validator resolves a later request: a bank with one request has no such result.
+- **Test.** `test_a_request_waits_for_the_backlog_of_a_halt_only_at_a_validator_with_results`. On its simulated clock the request leaves 7 s after the halt, and without the fix after 30 s. It replaces the expected failure, which polled only twice.
+- **Cost.** A request that is over 6 s deep in a backlog is sent to a second validator, unless the first resolves another of that client's.

@@ -70,19 +70,19 @@ def test_exhausted_retry_budget_holds_a_request_only_until_a_later_one_is_resolv
     assert resolution_times_s == [7] + [9] * 7
 
 
-@pytest.mark.xfail(reason="journal/bugs/kb297-python-waits-after-a-halt.md", raises=AssertionError, strict=True)
-def test_a_request_leaves_an_isolated_validator_once_later_ones_resolve_after_a_halt(devnet, monkeypatch):
+@pytest.mark.parametrize(("has_progress", "expected_s"), [(False, 22), (True, 45)])
+def test_a_request_waits_for_the_backlog_of_a_halt_only_at_a_validator_with_results(
+    devnet, monkeypatch, has_progress, expected_s
+):
+    """KB297. The chain is halted for 15 s."""
     now_s = 0
     monkeypatch.setattr(time, "monotonic", lambda: now_s)
     monkeypatch.setattr(failover, "is_chain_advancing", lambda *_: now_s > 15)
     with Client(devnet.genesis, devnet.urls[:2]) as client:
         submission = failover.Submission(client._pool, 1)
-        now_s = 15
-        submission.select_endpoint(0, 1, has_progress=False)
-        now_s = 20
-        failover.Submission(client._pool, 1).record_poll(1)
-        now_s = 30
-        assert submission.select_endpoint(0, 1, has_progress=False) == 1
+        while now_s < 60 and submission.select_endpoint(0, 1, has_progress) == 0:
+            now_s += failover.POLL_TIMEOUT_S
+    assert now_s == expected_s
 
 
 def test_retry_after_is_obeyed(devnet, start_proxy):

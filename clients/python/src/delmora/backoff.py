@@ -15,6 +15,8 @@ MIN_CAPACITY_COUNT = 20
 MIN_RATE_INTERVAL_S = 4
 # The budget exempts a request once a validator has resolved one that it got this much later.
 RECOVERY_PERIOD_S = 3
+# How long a validator may resolve nothing while the chain clears the backlog of a halt.
+MAX_STALL_TIMEOUT_S = 6
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 import httpx
 
-from .backoff import MOVE_BACKOFF, RECOVERY_PERIOD_S
+from .backoff import MAX_STALL_TIMEOUT_S, MOVE_BACKOFF, RECOVERY_PERIOD_S
 from .codec import JSON_ERRORS
 from .current_set import remove_unconfirmed_absences
 from .deadline import get_time_ms
@@ -68,6 +68,8 @@ class Submission:
         self._moved_at = time.monotonic()
         # The consecutive standbys that proved no progress, and the time until which transfers are late for that reason.
         self._unproved_count, self._backlog_until = 0, 0.0
+        # Since when the chain has provably advanced without a result from the validator.
+        self._stalled_since = math.inf
 
     def record_poll(self, resolved_count: int) -> None:
         if resolved_count:
@@ -84,6 +86,8 @@ class Submission:
             return endpoint
         # Each poll without a proof asks another standby, so that a faulty one cannot hide the chain's progress.
         standby = (endpoint + 1 + self._unproved_count % (len(pool.urls) - 1)) % len(pool.urls)
+        if has_progress:
+            self._stalled_since = math.inf
         is_overdue = now >= self._moved_at + MOVE_BACKOFF.get_delay_s(self._move_count)
         is_stalled = not has_progress and self._move_count < len(pool.urls)
         if not (is_overdue or is_stalled):
@@ -93,12 +97,15 @@ class Submission:
             if self._unproved_count >= len(pool.urls) - 1:
                 # The backlog of a halt clears in twice its length at up to 2/3 of the chain's capacity.
                 self._backlog_until = now + min(2 * (now - self._moved_at), MOVE_BACKOFF.max_delay_s)
+                self._stalled_since = math.inf
             return endpoint
-        self._unproved_count = 0
+        self._unproved_count, self._stalled_since = 0, min(self._stalled_since, now)
+        is_backlogged = now < min(self._backlog_until, self._stalled_since + MAX_STALL_TIMEOUT_S)
         is_working = pool.resolved_since < self._moved_at + RECOVERY_PERIOD_S
-        if now < self._backlog_until or (is_working and not pool.retry_budget.try_spend(open_count)):
+        if is_backlogged or (is_working and not pool.retry_budget.try_spend(open_count)):
             return endpoint
         self._moved_at, self._move_count, self._poll_count = now, self._move_count + 1, 0
+        self._stalled_since = math.inf
         pool.record_stall(endpoint)
         return standby
 
