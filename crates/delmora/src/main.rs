@@ -86,6 +86,11 @@ fn main() -> ExitCode {
     let result = logging::start_logging(arguments.log, is_validator);
     // The exit status of `transfer` describes its rows, so that no job pays them in another way.
     let requires_output = !matches!(arguments.command, Command::Transfer(_));
+    // Their exit status 1 reports an invalid file or a difference.
+    let is_check = matches!(
+        arguments.command,
+        Command::Verify(_) | Command::Reconcile(_)
+    );
     let result = result.and_then(|()| run_command(arguments.command));
     let output_error = get_output_error();
     if let Some(error) = output_error {
@@ -96,7 +101,14 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             print_diagnostic!("error: {error:#}");
-            if error.is::<OutcomeOpen>() || error.is::<configuration::FaultMarginUnconfirmed>() {
+            let is_outage = matches!(
+                error.downcast_ref(),
+                Some(delmora_client::Error::Unavailable { .. })
+            );
+            if (is_check && is_outage)
+                || error.is::<OutcomeOpen>()
+                || error.is::<configuration::FaultMarginUnconfirmed>()
+            {
                 OutcomeOpen::EXIT_STATUS.into()
             } else {
                 ExitCode::FAILURE

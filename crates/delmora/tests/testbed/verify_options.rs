@@ -1,4 +1,4 @@
-//! The options of `verify` and `reconcile` that would have no effect, on saved samples.
+//! The options and exit statuses of `verify` and `reconcile`, on saved samples.
 
 use std::fs;
 use std::path::Path;
@@ -63,6 +63,37 @@ fn an_option_without_effect_and_a_row_without_debtor_are_refused() {
             output.status.code() == Some(exit_status) && text.contains(expected),
             "delmora {arguments}: {}\n{text}",
             output.status
+        );
+    }
+}
+
+#[test]
+fn an_outage_has_another_exit_status_than_an_invalid_file() {
+    let directory = create_test_directory();
+    let directory = directory.path();
+    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("../banking/tests/samples/receipts-v3");
+    for name in ["genesis.json", "receipts.jsonl"] {
+        fs::copy(sample.join(name), directory.join(name)).unwrap();
+    }
+    let config = format!(
+        "genesis_file = 'genesis.json'\nstate_directory = 'state'\nendpoints = [{{ validator = 0, url = 'http://127.0.0.1:{}' }}]",
+        find_free_ports()
+    );
+    fs::write(directory.join("bank.toml"), config).unwrap();
+    let rows = "id,creditor_member,amount,currency\nA,1,5,EUR\n";
+    fs::write(directory.join("rows.csv"), rows).unwrap();
+    for (arguments, expected) in [
+        ("verify --receipts rows.csv", 1),
+        ("verify --receipts receipts.jsonl", 3),
+        ("verify", 3),
+        ("reconcile --compare rows.csv --member 0", 3),
+    ] {
+        let arguments = format!("{arguments} --timeout 1 --config bank.toml");
+        let output = build_command(directory, &arguments).output().unwrap();
+        assert_eq!(
+            output.status.code(),
+            Some(expected),
+            "{arguments}: {output:?}"
         );
     }
 }
