@@ -12,7 +12,7 @@
 
 **Rejected.** Never replacing a distant expiry on an upgraded network: new files with such a column could not be paid.
 
-**Tests.** `an_origin_drops_a_transfer_whose_expiry_only_version_1_admitted`, `a_row_from_before_the_switch_stays_open_until_its_stated_expiry`. The API's part has none.
+**Tests.** `an_origin_drops_a_transfer_whose_expiry_only_version_1_admitted`, `a_row_from_before_the_switch_stays_open_until_its_stated_expiry`, and for the API `a_distant_expiry_is_not_pending_after_the_switch_to_version_2_or_a_restart`.
 
 **Cost.** Such a row blocks its file, and waits until one window before its expiry.
 

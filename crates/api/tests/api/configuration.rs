@@ -7,7 +7,7 @@ use delmora_types::api::{
     ChangeStatus, ConfigurationProofPage, PeerStatus, RecordRequest, TransferStatus,
 };
 use delmora_types::governance::{Change, ConfigurationHistory, GovernanceRecord, Operation};
-use delmora_types::{MemberId, Slot, ValidatorIndex, View};
+use delmora_types::{MemberId, Slot, TransferBody, ValidatorIndex, View};
 
 use crate::authority::Authority;
 use crate::backend::MemoryBackend;
@@ -161,6 +161,47 @@ async fn a_transfer_stays_pending_over_the_switch_to_version_3() {
     assert_eq!(state.get_configuration().get_protocol_version(), 3);
     let result = fixture.look_up_transfer(&transfers[0]).await;
     assert_eq!(result.status, TransferStatus::Pending);
+}
+
+/// See `journal/bugs/kb237-pending-across-the-switch.md`.
+#[tokio::test]
+async fn a_distant_expiry_is_not_pending_after_the_switch_to_version_2_or_a_restart() {
+    let backend = MemoryBackend::new(None);
+    let fixture = Fixture::start_unready(backend.into(), Limits::default(), None).await;
+    fixture.api.set_ready();
+    let distant = TransferBody {
+        expires_at_ms: fixture.backend.get_clock_ms() + 10 * DEDUPLICATION_WINDOW_MS,
+        ..build_body(0, 2)
+    };
+    let transfers = [build_body(0, 1), distant].map(|body| fixture.sign_body(&body));
+    let results = fixture.submit_now(&transfers).await;
+    assert_eq!(get_statuses(&results), [TransferStatus::Pending; 2]);
+    let change = Change {
+        number: 1,
+        expires_at_ms: None,
+        operations: vec![Operation::SetProtocolVersion {
+            protocol_version: 2,
+            deduplication_window_ms: Some(DEDUPLICATION_WINDOW_MS),
+        }],
+    };
+    let batch = GovernanceRecord::from(approve_change(&fixture, change, 3)).to_batch();
+    (fixture.api).publish_block(fixture.execute_batches(vec![batch], View(0), 0));
+    (0..=WINDOW).for_each(|_| drop(fixture.finalize_block(&[])));
+    let restarted = fixture.restart().await;
+    restarted.api.restore_pending(&transfers);
+    let mut are_pending = Vec::new();
+    for fixture in [&fixture, &restarted] {
+        for transfer in &transfers {
+            let result = fixture.look_up_transfer(transfer).await;
+            are_pending.push(result.status == TransferStatus::Pending);
+        }
+    }
+    assert_eq!(are_pending, [true, false, true, false]);
+    for fixture in [fixture, restarted] {
+        let result = fixture.submit_now(&transfers[1..]).await.remove(0);
+        assert_eq!(result.status, TransferStatus::Rejected);
+        assert!(result.reason.unwrap().contains("both could be paid"));
+    }
 }
 
 #[tokio::test]
