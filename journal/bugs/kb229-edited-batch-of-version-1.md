@@ -11,7 +11,8 @@ Recording the paid rows of every file was rejected: an edited file whose new row
 
 **A first fix was incomplete.** It accepted an extension once such a file was recorded, but the file can be a subset of the batch. A model tester paid two rows with release 0.1.0, submitted only the first after the upgrade, and then the first with the second edited, which was paid again.
 Such entries now only reveal edits. They replace no entry of a sent row, so a batch that was recorded when it was sent can still be extended.
-Release 0.2.0 recorded paid rows too, with the same effect, as a model tester showed. So its entries only reveal edits, even of a batch that it sent under version 1: `stored_records_of_both_versions_list_their_rows`.
+Release 0.2.0 recorded paid rows too, with the same effect, as a model tester showed. So its entries only reveal edits, even of a batch that it sent under version 1.
+[KB239](kb239-recorded-batch-skips-the-statement.md#protocol-version-1) later ended the extension of recorded batches too.
 
 **Test.** `an_edited_batch_of_version_1_is_refused_without_a_record`. Both testers' scripts pass.
 

@@ -6,7 +6,7 @@
 
 **Fix.** On a network that began with version 1, a row that fails that check is looked up. With a receipt it gets the usual verdict. It stays open if a validator holds it or lacks the history, and is `rejected` otherwise. It is never signed.
 
-**Test.** `a_row_with_a_distant_expiry_is_rejected_only_if_it_is_unpaid`. The two open results have no test.
+**Test.** `a_row_with_a_distant_expiry_is_rejected_only_if_it_is_unpaid`, and for the two open results `a_row_that_cannot_be_signed_is_open_if_a_validator_holds_it_or_lacks_the_history`.
 
 **Cost.** One lookup for each such row.
 

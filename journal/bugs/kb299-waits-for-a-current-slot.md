@@ -1,6 +1,26 @@
-# KB299: two new waits for a current slot (open)
+# KB299: new waits for a current slot (partly fixed)
 
-- **Found by** a model tester, as regressions of KB236 and KB91. The answers are right.
-- **Symptoms.** In a halt of protocol version 1, `transfer submit` of a paid row and `statement` took 60 s instead of 0.1 s. With one of two validators paused and the bank's clock 20 s ahead, a submission took 25 s instead of 7 s.
-- **Causes.** `select_payable_rows` confirms the protocol version before its checks, which need the proof of a switch. A lookup with at most `f` answers waits for a slot that is stamped after the client's clock.
-- **Not fixed.** Both fixes stay, since failed submissions without a fault and a false `unknown` are worse. No test shows the waits.
+**Found by** a model tester, as regressions of KB236 and KB91. The answers are right.
+In a halt of protocol version 1, `transfer submit` of a paid row and `statement` took 60 s instead of 0.1 s. With one of two validators paused and the bank's clock 20 s ahead, a submission took 25 s instead of 7 s.
+
+## A paid file in a halt
+
+**Cause.** `select_payable_rows` confirms the protocol version before its checks, which need the proof of a switch.
+
+**Fix.** It looks the rows up during that wait, and stops waiting if all are finalized. Such a run can send nothing.
+Confirming after the checks was rejected: they would clear rows without the proof of the switch.
+
+**Test.** `only_a_file_with_an_unpaid_row_waits_in_a_halt_of_version_1`.
+
+**Cost.** Under version 1, up to one more lookup for each row. A file with a row that was paid under another date still waits.
+
+## What remains
+
+Each wait ends in one of two runs that give the client the same messages until then.
+
+| Wait | The other run | Ending it early would | Expected to fail |
+|---|---|---|---|
+| `statement` in a halt of version 1. It fails either way, since that version has no statements | The listed validators lag, and the network has switched | Refuse a statement that exists, and name a false protocol version (KB234) | `a_statement_names_protocol_version_1_in_a_halt` |
+| A lookup with at most `f` answers and a hung validator, while the bank's clock is 20 s ahead | The clock is right, the validator that answers follows the chain 20 s late, and the other is slow | Report a paid transfer as `unknown` (KB91) | `a_lookup_with_a_clock_that_is_ahead_does_not_wait_for_a_hung_validator` |
+
+A validator's own clock would distinguish the second pair, but no proof covers it, and all of `f` validators may lie. With `2f + 1` listed validators, `f + 1` answer and nothing waits.

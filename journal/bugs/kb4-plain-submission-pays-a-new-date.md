@@ -49,6 +49,7 @@ With a silent first mock validator, Rust refused a paid id after 7.1 s, and one 
 A model tester found two faults in that search:
 
 - Retries of a refused id exhausted the budget, and were then paid. Both clients now keep each key with a found use in memory, and always check it: `retries_of_a_refused_uuid_are_refused_beyond_the_search_budget`, and the end of Python's test above. Refunding the budget was rejected, because other ids can still exhaust it.
+  That set has no bound, because the retry of an evicted key could be paid. Only a receipt adds a key: in Rust at most one a second, by the budget, and in Python only that of a forgotten use. New ids add none.
 - With hung cold stores, the 10 s outlasted a validity of 8 s. The search now takes at most a quarter of the remaining validity: `a_uuid_search_ends_before_the_deadline_of_each_transfer` and `test_a_uuid_search_takes_a_quarter_of_the_validity`. Python sends a call's transfers together, so the shortest validity limits the search for all.
 
 **What remains.** Beyond the budget or its timeout, such an id is paid again: `a_uuid_v4_beyond_the_search_budget_is_not_paid_again` is expected to fail.

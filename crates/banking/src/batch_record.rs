@@ -23,7 +23,7 @@ use crate::submit::SubmitOptions;
 const ID_BYTES: usize = 16;
 const ENTRY_BYTES: usize = ID_BYTES + size_of::<u64>();
 /// The `date_ms` of a row that protocol version 1 paid without a record. That version forgets no id, so
-/// any date is valid. Such a row reveals an edit, but does not show that the record has the whole batch.
+/// any date is valid. Such a row reveals an edit.
 const UNRECORDED_DATE_MS: u64 = u64::MAX;
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -153,23 +153,27 @@ impl<'a> BatchRecord<'a> {
         Ok(())
     }
 
-    /// For a file with new rows, fails if one of `paid_rows`, which protocol version 1 paid, was sent without
-    /// this record. That version has no statements, so only the record can show the batch's other rows.
-    pub fn check_version_1_rows(&self, paid_rows: &[&Row]) -> Result<()> {
-        let unrecorded = paid_rows.iter().filter(|row| {
-            // Release 0.2.0 also recorded rows that it found paid.
-            matches!(
-                self.dates.get(&row.get_key().id),
-                None | Some(RecordedDate::Exactly(UNRECORDED_DATE_MS) | RecordedDate::AtMost(_))
-            )
-        });
-        if let Some(line) = unrecorded.map(|row| row.line).min() {
-            bail!(InvalidInput(format!(
-                "the file has new rows, and line {line} was paid under --batch-id {:?} in protocol version 1, whose batches cannot be listed: {EDIT_REMEDY}",
-                self.batch_id
-            )));
-        }
-        Ok(())
+    /// Fails if a file has both `payable_rows` and `paid_rows`, which protocol version 1 paid. That version has
+    /// no statements, so nothing shows whether those were paid beside an edit of a payable row.
+    pub fn check_version_1_rows(&self, paid_rows: &[&Row], payable_rows: &[&Row]) -> Result<()> {
+        let first_line = paid_rows.iter().map(|row| row.line).min();
+        let Some(line) = first_line.filter(|_| !payable_rows.is_empty()) else {
+            return Ok(());
+        };
+        let cause = format!(
+            "line {line} was paid under --batch-id {:?} in protocol version 1, whose batches cannot be listed",
+            self.batch_id
+        );
+        // An earlier run may have sent a recorded row.
+        ensure!(
+            !payable_rows.iter().any(|row| self.contains_id(row)),
+            OutcomeOpen(format!(
+                "this run sent nothing, because {cause}. If no machine submitted an edit of an unpaid row, save the --dry-run output of the file under its first date, which has the same ids, and submit that instead, without --batch-id"
+            ))
+        );
+        bail!(InvalidInput(format!(
+            "the file has new rows, and {cause}: {EDIT_REMEDY}"
+        )))
     }
 
     /// Durably adds `rows`, which are about to be sent.
@@ -257,12 +261,6 @@ mod tests {
             let record = BatchRecord::open(&network, batch_id, &file.rows)
                 .await
                 .unwrap();
-            let extension = record.check_version_1_rows(&Vec::from_iter(&file.rows));
-            assert_eq!(
-                extension.is_ok(),
-                batch_id == "bonus",
-                "batch_id: {batch_id}"
-            );
             Vec::from_iter(
                 file.rows
                     .iter()

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use delmora_client::{
     Client, Lookup, LookupKey, Payment, PaymentResult, PaymentStatus, check_transfer,
 };
@@ -29,16 +29,13 @@ pub(crate) async fn select_payable_rows<'a>(
     writer: &mut ResultWriter,
 ) -> Result<Vec<&'a Row>> {
     // It may add the proof of a switch, which the checks need. Paid rows are reported without it.
-    let confirmation = (client.confirm_protocol_version(&client.get_configuration())).await;
+    let confirmation = confirm_version_unless_finalized(client, rows).await;
     let record = match options.batch_id.as_deref() {
         Some(batch_id) => Some(BatchRecord::open(network, batch_id, rows).await?),
         None => None,
     };
     if let Some(record) = &record {
         record.check_dates(rows, options)?;
-        if !options.reuses_ids && !rows.iter().all(|row| record.contains_id(row)) {
-            check_unnamed_batch(client, rows).await?;
-        }
     }
     let dates = DateRecord::open(network, rows.iter().map(Row::get_key))
         .with_context(OutcomeOpen::before_sending)?;
@@ -47,15 +44,16 @@ pub(crate) async fn select_payable_rows<'a>(
     let checked = checking.await.with_context(OutcomeOpen::before_sending)?;
     let (payable_rows, payments): (Vec<_>, Vec<_>) = checked.payable.into_iter().unzip();
     if let Some(record) = &record {
+        if !options.reuses_ids && checked.paid_keys.len() < rows.len() {
+            check_unnamed_batch(client, rows).await?;
+        }
         record.check_new_rows(rows, &checked.paid_keys)?;
     }
     if !payable_rows.is_empty() {
         confirmation.with_context(OutcomeOpen::before_sending)?;
     }
     if let Some((record, batch_id)) = record.zip(options.batch_id.as_deref()) {
-        if !payable_rows.iter().all(|row| record.contains_id(row)) {
-            record.check_version_1_rows(&checked.version_1_rows)?;
-        }
+        record.check_version_1_rows(&checked.version_1_rows, &payable_rows)?;
         // Since a row was recorded, another machine may have paid an edit of it.
         if !payable_rows.is_empty() {
             check_paid_batch(client, batch_id, &record, rows, options).await?;
@@ -82,6 +80,25 @@ pub(crate) async fn select_payable_rows<'a>(
         print_diagnostic!("warning: {error:#}");
     }
     Ok(payable_rows)
+}
+
+/// Confirms the protocol version, which can wait for a current slot. Fails early if all `rows` are finalized.
+async fn confirm_version_unless_finalized(client: &Client, rows: &[Row]) -> Result<()> {
+    let require_receipts = async {
+        let keys = Vec::from_iter(rows.iter().map(|row| LookupKey::from(&row.unsigned)));
+        let visit_lookup = |_, lookup| {
+            ensure!(matches!(lookup, Lookup::Finalized { .. }));
+            Ok(())
+        };
+        client.visit_lookups(&keys, visit_lookup).await
+    };
+    let configuration = client.get_configuration();
+    tokio::select! {
+        // After version 1 the confirmation is immediate, so no lookup starts.
+        biased;
+        result = client.confirm_protocol_version(&configuration) => Ok(result?),
+        Ok(()) = require_receipts => bail!("a validator proved that all rows are finalized, but a second lookup did not"),
+    }
 }
 
 /// Returns the payment that `row` stands for in a submission with `options`.

@@ -54,7 +54,8 @@ impl MockNetwork {
         Self::start_with_parameters(validator_count, parameters, 0).await
     }
 
-    async fn start_with_parameters(
+    /// Like [`Self::start_in_past`], with `parameters` except for the slot interval and the window.
+    pub async fn start_with_parameters(
         validator_count: usize,
         parameters: Parameters,
         lag_ms: u64,

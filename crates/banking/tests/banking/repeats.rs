@@ -2,6 +2,7 @@
 
 mod batch_records;
 mod other_uses;
+mod version_1;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -56,6 +57,10 @@ impl Fixture {
     async fn start_empty(validator_count: usize, age: u64) -> Self {
         let now_ms = get_unix_time_ms();
         let mock = MockNetwork::start_in_past(validator_count, convert_age_to_ms(age)).await;
+        Self::connect_mock(mock, now_ms)
+    }
+
+    fn connect_mock(mock: MockNetwork, now_ms: u64) -> Self {
         let state_directory = tempfile::tempdir().unwrap();
         Self {
             network: Network {

@@ -222,3 +222,16 @@ async fn a_current_validator_ends_the_wait_for_a_hung_one() {
     let lookup = timeout(Duration::from_secs(120), client.look_up_transfer(&transfer)).await;
     assert_eq!(lookup, Ok(Ok(Lookup::Unknown)));
 }
+
+/// A limit: `journal/bugs/kb299-waits-for-a-current-slot.md`.
+#[tokio::test]
+#[should_panic = "the lookup waits for the clock's lead"]
+async fn a_lookup_with_a_clock_that_is_ahead_does_not_wait_for_a_hung_validator() {
+    let network = MockNetwork::start_in_past(4, 50_000).await;
+    network.set_behavior(1, Behavior::Silent);
+    let client = start_client_with(&network, |config| config.endpoints.truncate(2));
+    let transfer = create_transfer(&network);
+    let lookup = timeout(Duration::from_secs(20), client.look_up_transfer(&transfer)).await;
+    let lookup = lookup.expect("the lookup waits for the clock's lead");
+    assert_eq!(lookup, Ok(Lookup::Unknown));
+}

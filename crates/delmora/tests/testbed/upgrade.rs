@@ -340,6 +340,19 @@ fn a_statement_waits_for_the_proof_of_a_scheduled_switch() {
     run_successfully(path, "statement --format csv --config member.toml");
 }
 
+/// A limit: `journal/bugs/kb299-waits-for-a-current-slot.md`.
+#[test]
+#[should_panic = "the chain is halted"]
+fn a_statement_names_protocol_version_1_in_a_halt() {
+    let mut network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
+    network.validators.truncate(2);
+    assert_fails_with(
+        network.directory.path(),
+        "statement --timeout 5 --config member.toml",
+        "this network runs protocol version 1",
+    );
+}
+
 #[test]
 fn a_member_certificate_reconciles_from_the_upgrade() {
     let mut network = SampleNetwork::start("tests/samples/payments-v1.tar.gz");
@@ -470,7 +483,7 @@ fn an_edited_batch_of_version_1_is_refused_without_a_record() {
     assert_prints(path, &submit_recorded, "already_finalized: 2");
     write_batch("1,20,EUR\n1,30,EUR\n");
     assert_fails_with(path, &submit, "an edited row");
-    assert_prints(path, &submit_recorded, "finalized: 1");
+    assert_fails_with(path, &submit_recorded, "an edited row");
 }
 
 #[test]

@@ -2,9 +2,8 @@
 
 use super::*;
 
-/// Returns a chain at `age`, and the record of a run with that date that was killed before it sent `text`.
-async fn start_with_record(text: &str, age: u64) -> Fixture {
-    let mut fixture = Fixture::start_empty(4, age).await;
+/// Writes the record of a run with the date at `age` that was killed before it sent `text`.
+pub(super) fn write_record(fixture: &mut Fixture, text: &str, age: u64) {
     fixture.options.batch_id = Some("payroll".into());
     let network_id = fixture.mock.keys.genesis.get_network_id();
     let name = Hash::compute(&[&network_id.0, &0_u32.to_be_bytes(), b"payroll"]);
@@ -14,7 +13,6 @@ async fn start_with_record(text: &str, age: u64) -> Fixture {
     let directory = fixture.state_directory.path().join("batches");
     std::fs::create_dir(&directory).unwrap();
     std::fs::write(directory.join(format!("{name}.v2")), Vec::from_iter(bytes)).unwrap();
-    fixture
 }
 
 /// Submits `rows` after `1,5,EUR` and `1,7,EUR` were recorded and `paid_rows` were paid.
@@ -24,7 +22,12 @@ async fn submit_recorded_rows(
     is_renewal: bool,
 ) -> anyhow::Result<Summary> {
     let age = if is_renewal { 20 } else { 1 };
-    let mut fixture = start_with_record(&format!("{BATCH_HEADER}1,5,EUR\n1,7,EUR"), age).await;
+    let mut fixture = Fixture::start_empty(4, age).await;
+    write_record(
+        &mut fixture,
+        &format!("{BATCH_HEADER}1,5,EUR\n1,7,EUR"),
+        age,
+    );
     (fixture.pay_text(&format!("{BATCH_HEADER}{paid_rows}"), age)).await;
     fixture.mock.set_lag_ms(0).await;
     fixture.options.previous_date_ms = is_renewal.then(|| fixture.get_date_ms(age));

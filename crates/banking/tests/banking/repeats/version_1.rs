@@ -1,0 +1,123 @@
+//! Repeats on a chain of protocol version 1, which has no statements.
+
+use super::batch_records::write_record;
+use super::*;
+
+/// Starts a chain of protocol version 1 whose blocks are stamped at `age`.
+async fn start_version_1(age: u64) -> Fixture {
+    let (now_ms, lag_ms) = (get_unix_time_ms(), convert_age_to_ms(age));
+    let parameters = Parameters {
+        deduplication_window_ms: None,
+        ..Parameters::new(now_ms - lag_ms)
+    };
+    let mock = MockNetwork::start_with_parameters(4, parameters, lag_ms).await;
+    Fixture::connect_mock(mock, now_ms)
+}
+
+/// Starts a chain on which another machine paid `paid_rows` as `paid_batch_id`, after `text` was recorded.
+async fn start_with_record(text: &str, paid_rows: &str, paid_batch_id: &str, age: u64) -> Fixture {
+    let mut fixture = start_version_1(age).await;
+    fixture.options.batch_id = Some(paid_batch_id.into());
+    (fixture.pay_text(&format!("{BATCH_HEADER}{paid_rows}"), age)).await;
+    fixture.mock.set_lag_ms(0).await;
+    write_record(&mut fixture, text, age);
+    fixture
+}
+
+#[tokio::test]
+async fn a_recorded_row_is_not_sent_after_version_1_paid_its_edit() {
+    let text = format!("{BATCH_HEADER}1,5,EUR\n1,7,EUR");
+    for age in [1, 20] {
+        let mut fixture = start_with_record(&text, "1,6,EUR\n1,7,EUR", "payroll", age).await;
+        fixture.options.previous_date_ms = (age > 1).then(|| fixture.get_date_ms(age));
+        let error = fixture.submit_text(&text, 1).await.unwrap_err();
+        assert!(error.to_string().contains("--dry-run"), "{error:#}");
+        assert!(error.is::<OutcomeOpen>(), "{error:#}");
+        assert_eq!(fixture.count_sent_transfers(), 0);
+    }
+}
+
+#[tokio::test]
+async fn the_output_of_a_dry_run_resumes_and_renews_a_batch_of_version_1() {
+    let text = format!("{BATCH_HEADER}1,5,EUR\n1,7,EUR");
+    for age in [1, 20] {
+        let mut fixture = start_with_record(&text, "1,7,EUR", "payroll", age).await;
+        let mut output = Vec::new();
+        write_rows(&fixture.parse_rows(&text, age), &mut output).unwrap();
+        fixture.options.previous_date_ms = (age > 1).then(|| fixture.get_date_ms(age));
+        let batch_id = fixture.options.batch_id.take();
+        let summary = (fixture.submit_text(str::from_utf8(&output).unwrap(), 1)).await;
+        let expected = [(AlreadyFinalized, 1), (Finalized, 1)];
+        assert_counts(&summary.unwrap(), &expected, false);
+        fixture.options.batch_id = batch_id;
+        let summary = fixture.submit_text(&text, 1).await.unwrap();
+        assert_counts(&summary, &[(AlreadyFinalized, 2)], false);
+    }
+}
+
+/// A limit: `journal/bugs/kb239-recorded-batch-skips-the-statement.md`.
+#[tokio::test]
+#[should_panic = "the original is paid beside its edit"]
+async fn a_recorded_batch_is_not_sent_after_version_1_paid_an_edit_of_every_row() {
+    let text = format!("{BATCH_HEADER}1,5,EUR");
+    let fixture = start_with_record(&text, "1,6,EUR", "payroll", 1).await;
+    let result = fixture.submit_text(&text, 1).await;
+    assert!(
+        !result.is_ok_and(|summary| summary.counts.contains_key(&Finalized)),
+        "the original is paid beside its edit"
+    );
+}
+
+#[tokio::test]
+async fn a_recorded_row_is_not_sent_after_it_was_paid_without_a_batch_id() {
+    let text = format!("{BATCH_HEADER}1,5,EUR");
+    let mut fixture = start_with_record(&text, "1,5,EUR", "", 1).await;
+    let error = fixture.submit_text(&text, 1).await.unwrap_err();
+    assert!(
+        error.to_string().contains("paid without a --batch-id"),
+        "{error:#}"
+    );
+    for (reuses_ids, expected) in [(true, Finalized), (false, AlreadyFinalized)] {
+        fixture.options.reuses_ids = reuses_ids;
+        let summary = fixture.submit_text(&text, 1).await.unwrap();
+        assert_counts(&summary, &[(expected, 1)], false);
+    }
+}
+
+#[tokio::test]
+async fn only_a_file_with_an_unpaid_row_waits_in_a_halt_of_version_1() {
+    let (mut fixture, text) = (start_version_1(1).await, format!("{HEADER}A,1,5,EUR"));
+    fixture.pay_text(&text, 1).await;
+    fixture.mock.set_lag_ms(0).await;
+    fixture.mock.set_halted(true);
+    fixture.network.set_timeout(Duration::from_secs(3600));
+    let result = tokio::time::timeout(Duration::from_secs(60), fixture.submit_text(&text, 1));
+    let summary = result.await.unwrap().unwrap();
+    assert_counts(&summary, &[(AlreadyFinalized, 1)], false);
+
+    fixture.network.set_timeout(Duration::from_secs(1));
+    let result = fixture.submit_text(&format!("{text}\nB,1,7,EUR"), 1).await;
+    assert!(result.unwrap_err().is::<OutcomeOpen>());
+    assert_eq!(fixture.count_sent_transfers(), 0);
+}
+
+/// KB281. An unknown currency fails the same check as a distant expiry does after the switch.
+#[tokio::test]
+async fn a_row_that_cannot_be_signed_is_open_if_a_validator_holds_it_or_lacks_the_history() {
+    let fixture = start_version_1(0).await;
+    let mut rows = fixture.parse_rows(&format!("{HEADER}A,1,5,EUR"), 0);
+    let mut body = rows[0].unsigned.as_ref().to_body();
+    body.currency = "ZZZ".into();
+    rows[0].unsigned = body.with_signature(Signature([0; 64])).unwrap();
+    for (status, expected) in [
+        (TransferStatus::Pending, Pending),
+        (TransferStatus::Indeterminate, Indeterminate),
+        (TransferStatus::Unknown, Rejected),
+    ] {
+        (0..4).for_each(|index| (fixture.mock).set_behavior(index, Behavior::FixedStatus(status)));
+        let writer = fixture.create_writer();
+        let summary = submit_rows(&fixture.network, &rows, &fixture.options, writer).await;
+        assert_counts(&summary.unwrap(), &[(expected, 1)], expected != Rejected);
+    }
+    assert_eq!(fixture.count_sent_transfers(), 0);
+}
