@@ -18,10 +18,11 @@ If another machine paid an extension, only the extended file resumes the batch. 
 Its slots are in no statement, so the same steps still paid twice there. [KB229](kb229-edited-batch-of-version-1.md) refused a batch that those slots had paid in part, but exempted recorded rows.
 
 **Fix.** The exemption is deleted. If a row to send is recorded, the exit status is 3, since it may be pending. The error names the `--dry-run` output, which has the same ids and pays the rest.
+While the network runs version 1, the rows are looked up again after the wait for eight slots, which may have decided another machine's file.
 
 **Rejected.** Reading the blocks: a member's certificate may not. Inferring the sender from a paid row: both machines sign the same bytes.
 
-**Tests.** `a_recorded_row_is_not_sent_after_version_1_paid_its_edit`, and for the advice `the_output_of_a_dry_run_resumes_and_renews_a_batch_of_version_1`.
+**Tests.** `a_recorded_row_is_not_sent_after_version_1_paid_its_edit`, `an_edited_batch_is_refused_if_version_1_decides_its_original_after_a_halt`, and for the advice `the_output_of_a_dry_run_resumes_and_renews_a_batch_of_version_1`.
 
 **Cost.** A file without ids that version 1 paid in part is resumed or renewed only through that output, also if no other machine exists. Further rows need a name of their own.
 

@@ -75,6 +75,28 @@ pub(crate) async fn check_paid_batch(
     Ok(())
 }
 
+/// Fails if only some of `payable_rows` were paid during the wait of [`check_paid_batch`], whose
+/// statement lacks the slots of protocol version 1.
+pub(crate) async fn recheck_version_1_batch(
+    client: &Client,
+    record: &BatchRecord<'_>,
+    payable_rows: &[&Row],
+) -> Result<()> {
+    let keys = Vec::from_iter(payable_rows.iter().map(|row| &row.unsigned));
+    let (mut paid_rows, mut unpaid_rows) = (Vec::new(), Vec::new());
+    let visit_lookup = |index: usize, lookup| {
+        match lookup {
+            Lookup::Finalized { .. } | Lookup::OtherUse { .. } => {
+                paid_rows.push(payable_rows[index])
+            }
+            _ => unpaid_rows.push(payable_rows[index]),
+        }
+        anyhow::Ok(())
+    };
+    (client.visit_lookups(&keys, visit_lookup).await).with_context(OutcomeOpen::before_sending)?;
+    record.check_version_1_rows(&paid_rows, &unpaid_rows)
+}
+
 /// Fails if release 0.1 paid one of `rows` without a batch id, since the row's horizon.
 pub(crate) async fn check_unnamed_batch(client: &Client, rows: &[Row]) -> Result<()> {
     if client.get_genesis().get_protocol_version() > 1 {

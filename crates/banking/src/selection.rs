@@ -10,7 +10,7 @@ use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Parameters, TransferKey, TransferRef, print_diagnostic};
 
 use crate::batch_record::BatchRecord;
-use crate::batch_search::{check_paid_batch, check_unnamed_batch};
+use crate::batch_search::{check_paid_batch, check_unnamed_batch, recheck_version_1_batch};
 use crate::date_record::DateRecord;
 use crate::input::Row;
 use crate::network::Network;
@@ -30,6 +30,7 @@ pub(crate) async fn select_payable_rows<'a>(
 ) -> Result<Vec<&'a Row>> {
     // It may add the proof of a switch, which the checks need. Paid rows are reported without it.
     let confirmation = confirm_version_unless_finalized(client, rows).await;
+    let is_version_1 = client.get_configuration().get_protocol_version() == 1;
     let record = match options.batch_id.as_deref() {
         Some(batch_id) => Some(BatchRecord::open(network, batch_id, rows).await?),
         None => None,
@@ -57,6 +58,9 @@ pub(crate) async fn select_payable_rows<'a>(
         // Since a row was recorded, another machine may have paid an edit of it.
         if !payable_rows.is_empty() {
             check_paid_batch(client, batch_id, &record, rows, options).await?;
+            if is_version_1 {
+                recheck_version_1_batch(client, &record, &payable_rows).await?;
+            }
         }
         match checked.version_1_rows.len() == rows.len() {
             true => record.append_version_1_rows(checked.version_1_rows),

@@ -56,14 +56,19 @@ async fn a_row_is_open_while_this_machine_has_its_id_pending_under_a_later_date(
 
 #[tokio::test]
 async fn an_edited_batch_is_refused_if_its_original_is_decided_a_few_blocks_after_a_halt() {
-    let mut fixture = Fixture::start_empty(4, 1).await;
+    assert_edit_is_refused_after_halt(Fixture::start_empty(4, 1).await, "").await;
+}
+
+/// The original and the edit both end with `shared_rows`.
+pub(super) async fn assert_edit_is_refused_after_halt(mut fixture: Fixture, shared_rows: &str) {
     fixture.options.batch_id = Some("payroll".into());
     fixture.mock.set_lag_ms(0).await;
     fixture.mock.set_halted(true);
-    let rows = fixture.parse_rows(&format!("{BATCH_HEADER}1,5,EUR"), 0);
-    let (body, keys) = (rows[0].unsigned.as_ref().to_body(), &fixture.mock.keys);
-    let original = sign_transfers([body], &keys.genesis, |_| &keys.member_keys[0].secret_key);
-    let original = [original[0].clone().unwrap()];
+    let rows = fixture.parse_rows(&format!("{BATCH_HEADER}1,5,EUR{shared_rows}"), 0);
+    let bodies = rows.iter().map(|row| row.unsigned.as_ref().to_body());
+    let keys = &fixture.mock.keys;
+    let original = sign_transfers(bodies, &keys.genesis, |_| &keys.member_keys[0].secret_key);
+    let original = Vec::from_iter(original.into_iter().map(Result::unwrap));
     let resume_chain = async {
         for _ in 0..6 {
             tokio::time::sleep(Duration::from_millis(200)).await;
@@ -72,7 +77,7 @@ async fn an_edited_batch_is_refused_if_its_original_is_decided_a_few_blocks_afte
         let resume = async { fixture.mock.set_halted(false) };
         tokio::join!(fixture.mock.finalize_transfers(&original), resume);
     };
-    let edited = format!("{BATCH_HEADER}1,6,EUR");
+    let edited = format!("{BATCH_HEADER}1,6,EUR{shared_rows}");
     let (result, ()) = tokio::join!(fixture.submit_text(&edited, 0), resume_chain);
     let error = result.unwrap_err();
     assert!(error.to_string().contains("an edited row"), "{error:#}");

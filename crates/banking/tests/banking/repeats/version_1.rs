@@ -1,6 +1,7 @@
 //! Repeats on a chain of protocol version 1, which has no statements.
 
 use super::batch_records::write_record;
+use super::other_uses::assert_edit_is_refused_after_halt;
 use super::*;
 
 /// Starts a chain of protocol version 1 whose blocks are stamped at `age`.
@@ -53,6 +54,11 @@ async fn the_output_of_a_dry_run_resumes_and_renews_a_batch_of_version_1() {
         let summary = fixture.submit_text(&text, 1).await.unwrap();
         assert_counts(&summary, &[(AlreadyFinalized, 2)], false);
     }
+}
+
+#[tokio::test]
+async fn an_edited_batch_is_refused_if_version_1_decides_its_original_after_a_halt() {
+    assert_edit_is_refused_after_halt(start_version_1(1).await, "\n1,7,EUR").await;
 }
 
 /// A limit: `journal/bugs/kb239-recorded-batch-skips-the-statement.md`.
