@@ -19,3 +19,5 @@ The tester's script passes. The refusal of another genesis was run once on the b
 ## Cost
 
 One more read of the slot table of each segment that was copied back.
+
+**With the fix disabled.** With the catalog's last evicted slot, the test fails with slot 257 instead of 1.

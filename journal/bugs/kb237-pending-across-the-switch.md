@@ -18,3 +18,5 @@
 
 **Remains (KB291).** A second body can still be signed: by a library or an earlier release, under a date after the switch if it expires over two windows after it, or before the switch, if it is then pending too. If someone resubmits the first body in its last window, both are paid. Nothing in a body shows when it was signed, so the ledger cannot tell it from a permitted reuse of the id.
 The `should_panic` test `a_version_1_body_with_a_distant_expiry_is_not_applied_after_its_replacement` shows both payments. The API's refusal of a distant expiry advises an earlier one only if nobody will resubmit the refused transfer.
+
+**With the fix disabled.** The origin's test fails if it keeps distant bodies. The API's test fails both after the switch and after the start if it keeps their entries.

@@ -11,3 +11,5 @@
 **Cost.** One lookup for each such row.
 
 **Limit.** No absence has a proof before the expiry, so `rejected` rests on the answers of the validators that were asked.
+
+**With the fix disabled.** Without the two open results, the second test fails with `rejected`.

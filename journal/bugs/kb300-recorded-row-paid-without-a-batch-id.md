@@ -1,6 +1,6 @@
 # KB300: a recorded row was paid again after release 0.1 had paid it without a batch id
 
-**Found** by a model tester, as a lead from the code. It was reproduced on the mock network: a run records a file without ids and is killed, the file is paid without a batch id, and the repeat pays it again.
+**Found** by a model tester, as a lead from the code. It was reproduced on four validator processes, with the record that a killed run leaves: the file is paid without a batch id, and the repeat pays it again.
 
 **Cause.** As in [KB239](kb239-recorded-batch-skips-the-statement.md), `check_unnamed_batch` was skipped if the record had every row.
 

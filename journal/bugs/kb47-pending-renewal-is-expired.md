@@ -19,3 +19,5 @@ Believing `pending` or silence would let one faulty validator withhold every `ex
 `expired` is true of its date, and its advice, a renewal, pays nothing twice: the ledger or the search finds the other one. `a_renewal_that_stays_pending_while_the_chain_advances_keeps_its_row_open` is expected to fail.
 
 Test: `a_recorded_renewal_is_pending_and_then_finalized_under_the_first_date`. The tester's script passes. Cost: a renewal that was recorded and never sent keeps its row `pending` until its deadline.
+
+**With the fix disabled.** Without the wait for slots, the two tests of a pending renewal and Python's test fail with `expired`. Without the record, the last test fails with `paid_after_date`. The test of a false `pending` is a control.

@@ -12,3 +12,5 @@ Each verified line is serialized again and compared with its source (`json_field
 **Tests.** `saved_files.rs`: `a_statement_reports_only_its_proved_period`, `no_line_or_transfer_may_have_a_field_without_a_proof`. The tester's two scripts pass.
 
 **Cost.** One more serialization of each verified line. With 400,000 transfers, a debug build verified an export in 6.3 s and a statement in 1.3 s; release 0.3.1 took 3.8 s and 0.3 s.
+
+**With the fix disabled.** The first test fails if every time range counts as covered, and the second without the comparison of fields.

@@ -10,3 +10,5 @@
 **Test.** `an_option_without_effect_and_a_row_without_debtor_are_refused`. The tester's script passes.
 
 **Cost.** A job that passes such an option now fails until it is removed.
+
+**With the fix disabled.** Without the options' requirements, the test fails at `reconcile --date`.
