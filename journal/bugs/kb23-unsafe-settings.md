@@ -9,7 +9,7 @@ Known from the documents' caveats. A model tester showed each on release 0.3.1.
 | A member is resumed without a new key | The thief's transfer took effect | Nothing checked it | Validators refuse the change in `propose` and `submit` unless it also sets another key |
 
 Only validators of the current set count towards a duplicate report. Retired keys could otherwise make every validator lose its state at once.
-The key rule is one of admission, because a rule of execution would need a new protocol version. A validator on 0.3.1 still admits such a change, and none can tell that a key was in use earlier.
+The key rule is one of admission, because a rule of execution would need a new protocol version. A validator on 0.3.1 still admits such a change. [KB380](kb380-revoked-key-is-restored.md) extends the rule to keys that were in use earlier.
 
 **Rejected option.** Exiting on a duplicate key: the unit restarts both processes, and neither would know what the other had signed.
 

@@ -5,11 +5,15 @@ use std::collections::HashSet;
 use axum::http::StatusCode;
 use delmora_types::api::RecordRequest;
 use delmora_types::governance::{Change, Governance, GovernanceRecord, Operation};
-use delmora_types::{ChainState, Configuration, Error, MemberId, Signature, Slot, ValidatorIndex};
+use delmora_types::{
+    ChainState, Configuration, Error, MemberId, MemberInfo, PublicKey, Signature, Slot,
+    ValidatorIndex,
+};
 use parking_lot::Mutex;
 
 use crate::Backend;
 use crate::error::ApiError;
+use crate::state::State;
 
 /// Every release that can connect to this one implements it.
 const OLDEST_PEER_VERSION: u32 = 2;
@@ -30,12 +34,12 @@ pub(crate) struct RecordAdmitter {
 impl RecordAdmitter {
     pub fn admit_record(
         &self,
-        backend: &dyn Backend,
+        state: &State,
         tip: &ChainState,
         record: GovernanceRecord,
     ) -> Result<(), ApiError> {
         let slot = tip.get_link().slot.next();
-        check_limits(backend, tip, &record)?;
+        check_limits(state, tip, &record)?;
         tip.check_record(&record).map_err(convert_error)?;
         let author = match record {
             GovernanceRecord::Change { .. } => Author::Quorum,
@@ -47,7 +51,7 @@ impl RecordAdmitter {
             (*forwarded_slot, *authors) = (slot, HashSet::new());
         }
         if authors.insert(author) {
-            backend.submit_record(record);
+            state.backend.submit_record(record);
         }
         Ok(())
     }
@@ -55,7 +59,7 @@ impl RecordAdmitter {
 
 /// Checks `change` as if a quorum had approved it.
 pub(crate) fn check_change(
-    backend: &dyn Backend,
+    state: &State,
     tip: &ChainState,
     change: Change,
 ) -> Result<(), ApiError> {
@@ -65,7 +69,7 @@ pub(crate) fn check_change(
         .map(|signer| (signer.index, Signature([0; 64])))
         .collect();
     check_limits(
-        backend,
+        state,
         tip,
         &GovernanceRecord::Change {
             change: change.clone(),
@@ -159,14 +163,41 @@ fn check_key_replacement(
     Err(convert_error(Error::reject_field("operations", reason)))
 }
 
+/// Fails if any member has had `public_key`, unless member `id` still has it: a revoked key may be stolen.
+fn check_unused_key(
+    state: &State,
+    governance: &Governance,
+    id: MemberId,
+    public_key: &PublicKey,
+) -> Result<(), ApiError> {
+    let has_key = |member: &MemberInfo| member.public_key == *public_key;
+    let proofs = state.backend.list_configuration_proofs(0, usize::MAX);
+    let configurations = governance.get_configurations().iter();
+    let mut members = (state.genesis.get_members().iter())
+        .chain(proofs.iter().flat_map(|proof| &proof.amendment.members))
+        .chain(configurations.flat_map(|configuration| configuration.get_members()));
+    if governance.get_latest().find_member(id).is_some_and(has_key) || !members.any(has_key) {
+        return Ok(());
+    }
+    let reason = format!(
+        "member {id} needs a new key, since a member has or had {public_key}; run `delmora keygen member` with a new --key-file"
+    );
+    Err(convert_error(Error::reject_field("operations", reason)))
+}
+
 /// Checks what execution does not, because it depends on the release.
 fn check_limits(
-    backend: &dyn Backend,
+    state: &State,
     tip: &ChainState,
     record: &GovernanceRecord,
 ) -> Result<(), ApiError> {
     if let GovernanceRecord::Change { change, .. } = record {
         for operation in &change.operations {
+            if let Operation::AddMember { id, public_key }
+            | Operation::SetMemberKey { id, public_key } = operation
+            {
+                check_unused_key(state, tip.get_governance(), *id, public_key)?;
+            }
             if let Operation::ResumeMember { id } = *operation {
                 check_key_replacement(tip.get_governance().get_latest(), change, id)?;
             }
@@ -174,10 +205,13 @@ fn check_limits(
                 protocol_version, ..
             } = *operation
             {
-                check_version_support(backend, tip.get_governance(), change, protocol_version)
-                    .map_err(|reason| {
-                        convert_error(Error::reject_field("protocol_version", reason))
-                    })?;
+                check_version_support(
+                    &*state.backend,
+                    tip.get_governance(),
+                    change,
+                    protocol_version,
+                )
+                .map_err(|reason| convert_error(Error::reject_field("protocol_version", reason)))?;
             }
         }
     }

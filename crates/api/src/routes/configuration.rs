@@ -143,7 +143,7 @@ pub(super) async fn check_change(context: Context, body: Body) -> Result<Respons
     let body = read_body(&context, body, MAX_BODY_BYTES).await?;
     let job = move |state: &State| {
         let tip = state.backend.get_chain_state();
-        records::check_change(&*state.backend, &tip, decode_json(&body)?)?;
+        records::check_change(state, &tip, decode_json(&body)?)?;
         Ok(ChangeStatus::from(&*tip))
     };
     respond_with_job(&context, job).await
@@ -173,7 +173,7 @@ pub(super) async fn submit_record(context: Context, body: Body) -> Result<Respon
         let tip = state.backend.get_chain_state();
         state
             .record_admitter
-            .admit_record(&*state.backend, &tip, request.into())?;
+            .admit_record(state, &tip, request.into())?;
         Ok(ChangeStatus::from(&*tip))
     };
     respond_with_job(&context, job).await

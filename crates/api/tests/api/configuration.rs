@@ -7,7 +7,7 @@ use delmora_types::api::{
     ChangeStatus, ConfigurationProofPage, PeerStatus, RecordRequest, TransferStatus,
 };
 use delmora_types::governance::{Change, ConfigurationHistory, GovernanceRecord, Operation};
-use delmora_types::{MemberId, Slot, TransferBody, ValidatorIndex, View};
+use delmora_types::{MemberId, SecretKey, Slot, TransferBody, ValidatorIndex, View};
 
 use crate::authority::Authority;
 use crate::backend::MemoryBackend;
@@ -92,6 +92,58 @@ async fn a_record_that_a_block_would_skip_is_refused_with_its_cause() {
             .json(&approve_change(&fixture, build_change(1), 2));
     expect_problem(request.send().await.unwrap(), 422, Some("record")).await;
     assert_eq!(fixture.backend.ledger.lock().records, []);
+}
+
+/// See `journal/bugs/kb380-revoked-key-is-restored.md`.
+#[tokio::test]
+async fn no_member_gets_a_revoked_key() {
+    let fixture = Fixture::start().await;
+    let [second_key, third_key, unused_key] =
+        [201, 202, 203].map(|seed| SecretKey::from_seed([seed; 32]).get_public_key());
+    let first_key = fixture.network.genesis.get_members()[0].public_key;
+    let set_key = |id, public_key| Operation::SetMemberKey {
+        id: MemberId(id),
+        public_key,
+    };
+    let build_single = |number, operation| Change {
+        operations: vec![operation],
+        ..build_change(number)
+    };
+    for (number, key) in [(1, second_key), (2, third_key)] {
+        let request = approve_change(&fixture, build_single(number, set_key(0, key)), 3);
+        let batch = GovernanceRecord::from(request).to_batch();
+        (fixture.api).publish_block(fixture.execute_batches(vec![batch], View(0), 0));
+    }
+    let add_member = Operation::AddMember {
+        id: MemberId(900),
+        public_key: second_key,
+    };
+    // `second_key` is first in a scheduled configuration, and at last only in a proof.
+    for _ in 0..WINDOW + 3 {
+        for (operation, is_revoked) in [
+            (set_key(0, first_key), true),
+            (set_key(0, second_key), true),
+            (set_key(1, second_key), true),
+            (add_member.clone(), true),
+            (set_key(0, third_key), false),
+            (set_key(0, unused_key), false),
+        ] {
+            let change = build_single(3, operation);
+            let record = approve_change(&fixture, change.clone(), 3);
+            for request in [
+                (fixture.build_post("/v1/configuration/dry-run")).json(&change),
+                fixture.build_post(RECORDS_PATH).json(&record),
+            ] {
+                let response = request.send().await.unwrap();
+                assert_eq!(response.status().is_success(), !is_revoked, "{change:?}");
+                if is_revoked {
+                    let problem = expect_problem(response, 422, Some("record")).await;
+                    assert!(problem.detail.contains("needs a new key"), "{problem:?}");
+                }
+            }
+        }
+        fixture.finalize_block(&[]);
+    }
 }
 
 #[tokio::test]
