@@ -4,7 +4,7 @@ import re
 
 # An isolated letter and suffix of ordinary text, such as a capital before an apostrophe, whose bytes are also UTF-8.
 SUFFIX = "[\xa0\xad\u2019“”\u2013—…®™©\xb4·ŠŽšž]"
-ORDINARY_RUN = re.compile(f"(?![ÎÐ]|È[™š]|É™)[Æ-ß]{SUFFIX}|[áé]{SUFFIX}{{2}}|Å\u2013")
+ORDINARY_RUN = re.compile(f"(?![ÎÐ]|È[™š]|É™)[Æ-ß]{SUFFIX}|[áé]{SUFFIX}{{2}}|Å\u2013|[Ü-ß].|\xd7[£¥]|[\xd7Ø][€¼-¾]")
 
 
 def describe_misdecoding(text: str) -> str | None:

@@ -33,6 +33,9 @@ fn restore_windows_1252(text: &str) -> Option<String> {
     };
     let is_ordinary = |run: &str| match Vec::from_iter(run.chars())[..] {
         [] | ['Å', '–'] => true,
+        // As UTF-8, these are no words: an isolated Syriac, Thaana or N'Ko character, a Hebrew
+        // final letter, or a rare or unassigned code point.
+        ['Ü'..='ß', _] | ['×', '£' | '¥'] | ['×' | 'Ø', '€' | '¼'..='¾'] => true,
         // These are the Romanian `ș` and `Ț`, and the Azerbaijani `ə`.
         ['È', '™' | 'š'] | ['É', '™'] => false,
         ['á' | 'é', first, second] => {
