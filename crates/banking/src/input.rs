@@ -13,6 +13,7 @@ mod padded_quotes;
 mod row;
 mod spreadsheet;
 mod truncation;
+mod value_pattern;
 
 use std::borrow::Cow;
 use std::path::Path;

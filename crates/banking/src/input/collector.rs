@@ -21,7 +21,7 @@ use crate::output::unescape_cell;
 use crate::range::TimeMs;
 
 const MAX_LISTED_ERROR_COUNT: usize = 20;
-const DIGIT_GROUP_LENGTH: usize = 3;
+pub(super) const DIGIT_GROUP_LENGTH: usize = 3;
 pub(super) const TEXT_COLUMNS: [Column; 3] = [
     Column::DebtorAccount,
     Column::CreditorAccount,

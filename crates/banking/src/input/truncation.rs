@@ -1,11 +1,17 @@
 //! Evidence that a CSV file without a final newline is cut inside its last value.
 //!
 //! The missing newline alone is none, because editors and spreadsheets save files without one.
+//! The evidence is a last value that ends inside the format of all other values in its column.
+
+use std::collections::BTreeSet;
 
 use delmora_types::currency::get_decimal_count;
 use uuid::Uuid;
 
 use super::Column;
+use super::collector::DIGIT_GROUP_LENGTH;
+use super::value_pattern::ValuePattern;
+use crate::amount::DecimalSeparator;
 
 const MIN_IBAN_LENGTH: usize = 15;
 
@@ -14,12 +20,51 @@ const MIN_IBAN_LENGTH: usize = 15;
 pub(super) struct TruncationDetector {
     has_full_value: bool,
     has_short_value: bool,
+    decimal_separators: BTreeSet<char>,
+    pattern: ValuePattern,
 }
 
 impl TruncationDetector {
     /// Records `value`, the last field of a row, and returns whether it looks like a prefix of a
     /// longer value, given the earlier rows.
     pub fn observe_value(&mut self, column: Column, value: &str, currency: &str) -> bool {
+        let is_prefix = match column {
+            Column::Amount => self.detect_partial_digit_group(value, currency),
+            // `100` below `1000` is an ordinary amount.
+            Column::AmountMinor => false,
+            // Numbers have no fixed length.
+            Column::CreditorMember | Column::DebtorMember | Column::ExpiresAtMs => {
+                self.pattern.has_literal_prefix(value)
+            }
+            // The length of an IBAN depends on its country.
+            Column::DebtorAccount | Column::CreditorAccount if is_valid_iban(value) => false,
+            _ => self.pattern.has_literal_prefix(value) || self.pattern.has_format_prefix(value),
+        };
+        self.pattern.add_value(value);
+        // A complete row may omit its last value.
+        self.detect_standard_prefix(column, value, currency) || (is_prefix && !value.is_empty())
+    }
+
+    /// Records the decimal separator of `value`, and returns whether it ends in the digit group
+    /// after the earlier rows' thousands separator, as `1.25` does below `980,50`.
+    fn detect_partial_digit_group(&mut self, value: &str, currency: &str) -> bool {
+        let separators = &mut self.decimal_separators;
+        let is_partial = !separators.is_empty()
+            && value
+                .split_once(|character| ".,".contains(character) && !separators.contains(&character))
+                .is_some_and(|(head, group)| {
+                    head.len() <= DIGIT_GROUP_LENGTH
+                        && (group.len() < DIGIT_GROUP_LENGTH
+                            // A whole group would pass for the three decimals of such a currency.
+                            || get_decimal_count(&currency.to_ascii_uppercase()) == Some(group.len()))
+                });
+        separators
+            .extend(DecimalSeparator::find_in_amount(value).map(DecimalSeparator::get_character));
+        is_partial
+    }
+
+    /// Like `observe_value`, for the formats that a standard defines: decimals, UUIDs, IBANs and dates.
+    fn detect_standard_prefix(&mut self, column: Column, value: &str, currency: &str) -> bool {
         match column {
             Column::Amount => {
                 let Some(decimal_count @ 1..) = get_decimal_count(&currency.to_ascii_uppercase())
@@ -35,9 +80,7 @@ impl TruncationDetector {
                 self.detect_outlier(Uuid::try_parse(value).is_ok()) && is_uuid_prefix(value)
             }
             Column::DebtorAccount | Column::CreditorAccount => {
-                let remainder = compute_iban_remainder(value);
-                self.detect_outlier(remainder == Some(1) && value.len() >= MIN_IBAN_LENGTH)
-                    && is_iban_prefix(value)
+                self.detect_outlier(is_valid_iban(value)) && is_iban_prefix(value)
             }
             Column::Date => value.split(['-', '/', '.']).map(str::len).eq([4, 2, 1]),
             _ => false,
@@ -63,6 +106,10 @@ fn is_uuid_prefix(text: &str) -> bool {
     ];
     (forms.iter().filter_map(|form| form.get(text.len()..)))
         .any(|suffix| Uuid::try_parse(&format!("{text}{suffix}")).is_ok())
+}
+
+fn is_valid_iban(text: &str) -> bool {
+    text.len() >= MIN_IBAN_LENGTH && compute_iban_remainder(text) == Some(1)
 }
 
 /// An empty `text` is none, because a complete row may omit its account.

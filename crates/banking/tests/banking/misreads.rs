@@ -162,6 +162,81 @@ fn a_cut_in_the_last_uuid_or_iban_is_refused_if_the_other_rows_have_whole_ones()
     }
 }
 
+/// Returns a file without a final newline whose last column, `name`, has the `|`-separated `values`.
+fn format_last_column_file(name: &str, values: &str) -> String {
+    const LEADING_COLUMNS: [&str; 4] = ["id", "creditor_member", "currency", "amount"];
+    let format_line = |fields: [&str; 4], last: &str| {
+        let mut line = String::new();
+        for (other, field) in LEADING_COLUMNS.into_iter().zip(fields) {
+            if other != name && (other, name) != ("amount", "amount_minor") {
+                line += &format!("{field};");
+            }
+        }
+        line + last
+    };
+    let rows = (values.split('|').enumerate())
+        .map(|(index, value)| format_line([&format!("R{index}X"), "1", "EUR", "5"], value));
+    format_line(LEADING_COLUMNS, name) + "\n" + &Vec::from_iter(rows).join("\n")
+}
+
+#[test]
+fn every_cut_of_a_last_value_in_the_format_of_the_other_rows_is_refused() {
+    for (name, others, last) in [
+        ("id", "INV-1001|INV-1002", "INV-1003"),
+        ("id", "INV-1001", "INV-1002"),
+        ("id", "INV-1001-EU|INV-2417-EU", "INV-3950-EU"),
+        ("id", "Счёт-17|Счёт-28", "Счёт-39"),
+        ("id", "01JH7K2M9|01JH8QZ4T", "01JH9B7XW"),
+        ("creditor_account", "12345678|55501234", "98765432"),
+        ("debtor_account", "DE02-1|DE02-1", "DE02-1"),
+        ("remittance", "January rent|January rent", "January rent"),
+        ("amount", "2.500,00|980,50", "1.250,00"),
+        ("amount", "980.50", "1,250.00"),
+    ] {
+        let format_file = |last: &str| format_last_column_file(name, &format!("{others}|{last}"));
+        parse_amounts(&format_file(last)).unwrap();
+        for (length, _) in last.char_indices().skip(1) {
+            assert_refused(&format_file(&last[..length]), "may be truncated");
+        }
+    }
+    for (name, values) in [("id", "INV-9|INV-10|INV-"), ("amount", "2.500,00|980|1.25")] {
+        let text = format_last_column_file(name, values);
+        assert_refused(&text, "line 4: the file may be truncated");
+        parse_amounts(&(text + "\n")).unwrap();
+    }
+    let text = format_last_column_file("creditor_member", "12|13|1");
+    assert_refused(&text, "line 4: the file may be truncated");
+}
+
+#[test]
+fn a_short_last_value_alone_is_no_evidence_of_a_cut() {
+    for (name, values) in [
+        ("id", "INV-1001|INV-1002|FEE-1"),
+        ("id", "INV-1001|INV-99"),
+        ("id", "INV-1001|INV-205|INV-17"),
+        ("id", "1001|1002|fee"),
+        ("id", "alice|grace|bob"),
+        ("id", "P7-rent|P7-fuel|P7-tax"),
+        ("creditor_account", "1234567890|98765432|5551234"),
+        (
+            "creditor_account",
+            "DE02120300000000202051|RS35260005601001611379|BE68539007547034",
+        ),
+        ("remittance", "Invoice 17|Invoice 18|Rent"),
+        ("remittance", "Invoice 17|Invoice 18|"),
+        ("remittance", "Rent|Rent and fees|Rent"),
+        ("amount_minor", "1000|1000|100"),
+        ("amount", "12,50|1250.50"),
+        ("amount", "12,50|7.25|1.25"),
+    ] {
+        let text = format_last_column_file(name, values);
+        parse_amounts(&text).expect(&text);
+    }
+    // Members 12 and 13 do not exist in `GENESIS`.
+    let error = parse_amounts(&format_last_column_file("creditor_member", "12|13|2")).unwrap_err();
+    assert!(!error.contains("truncated"), "{error}");
+}
+
 /// An open bug: `journal/bugs/kb11-cut-amount-and-future-date.md`.
 #[test]
 #[should_panic = "the truncated amount is accepted"]
