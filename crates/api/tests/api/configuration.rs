@@ -7,7 +7,7 @@ use delmora_types::api::{
     ChangeStatus, ConfigurationProofPage, PeerStatus, RecordRequest, TransferStatus,
 };
 use delmora_types::governance::{Change, ConfigurationHistory, GovernanceRecord, Operation};
-use delmora_types::{MemberId, Slot, ValidatorIndex, View};
+use delmora_types::{MemberId, SecretKey, Slot, TransferBody, ValidatorIndex, View};
 
 use crate::authority::Authority;
 use crate::backend::MemoryBackend;
@@ -94,6 +94,58 @@ async fn a_record_that_a_block_would_skip_is_refused_with_its_cause() {
     assert_eq!(fixture.backend.ledger.lock().records, []);
 }
 
+/// See `journal/bugs/kb380-revoked-key-is-restored.md`.
+#[tokio::test]
+async fn no_member_gets_a_revoked_key() {
+    let fixture = Fixture::start().await;
+    let [second_key, third_key, unused_key] =
+        [201, 202, 203].map(|seed| SecretKey::from_seed([seed; 32]).get_public_key());
+    let first_key = fixture.network.genesis.get_members()[0].public_key;
+    let set_key = |id, public_key| Operation::SetMemberKey {
+        id: MemberId(id),
+        public_key,
+    };
+    let build_single = |number, operation| Change {
+        operations: vec![operation],
+        ..build_change(number)
+    };
+    for (number, key) in [(1, second_key), (2, third_key)] {
+        let request = approve_change(&fixture, build_single(number, set_key(0, key)), 3);
+        let batch = GovernanceRecord::from(request).to_batch();
+        (fixture.api).publish_block(fixture.execute_batches(vec![batch], View(0), 0));
+    }
+    let add_member = Operation::AddMember {
+        id: MemberId(900),
+        public_key: second_key,
+    };
+    // `second_key` is first in a scheduled configuration, and at last only in a proof.
+    for _ in 0..WINDOW + 3 {
+        for (operation, is_revoked) in [
+            (set_key(0, first_key), true),
+            (set_key(0, second_key), true),
+            (set_key(1, second_key), true),
+            (add_member.clone(), true),
+            (set_key(0, third_key), false),
+            (set_key(0, unused_key), false),
+        ] {
+            let change = build_single(3, operation);
+            let record = approve_change(&fixture, change.clone(), 3);
+            for request in [
+                (fixture.build_post("/v1/configuration/dry-run")).json(&change),
+                fixture.build_post(RECORDS_PATH).json(&record),
+            ] {
+                let response = request.send().await.unwrap();
+                assert_eq!(response.status().is_success(), !is_revoked, "{change:?}");
+                if is_revoked {
+                    let problem = expect_problem(response, 422, Some("record")).await;
+                    assert!(problem.detail.contains("needs a new key"), "{problem:?}");
+                }
+            }
+        }
+        fixture.finalize_block(&[]);
+    }
+}
+
 #[tokio::test]
 async fn a_version_switch_must_leave_a_fault_margin() {
     assert_all_reports_are_required(4).await;
@@ -163,6 +215,47 @@ async fn a_transfer_stays_pending_over_the_switch_to_version_3() {
     assert_eq!(result.status, TransferStatus::Pending);
 }
 
+/// See `journal/bugs/kb237-pending-across-the-switch.md`.
+#[tokio::test]
+async fn a_distant_expiry_is_not_pending_after_the_switch_to_version_2_or_a_restart() {
+    let backend = MemoryBackend::new(None);
+    let fixture = Fixture::start_unready(backend.into(), Limits::default(), None).await;
+    fixture.api.set_ready();
+    let distant = TransferBody {
+        expires_at_ms: fixture.backend.get_clock_ms() + 10 * DEDUPLICATION_WINDOW_MS,
+        ..build_body(0, 2)
+    };
+    let transfers = [build_body(0, 1), distant].map(|body| fixture.sign_body(&body));
+    let results = fixture.submit_now(&transfers).await;
+    assert_eq!(get_statuses(&results), [TransferStatus::Pending; 2]);
+    let change = Change {
+        number: 1,
+        expires_at_ms: None,
+        operations: vec![Operation::SetProtocolVersion {
+            protocol_version: 2,
+            deduplication_window_ms: Some(DEDUPLICATION_WINDOW_MS),
+        }],
+    };
+    let batch = GovernanceRecord::from(approve_change(&fixture, change, 3)).to_batch();
+    (fixture.api).publish_block(fixture.execute_batches(vec![batch], View(0), 0));
+    (0..=WINDOW).for_each(|_| drop(fixture.finalize_block(&[])));
+    let restarted = fixture.restart().await;
+    restarted.api.restore_pending(&transfers);
+    let mut are_pending = Vec::new();
+    for fixture in [&fixture, &restarted] {
+        for transfer in &transfers {
+            let result = fixture.look_up_transfer(transfer).await;
+            are_pending.push(result.status == TransferStatus::Pending);
+        }
+    }
+    assert_eq!(are_pending, [true, false, true, false]);
+    for fixture in [fixture, restarted] {
+        let result = fixture.submit_now(&transfers[1..]).await.remove(0);
+        assert_eq!(result.status, TransferStatus::Rejected);
+        assert!(result.reason.unwrap().contains("both could be paid"));
+    }
+}
+
 #[tokio::test]
 async fn only_an_operator_submits_a_change_and_repeats_are_forwarded_once_a_slot() {
     let authority = Authority::new();
@@ -217,4 +310,27 @@ async fn pages_of_proofs_and_the_scheduled_amendments_cover_every_configuration(
         (latest.get_number(), latest.get_first_slot()),
         (status.latest_configuration_number, Slot(21 + 2 * WINDOW))
     );
+}
+
+#[tokio::test]
+async fn only_the_unaltered_schedule_proves_the_change_status() {
+    let fixture = Fixture::start().await;
+    let (path, genesis) = ("/v1/configuration/schedule", &fixture.network.genesis);
+    expect_problem(fixture.get_binary(path).await, 503, None).await;
+    let batch = GovernanceRecord::from(approve_change(&fixture, build_change(1), 3)).to_batch();
+    (fixture.api).publish_block(fixture.execute_batches(vec![batch], View(0), 0));
+    fixture.set_checkpoint(1);
+    let body = fixture.get_binary(path).await.bytes().await.unwrap();
+    let schedule = body.strip_prefix(&1u64.to_be_bytes()).unwrap();
+    let response = fixture.get_path("/v1/slots/1/proof").await;
+    let proof = response.json().await.unwrap();
+
+    let status = ChangeStatus::from_schedule(genesis, &proof, schedule).unwrap();
+    assert_eq!((status.next_change_number, status.scheduled.len()), (2, 1));
+    assert_eq!(status, (&*fixture.backend.get_chain_state()).into());
+    for index in 0..schedule.len() {
+        let mut altered = schedule.to_vec();
+        altered[index] ^= 1;
+        assert!(ChangeStatus::from_schedule(genesis, &proof, &altered).is_err());
+    }
 }
