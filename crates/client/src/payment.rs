@@ -255,7 +255,7 @@ impl Findings {
     ) {
         let switch_deadline_ms =
             switch_ms.map(|time_ms| crate::compute_dated_deadline_ms(time_ms, parameters));
-        // An origin keeps an expiry of up to 1.5 windows ahead. The rest is a margin.
+        // An origin keeps an expiry of up to 1.5 windows after the switch. The rest is a margin.
         let max_kept_expiry_ms =
             switch_ms.map(|time_ms| time_ms + 2 * parameters.get_deduplication_window_ms());
         let first_ms = (self.evidence.previous.unwrap_or(self.evidence.own)).deadline_ms;

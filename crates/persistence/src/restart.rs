@@ -126,10 +126,10 @@ pub fn recover_replica(
             record => restorer.replay_record(record),
         }
         if filter.is_group_full() {
-            restorer.replay_record(Record::Submitted(filter.take_undecided()));
+            restorer.restore_transfers(filter.take_undecided());
         }
     })?;
-    restorer.replay_record(Record::Submitted(filter.take_undecided()));
+    restorer.restore_transfers(filter.take_undecided());
     let (replica, pending_transfers) = restorer.finish(is_damaged);
     tracing::info!(
         archived_slot = %reader.get_last_slot(),

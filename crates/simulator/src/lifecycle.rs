@@ -106,12 +106,19 @@ impl Simulation {
             .map(|block| block.certificate.clone());
         let mut restorer =
             Restorer::new(setup.clone(), self.chain.get_state(tip), certificate, now);
-        for mut record in entries.iter().map(|entry| entry.record.clone()) {
-            if let Record::Submitted(transfers) = &mut record {
-                transfers
-                    .retain(|item| !self.chain.is_applied_through(item.as_ref().get_key(), tip));
+        for entry in &entries {
+            match entry.record.clone() {
+                Record::Submitted(mut transfers) => {
+                    transfers.retain(|item| {
+                        !self.chain.is_applied_through(item.as_ref().get_key(), tip)
+                    });
+                    let logged = transfers
+                        .into_iter()
+                        .map(|item| (entry.retain_through, item));
+                    restorer.restore_transfers(logged.collect());
+                }
+                record => restorer.replay_record(record),
             }
-            restorer.replay_record(record);
         }
         let (replica, pending_transfers) = restorer.finish(false);
         Restart {

@@ -124,6 +124,8 @@ struct Inner {
     deadlines: BTreeSet<DeadlineKey>,
     quota: Quota,
     configuration: Configuration,
+    /// The start of the slot after the last resolved block.
+    next_start_ms: u64,
 }
 
 /// An entry that the transfer at `index` of a block resolves.
@@ -142,6 +144,7 @@ impl PendingTable {
         let inner = Mutex::new(Inner {
             entries: AHashMap::new(),
             deadlines: BTreeSet::new(),
+            next_start_ms: tip.get_next_start_ms(),
             quota: Quota::new(limits, configuration.get_members().len()),
             configuration,
         });
@@ -334,7 +337,9 @@ impl PendingTable {
                 inner.quota.record_finalized(key.debtor_member, *byte_size);
             }
             inner.resolve_past_deadline(tip.get_next_start_ms());
-            inner.change_configuration(tip.get_configuration(), tip.get_next_start_ms());
+            // After a state sync, the change may be as old as the previous block.
+            let change_ms = std::mem::replace(&mut inner.next_start_ms, tip.get_next_start_ms());
+            inner.change_configuration(tip.get_configuration(), change_ms);
             matches
         });
         if !matches.is_empty() {

@@ -4,6 +4,7 @@
 mod outcomes;
 mod restored;
 mod sealing;
+mod version_switch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use delmora_types::{Configuration, MemberId, Slot, Transfer, TransferRef, find_invalid};
 
 pub(crate) use self::restored::RestoredTransfers;
+use self::version_switch::compute_max_kept_start_ms;
 use super::backlog::{Backlog, Queued, compute_max_start_ms, get_valid_range_ms};
 use super::credit::CREDIT_BLOCKS;
 use super::records::Records;
@@ -20,7 +22,7 @@ use super::seal_clock::SealClock;
 use crate::context::Context;
 use crate::message::BatchOffer;
 use crate::outbox::Outbox;
-use crate::{Action, Committee, Record};
+use crate::{Action, Committee, RETENTION_SLOTS, Record};
 
 /// The largest [`Record::Submitted`].
 const MAX_RECORD_BYTES: usize = 1 << 20;
@@ -102,7 +104,8 @@ impl Origin {
     /// origin no longer holds. Nothing else releases it, so the driver's quota bounds the backlog.
     pub fn release_quota(&mut self, context: &Context, outbox: &mut Outbox) {
         let next_start_ms = context.chain.state.get_next_start_ms();
-        let max_start_ms = compute_max_start_ms(context, self.committee.get_parameters());
+        let now_ms = context.get_clock_ms().max(next_start_ms);
+        let max_start_ms = compute_max_start_ms(now_ms, self.committee.get_parameters());
         let mut held_bytes = BTreeMap::<_, usize>::new();
         self.retain_transfers(|queued| {
             let is_held =
@@ -130,16 +133,12 @@ impl Origin {
         }
     }
 
-    fn queue_transfers(
-        &mut self,
-        context: &Context,
-        transfers: &[Transfer],
-        retained_through: Slot,
-    ) {
-        let parameters = self.committee.get_parameters();
-        for transfer in transfers {
-            let queued = Queued::new(context, transfer.clone(), parameters, retained_through);
-            self.backlog.push_transfer(queued, false);
+    /// Returns the `retain_through` of a new record. It shows a restart whether the record is of protocol
+    /// version 1, so in that version it ignores the delivered blocks, which may hold the switch.
+    fn get_retention_slot(&self, context: &Context) -> Slot {
+        match self.committee.get_protocol_version() {
+            1 => context.chain.get_finalized() + RETENTION_SLOTS,
+            _ => context.get_retention_slot(),
         }
     }
 
@@ -156,7 +155,7 @@ impl Origin {
     }
 
     /// S2: drops the transfers that are not valid under `configuration`, which has come into force.
-    fn apply_configuration(&mut self, context: &Context, configuration: &Configuration) {
+    pub fn apply_configuration(&mut self, context: &Context, configuration: &Configuration) {
         if configuration.get_number() <= self.committee.get_number() {
             return;
         }
@@ -169,6 +168,14 @@ impl Origin {
             queued.valid_ms =
                 get_valid_range_ms(queued.transfer.as_ref(), configuration.get_parameters());
         });
+        if previous.get_protocol_version() == 1 {
+            self.retain_transfers(|queued| {
+                let max_start_ms =
+                    compute_max_kept_start_ms(context, configuration, queued.retained_through);
+                // A validator that missed the switch keeps what version 2 would have admitted.
+                *queued.valid_ms.start() <= max_start_ms.max(queued.admitted_clock_ms)
+            });
+        }
         if self.restored_through.is_none() && previous.get_members() != configuration.get_members()
         {
             self.drop_transfers(|transfers| {
@@ -210,21 +217,45 @@ impl Origin {
             self.committee
                 .accepts_transfer(transfer.as_ref(), configuration)
         });
-        self.queue_transfers(context, &transfers, context.get_retention_slot());
-        log_transfers(outbox, context.get_retention_slot(), &transfers);
+        let parameters = self.committee.get_parameters();
+        if configuration.get_protocol_version() == 1 {
+            // The switch may have followed their admission, which their record would not show.
+            let max_start_ms = compute_max_start_ms(context.get_clock_ms(), parameters);
+            transfers.retain(|transfer| {
+                *get_valid_range_ms(transfer.as_ref(), parameters).start() <= max_start_ms
+            });
+        }
+        let retain_through = self.get_retention_slot(context);
+        for transfer in &transfers {
+            let queued = Queued::new(context, transfer.clone(), parameters, retain_through);
+            self.backlog.push_transfer(queued, false);
+        }
+        log_transfers(outbox, retain_through, &transfers);
     }
 
-    /// Queues the transfers of the WAL, whose signatures are verified once `restored_through` is
-    /// finalized. They are logged again only before the first prune, so a restart in a halt adds no copy.
+    /// Queues and returns the transfers of the WAL, whose signatures are verified once `restored_through` is
+    /// finalized. They are logged again only before a prune, so a restart in a halt adds no copy.
     pub fn restore_transfers(
         &mut self,
         context: &Context,
-        transfers: &[Transfer],
+        restored: RestoredTransfers,
         restored_through: Slot,
-    ) {
-        self.charge_quota(transfers);
-        self.queue_transfers(context, transfers, Slot(0));
+    ) -> Vec<Transfer> {
+        let (parameters, mut transfers) = (self.committee.get_parameters(), Vec::new());
+        for (retain_through, transfer) in restored.into_sorted() {
+            // A renewal before the switch is replayed would make a later record one of version 1.
+            let retained_through = match self.committee.get_protocol_version() {
+                1 => retain_through,
+                _ => Slot(0),
+            };
+            let mut queued = Queued::new(context, transfer.clone(), parameters, retained_through);
+            queued.admitted_clock_ms = 0;
+            self.backlog.push_transfer(queued, false);
+            transfers.push(transfer);
+        }
+        self.charge_quota(&transfers);
         self.restored_through = (!transfers.is_empty()).then_some(restored_through);
+        transfers
     }
 
     pub fn get_pending_bytes(&self) -> usize {
@@ -245,7 +276,7 @@ impl Origin {
 
     /// Logs again the pending transfers whose records a prune through `slot` may delete.
     pub fn renew_records(&mut self, context: &Context, outbox: &mut Outbox, slot: Slot) {
-        let (retain_through, mut transfers) = (context.get_retention_slot(), Vec::new());
+        let (retain_through, mut transfers) = (self.get_retention_slot(context), Vec::new());
         self.visit_transfers(|queued| {
             if queued.retained_through <= slot {
                 queued.retained_through = retain_through;

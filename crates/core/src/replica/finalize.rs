@@ -174,6 +174,8 @@ impl Replica {
         self.context.set_state(state);
         self.discard_contradicted_proofs();
         self.apply_membership();
+        let configuration = self.context.chain.state.get_configuration();
+        (self.origin).apply_configuration(&self.context, configuration);
         while let Some(slot) = self
             .instances
             .keys()

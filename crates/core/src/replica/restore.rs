@@ -89,7 +89,15 @@ impl Restorer {
         replica.apply_membership();
     }
 
+    /// Takes the transfers of the next [`Record::Submitted`] entries, each with its `retain_through`.
+    pub fn restore_transfers(&mut self, transfers: Vec<(Slot, Transfer)>) {
+        (self.submitted).add_transfers(&self.replica.context, transfers);
+    }
+
     /// Replays the next record, in WAL order.
+    ///
+    /// # Panics
+    /// For a [`Record::Submitted`], which [`Self::restore_transfers`] takes.
     pub fn replay_record(&mut self, record: Record) {
         let Replica {
             context,
@@ -107,9 +115,7 @@ impl Restorer {
             return;
         }
         match record {
-            Record::Submitted(transfers) => self
-                .submitted
-                .add_transfers(&context.chain.state, transfers),
+            Record::Submitted(_) => panic!("Record::Submitted requires restore_transfers"),
             // A restored batch has no target, so it serves restored blocks and is not proposed.
             Record::Batch(batch, retain_through)
                 if retain_through > context.chain.get_finalized() =>
@@ -145,7 +151,7 @@ impl Restorer {
     /// Returns the replica and the transfers that it will seal again. `is_wal_damaged` is the WAL's
     /// verdict under R6.2.
     pub fn finish(self, is_wal_damaged: bool) -> (Replica, Vec<Transfer>) {
-        let (mut replica, submitted) = (self.replica, self.submitted.into_sorted());
+        let mut replica = self.replica;
         let has_rejoin_record = self.has_rejoin_record;
         let context = &replica.context;
         if is_wal_damaged
@@ -161,7 +167,8 @@ impl Restorer {
         if !context.config.is_mutated(Mutation::ReadyBeforeReplay) {
             replica.rejoin.restored_through = restored_through;
         }
-        (replica.origin).restore_transfers(context, &submitted, restored_through);
+        let submitted =
+            (replica.origin).restore_transfers(context, self.submitted, restored_through);
         replica.store.pool.remove_expired(finalized);
         replica.open_slots(finalized.next());
         (replica, submitted)
