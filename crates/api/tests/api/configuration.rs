@@ -218,3 +218,34 @@ async fn pages_of_proofs_and_the_scheduled_amendments_cover_every_configuration(
         (status.latest_configuration_number, Slot(21 + 2 * WINDOW))
     );
 }
+
+/// The origin drops it (D10), so a resubmission must not wait for its entry.
+#[tokio::test]
+async fn a_distant_expiry_is_not_pending_after_a_state_sync_over_the_switch_to_version_2() {
+    let window_ms = delmora_types::Parameters::DEFAULT_DEDUPLICATION_WINDOW_MS;
+    let backend = MemoryBackend::new(None);
+    let fixture = Fixture::start_unready(backend.into(), Limits::default(), None).await;
+    fixture.api.set_ready();
+    let mut body = build_body(0, 1);
+    body.expires_at_ms = get_start_ms(1) + 3 * window_ms;
+    let transfers = [fixture.sign_body(&body)];
+    assert_eq!(
+        fixture.submit_now(&transfers).await[0].status,
+        TransferStatus::Pending
+    );
+    let change = Change {
+        number: 1,
+        expires_at_ms: None,
+        operations: vec![Operation::SetProtocolVersion {
+            protocol_version: 2,
+            deduplication_window_ms: None,
+        }],
+    };
+    let batch = GovernanceRecord::from(approve_change(&fixture, change, 3)).to_batch();
+    fixture.execute_batches(vec![batch], View(0), 0);
+    let delay_ms = window_ms * 5 / 2;
+    (0..=WINDOW).for_each(|_| drop(fixture.execute_block(&[], View(0), delay_ms)));
+    fixture.finalize_late(&[], delay_ms);
+    let result = fixture.look_up_transfer(&transfers[0]).await;
+    assert_ne!(result.status, TransferStatus::Pending);
+}
