@@ -5,6 +5,7 @@ import signal
 import socket
 import threading
 import time
+from contextlib import nullcontext
 from dataclasses import replace
 from datetime import UTC, datetime
 from itertools import count
@@ -42,7 +43,13 @@ def create_reader(genesis, look_up_claims) -> ChainReader:
     """The chain advances, and its statements prove nothing."""
     slots = count(1, PROBE_RETRY_SLOTS)
     return ChainReader(
-        genesis, look_up_claims, look_up_claims, lambda _: Tip(next(slots), get_time_ms() + 1), lambda _: [], 60
+        genesis,
+        look_up_claims,
+        look_up_claims,
+        lambda _: Tip(next(slots), get_time_ms() + 1),
+        lambda _: [],
+        60,
+        lambda _: nullcontext({}),
     )
 
 

@@ -83,10 +83,10 @@ async fn look_up_indices<E: From<Error>>(
     indices: &[usize],
     mut visit: impl FnMut(usize, MergedLookup) -> Result<(), E>,
 ) -> Result<(), E> {
-    let hung_endpoints = Arc::default();
+    let context = Arc::default();
     let mut responses = request_in_chunks(pool, keys, indices, move |pool, keys| {
-        let hung_endpoints = Arc::clone(&hung_endpoints);
-        async move { look_up_keys(&pool, &keys, false, &hung_endpoints).await }
+        let context = Arc::clone(&context);
+        async move { look_up_keys(&pool, &keys, &context).await }
     });
     let mut remaining_indices = indices.iter();
     while let Some(lookups) = responses.try_next().await? {

@@ -7,6 +7,7 @@
 //!
 //! A payment is reported as unpaid only if every window through a current block has such an answer.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,12 +20,13 @@ use delmora_types::{
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::bulk_lookup::visit_lookups;
-use crate::lookup::{MergedLookup, look_up_keys};
+use crate::lookup::{LookupContext, MergedLookup, look_up_keys};
 use crate::payment::Findings;
 use crate::pool::Pool;
 use crate::statement_absences::prove_absences;
 use crate::tip::find_tip;
 use crate::unused_ids::{IdWindows, MAX_WINDOW_COUNT, confirm_unused_ids, run_searches};
+use crate::use_search::find_uses;
 use crate::verdict::{BodyEvidence, BodyState, Evidence, decide_status};
 use crate::{
     Client, Error, Lookup, LookupKey, Payment, PaymentResult, PaymentStatus, sign_transfers,
@@ -142,19 +144,19 @@ async fn visit_probes(
     pool: &Arc<Pool>,
     probes: &[LookupKey],
     retry_duration: Duration,
+    context: &Arc<LookupContext>,
     mut visit: impl FnMut(usize, MergedLookup),
 ) -> Result<(), Error> {
     let slot_interval = Duration::from_millis(pool.verifier.get_parameters().slot_interval_ms);
     let retry_duration = retry_duration.max(PROBE_RETRY_SLOTS * slot_interval);
     let (mut indices, mut failed_at) = (Vec::from_iter(0..probes.len()), None::<Instant>);
-    let hung_endpoints = Arc::default();
     loop {
         let may_repeat = failed_at.is_none_or(|time| time.elapsed() < retry_duration);
         let mut unproved_indices = Vec::new();
         let start_search = |chunk: &[usize]| {
             let keys = Vec::from_iter(chunk.iter().map(|index| probes[*index]));
-            let (pool, hung_endpoints) = (pool.clone(), Arc::clone(&hung_endpoints));
-            let search = async move { look_up_keys(&pool, &keys, true, &hung_endpoints).await };
+            let (pool, context) = (pool.clone(), context.clone());
+            let search = async move { look_up_keys(&pool, &keys, &context).await };
             async { tokio::spawn(search).await.unwrap_or(Err(Error::Closed)) }
         };
         let searches = indices
@@ -199,6 +201,7 @@ pub(crate) async fn visit_windows(
     pool: &Arc<Pool>,
     ids: Vec<(usize, IdWindows)>,
     retry_duration: Duration,
+    context: &Arc<LookupContext>,
     mut visit: impl FnMut(usize, u64, MergedLookup),
 ) -> Result<(), Error> {
     let (mut parts, mut part_indices) = (Vec::new(), Vec::new());
@@ -212,17 +215,14 @@ pub(crate) async fn visit_windows(
     let is_unused = confirm_unused_ids(pool, &parts).await;
     let (mut probes, mut windows) = (Vec::new(), Vec::new());
     for ((id, index), is_unused) in parts.into_iter().zip(part_indices).zip(is_unused) {
-        for end_ms in id.ends_ms.into_iter().filter(|_| !is_unused) {
-            probes.push(LookupKey {
-                key: id.key,
-                expires_at_ms: Some(end_ms),
-            });
-            windows.push((index, end_ms));
+        if !is_unused {
+            probes.extend(id.iter_probes());
+            windows.extend(id.ends_ms.iter().map(|end_ms| (index, *end_ms)));
         }
     }
     let visit_probe =
         |position: usize, probe| visit(windows[position].0, windows[position].1, probe);
-    visit_probes(pool, &probes, retry_duration, visit_probe).await
+    visit_probes(pool, &probes, retry_duration, context, visit_probe).await
 }
 
 /// The result of [`Client::renew_transfers`] for one body.
@@ -345,14 +345,28 @@ impl Client {
         }
         // These need no proof, so that a gap in old history stops no payment.
         let mut old_ids = sample_old_windows(payments, open_payments, &parameters);
+        let mut key_positions = HashMap::<_, Vec<_>>::new();
+        for (position, id) in old_ids.iter().filter(|(_, id)| !id.ends_ms.is_empty()) {
+            key_positions.entry(id.key).or_default().push(*position);
+        }
+        if !key_positions.is_empty() {
+            // `find_uses` does not wait for this, and an ended validator set can forge old receipts.
+            pool.synchronize_configuration().await;
+        }
         let search_old_windows = async {
             // The first id has a search of its own, which ends in time on slow disks too.
             let other_ids = old_ids.split_off(old_ids.len().min(1));
             for ids in [old_ids, other_ids] {
-                visit_windows(pool, ids, Duration::ZERO, |position, _, probe| {
-                    let (index, findings) = &mut open_payments[position];
-                    let compare = |applied: TransferRef<'_>| has_same_content(*index, applied);
-                    findings.add_uses(probe.uses, &pool.verifier.get_parameters(), compare);
+                find_uses(pool, ids, |key, id_use| {
+                    for position in &key_positions[&key] {
+                        let (index, findings) = &mut open_payments[*position];
+                        let compare = |applied: TransferRef<'_>| has_same_content(*index, applied);
+                        findings.add_uses(
+                            [id_use.clone()],
+                            &pool.verifier.get_parameters(),
+                            compare,
+                        );
+                    }
                 })
                 .await?;
             }
@@ -361,12 +375,13 @@ impl Client {
         (timeout(OLD_SEARCH_TIMEOUT, search_old_windows).await).unwrap_or(Ok(()))?;
         // The chain advances, so it passes `tip_ms`, although its slots may start late.
         let retry_duration = tip_ms.map_or(Duration::ZERO, |_| pool.read_timeout);
-        visit_windows(pool, ids, retry_duration, |position, end_ms, probe| {
+        let context = LookupContext::for_probes(None);
+        let add_probe = |position: usize, end_ms, probe| {
             let (index, findings) = &mut open_payments[position];
             let compare = |applied: TransferRef<'_>| has_same_content(*index, applied);
             findings.add_probe(end_ms, probe, &pool.verifier.get_parameters(), compare);
-        })
-        .await?;
+        };
+        visit_windows(pool, ids, retry_duration, &context, add_probe).await?;
 
         // The first change of a network of protocol version 1 is its switch.
         let switch_ms =

@@ -63,6 +63,7 @@ mod submitter;
 mod tip;
 mod tls;
 mod unused_ids;
+mod use_search;
 mod uuid_search;
 mod verdict;
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod parts;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use delmora_types::api::{
@@ -12,6 +13,7 @@ use delmora_types::{AbsenceClaim, Transfer, TransferBody, TransferKey};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tokio::sync::mpsc::UnboundedSender;
 
 use self::parts::Parts;
 use crate::connection::apply_timeout;
@@ -137,34 +139,43 @@ impl MergedLookup {
     }
 }
 
+type UseSender = UnboundedSender<(TransferKey, (Transfer, Box<Finality>))>;
+
+/// What the requests of one lookup or search share.
+#[derive(Default)]
+pub(crate) struct LookupContext {
+    /// An absence needs no current block, so that a halt or a wrong clock stops no payment.
+    is_probe: bool,
+    /// The endpoints that timed out. They are not awaited again, unless they then answer.
+    hung_endpoints: Mutex<Vec<EndpointIndex>>,
+    /// Receives each use as soon as its receipt is verified.
+    use_sender: Option<UseSender>,
+}
+
+impl LookupContext {
+    pub fn for_probes(use_sender: Option<UseSender>) -> Arc<Self> {
+        Arc::new(Self {
+            is_probe: true,
+            use_sender,
+            ..Self::default()
+        })
+    }
+}
+
 /// Asks one validator, then up to f more about the keys that it did not prove, so that no faulty one can hide a transfer.
 /// About a deadline that has passed it asks all others, since a validator that lags has no proof yet.
-/// It adds those that time out to `hung_endpoints`, and does not wait for them again, unless they then answer.
-/// With `is_probe`, an absence needs no current block, so that a halt or a wrong clock stops no payment.
 pub(crate) async fn look_up_keys(
     pool: &Pool,
     keys: &[LookupKey],
-    is_probe: bool,
-    hung_endpoints: &Mutex<Vec<EndpointIndex>>,
+    context: &LookupContext,
 ) -> Result<Vec<MergedLookup>, Error> {
     pool.synchronize_configuration().await;
     let (mut parts, mut merged) = (Parts::new(keys), Vec::new());
     let timeout = get_lookup_timeout(keys.len());
-    let read = |endpoint, part| request_lookups(pool, endpoint, part, is_probe);
+    let read = |endpoint, part| request_lookups(pool, endpoint, part, context);
     while let Some((first, part, lookups)) = parts.read_next(pool, read).await? {
         let timeout = pool.scale_timeout(timeout);
-        merged.extend(
-            ask_others(
-                pool,
-                part,
-                first,
-                lookups,
-                timeout,
-                is_probe,
-                hung_endpoints,
-            )
-            .await,
-        );
+        merged.extend(ask_others(pool, part, first, lookups, timeout, context).await);
     }
     Ok(merged)
 }
@@ -176,8 +187,7 @@ async fn ask_others(
     first: EndpointIndex,
     mut lookups: Vec<MergedLookup>,
     timeout: Duration,
-    is_probe: bool,
-    hung_endpoints: &Mutex<Vec<EndpointIndex>>,
+    context: &LookupContext,
 ) -> Vec<MergedLookup> {
     let open_indices: Vec<_> = (0..keys.len())
         .filter(|&index| !lookups[index].is_proved)
@@ -190,7 +200,7 @@ async fn ask_others(
             endpoint,
             apply_timeout(
                 timeout,
-                request_lookups(pool, endpoint, &open_keys, is_probe),
+                request_lookups(pool, endpoint, &open_keys, context),
             )
             .await,
         )
@@ -198,7 +208,7 @@ async fn ask_others(
     let ask_endpoint = |endpoint| ask_within(endpoint, timeout);
     let (mut answering_endpoints, mut late_endpoints) = (vec![first], Vec::new());
     let mut alternatives = (pool.list_alternatives(first).into_iter())
-        .filter(|endpoint| !hung_endpoints.lock().contains(endpoint));
+        .filter(|endpoint| !context.hung_endpoints.lock().contains(endpoint));
     let mut requests: FuturesUnordered<_> = alternatives
         .by_ref()
         .take(missing_count + missing_count.div_ceil(2))
@@ -229,7 +239,7 @@ async fn ask_others(
             Err(error) => {
                 pool.record_failure(endpoint, &error);
                 if matches!(error, RequestError::Timeout(_)) {
-                    hung_endpoints.lock().push(endpoint);
+                    context.hung_endpoints.lock().push(endpoint);
                     late_endpoints.push(endpoint);
                 }
                 requests.extend(alternatives.next().map(ask_endpoint));
@@ -270,7 +280,10 @@ async fn ask_others(
         };
         if let Ok(answers) = result {
             missing_count = missing_count.saturating_sub(1);
-            hung_endpoints.lock().retain(|other| *other != endpoint);
+            context
+                .hung_endpoints
+                .lock()
+                .retain(|other| *other != endpoint);
             for (&index, answer) in open_indices.iter().zip(answers) {
                 lookups[index].add_answer(answer);
             }
@@ -294,14 +307,14 @@ pub(crate) async fn request_results(
     decode_results(pool, endpoint, response.body(), keys.len()).await
 }
 
-async fn request_lookups(
+pub(crate) async fn request_lookups(
     pool: &Pool,
     endpoint: EndpointIndex,
     keys: &[LookupKey],
-    is_probe: bool,
+    context: &LookupContext,
 ) -> Result<Vec<MergedLookup>, RequestError> {
     let mut results = request_results(pool, endpoint, keys, true).await?;
-    if !is_probe {
+    if !context.is_probe {
         remove_unconfirmed_absences(pool, endpoint, &mut results, TransferStatus::Unknown).await;
     }
     let verify_results = || -> delmora_types::Result<Vec<_>> {
@@ -310,9 +323,15 @@ async fn request_lookups(
             .collect()
     };
     let verdicts = pool.verify_response(endpoint, verify_results).await?;
-    (results.into_iter().zip(verdicts))
+    let lookups: Vec<_> = (results.into_iter().zip(verdicts))
         .map(|(result, verdict)| convert_result(pool, endpoint, result, verdict))
-        .collect()
+        .collect::<Result<_, _>>()?;
+    if let Some(sender) = &context.use_sender {
+        for (key, lookup) in keys.iter().zip(&lookups) {
+            (lookup.uses.iter()).for_each(|id_use| drop(sender.send((key.key, id_use.clone()))));
+        }
+    }
+    Ok(lookups)
 }
 
 /// Derives the answer from the proved `verdict`. The status counts only without a proof.

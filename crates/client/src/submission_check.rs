@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::bulk_lookup::{OPEN_REQUEST_COUNT, visit_lookups};
 use crate::id_check::{list_earlier_expiries, visit_windows};
+use crate::lookup::LookupContext;
 use crate::payment::Findings;
 use crate::pool::Pool;
 use crate::submitter::Entry;
@@ -105,10 +106,11 @@ async fn check_keys(
     let ids = keys.iter().map(build_id).enumerate().collect();
     let mut all_findings =
         Vec::from_iter((keys.iter()).map(|key| Findings::new(&(*key).into(), &parameters)));
-    visit_windows(pool, ids, Duration::ZERO, |index, end_ms, probe| {
+    let context = LookupContext::for_probes(None);
+    let add_probe = |index: usize, end_ms, probe| {
         all_findings[index].add_probe(end_ms, probe, &pool.verifier.get_parameters(), |_| true);
-    })
-    .await?;
+    };
+    visit_windows(pool, ids, Duration::ZERO, &context, add_probe).await?;
     let indices = Vec::from_iter((0..keys.len()).filter(|i| all_findings[*i].may_pay_again()));
     let open_keys = Vec::from_iter(indices.iter().map(|index| keys[*index]));
     visit_lookups(pool, &open_keys, |position, merged| {

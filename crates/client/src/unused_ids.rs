@@ -35,6 +35,15 @@ pub(crate) struct IdWindows {
     pub ends_ms: Vec<u64>,
 }
 
+impl IdWindows {
+    pub fn iter_probes(&self) -> impl Iterator<Item = LookupKey> {
+        self.ends_ms.iter().map(|end_ms| LookupKey {
+            key: self.key,
+            expires_at_ms: Some(*end_ms),
+        })
+    }
+}
+
 /// Returns for each of `ids` whether f + 1 validators state that it has no use in its windows.
 pub(crate) async fn confirm_unused_ids(pool: &Pool, ids: &[IdWindows]) -> Vec<bool> {
     let first = pool.get_read_endpoint();

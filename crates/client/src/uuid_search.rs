@@ -11,14 +11,16 @@ use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Parameters, TransferKey};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
-use tokio::time::{Instant, sleep_until};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout_at};
 use uuid::{Uuid, Version};
 
 use crate::LookupKey;
-use crate::id_check::{OLD_SEARCH_TIMEOUT, visit_windows};
+use crate::id_check::OLD_SEARCH_TIMEOUT;
 use crate::pool::Pool;
 use crate::submission_check::build_id_windows;
 use crate::submitter::Entry;
+use crate::use_search::{HEDGE_DELAY, find_uses};
 
 /// A client searches this many ids at once, and then each id while they are `ID_INTERVAL` apart.
 const MAX_BURST_ID_COUNT: u32 = 100;
@@ -74,7 +76,8 @@ fn compute_search_deadline(
     submit_timeout: Duration,
     parameters: &Parameters,
 ) -> Instant {
-    let deadline = entry.submitted_at + OLD_SEARCH_TIMEOUT.min(submit_timeout / 2);
+    let remaining_time = (submit_timeout / 2).saturating_sub(entry.submitted_at.elapsed());
+    let deadline = Instant::now() + OLD_SEARCH_TIMEOUT.min(remaining_time);
     (entry.transfer.as_ref())
         .get_deadline_ms(parameters.get_deduplication_window_ms())
         .and_then(|deadline_ms| deadline_ms.checked_sub(get_unix_time_ms()))
@@ -99,43 +102,56 @@ pub(crate) async fn run_uuid_searches(
             entry,
         )
     };
-    let forward_entry = |(_, entry): (Instant, Entry)| {
+    let forward_entry = move |entry: Entry, has_use: bool| {
         let key = LookupKey::from(&entry.transfer).key;
-        let has_use = used_keys.lock().contains(&key);
-        entry.send_to(if has_use { &checks } else { &submissions });
+        if has_use {
+            used_keys.lock().insert(key);
+        }
+        let is_used = used_keys.lock().contains(&key);
+        entry.send_to(if is_used { &checks } else { &submissions });
     };
-    let mut queued = Vec::new();
+    // Entries that arrive during a search share the next one, which waits for at most `HEDGE_DELAY`.
+    let (mut queued, mut searches) = (Vec::<(Instant, Entry)>::new(), JoinSet::new());
+    let mut next_start = Instant::now();
     loop {
-        if queued.is_empty() {
-            let Some(entry) = receiver.recv().await else {
-                return;
-            };
-            queued.push(add_deadline(entry));
+        let start = (queued.iter().map(|item| item.0)).fold(next_start, Instant::min);
+        if !queued.is_empty() && (searches.is_empty() || start <= Instant::now()) {
+            queued.extend(std::iter::from_fn(|| receiver.try_recv().ok()).map(add_deadline));
+            let entries = std::mem::take(&mut queued);
+            searches.spawn(search_entries(pool.clone(), entries, forward_entry.clone()));
+            next_start = Instant::now() + HEDGE_DELAY;
         }
-        queued.extend(std::iter::from_fn(|| receiver.try_recv().ok()).map(add_deadline));
-        let mut searched = std::mem::take(&mut queued);
-        let keys =
-            Vec::from_iter((searched.iter()).map(|(_, entry)| LookupKey::from(&entry.transfer)));
-        let parameters = pool.verifier.get_parameters();
-        let build_id = |key: &LookupKey| build_id_windows(*key, &parameters);
-        let ids = keys.iter().map(build_id).enumerate().collect();
-        let search = visit_windows(&pool, ids, Duration::ZERO, |index, _, probe| {
-            if !probe.uses.is_empty() {
-                used_keys.lock().insert(keys[index].key);
-            }
-        });
-        let mut search = pin!(search);
-        while let Some(&(first_deadline, _)) = searched.first() {
-            let deadlines = searched.iter().chain(&queued).map(|item| item.0);
-            let next_deadline = deadlines.fold(first_deadline, Instant::min);
-            tokio::select! {
-                _ = &mut search => searched.drain(..).for_each(forward_entry),
-                Some(entry) = receiver.recv() => queued.push(add_deadline(entry)),
-                () = sleep_until(next_deadline) => for entries in [&mut searched, &mut queued] {
-                    entries.extract_if(.., |item| item.0 <= next_deadline).for_each(forward_entry);
-                },
-            }
+        tokio::select! {
+            Some(entry) = receiver.recv() => queued.push(add_deadline(entry)),
+            Some(_) = searches.join_next() => {}
+            () = sleep_until(start), if !queued.is_empty() => {}
+            else => return,
         }
+    }
+}
+
+/// Forwards each of `entries` with `true` once a use of its id is proved, or else with `false` at its
+/// deadline or the end of the search.
+async fn search_entries(
+    pool: Arc<Pool>,
+    entries: Vec<(Instant, Entry)>,
+    forward_entry: impl Fn(Entry, bool),
+) {
+    let parameters = pool.verifier.get_parameters();
+    let ids =
+        (entries.iter()).map(|(_, entry)| build_id_windows((&entry.transfer).into(), &parameters));
+    let (ids, entries) = (ids.enumerate().collect(), Mutex::new(entries));
+    let mut search = pin!(find_uses(&pool, ids, |key, _| {
+        (entries.lock())
+            .extract_if(.., |(_, entry)| entry.transfer.as_ref().get_key() == key)
+            .for_each(|(_, entry)| forward_entry(entry, true));
+    }));
+    let find_next_deadline = || entries.lock().iter().map(|item| item.0).min();
+    while let Some(deadline) = find_next_deadline() {
+        let has_ended = timeout_at(deadline, &mut search).await.is_ok();
+        (entries.lock())
+            .extract_if(.., |item| has_ended || item.0 <= deadline)
+            .for_each(|(_, entry)| forward_entry(entry, false));
     }
 }
 

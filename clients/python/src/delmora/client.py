@@ -26,6 +26,7 @@ from .response import Answer, Status
 from .statement_absences import prove_absences
 from .submission_check import find_refusals
 from .transfer import SignedTransfer, Transfer, encode_transfers
+from .use_search import hedge_search
 from .verdict import KEY_BYTES, Result, verify_submission
 
 T = TypeVar("T")
@@ -171,6 +172,7 @@ class Client:
             partial(tip.find_tip, pool),
             partial(prove_absences, pool),
             pool.timeout_s,
+            partial(hedge_search, pool),
         )
 
     def _look_up_claims(self, queries: list[bytes], *, is_probe: bool = False) -> list[MergedLookup]:

@@ -9,6 +9,7 @@ A payment is reported as unpaid only if every window through a current block has
 import math
 import time
 from collections.abc import Callable, Mapping
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, replace
 from itertools import compress
 
@@ -46,6 +47,7 @@ class ChainReader:
     find_tip: Callable[[float], Tip]
     prove_absences: Callable[[list[StatementQuery]], list[bool]]
     timeout_s: float
+    hedge_search: Callable[[list[bytes]], AbstractContextManager[dict[bytes, MergedLookup]]]
 
 
 def list_probe_expiries(genesis: Genesis, id: bytes, deadline_ms: int, end_ms: int) -> list[int]:
@@ -105,10 +107,13 @@ def wait_for_retry_slots(genesis: Genesis, find_tip: Callable[[float], Tip], tim
         time.sleep(slot_interval_s)
 
 
-def search_old_windows(reader: ChainReader, open_findings: list[Findings]) -> None:
+def search_old_windows(
+    reader: ChainReader, open_findings: list[Findings], required_probes: list[tuple[Findings, int]]
+) -> None:
     """Search from the horizon back to genesis, for as many evenly spaced payments as MAX_OLD_WINDOW_COUNT admits.
 
-    These windows need no proof, so that a gap in old history stops no payment.
+    These windows need no proof, so that a gap in old history stops no payment. Those for which only the hedge
+    finds a use join `required_probes`, because it does not rule out the receipts of an ended validator set.
     """
     window_ms, now_ms = reader.genesis.deduplication_window_ms, get_time_ms()
 
@@ -120,10 +125,15 @@ def search_old_windows(reader: ChainReader, open_findings: list[Findings]) -> No
     step = math.ceil(sum(len(list_ends(item.evidence)) for item in open_findings) / MAX_OLD_WINDOW_COUNT) or 1
     probes = [(findings, end_ms) for findings in open_findings[::step] for end_ms in list_ends(findings.evidence)]
     deadline = time.monotonic() + OLD_SEARCH_TIMEOUT_S
-    while probes and time.monotonic() < deadline:
-        chunk, probes = probes[:OLD_CHUNK_SIZE], probes[OLD_CHUNK_SIZE:]
-        for (findings, _), lookup in zip(chunk, reader.look_up_probes(list_claims(chunk)), strict=True):
-            findings.add_uses(lookup)
+    with reader.hedge_search(claims := list_claims(probes)) as uses:
+        for start in range(0, len(probes), OLD_CHUNK_SIZE):
+            if time.monotonic() >= deadline:
+                break
+            for index, lookup in enumerate(reader.look_up_probes(claims[start : start + OLD_CHUNK_SIZE]), start):
+                probes[index][0].add_uses(lookup)
+    for probe, claim in zip(probes, claims, strict=True):
+        if claim in uses and not probe[0].evidence.uses:
+            required_probes.append(probe)
 
 
 def search_other_uses(reader: ChainReader, open_findings: list[Findings]) -> None:
@@ -145,7 +155,7 @@ def search_other_uses(reader: ChainReader, open_findings: list[Findings]) -> Non
         end_ms = end_ms or max(now_ms, evidence.own.deadline_ms or 0) - genesis.deduplication_window_ms
         expiries_ms = list_probe_expiries(genesis, key[4:], first_ms, end_ms)
         probes += [(findings, time_ms) for time_ms in expiries_ms if time_ms > first_ms or not evidence.reuses_ids]
-    search_old_windows(reader, open_findings)
+    search_old_windows(reader, open_findings, probes)
     # The chain advances, so it passes `tip_ms`, although its slots may start late.
     probe_windows(reader, probes, reader.timeout_s if tip_ms else 0)
 

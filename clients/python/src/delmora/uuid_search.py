@@ -4,9 +4,10 @@ import math
 import threading
 from collections.abc import Iterable
 from contextlib import suppress
+from dataclasses import replace
 
-from .findings import Findings
-from .id_check import OLD_SEARCH_TIMEOUT_S, ChainReader, probe_windows
+from .findings import Findings, MergedLookup
+from .id_check import OLD_SEARCH_TIMEOUT_S, ChainReader, list_claims, probe_windows
 from .pool import UnavailableError
 from .verdict import KEY_BYTES
 
@@ -45,12 +46,22 @@ def record_forgotten_uses(all_findings: Iterable[Findings]) -> None:
 def search_forgotten_uses(reader: ChainReader, probes: list[tuple[Findings, int]], validity_s: float) -> None:
     """Record the uses that `probes` prove within a quarter of `validity_s`. Missing history stops no payment."""
 
+    def look_up_probes(claims: list[bytes]) -> list[MergedLookup]:
+        lookups = reader.look_up_probes(claims)
+        for claim, lookup in zip(claims, lookups, strict=True):
+            uses.setdefault(claim, MergedLookup()).uses.extend(lookup.uses)
+        return lookups
+
     def send_probes() -> None:
         # httpx raises RuntimeError once the client is closed.
         with suppress(UnavailableError, RuntimeError):
-            probe_windows(reader, probes, 0)
+            probe_windows(replace(reader, look_up_probes=look_up_probes), probes, 0)
 
-    thread = threading.Thread(target=send_probes, daemon=True)
-    thread.start()
-    thread.join(min(OLD_SEARCH_TIMEOUT_S, reader.timeout_s / 2, validity_s / 4))
+    with reader.hedge_search(all_claims := list_claims(probes)) as uses:
+        thread = threading.Thread(target=send_probes, daemon=True)
+        thread.start()
+        thread.join(min(OLD_SEARCH_TIMEOUT_S, reader.timeout_s / 2, validity_s / 4))
+    for (findings, _), claim in zip(probes, all_claims, strict=True):
+        if claim in uses:
+            findings.add_uses(uses[claim])
     record_forgotten_uses(findings for findings, _ in probes)

@@ -6,6 +6,7 @@ mod failover;
 mod hung_validators;
 mod reads;
 mod renewals;
+mod searches;
 mod statements;
 mod submissions;
 mod tls;

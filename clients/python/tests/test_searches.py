@@ -1,0 +1,56 @@
+"""The searches for earlier uses find one if a single listed validator proves it."""
+
+import socket
+from contextlib import ExitStack
+from uuid import uuid4
+
+import pytest
+from conftest import run_devnet
+
+from delmora import Client, Status
+from delmora.deadline import get_time_ms
+from delmora.uuid_search import SearchBudget
+
+WINDOW_MS = 20_000
+
+
+@pytest.fixture(scope="module")
+def forgotten_payments(tmp_path_factory):
+    """A devnet, and three UUIDv4 ids that it paid over two windows ago."""
+    with run_devnet(tmp_path_factory.mktemp("devnet") / "net", "--deduplication-window-ms", str(WINDOW_MS)) as devnet:
+        ids = [uuid4() for _ in range(3)]
+        with Client(devnet.genesis, devnet.urls) as client:
+            results = client.submit_transfers(sign_id(devnet, id) for id in ids)
+            end_ms = max(result.receipt.header.timestamp_ms for result in results) + 2 * WINDOW_MS
+            next(block for block in client.follow_blocks() if block.header.timestamp_ms > end_ms)
+        yield devnet, ids
+
+
+@pytest.fixture
+def hung_urls():
+    with ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(2)]
+        yield [f"http://127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+
+
+def sign_id(devnet, id):
+    return devnet.sign_transfer(id=id, expires_at_ms=get_time_ms() + WINDOW_MS * 7 // 8)
+
+
+def test_hung_validators_hide_no_use_of_a_uuid(forgotten_payments, hung_urls, monkeypatch):
+    devnet, ids = forgotten_payments
+    monkeypatch.setattr("delmora.uuid_search.search_budget", SearchBudget())
+    with Client(devnet.genesis, [*hung_urls, devnet.urls[0]], timeout_s=20) as client:
+        [result] = client.submit_transfers([sign_id(devnet, ids[0])])
+    assert result.status != Status.FINALIZED
+    assert result.other_use or result.status == Status.EXPIRED
+
+
+def test_hung_validators_hide_no_use_beyond_the_horizon(forgotten_payments, hung_urls, monkeypatch):
+    devnet, ids = forgotten_payments
+    # The uses are beyond the horizon, and the hung validators delay the first id beyond the timeout.
+    for name, value in [("PROBED_WINDOW_COUNT", 0), ("OLD_CHUNK_SIZE", 1), ("OLD_SEARCH_TIMEOUT_S", 4)]:
+        monkeypatch.setattr(f"delmora.id_check.{name}", value)
+    with Client(devnet.genesis, [*hung_urls, devnet.urls[0]]) as client:
+        results = client.check_transfers(sign_id(devnet, id).decode_body() for id in ids[1:])
+    assert [result.other_use and result.other_use[0].id for result in results] == ids[1:]
