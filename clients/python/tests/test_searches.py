@@ -1,14 +1,18 @@
 """The searches for earlier uses find one if a single listed validator proves it."""
 
 import socket
+import time
 from contextlib import ExitStack
+from dataclasses import replace
 from uuid import uuid4
 
 import pytest
 from conftest import run_devnet
 
-from delmora import Client, Status
+from delmora import Client, Status, Transfer
 from delmora.deadline import get_time_ms
+from delmora.findings import MergedLookup
+from delmora.id_check import OLD_SEARCH_TIMEOUT_S, check_transfers
 from delmora.uuid_search import SearchBudget
 
 WINDOW_MS = 20_000
@@ -48,9 +52,35 @@ def test_hung_validators_hide_no_use_of_a_uuid(forgotten_payments, hung_urls, mo
 
 def test_hung_validators_hide_no_use_beyond_the_horizon(forgotten_payments, hung_urls, monkeypatch):
     devnet, ids = forgotten_payments
-    # The uses are beyond the horizon, and the hung validators delay the first id beyond the timeout.
-    for name, value in [("PROBED_WINDOW_COUNT", 0), ("OLD_CHUNK_SIZE", 1), ("OLD_SEARCH_TIMEOUT_S", 4)]:
-        monkeypatch.setattr(f"delmora.id_check.{name}", value)
+    monkeypatch.setattr("delmora.id_check.PROBED_WINDOW_COUNT", 0)
+    delays_s = [OLD_SEARCH_TIMEOUT_S]
+
+    def look_up_claims(claims):
+        return [MergedLookup() for _ in claims]
+
+    def look_up_probes(claims):
+        """The first call exhausts the timeout without an answer."""
+        if not delays_s:
+            return reader.look_up_probes(claims)
+        time.sleep(delays_s.pop())
+        return look_up_claims(claims)
+
     with Client(devnet.genesis, [*hung_urls, devnet.urls[0]]) as client:
-        results = client.check_transfers(sign_id(devnet, id).decode_body() for id in ids[1:])
+        reader = client._create_reader()
+        delayed_reader = replace(reader, look_up_claims=look_up_claims, look_up_probes=look_up_probes)
+        results = check_transfers(delayed_reader, [sign_id(devnet, id).decode_body() for id in ids[1:]])
     assert [result.other_use and result.other_use[0].id for result in results] == ids[1:]
+
+
+def test_a_submission_searches_with_the_window_of_an_unknown_upgrade(version_1_network, monkeypatch):
+    def find_refusals(reader, _transfers):
+        return {0: reader.genesis.deduplication_window_ms}
+
+    network, genesis = version_1_network, version_1_network.genesis
+    fields = {"debtor_member": 0, "creditor_member": 0, "amount_minor": 1, "currency": "EUR"}
+    transfer = network.sign_transfer(Transfer(id=uuid4(), expires_at_ms=get_time_ms() + WINDOW_MS, **fields))
+    upgraded = replace(genesis.configuration, protocol_version=2, deduplication_window_ms=WINDOW_MS)
+    monkeypatch.setattr("delmora.client.find_refusals", find_refusals)
+    with network.create_client() as client:
+        monkeypatch.setattr(client, "fetch_configuration", lambda: setattr(genesis, "configuration", upgraded))
+        assert client.submit_transfers([transfer]) == [WINDOW_MS]

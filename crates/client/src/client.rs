@@ -5,8 +5,8 @@ use std::sync::Arc;
 use delmora_types::api::{EvidenceVerifier, StatementRange, Status};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
-    CertifiedBlock, Configuration, Genesis, Hash, Header, MemberId, SecretKey, Slot, Transfer,
-    TransferBody, ValidatorIndex,
+    CertifiedBlock, Configuration, Genesis, Hash, Header, MemberId, Parameters, SecretKey, Slot,
+    Transfer, TransferBody, ValidatorIndex,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
@@ -19,6 +19,8 @@ use crate::pool::Pool;
 use crate::signing::{check_date, check_transfer, compute_dated_deadline_ms, encode_unsigned};
 use crate::submission_check::CheckQueues;
 use crate::submitter::{Callback, Entry, SharedState, Submitter};
+use crate::uuid_search::is_generated_id;
+use crate::window_check::run_window_checks;
 use crate::{
     BlockFollower, ClientConfig, Error, Finality, Lookup, LookupKey, ProofVerifier, Resolution,
     StatementFollower, bulk_lookup, slots, tip,
@@ -50,6 +52,8 @@ pub struct Client {
     submissions: mpsc::UnboundedSender<Entry>,
     /// Leads to `submissions` after a search. It is `None` with [`ClientConfig::reuses_ids`].
     checks: Option<Arc<CheckQueues>>,
+    /// Precedes `checks` while the known configuration has protocol version 1.
+    window_checks: Option<mpsc::UnboundedSender<Entry>>,
     pending_bytes: Arc<Semaphore>,
     max_pending_bytes: usize,
 }
@@ -69,14 +73,26 @@ impl Client {
         let checks = (!config.reuses_ids)
             .then(|| CheckQueues::start_tasks(&pool, config.submit_timeout, &submissions));
         let max_pending_bytes = config.max_pending_bytes.min(Semaphore::MAX_PERMITS);
-        Ok(Self {
+        let mut client = Self {
             pool,
             shared,
             submissions,
             checks,
+            window_checks: None,
             pending_bytes: Arc::new(Semaphore::new(max_pending_bytes)),
             max_pending_bytes,
-        })
+        };
+        if !config.reuses_ids {
+            let (sender, receiver) = mpsc::unbounded_channel();
+            // The task's clone has no sender, so the task ends with the other clones.
+            tokio::spawn(run_window_checks(
+                client.clone(),
+                config.submit_timeout,
+                receiver,
+            ));
+            client.window_checks = Some(sender);
+        }
+        Ok(client)
     }
 
     /// Returns the genesis that every answer is verified against.
@@ -230,9 +246,20 @@ impl Client {
             submitted_at: Instant::now(),
             permit,
         };
+        if let Some(queue) = &self.window_checks
+            && configuration.get_protocol_version() == 1
+            && !is_generated_id(&entry.transfer.as_ref().get_key().id)
+        {
+            return entry.send_to(queue);
+        }
+        self.route_entry(entry, configuration.get_parameters());
+    }
+
+    /// Passes `entry` to the search that it needs, or to `submissions`.
+    pub(crate) fn route_entry(&self, entry: Entry, parameters: &Parameters) {
+        let byte_size = entry.transfer.as_ref().get_charged_size();
         if let Some(checks) = &self.checks
-            && let Some(queue) =
-                checks.select_queue((&entry.transfer).into(), configuration.get_parameters())
+            && let Some(queue) = checks.select_queue((&entry.transfer).into(), parameters)
         {
             return entry.send_to(queue);
         }

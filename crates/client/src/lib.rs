@@ -66,6 +66,7 @@ mod unused_ids;
 mod use_search;
 mod uuid_search;
 mod verdict;
+mod window_check;
 
 pub use chain::{ChainEvidence, ChainVerifier};
 pub use client::{Client, Statistics};

@@ -1,6 +1,8 @@
 """Submission and lookup, with failover."""
 
+import math
 import ssl
+import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -25,7 +27,7 @@ from .receipt_file import Proof, write_anchored_receipts
 from .response import Answer, Status
 from .statement_absences import prove_absences
 from .submission_check import find_refusals
-from .transfer import SignedTransfer, Transfer, encode_transfers
+from .transfer import SignedTransfer, Transfer, encode_transfers, generated_ids
 from .use_search import hedge_search
 from .verdict import KEY_BYTES, Result, verify_submission
 
@@ -37,6 +39,8 @@ SUBMISSION_THREAD_COUNT = 16
 LOOKUP_THREAD_COUNT = 4
 # If most ids at this distance share a slot, a lookup needs no sorting.
 SAMPLE_INTERVAL = 100
+# Searches within this time after a confirmation of protocol version 1 share it.
+CONFIRMATION_INTERVAL_S = 10
 
 
 def map_chunks(process_chunk: Callable[[list[T]], list[R]], items: list[T], thread_count: int) -> list[R]:
@@ -72,6 +76,7 @@ class Client:
         self, genesis: Genesis, urls: Sequence[str], *, tls: ssl.SSLContext | None = None, timeout_s: float = 60
     ) -> None:
         self._genesis, self._pool = genesis, Pool(genesis, urls, tls, timeout_s)
+        self._confirmed_until = -math.inf
 
     def __enter__(self) -> Self:
         return self
@@ -95,7 +100,8 @@ class Client:
             deadlines_ms = (transfer.get_deadline_ms(self._genesis) or 0 for transfer in transfers)
             check_deadline(self._genesis, max(deadlines_ms, default=0))
         try:
-            self._confirm_window()
+            is_searched = not reuse_ids and any(transfer.get_key()[4:] not in generated_ids for transfer in transfers)
+            self._confirm_window(is_searched=is_searched)
             refusals = {} if reuse_ids else find_refusals(self._create_reader(), transfers)
             payable = [transfer for index, transfer in enumerate(transfers) if index not in refusals]
             results = iter(map_chunks(self._submit_chunk, payable, SUBMISSION_THREAD_COUNT))
@@ -125,7 +131,7 @@ class Client:
         UNKNOWN, PENDING and EXPIRED are returned only with proofs that the id has no use that the ledger has
         forgotten, so only such a transfer is safe to submit under a date that may be new.
         """
-        self._confirm_window()
+        self._confirm_window(is_searched=True)
         return id_check.check_transfers(self._create_reader(), list(transfers))
 
     def renew_transfers(
@@ -156,11 +162,13 @@ class Client:
         """
         write_anchored_receipts(self._genesis, file, proofs, partial(fetch_anchors, self._pool))
 
-    def _confirm_window(self) -> None:
-        """Release 0.2.0 could upgrade a network from protocol version 1 to any window."""
-        if self._genesis.assumed_window_ms and self._genesis.configuration.protocol_version == 1:
+    def _confirm_window(self, *, is_searched: bool) -> None:
+        """Release 0.2.0 could upgrade a network from protocol version 1 to any window, which a search must know."""
+        needs_window = self._genesis.assumed_window_ms or is_searched and time.monotonic() >= self._confirmed_until
+        if needs_window and self._genesis.configuration.protocol_version == 1:
             self.fetch_configuration()
             confirm_protocol_version(self._pool)
+            self._confirmed_until = time.monotonic() + CONFIRMATION_INTERVAL_S
         check_assumed_window(self._genesis)
 
     def _create_reader(self) -> id_check.ChainReader:

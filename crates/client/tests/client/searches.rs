@@ -60,3 +60,31 @@ async fn hung_validators_hide_no_use_beyond_the_horizon() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_chosen_id_is_withheld_until_protocol_version_1_is_confirmed() {
+    let parameters = Parameters {
+        deduplication_window_ms: None,
+        ..Parameters::new(get_unix_time_ms())
+    };
+    let network = MockNetwork::start_with_parameters(4, parameters, 0).await;
+    let body = TransferBody {
+        id: [1; 16],
+        expires_at_ms: get_unix_time_ms() + 600_000,
+        ..build_body()
+    };
+    // To the client, this equals validators that lag behind an upgrade.
+    network.set_halted(true);
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    let client = start_client_with(&network, |config| {
+        config.submit_timeout = Duration::from_secs(2);
+        config.read_timeout = Duration::from_millis(100);
+    });
+    let result = client.submit_transfer(sign_body(&network, &body)).await;
+    assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
+    assert!((0..4).all(|index| network.count_submissions(index).1 == 0));
+
+    let submission = start_client(&network).submit_transfer(sign_body(&network, &body));
+    network.set_halted(false);
+    expect_finality(submission.await);
+}
