@@ -221,3 +221,5 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB287](kb287-abandoned-configuration-proof.md) | An abandoned proof spread | Fixed; see KB296 | One comparison for each proof and block |
 | [KB288](kb288-unreadable-object-counts-as-stored.md) | An unreadable object counted as stored | Fixed † | One failing read in each scrub step |
 | [KB289](kb289-predecessor-withdraws-a-revocation.md) | A predecessor hid a revocation | Fixed † | Appended certificates must be renewed |
+| [KB350](kb350-hung-validator-defeats-the-search.md) | A hung validator hid an earlier use | Fixed | A search of over 0.5 s asks every listed validator |
+| [KB351](kb351-search-with-a-stale-window.md) | Libraries searched with a stale window | Fixed | Under protocol version 1, a wait for a current slot every 10 s |

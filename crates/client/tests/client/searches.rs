@@ -26,7 +26,10 @@ async fn start_with_hung_validators(window_count: u64) -> (MockNetwork, Client, 
     network.finalize_transfers(&paid).await;
     network.set_lag_ms(0).await;
     (0..2).for_each(|index| network.set_behavior(index, Behavior::SlowLookups(0)));
-    let client = start_client_with(&network, |config| config.endpoints.truncate(3));
+    let client = start_client_with(&network, |config| {
+        config.endpoints.truncate(3);
+        config.submit_timeout = Duration::from_secs(14);
+    });
     (network, client, redated)
 }
 
