@@ -14,6 +14,9 @@ pub(crate) struct CalibratedClock {
     offset_ms: i64,
     /// `offset_ms` has come from a median at least once.
     is_calibrated: bool,
+    /// The chain's time has reached the calibrated clock. Until then `offset_ms` may stem from
+    /// clocks that booted ahead, so it follows any lower median.
+    is_confirmed_by_chain: bool,
 }
 
 impl CalibratedClock {
@@ -22,6 +25,7 @@ impl CalibratedClock {
             samples: ValidatorTable::default(),
             offset_ms: get_wall_offset_ms(now.wall_ms, now.monotonic_ms),
             is_calibrated: false,
+            is_confirmed_by_chain: false,
         }
     }
 
@@ -37,6 +41,13 @@ impl CalibratedClock {
     /// Records that the local clock of `peer` was `wall_ms` at the own `monotonic_ms`.
     pub fn record_sample(&mut self, peer: ValidatorIndex, wall_ms: u64, monotonic_ms: u64) {
         self.samples[peer] = Some((get_wall_offset_ms(wall_ms, monotonic_ms), monotonic_ms));
+    }
+
+    /// Records that the slot after the finalized one starts at `next_start_ms`.
+    pub fn record_chain_time(&mut self, next_start_ms: u64, monotonic_ms: u64) {
+        let clock_ms = monotonic_ms.saturating_add_signed(self.offset_ms);
+        self.is_confirmed_by_chain |= self.is_calibrated
+            && clock_ms.saturating_sub(next_start_ms) <= timing::MIN_INITIAL_CLOCK_STEP_MS;
     }
 
     /// Returns whether the offset was corrected.
@@ -97,7 +108,9 @@ impl CalibratedClock {
             .filter(|offset_ms| is_distant(*offset_ms))
             .count();
         let was_calibrated = mem::replace(&mut self.is_calibrated, true);
-        if was_calibrated && is_distant(median_ms) && support_count < min_sample_count {
+        let needs_support =
+            was_calibrated && (self.is_confirmed_by_chain || median_ms > current_ms);
+        if needs_support && is_distant(median_ms) && support_count < min_sample_count {
             current_ms
         } else {
             median_ms

@@ -137,6 +137,44 @@ fn a_common_reboot_into_briefly_wrong_clocks_never_reaches_the_chain() -> Verdic
     Ok(())
 }
 
+/// `f` hosts stay down and `f` clocks stay wrong, so only `f + 1` samples show the correction.
+#[test]
+fn a_corrected_median_replaces_the_calibration_of_a_common_reboot() -> Verdict {
+    for (max_faults, has_restarted_process) in [(1, false), (2, false), (1, true), (2, true)] {
+        let mut scenario = configure_validators(Scenario::new(1, 3 * max_faults + 1), |config| {
+            config.start_uptime_ms = Some(0)
+        });
+        let mut booted_count = 2 * max_faults + 1;
+        if has_restarted_process {
+            // This host keeps a correct clock and its uptime, so it rejoins with the wrong median.
+            booted_count -= 1;
+            scenario.configs[booted_count].start_uptime_ms = Some(HOUR_MS as u64);
+        }
+        let mut simulation = start_network(scenario, 3_000)?;
+        let running = ValidatorSet::from(0..2 * max_faults + 1);
+        let stopped = simulation.get_all() - running;
+        simulation.start_fault(Fault::Crash(stopped, Crash::Kill))?;
+        let crash = simulation.start_fault(Fault::Crash(running, Crash::Kill))?;
+        let step_clocks = |validators| Fault::ClockStep {
+            validators,
+            offset_ms: HOUR_MS,
+        };
+        simulation.start_fault(step_clocks((0..max_faults).into()))?;
+        let step = simulation.start_fault(step_clocks((max_faults..booted_count).into()))?;
+        simulation.end_fault(crash)?;
+        simulation.run_for(20_000)?;
+        simulation.end_fault(step)?;
+        simulation.wait_for_next_block(10_000)?;
+        simulation.run_for(310_000)?;
+        for validator in ValidatorSet::from(max_faults..running.len()).iter() {
+            let offset_ms = simulation.get_report(validator).unwrap().clock_offset_ms;
+            assert!(offset_ms.abs() < 100, "offset_ms is {offset_ms}");
+        }
+        simulation.wait_for_next_block(1_500)?;
+    }
+    Ok(())
+}
+
 /// An open bug: `journal/bugs/kb21-clock-step-at-restart.md`.
 #[test]
 #[should_panic = "invariant: Validity, detail: \"timestamp of"]

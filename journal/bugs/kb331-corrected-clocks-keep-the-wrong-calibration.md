@@ -1,0 +1,16 @@
+# KB331: corrected clocks kept the wrong calibration
+
+- **Found** by a model tester, on real processes.
+- **Symptom.** Three of four hosts booted an hour ahead, and the fourth stayed down. Two clocks were corrected after 20 s. The chain stayed halted for the whole wait of [KB21](kb21-clock-step-at-restart.md), and then stamped blocks an hour ahead, so valid transfers expired.
+- **Cause.** A correction of over 1 s needs `2f + 1` samples. That protects a right calibration from stale samples, but it also protected a wrong first one from a right median.
+- **Fix.** After a start the calibrated clock follows any lower median, until the chain's time has come within 10 s of it. An early timestamp can be made up for, and a late one cannot.
+  In the tester's script the chain resumes after the correction with the right time, and the transfer is finalized.
+- **Test.** `a_corrected_median_replaces_the_calibration_of_a_common_reboot` fails without the fix.
+- **Cost.** Until the chain's time has reached a started validator's clock, `f + 1` samples that are behind can set that clock back, as at its first calibration.
+- **Limit.** That of KB21: more than `f` clocks that are wrong for the whole wait.
+
+| Option | Rejected, by reasoning |
+|---|---|
+| Follow the median until the rejoin ends | A process that restarts without a reboot does not wait, and would keep the wrong median. The test includes one |
+| Follow a higher median too | A validator that is catching up would give up a right calibration for a later time |
+| Always follow a lower median | Stale samples could move the clocks of a running chain |
