@@ -99,7 +99,6 @@ impl Archive {
         StorageStatus {
             oldest_disk_operation_age: self.reader.directory.get_oldest_operation_age(),
             missing_slot_count: state.catalog.gaps.count_slots(),
-            unverified_slot_count: state.verification.map_or(0, |pass| pass.next_slot.0),
             unreadable_segment_count: state.unreadable_segments[Tier::Local as usize].len(),
             last_cold_slot: state.catalog.last_cold_slot,
             cold_store: (self.reader.cold_store.as_ref())

@@ -20,15 +20,15 @@ pub(super) struct Verification {
     /// It identifies the validator set.
     coin_public_key: CoinPublicKey,
     /// 0 once the pass is complete.
-    pub next_slot: Slot,
+    next_slot: Slot,
 }
 
 impl Archive {
-    /// Returns whether the pass for the set with `coin_public_key` is complete.
-    pub fn is_verified(&self, coin_public_key: CoinPublicKey) -> bool {
-        (self.state.lock().verification).is_some_and(|pass| {
-            pass.coin_public_key == coin_public_key && pass.next_slot == Slot(0)
-        })
+    /// Returns how many slots the pass for the set with `coin_public_key` has yet to read, or `None`
+    /// before its first step in this process.
+    pub fn count_unverified_slots(&self, coin_public_key: CoinPublicKey) -> Option<u64> {
+        let pass = self.state.lock().verification?;
+        (pass.coin_public_key == coin_public_key).then_some(pass.next_slot.0)
     }
 
     /// Starts or continues the pass for the set with `coin_public_key`. It waits at a damaged or

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use delmora_types::{ChainState, CoinPublicKey};
 use strum::VariantArray;
 
 use super::shared::Shared;
@@ -88,13 +89,15 @@ impl Shared {
         }
     }
 
+    /// Returns the coin key of the set of `state`, or `None` for the first set, which no validator has left.
+    pub fn get_verification_key(&self, state: &ChainState) -> Option<CoinPublicKey> {
+        let coin_public_key = state.get_configuration().get_coin_public_key();
+        (coin_public_key != self.genesis.get_coin_public_key()).then_some(coin_public_key)
+    }
+
     fn verify_archive(&self) -> Result<bool> {
-        let coin_public_key = self.get_state().get_configuration().get_coin_public_key();
-        // No validator has left the first set.
-        match coin_public_key == self.genesis.get_coin_public_key() {
-            true => Ok(false),
-            false => self.archive.verify_blocks(coin_public_key),
-        }
+        let coin_public_key = self.get_verification_key(&self.get_state());
+        coin_public_key.map_or(Ok(false), |key| self.archive.verify_blocks(key))
     }
 
     pub fn run_step(&self, task: BackgroundTask) -> Result<bool> {

@@ -45,7 +45,17 @@ impl LedgerReader {
 
     /// Returns the health of the disk, the archive and the cold store. It never waits for them.
     pub fn get_status(&self) -> StorageStatus {
-        self.0.archive.get_status()
+        StorageStatus {
+            unverified_slot_count: self.count_unverified_slots(&self.get_state()),
+            ..self.0.archive.get_status()
+        }
+    }
+
+    /// Counts every slot of `state` while the progress of a due pass is unknown.
+    fn count_unverified_slots(&self, state: &ChainState) -> u64 {
+        self.0.get_verification_key(state).map_or(0, |key| {
+            (self.0.archive.count_unverified_slots(key)).unwrap_or(state.get_link().slot.0)
+        })
     }
 
     /// Returns the number of the configuration in force if every block has been read intact since
@@ -53,9 +63,9 @@ impl LedgerReader {
     pub fn get_verified_configuration(&self) -> u64 {
         let state = self.get_state();
         let configuration = state.get_configuration();
-        match (self.0.archive).is_verified(configuration.get_coin_public_key()) {
-            true => configuration.get_number(),
-            false => 0,
+        match (self.0.archive).count_unverified_slots(configuration.get_coin_public_key()) {
+            Some(0) => configuration.get_number(),
+            _ => 0,
         }
     }
 

@@ -80,6 +80,37 @@ fn a_validator_retires_only_after_its_successors_have_found_their_damage() -> Ve
 }
 
 #[test]
+fn slots_count_as_unverified_before_the_first_step_of_a_pass() -> Verdict {
+    let mut scenario = Scenario::new(1, 4).with_changes(2);
+    scenario.parameters.window = 8;
+    let mut simulation = start_network(scenario, 100_000)?;
+    let validator = ValidatorIndex(0);
+    let get_slot_count = |simulation: &Simulation| {
+        (simulation.get_storage_status(validator)).map(|status| status.unverified_slot_count)
+    };
+    let is_verified = |simulation: &Simulation| get_slot_count(simulation) == Some(0);
+    assert!(is_verified(&simulation));
+    // The second change finds the complete pass of the first.
+    for _ in 0..2 {
+        let addition = PlannedChange::ReplaceValidators {
+            added_count: 1,
+            removed_count: 0,
+        };
+        simulation.plan_change(0, addition);
+        simulation.run_until("a pass is due", 300_000, |simulation| {
+            get_slot_count(simulation) > Some(0)
+        })?;
+        simulation.run_until("the pass is complete", 10_000, is_verified)?;
+    }
+    // A start does not know the progress either.
+    simulation.run_for(5_000)?;
+    simulation.run_with_fault(Fault::Crash(validator.into(), Crash::Kill), 10)?;
+    assert!(get_slot_count(&simulation) > Some(0));
+    simulation.run_until("the saved pass is loaded", 10_000, is_verified)?;
+    Ok(())
+}
+
+#[test]
 fn a_second_disk_replacement_is_urgent_until_a_quorum_holds_the_chain() -> Verdict {
     let mut simulation = start_network(limit_restoration(Scenario::new(1, 4)), 40_000)?;
     let replaced = ValidatorSet::from(0..2);
