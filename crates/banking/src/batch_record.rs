@@ -160,19 +160,10 @@ impl<'a> BatchRecord<'a> {
         let Some(line) = first_line.filter(|_| !payable_rows.is_empty()) else {
             return Ok(());
         };
-        let cause = format!(
-            "line {line} was paid under --batch-id {:?} in protocol version 1, whose batches cannot be listed",
+        // Release 0.1 or another machine may have sent a row that the record lacks.
+        bail!(OutcomeOpen(format!(
+            "this run sent nothing, because line {line} was paid under --batch-id {:?} in protocol version 1, whose batches cannot be listed, and an edited row would be paid beside its original. Only if no machine submitted another version of an unpaid row, save the --dry-run output of the file under its first date, which has the same ids, and submit that instead, without --batch-id",
             self.batch_id
-        );
-        // An earlier run may have sent a recorded row.
-        ensure!(
-            !payable_rows.iter().any(|row| self.contains_id(row)),
-            OutcomeOpen(format!(
-                "this run sent nothing, because {cause}. If no machine submitted an edit of an unpaid row, save the --dry-run output of the file under its first date, which has the same ids, and submit that instead, without --batch-id"
-            ))
-        );
-        bail!(InvalidInput(format!(
-            "the file has new rows, and {cause}: {EDIT_REMEDY}"
         )))
     }
 

@@ -1,6 +1,6 @@
 //! Finds what the ledger paid for a batch under other ids than the file's, with no local record.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -97,10 +97,33 @@ pub(crate) async fn recheck_version_1_batch(
     record.check_version_1_rows(&paid_rows, &unpaid_rows)
 }
 
-/// Fails if release 0.1 paid one of `rows` without a batch id, since the row's horizon.
-pub(crate) async fn check_unnamed_batch(client: &Client, rows: &[Row]) -> Result<()> {
+/// Fails if [`find_unnamed_payments`] finds one of `rows`.
+pub(crate) async fn check_unnamed_batch(
+    client: &Client,
+    rows: &[Row],
+    previous_date_ms: Option<u64>,
+) -> Result<()> {
+    let slots = (find_unnamed_payments(client, rows, previous_date_ms).await)
+        .with_context(OutcomeOpen::before_sending)?;
+    if let Some((index, slot)) = slots.first_key_value() {
+        bail!(InvalidInput(format!(
+            "line {} equals a row that slot {slot} paid without a --batch-id. Nothing was sent; look that file up with --batch-id '', or pass --reuse-ids if this is a new payment",
+            rows[*index].line
+        )));
+    }
+    Ok(())
+}
+
+/// Returns, by index, the slot of each of `rows` that release 0.1 paid without a batch id since the
+/// horizon of the row's first date.
+pub(crate) async fn find_unnamed_payments(
+    client: &Client,
+    rows: &[Row],
+    previous_date_ms: Option<u64>,
+) -> Result<BTreeMap<usize, Slot>> {
+    let mut slots = BTreeMap::new();
     if client.get_genesis().get_protocol_version() > 1 {
-        return Ok(());
+        return Ok(slots);
     }
     let mut unnamed_ids = HashSet::new();
     let build_key = |row: &Row| {
@@ -110,24 +133,23 @@ pub(crate) async fn check_unnamed_batch(client: &Client, rows: &[Row]) -> Result
         LookupKey::from(&body)
     };
     let keys: Vec<_> = rows.iter().map(build_key).collect();
-    let (configuration, mut first_paid) = (client.get_configuration(), None);
+    let configuration = client.get_configuration();
+    let parameters = configuration.get_parameters();
     let visit_lookup = |index: usize, lookup| {
-        let deadline_ms = rows[index].unsigned.as_ref().get_expires_at_ms();
+        let row = &rows[index];
+        let deadline_ms = match previous_date_ms {
+            Some(date_ms) => compute_expiry_ms(date_ms, row.stated_expiry_ms, parameters),
+            None => row.unsigned.as_ref().get_expires_at_ms(),
+        };
         if let Lookup::Finalized { finality, .. } | Lookup::OtherUse { finality, .. } = lookup
-            && finality.receipt.header.timestamp_ms
-                >= compute_horizon_ms(deadline_ms, configuration.get_parameters())
+            && finality.receipt.header.timestamp_ms >= compute_horizon_ms(deadline_ms, parameters)
         {
-            first_paid.get_or_insert((rows[index].line, finality.slot));
+            slots.insert(index, finality.slot);
         }
         anyhow::Ok(())
     };
-    (client.visit_lookups(&keys, visit_lookup).await).with_context(OutcomeOpen::before_sending)?;
-    if let Some((line, slot)) = first_paid {
-        bail!(InvalidInput(format!(
-            "line {line} equals a row that slot {slot} paid without a --batch-id. Nothing was sent; look that file up with --batch-id '', or pass --reuse-ids if this is a new payment"
-        )));
-    }
-    Ok(())
+    client.visit_lookups(&keys, visit_lookup).await?;
+    Ok(slots)
 }
 
 /// Describes the first transfer of `debtor` in `range` that `is_match` accepts.

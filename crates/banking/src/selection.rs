@@ -46,7 +46,7 @@ pub(crate) async fn select_payable_rows<'a>(
     let (payable_rows, payments): (Vec<_>, Vec<_>) = checked.payable.into_iter().unzip();
     if let Some(record) = &record {
         if !options.reuses_ids && checked.paid_keys.len() < rows.len() {
-            check_unnamed_batch(client, rows).await?;
+            check_unnamed_batch(client, rows, options.previous_date_ms).await?;
         }
         record.check_new_rows(rows, &checked.paid_keys)?;
     }

@@ -5,6 +5,7 @@ use delmora_client::{Client, LookupKey, Payment, PaymentResult, PaymentStatus};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{Parameters, Transfer, TransferRef};
 
+use crate::batch_search::find_unnamed_payments;
 use crate::comparison::iter_differences;
 use crate::date_record::DateRecord;
 use crate::input::{Column, Row, compute_expiry_ms};
@@ -30,7 +31,8 @@ pub async fn look_up_key(
     };
     let payment = RenewalRecord::open(network)?.build_key_payment(key, date_ms, stated_ms)?;
     let write_result = |_, result| writer.write_result(1, reference, key.key, result);
-    visit_results(network, vec![payment], |_| None, write_result).await?;
+    let client = connect_client(network).await?;
+    visit_results(network, &client, vec![payment], |_| None, write_result).await?;
     writer.finish()
 }
 
@@ -43,14 +45,37 @@ pub async fn look_up_rows(
     let mut record = RenewalRecord::open(network)?;
     let payments =
         (rows.iter().map(|row| record.build_payment(row))).collect::<Result<Vec<_>>>()?;
-    let write_result = |index: usize, result| writer.write_row(&rows[index], result);
-    visit_results(network, payments, |index| rows.get(index), write_result).await?;
+    // A row without an id may have been paid under the id that it had without a batch id.
+    let mut unpaid_results = Vec::new();
+    let write_result = |index: usize, result: RowResult| match result.status {
+        RowStatus::Expired | RowStatus::Unknown if rows[index].reference.is_empty() => {
+            unpaid_results.push((index, result));
+            Ok(())
+        }
+        _ => writer.write_row(&rows[index], result),
+    };
+    let client = connect_client(network).await?;
+    let get_row = |index| rows.get(index);
+    visit_results(network, &client, payments, get_row, write_result).await?;
+    if !unpaid_results.is_empty() {
+        let slots = find_unnamed_payments(&client, rows, None).await?;
+        for (index, mut result) in unpaid_results {
+            if let Some(slot) = slots.get(&index) {
+                let reason = format!(
+                    "it equals a row that slot {slot} paid without a --batch-id; if the row is that payment, it is paid: look the file up with --batch-id ''. Only if it is a separate payment, submit it with --reuse-ids"
+                );
+                result = RowResult::new(RowStatus::Indeterminate, reason);
+            }
+            writer.write_row(&rows[index], result)?;
+        }
+    }
     writer.finish()
 }
 
 /// Calls `visit` once for each of `payments`. `get_row` returns its content, if that is known.
-async fn visit_results<'a>(
+pub(crate) async fn visit_results<'a>(
     network: &Network,
+    client: &Client,
     mut payments: Vec<Payment>,
     get_row: impl Fn(usize) -> Option<&'a Row>,
     mut visit: impl FnMut(usize, RowResult) -> Result<()>,
@@ -59,7 +84,6 @@ async fn visit_results<'a>(
     for payment in &mut payments {
         payment.searched_expiries_ms = dates.list_deadlines(payment.key.key);
     }
-    let client = connect_client(network).await?;
     let configuration = client.get_configuration();
     let parameters = configuration.get_parameters();
     let compare = |index: usize, applied: TransferRef<'_>| {

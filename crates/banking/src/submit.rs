@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, bail};
 use delmora_client::{Client, ClientConfig, Error, Resolution, sign_transfers};
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{MemberId, SecretKey, Slot, Transfer};
 use futures_util::{StreamExt, stream};
 
@@ -20,7 +21,7 @@ use crate::range::TimeMs;
 use crate::renewal_record::RenewalRecord;
 use crate::results::{OutcomeOpen, ResultWriter, RowResult, RowStatus, Summary};
 use crate::selection::{build_payment, select_payable_rows};
-use crate::status::convert_result;
+use crate::status::{convert_result, visit_results};
 
 const CHUNK_ROW_COUNT: usize = 1000;
 /// About 1.5 s of full blocks, which keeps the chain busy without queueing the whole file.
@@ -155,13 +156,68 @@ async fn send_rows(
     let mut chunks = stream::iter(rows.chunks(CHUNK_ROW_COUNT))
         .map(process_chunk)
         .buffered(OPEN_CHUNK_COUNT);
-    let mut remaining_rows = rows.iter();
+    let (mut remaining_rows, mut unpaid_rows) = (rows.iter(), Vec::new());
     while let Some(results) = chunks.next().await {
         for (result, row) in results?.into_iter().zip(&mut remaining_rows) {
-            writer.write_row(row, result)?;
+            match needs_new_search(submission, row, result.status) {
+                true => unpaid_rows.push(*row),
+                false => writer.write_row(row, result)?,
+            }
         }
     }
+    let results = search_unpaid_rows(submission, &unpaid_rows).await;
+    for (row, result) in unpaid_rows.into_iter().zip(results) {
+        writer.write_row(row, result)?;
+    }
     writer.finish()
+}
+
+/// Returns whether another machine may have paid the id of the unpaid `row` under a later date since the
+/// selection. The use for which the ledger skipped a row excludes others until the row's deadline.
+fn needs_new_search(submission: &Submission<'_>, row: &Row, status: RowStatus) -> bool {
+    match status {
+        RowStatus::Expired => true,
+        RowStatus::PaidBeforeDate | RowStatus::PaidAfterDate | RowStatus::IdInUse => {
+            let configuration = submission.client.get_configuration();
+            let window_ms = configuration.get_parameters().get_deduplication_window_ms();
+            row.unsigned.as_ref().get_deadline_ms(window_ms) < Some(get_unix_time_ms())
+        }
+        _ => false,
+    }
+}
+
+/// Returns the results that a repeated run would report for `rows`. They are open if the search fails.
+async fn search_unpaid_rows(submission: &Submission<'_>, rows: &[&Row]) -> Vec<RowResult> {
+    if rows.is_empty() {
+        return Vec::new();
+    }
+    let (network, client) = (submission.network, &submission.client);
+    let mut results = BTreeMap::new();
+    let search = async {
+        let (configuration, mut renewals) =
+            (client.get_configuration(), RenewalRecord::open(network)?);
+        let parameters = configuration.get_parameters();
+        let payments = (rows.iter())
+            .map(|row| build_payment(row, submission.options, &mut renewals, parameters))
+            .collect::<Result<_>>()?;
+        let add_result = |index, result| {
+            results.insert(index, result);
+            Ok(())
+        };
+        let get_row = |index: usize| Some(rows[index]);
+        visit_results(network, client, payments, get_row, add_result).await
+    };
+    match search.await {
+        Ok(()) => results.into_values().collect(),
+        Err(error) => {
+            let reason =
+                format!("cannot tell whether its id was paid under a later date: {error:#}");
+            (rows
+                .iter()
+                .map(|_| RowResult::new(RowStatus::Indeterminate, &reason)))
+            .collect()
+        }
+    }
 }
 
 async fn submit_chunk(submission: &Submission<'_>, rows: &[&Row]) -> Result<Vec<RowResult>> {

@@ -132,3 +132,40 @@ async fn a_sent_row_is_a_conflict_only_if_the_other_content_has_its_date() {
         assert!(second.details[0].contains(reason), "{second}");
     }
 }
+
+#[tokio::test]
+async fn a_submission_that_outlasts_its_deadline_finds_the_renewal_of_another_machine() {
+    let check_case = async |uses: &[(u64, u64)], expected| {
+        let mut fixture = Fixture::start_empty(4, 18).await;
+        fixture.network.client_config.submit_timeout = Duration::from_secs(600);
+        let set_behaviors =
+            |behavior| (0..4).for_each(|index| fixture.mock.set_behavior(index, behavior));
+        // The row is sent, because nothing proves its expiry and no earlier window is searched.
+        set_behaviors(Behavior::FixedStatus(TransferStatus::Pending));
+        fixture.mock.set_halted(true);
+        fixture.options.reuses_ids = true;
+        let pay_during_outage = async {
+            while fixture.count_sent_transfers() == 0 {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            fixture.mock.set_halted(false);
+            for (amount, age) in uses {
+                fixture.pay_text(&format_file(*amount), *age).await;
+            }
+            fixture.mock.set_lag_ms(0).await;
+            set_behaviors(Behavior::Honest);
+            std::future::pending().await
+        };
+        let text = format_file(950);
+        let summary = tokio::select! {
+            result = fixture.submit_text(&text, 18) => result.unwrap(),
+            summary = pay_during_outage => summary,
+        };
+        assert_counts(&summary, &[(expected, 1)], false);
+    };
+    tokio::join!(
+        check_case(&[], Expired),
+        check_case(&[(950, 1)], PaidAfterDate),
+        check_case(&[(100, 17), (950, 1)], PaidAfterDate),
+    );
+}

@@ -15,12 +15,19 @@ async fn start_version_1(age: u64) -> Fixture {
     Fixture::connect_mock(mock, now_ms)
 }
 
-/// Starts a chain on which another machine paid `paid_rows` as `paid_batch_id`, after `text` was recorded.
-async fn start_with_record(text: &str, paid_rows: &str, paid_batch_id: &str, age: u64) -> Fixture {
+/// Starts a chain on which another machine paid `paid_rows` as `paid_batch_id`.
+async fn start_with_unrecorded_payment(paid_rows: &str, paid_batch_id: &str, age: u64) -> Fixture {
     let mut fixture = start_version_1(age).await;
     fixture.options.batch_id = Some(paid_batch_id.into());
     (fixture.pay_text(&format!("{BATCH_HEADER}{paid_rows}"), age)).await;
     fixture.mock.set_lag_ms(0).await;
+    fixture.options.batch_id = Some("payroll".into());
+    fixture
+}
+
+/// Like [`start_with_unrecorded_payment`], after `text` was recorded.
+async fn start_with_record(text: &str, paid_rows: &str, paid_batch_id: &str, age: u64) -> Fixture {
+    let mut fixture = start_with_unrecorded_payment(paid_rows, paid_batch_id, age).await;
     write_record(&mut fixture, text, age);
     fixture
 }
@@ -125,5 +132,50 @@ async fn a_row_that_cannot_be_signed_is_open_if_a_validator_holds_it_or_lacks_th
         let summary = submit_rows(&fixture.network, &rows, &fixture.options, writer).await;
         assert_counts(&summary.unwrap(), &[(expected, 1)], expected != Rejected);
     }
+    assert_eq!(fixture.count_sent_transfers(), 0);
+}
+
+#[tokio::test]
+async fn a_renewal_finds_a_payment_without_a_batch_id_since_the_horizon_of_its_previous_date() {
+    let text = format!("{BATCH_HEADER}1,5,EUR\n1,7,EUR");
+    for (previous_age, is_refused) in [(80, true), (20, false)] {
+        let mut fixture = start_with_unrecorded_payment("1,7,EUR", "", 80).await;
+        fixture.options.previous_date_ms = Some(fixture.get_date_ms(previous_age));
+        let result = fixture.submit_text(&text, 1).await;
+        if is_refused {
+            let error = result.unwrap_err().to_string();
+            assert!(error.contains("paid without a --batch-id"), "{error}");
+            assert_eq!(fixture.count_sent_transfers(), 0);
+        } else {
+            assert_counts(&result.unwrap(), &[(Finalized, 2)], false);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_lookup_names_the_payment_of_an_equal_row_without_a_batch_id() {
+    let text = format!("{BATCH_HEADER}1,7,EUR\n1,7,EUR");
+    for (age, unpaid_status) in [(1, Unknown), (80, Expired)] {
+        let mut fixture = start_with_unrecorded_payment("1,7,EUR", "", age).await;
+        let summary = fixture.look_up_text(&text, age).await;
+        assert_counts(&summary, &[(Indeterminate, 1), (unpaid_status, 1)], true);
+        assert!(summary.details[0].contains("--batch-id ''"), "{summary}");
+
+        let is_open = unpaid_status == Unknown;
+        fixture.options.batch_id = Some(String::new());
+        let summary = fixture.look_up_text(&text, age).await;
+        assert_counts(&summary, &[(Finalized, 1), (unpaid_status, 1)], is_open);
+        fixture.options.batch_id = None;
+        let summary = (fixture.look_up_text(&format!("{HEADER}A,1,7,EUR"), age)).await;
+        assert_counts(&summary, &[(unpaid_status, 1)], is_open);
+    }
+}
+
+#[tokio::test]
+async fn a_batch_that_version_1_paid_in_part_is_open_without_a_record() {
+    let fixture = start_with_unrecorded_payment("1,7,EUR", "payroll", 1).await;
+    let text = format!("{BATCH_HEADER}1,5,EUR\n1,7,EUR");
+    let error = fixture.submit_text(&text, 1).await.unwrap_err();
+    assert!(error.is::<OutcomeOpen>(), "{error:#}");
     assert_eq!(fixture.count_sent_transfers(), 0);
 }
