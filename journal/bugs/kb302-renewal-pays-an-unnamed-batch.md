@@ -4,9 +4,9 @@
 
 **Cause.** `check_unnamed_batch` found the receipts, but discarded those before the horizon of the new date. The other searches start from `--previous-date`. `status` made no such check.
 
-**Fix.** The horizon is that of the row's first date. `status` uses the same search, and reports an `expired` or `unknown` row that it finds as `indeterminate`: equal content does not prove that it is the same payment.
+**Fix.** A renewal makes the check under both dates, each with its own horizon. `status` uses the same search, and reports an `expired` or `unknown` row that it finds as `indeterminate`: equal content does not prove that it is the same payment.
 Deleting the horizon was rejected, because a recurring file would need `--reuse-ids` forever, which disables other checks.
 
 **Tests.** `a_renewal_finds_a_payment_without_a_batch_id_since_the_horizon_of_its_previous_date` and `a_lookup_names_the_payment_of_an_equal_row_without_a_batch_id`.
 
-**Cost.** On a network that began with protocol version 1, `status` takes one more lookup for each row of a batch with an unpaid row. For a separate, equal payment, only `submit --reuse-ids` reports `expired`.
+**Cost.** On a network that began with protocol version 1, a renewal or `status` takes one more lookup for each row of a batch with an unpaid row. For a separate, equal payment, only `submit --reuse-ids` reports `expired`.

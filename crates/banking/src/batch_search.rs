@@ -125,22 +125,23 @@ pub(crate) async fn find_unnamed_payments(
     if client.get_genesis().get_protocol_version() > 1 {
         return Ok(slots);
     }
-    let mut unnamed_ids = HashSet::new();
-    let build_key = |row: &Row| {
+    let configuration = client.get_configuration();
+    let parameters = configuration.get_parameters();
+    let (mut unnamed_ids, mut keys, mut queries) = (HashSet::new(), Vec::new(), Vec::new());
+    for (index, row) in rows.iter().enumerate() {
         let mut body = row.unsigned.as_ref().to_body();
         let id = iter_content_ids(&body, "").find(|id| unnamed_ids.insert(*id));
         body.id = id.expect("the ids have no end");
-        LookupKey::from(&body)
-    };
-    let keys: Vec<_> = rows.iter().map(build_key).collect();
-    let configuration = client.get_configuration();
-    let parameters = configuration.get_parameters();
-    let visit_lookup = |index: usize, lookup| {
-        let row = &rows[index];
-        let deadline_ms = match previous_date_ms {
-            Some(date_ms) => compute_expiry_ms(date_ms, row.stated_expiry_ms, parameters),
-            None => row.unsigned.as_ref().get_expires_at_ms(),
-        };
+        let previous_ms = previous_date_ms
+            .map(|date_ms| compute_expiry_ms(date_ms, row.stated_expiry_ms, parameters));
+        for deadline_ms in previous_ms.into_iter().chain([body.expires_at_ms]) {
+            body.expires_at_ms = deadline_ms;
+            keys.push(LookupKey::from(&body));
+            queries.push((index, deadline_ms));
+        }
+    }
+    let visit_lookup = |key_index: usize, lookup| {
+        let (index, deadline_ms) = queries[key_index];
         if let Lookup::Finalized { finality, .. } | Lookup::OtherUse { finality, .. } = lookup
             && finality.receipt.header.timestamp_ms >= compute_horizon_ms(deadline_ms, parameters)
         {
