@@ -30,23 +30,22 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB44](kb44-rewritten-references.md) | A rewritten reference pays again | Partly fixed | References such as `OUT-27` need their UUID | Known conversions are refused. A wider rule refused ordinary references, and was narrowed |
 | [KB47](kb47-pending-renewal-is-expired.md) | A row with a pending renewal is `expired` | Partly fixed | 2 s for a command with expired rows; no `expired` in a halt | A record and a wait of eight blocks are merged. Believing `pending` lets one liar block a row |
 | [KB91](kb91-slow-links.md) | Clients fail on slow links | Partly fixed | In a halt with a hung validator, some lookups take their whole timeout | Growing timeouts and waits for slow validators are merged. Waiting after `f + 1` answers would delay every call in a halt |
-| [KB99](kb99-stale-change-status.md) | Configuration commands trust false statuses | Partly fixed | A hung validator adds 2 s to each poll; a repeat fails in a halt | A proved lower bound and `f + 1` equal statuses are merged. A route that proves the number was not built |
 | [KB104](kb104-rollback-in-a-halt.md) | A rollback in a halt goes undetected | Partly fixed | At most one fsync every 2 s | Watermarks get their own fsync. The rest is as in KB31 |
 | [KB115](kb115-accept-timeout-growth.md) | Idle connections extend the accept timeout | Partly fixed | Slow handshakes can need more attempts | It now grows only while a link is down. A cap restores KB70 |
 | [KB235](kb235-restart-revokes-an-override.md) | An outage revokes a fresh override | Open | None recorded | Keeping the override after progress forked the chain, and was reverted |
+| [KB239](kb239-recorded-batch-skips-the-statement.md) | A batch record skipped the statement | Partly fixed | A resumed batch costs as much as a new one; one that version 1 paid in part needs ids | Edits that share a row are refused. Version 1 has no statements that could show the rest |
 | [KB270](kb270-periodic-messages-fill-a-narrow-link.md) | Periodic messages fill 0.5 kB/s | Open | None recorded | Two longer periods only lower the needed rate, and are not merged |
 | [KB272](kb272-kernel-receive-buffers.md) | Faulty peers fill kernel buffers | Partly fixed | A link carries 2 to 4 MiB in a round trip | Locked buffers cut 3,168 MiB to 396. Four further options were not built |
 | [KB290](kb290-converted-references.md) | A converted reference pays again | Open | None recorded | The checks of KB238. The rest has the bytes of a new reference |
 | [KB291](kb291-resubmitted-version-1-body.md) | A version 1 body is paid after its replacement | Open | None recorded | Validators drop such bodies, and the commands sign fewer replacements. Execution cannot change |
-| [KB295](kb295-rollback-during-a-switch.md) | A rollback to 0.2.0 during the switch diverges | Open | None recorded | None: no rule of this release runs in that process |
-| [KB296](kb296-abandoned-proof-without-a-chain.md) | Clients and laggards accept an abandoned proof | Open | None recorded | A runbook step; no code |
-| [KB297](kb297-python-waits-after-a-halt.md) | Python stays with an isolated validator | Open | None recorded | None |
-| [KB298](kb298-abandoned-set-bans-its-peers.md) | A validator of an abandoned set bans its peers | Open | None recorded | None |
-| [KB299](kb299-waits-for-a-current-slot.md) | Two waits for a current slot | Open | None recorded | None |
+| [KB295](kb295-rollback-during-a-switch.md) | A rollback to 0.2.0 during the switch diverges | Open | None recorded | A marker in the data directory blocked release 0.3.1 too |
+| [KB296](kb296-abandoned-proof-without-a-chain.md) | Clients and laggards accept an abandoned proof | Open | None recorded | Refusing a proof that `f + 1` peers lack was built, and undone since it could block a real one |
+| [KB298](kb298-abandoned-set-bans-its-peers.md) | A validator of an abandoned set bans its peers | Open | None recorded | Four options were rejected without code |
+| [KB299](kb299-waits-for-a-current-slot.md) | Waits for a current slot | Partly fixed | One more lookup for each row under protocol version 1 | Paid files report at once. The other two waits have an argument, and no attempt |
 
 ## Closed
 
-† marks a file that records a remaining limit, which is not among the known issues. "See" names the known issue that remains of a bug, or that its fix caused.
+† marks a file that records a remaining limit, which has no row among the known issues. "See" names the known issue that remains of a bug, or that its fix caused.
 
 | Id | Bug | State | Cost |
 |---|---|---|---|
@@ -113,7 +112,7 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB80](kb80-non-signers-count-as-healthy.md) | Non-signers counted as healthy | Fixed | None |
 | [KB81](kb81-sole-holder-not-used.md) | A block's only holder was not used | Fixed | None |
 | [KB82](kb82-cold-store-bad-sector.md) | A cold bad sector was never repaired | Fixed | A long read outage marks one segment a minute as damaged |
-| [KB83](kb83-statement-rebuild-delay.md) | Statements were rebuilt late | Fixed | A few reads a second |
+| [KB83](kb83-statement-rebuild-delay.md) | Statements were rebuilt late | Fixed † | A few reads a second |
 | [KB84](kb84-export-starves-lookups.md) | An export starved lookups | Fixed | One thread |
 | [KB84](kb84-hung-cold-store-lookups.md) | A hung cold store blocked lookups | Fixed † | One thread; checks take up to 2/5 of a core instead of 1/5 |
 | [KB85](kb85-failed-requests-stay-charged.md) | Failed requests stayed charged | Fixed | None |
@@ -131,6 +130,7 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB96](kb96-tests-that-fail-by-chance.md) | Other tests failed by chance | Fixed † | None recorded |
 | [KB97](kb97-status-page-after-a-restart.md) | The status page was wrong after a restart | Fixed † | None |
 | [KB98](kb98-expired-then-finalized.md) | The same bytes were `expired` and `finalized` | Fixed | One attestation |
+| [KB99](kb99-stale-change-status.md) | Configuration commands trusted false statuses | Fixed † | A hung validator adds 2 s to each poll; in a halt a repeat fails, and differing statuses take 10 s |
 | [KB100](kb100-no-receipts-in-a-halt-at-a-handover.md) | No receipts in a halt at a handover | Fixed † | Clients of 0.3.1 refuse that proof |
 | [KB101](kb101-escaped-export-refused.md) | A counterparty's text broke a statement | Fixed | None |
 | [KB102](kb102-verify-after-cold-store.md) | `verify` asked for a removed cold store | Fixed | One read for each segment |
@@ -206,7 +206,6 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB236](kb236-no-submission-after-the-switch.md) | Submissions failed after the switch | Fixed; see KB299 | They pause for one window |
 | [KB237](kb237-pending-across-the-switch.md) | A transfer was paid twice across the switch | Fixed; see KB291 | Such a row blocks its file until a window before its expiry |
 | [KB238](kb238-misdecoded-references.md) | A misdecoded reference was paid again | Fixed; see KB290 | A row that was paid so needs its UUID |
-| [KB239](kb239-recorded-batch-skips-the-statement.md) | A batch record skipped the statement | Fixed | A resumed batch costs as much as a new one (KB6) |
 | [KB260](kb260-full-disk-counts-as-a-signer.md) | A full disk counted as a signer | Fixed | A validator with a failing archive loses its views |
 | [KB261](kb261-approvers-of-a-scheduled-set.md) | `propose` stated the old quorum | Fixed | None |
 | [KB271](kb271-unwritten-messages-on-a-hung-disk.md) | Messages for a hung disk were unbounded | Fixed | A burst far ahead of the disk is sent again |
@@ -221,5 +220,21 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB287](kb287-abandoned-configuration-proof.md) | An abandoned proof spread | Fixed; see KB296 | One comparison for each proof and block |
 | [KB288](kb288-unreadable-object-counts-as-stored.md) | An unreadable object counted as stored | Fixed † | One failing read in each scrub step |
 | [KB289](kb289-predecessor-withdraws-a-revocation.md) | A predecessor hid a revocation | Fixed † | Appended certificates must be renewed |
+| [KB297](kb297-python-waits-after-a-halt.md) | Python stayed with an isolated validator | Fixed | None recorded |
+| [KB300](kb300-recorded-row-paid-without-a-batch-id.md) | A recorded row was paid again after release 0.1.0 | Fixed | One more lookup for each resumed row, on a network that began with version 1 |
+| [KB301](kb301-outage-exits-like-an-invalid-file.md) | An outage gave the exit status of an invalid file | Fixed | `verify` and `reconcile` have exit status 3 |
+| [KB302](kb302-renewal-pays-an-unnamed-batch.md) | A renewal paid a file of release 0.1.0 again | Fixed | One more lookup for each row, on a network that began with version 1 |
+| [KB303](kb303-expired-after-a-paid-renewal.md) | `submit` reported `expired` after a paid renewal | Fixed | Eight slots and one search after an expiry |
+| [KB304](kb304-partly-paid-batch-exits-with-1.md) | A partly paid batch gave exit status 1 | Fixed | Its edit gives 3 too |
+| [KB320](kb320-change-in-force-before-its-proposal.md) | A change was in force before its proposal | Fixed | None recorded |
+| [KB321](kb321-false-participants.md) | One validator stated false joining indexes | Fixed | None recorded |
+| [KB322](kb322-receive-buffers-before-authentication.md) | Unauthenticated sockets pinned kernel memory | Fixed | None recorded |
+| [KB330](kb330-unreadable-local-segment.md) | An unreadable local segment counted as stored | Fixed † | One failing read in each scrub step |
+| [KB331](kb331-corrected-clocks-keep-the-wrong-calibration.md) | Corrected clocks kept the wrong calibration | Fixed | After a start, a lower median needs no `2f + 1` samples |
+| [KB332](kb332-no-unverified-slots-before-the-pass.md) | No slot counted as unverified before the pass | Fixed | The metric is briefly above 0 after a restart |
 | [KB350](kb350-hung-validator-defeats-the-search.md) | A hung validator hid an earlier use | Fixed | A search of over 0.5 s asks every listed validator |
 | [KB351](kb351-search-with-a-stale-window.md) | Libraries searched with a stale window | Fixed | Under protocol version 1, a wait for a current slot every 10 s |
+| [KB360](kb360-cut-last-value.md) | A cut last id was paid twice | Fixed; see KB11 | A complete file of that shape needs a final newline |
+| [KB361](kb361-ordinary-text-refused-as-misdecoded.md) | Ordinary references were refused as misdecoded | Fixed; see KB290 | A few isolated misdecoded characters pass |
+| [KB370](kb370-origin-down-during-the-switch.md) | An origin that missed the switch paid a row twice | Fixed; see KB291 | 8 bytes for each pending transfer; a late origin can drop a pending transfer of version 1 |
+| [KB380](kb380-revoked-key-is-restored.md) | A change gave a member a revoked key | Fixed † | A key change cannot be undone |
