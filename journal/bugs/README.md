@@ -220,7 +220,7 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB287](kb287-abandoned-configuration-proof.md) | An abandoned proof spread | Fixed; see KB296 | One comparison for each proof and block |
 | [KB288](kb288-unreadable-object-counts-as-stored.md) | An unreadable object counted as stored | Fixed † | One failing read in each scrub step |
 | [KB289](kb289-predecessor-withdraws-a-revocation.md) | A predecessor hid a revocation | Fixed † | Appended certificates must be renewed |
-| [KB297](kb297-python-waits-after-a-halt.md) | Python stayed with an isolated validator | Fixed | None recorded |
+| [KB297](kb297-python-waits-after-a-halt.md) | Python stayed with an isolated validator | Fixed | A request that is over 6 s deep in a backlog can be sent twice |
 | [KB300](kb300-recorded-row-paid-without-a-batch-id.md) | A recorded row was paid again after release 0.1.0 | Fixed | One more lookup for each resumed row, on a network that began with version 1 |
 | [KB301](kb301-outage-exits-like-an-invalid-file.md) | An outage gave the exit status of an invalid file | Fixed | `verify` and `reconcile` have exit status 3 |
 | [KB302](kb302-renewal-pays-an-unnamed-batch.md) | A renewal paid a file of release 0.1.0 again | Fixed | One more lookup for each row, on a network that began with version 1 |
@@ -228,7 +228,7 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB304](kb304-partly-paid-batch-exits-with-1.md) | A partly paid batch gave exit status 1 | Fixed | Its edit gives 3 too |
 | [KB320](kb320-change-in-force-before-its-proposal.md) | A change was in force before its proposal | Fixed | None recorded |
 | [KB321](kb321-false-participants.md) | One validator stated false joining indexes | Fixed | None recorded |
-| [KB322](kb322-receive-buffers-before-authentication.md) | Unauthenticated sockets pinned kernel memory | Fixed | None recorded |
+| [KB322](kb322-receive-buffers-before-authentication.md) | Unauthenticated sockets pinned kernel memory | Fixed | Two system calls for each link |
 | [KB330](kb330-unreadable-local-segment.md) | An unreadable local segment counted as stored | Fixed † | One failing read in each scrub step |
 | [KB331](kb331-corrected-clocks-keep-the-wrong-calibration.md) | Corrected clocks kept the wrong calibration | Fixed | After a start, a lower median needs no `2f + 1` samples |
 | [KB332](kb332-no-unverified-slots-before-the-pass.md) | No slot counted as unverified before the pass | Fixed | The metric is briefly above 0 after a restart |
