@@ -30,8 +30,8 @@ impl TruncationDetector {
     pub fn observe_value(&mut self, column: Column, value: &str, currency: &str) -> bool {
         let is_prefix = match column {
             Column::Amount => self.detect_partial_digit_group(value, currency),
-            // `100` below `1000` is an ordinary amount.
-            Column::AmountMinor => false,
+            // `100` below `1000` is an ordinary amount, and `Salary` below `Salary bonus` ordinary text.
+            Column::AmountMinor | Column::Remittance => false,
             // Numbers have no fixed length.
             Column::CreditorMember | Column::DebtorMember | Column::ExpiresAtMs => {
                 self.pattern.has_literal_prefix(value)

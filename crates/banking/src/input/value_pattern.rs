@@ -1,5 +1,8 @@
 //! The pattern that the values of a column share, such as `INV-` and four digits.
 
+/// Fewer values often have one length by chance, as in `1041`, `1187` and a last `998`.
+const MIN_FORMAT_VALUE_COUNT: usize = 10;
+
 /// What all values have at one index.
 #[derive(Clone, Copy, PartialEq)]
 enum CharacterClass {
@@ -49,19 +52,20 @@ impl ValuePattern {
         self.max_length = self.max_length.max(value.chars().count());
     }
 
-    /// Returns whether `text` is a proper prefix of every value.
+    /// Returns whether `text` is a proper prefix of each of several values.
     pub fn has_literal_prefix(&self, text: &str) -> bool {
-        text.chars().count() < self.classes.len()
+        self.value_count > 1
+            && text.chars().count() < self.classes.len()
             && (self.classes.iter().zip(text.chars()))
                 .all(|(class, character)| *class == Literal(character))
     }
 
-    /// Returns whether several values have one length and format, and `text` is a proper prefix of
+    /// Returns whether enough values have one length and format, and `text` is a proper prefix of
     /// that format. Words have equal lengths by chance, so `text` must have a digit, and lack more
     /// than letters that vary.
     pub fn has_format_prefix(&self, text: &str) -> bool {
         let mut missing_classes = self.classes.iter().skip(text.chars().count());
-        self.value_count > 1
+        self.value_count >= MIN_FORMAT_VALUE_COUNT
             && self.classes.len() == self.max_length
             && missing_classes.any(|class| *class != Letter)
             && text.contains(|character: char| character.is_ascii_digit())

@@ -181,15 +181,27 @@ fn format_last_column_file(name: &str, values: &str) -> String {
 
 #[test]
 fn every_cut_of_a_last_value_in_the_format_of_the_other_rows_is_refused() {
+    // Five values of each of the two templates, with a digit for `#`.
+    let expand_templates = |templates: &str| {
+        ["1", "2", "3", "4", "5"]
+            .map(|digit| templates.replace('#', digit))
+            .join("|")
+    };
     for (name, others, last) in [
         ("id", "INV-1001|INV-1002", "INV-1003"),
-        ("id", "INV-1001", "INV-1002"),
-        ("id", "INV-1001-EU|INV-2417-EU", "INV-3950-EU"),
-        ("id", "Счёт-17|Счёт-28", "Счёт-39"),
-        ("id", "01JH7K2M9|01JH8QZ4T", "01JH9B7XW"),
-        ("creditor_account", "12345678|55501234", "98765432"),
+        (
+            "id",
+            &expand_templates("INV-100#-EU|INV-241#-EU"),
+            "INV-3950-EU",
+        ),
+        ("id", &expand_templates("Счёт-1#|Счёт-2#"), "Счёт-39"),
+        ("id", &expand_templates("01JH#K2M9|01JH#QZ4T"), "01JH9B7XW"),
+        (
+            "creditor_account",
+            &expand_templates("1234567#|5550123#"),
+            "98765432",
+        ),
         ("debtor_account", "DE02-1|DE02-1", "DE02-1"),
-        ("remittance", "January rent|January rent", "January rent"),
         ("amount", "2.500,00|980,50", "1.250,00"),
         ("amount", "980.50", "1,250.00"),
     ] {
@@ -215,6 +227,12 @@ fn a_short_last_value_alone_is_no_evidence_of_a_cut() {
         ("id", "INV-1001|INV-99"),
         ("id", "INV-1001|INV-205|INV-17"),
         ("id", "1001|1002|fee"),
+        ("id", "INV-11|INV-10|INV-9"),
+        ("id", "1041|1187|998"),
+        ("id", "INV-7-fee|INV-7"),
+        ("creditor_account", "12345678|55501234|9876543"),
+        ("remittance", "Invoice 1041|Invoice 1187|Invoice 998"),
+        ("remittance", "Salary January|Salary bonus|Salary"),
         ("id", "alice|grace|bob"),
         ("id", "P7-rent|P7-fuel|P7-tax"),
         ("creditor_account", "1234567890|98765432|5551234"),
