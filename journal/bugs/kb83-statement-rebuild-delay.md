@@ -52,7 +52,7 @@ The thread made 104 to 208 local reads a second on 16edfc4, and 144 to 206 on 69
 
 The rebuild never started again. Up to three files in a run were rebuilt twice, since a read during a file's rebuild marks it as damaged once more.
 
-Those evictions happened with `local_budget_bytes` of 10^12, so segments within the budget left the disk. A possible cause, read from the code and not tested: `find_stored_suffix` misses a slot locally, the restoration writes it, and the read through `Tier::Cold` then finds the local copy and raises `last_cold_slot`. Nothing is lost by that, since an eviction uploads the segment and reads it back first.
+Those evictions happened with `local_budget_bytes` of 10^12, so segments within the budget left the disk. See [KB400](kb400-eviction-within-the-local-budget.md).
 
 ## Cost
 

@@ -117,7 +117,13 @@ impl Archive {
                 summary = first;
             }
             if tier == Tier::Cold {
-                self.raise_last_cold_slot(last_slot);
+                // `Tier::Cold` also finds local copies that a concurrent restoration has written.
+                for slot in summary.link.slot.0..=range.last.0 {
+                    if read_summary(Slot(slot), Tier::Local)?.is_none() {
+                        self.raise_last_cold_slot(last_slot);
+                        break;
+                    }
+                }
             }
             // An interrupted restoration or an operator's copy can be readable without being durable.
             if let Some(file) = reader

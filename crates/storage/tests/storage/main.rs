@@ -1,5 +1,6 @@
 //! Tests of the storage crate through its public interface.
 
+mod adoption;
 mod archive;
 mod assertions;
 mod chain;
