@@ -19,7 +19,8 @@ use delmora_types::{
 use url::Url;
 
 pub use self::live::{
-    ValidatorCheck, compare_validators, confirm_chain_hashes, confirm_outcomes_roots,
+    SavedSlot, ValidatorCheck, compare_validators, confirm_chain_hashes, confirm_outcomes_roots,
+    confirm_saved_slots,
 };
 pub use self::proof_rebuild::rebuild_proofs;
 pub use self::receipts::{ReceiptReport, confirm_receipts, verify_receipts};
@@ -49,6 +50,8 @@ pub struct AuditReport {
     pub coverage: Coverage,
     /// The chain hash of the last block.
     pub chain_hash: Option<Hash>,
+    /// The last block, for [`confirm_saved_slots`].
+    pub last_saved_slot: Option<SavedSlot>,
     /// The last slot whose outcomes are proved. In a data directory, no anchor covers the last window yet.
     pub proved_slot: Slot,
 }
@@ -129,6 +132,7 @@ impl<'a> Audit<'a> {
         let report = AuditReport {
             coverage: Coverage::default(),
             chain_hash: None,
+            last_saved_slot: None,
             proved_slot: Slot(0),
         };
         let mut audit = Self {
@@ -168,6 +172,7 @@ impl<'a> Audit<'a> {
                     .with_context(|| format!("slot {}", last_slot.next()))?;
                 self.report.coverage.add_block(&block);
                 self.report.chain_hash = Some(block.link.chain_hash);
+                self.report.last_saved_slot = Some(SavedSlot::from_block(&block));
                 self.report.proved_slot = self.chain.get_proved_slot();
                 self.current = Some(block);
             }

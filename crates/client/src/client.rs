@@ -5,8 +5,8 @@ use std::sync::Arc;
 use delmora_types::api::{EvidenceVerifier, StatementRange, Status};
 use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{
-    CertifiedBlock, Configuration, Genesis, Hash, Header, MemberId, SecretKey, Slot, Transfer,
-    TransferBody, ValidatorIndex,
+    CertifiedBlock, Configuration, Genesis, Hash, Header, MemberId, SecretKey, Slot, SlotProof,
+    Transfer, TransferBody, ValidatorIndex,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
@@ -293,9 +293,13 @@ impl Client {
     /// Returns the highest slot that a listed validator proves to be decided. It waits for each
     /// validator's answer or timeout, unless one proves a block that is stamped after the call.
     pub async fn get_finalized_slot(&self) -> Result<Slot, Error> {
-        Ok(tip::find_tip(&self.pool, get_unix_time_ms(), None)
-            .await?
-            .slot)
+        Ok(self.fetch_tip().await?.0)
+    }
+
+    /// Like [`Self::get_finalized_slot`], with the block's timestamp, or 0 if its proof has no header.
+    pub async fn fetch_tip(&self) -> Result<(Slot, u64), Error> {
+        let tip = tip::find_tip(&self.pool, get_unix_time_ms(), None).await?;
+        Ok((tip.slot, tip.timestamp_ms))
     }
 
     /// Waits, for at most `read_timeout`, for a decided slot whose block is stamped after the call. No
@@ -343,9 +347,14 @@ impl Client {
 
     /// Returns the proved Merkle root of the outcomes of `slot`, with any role.
     pub async fn fetch_outcomes_root(&self, slot: Slot) -> Result<Hash, Error> {
-        let request_root = |endpoint| slots::request_outcomes_root(&self.pool, endpoint, slot);
-        let (_, root) = (self.pool.read_with_failover(REQUEST_TIMEOUT, request_root)).await?;
-        Ok(root)
+        Ok(*self.fetch_slot_proof(slot).await?.get_outcomes_root())
+    }
+
+    /// Returns the verified proof of `slot`, with any role.
+    pub async fn fetch_slot_proof(&self, slot: Slot) -> Result<Arc<SlotProof>, Error> {
+        let request_proof = |endpoint| slots::request_slot_proof(&self.pool, endpoint, slot);
+        let (_, proof) = (self.pool.read_with_failover(REQUEST_TIMEOUT, request_proof)).await?;
+        Ok(proof)
     }
 
     /// Returns the certified header that anchors `slot`, which exists one window later. Unlike `f + 1`

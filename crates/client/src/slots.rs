@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use delmora_types::{CertifiedBlock, ChainProof, FinalizedBlock, Hash, Header, Slot, SlotProof};
+use delmora_types::{CertifiedBlock, ChainProof, FinalizedBlock, Header, Slot, SlotProof};
 use http::StatusCode;
 
 use crate::error::RequestError;
@@ -54,16 +54,6 @@ pub(crate) async fn request_slot_proof(
     pool.verify_response(endpoint, || pool.verifier.accept_slot_proof(&mut proof))
         .await?;
     Ok(proof)
-}
-
-/// Returns the verified root of the outcomes of `slot`.
-pub(crate) async fn request_outcomes_root(
-    pool: &Pool,
-    endpoint: EndpointIndex,
-    slot: Slot,
-) -> Result<Hash, RequestError> {
-    let proof = request_slot_proof(pool, endpoint, slot).await?;
-    Ok(*proof.get_outcomes_root())
 }
 
 /// Returns a slot from `slot` on that `endpoint` proves to be finalized, or `None` if it has no proof in time.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail, ensure};
 use delmora_client::Error;
 use delmora_types::api::Status;
-use delmora_types::{Hash, Slot, ValidatorIndex};
+use delmora_types::{FinalizedBlock, Hash, Header, Slot, SlotProof, ValidatorIndex};
 use futures_util::future::{join_all, ready};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -24,6 +24,62 @@ pub enum ValidatorCheck {
     Unproved(Slot),
     /// It gave no status, for this reason.
     Unreachable(String),
+}
+
+/// What a saved file states about one slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SavedSlot {
+    slot: Slot,
+    timestamp_ms: Option<u64>,
+    digest: SlotDigest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum SlotDigest {
+    OutcomesRoot(Hash),
+    Chain { block_hash: Hash, chain_hash: Hash },
+}
+
+impl SavedSlot {
+    pub(super) fn from_outcomes_root(slot: Slot, timestamp_ms: Option<u64>, root: Hash) -> Self {
+        Self {
+            slot,
+            timestamp_ms,
+            digest: SlotDigest::OutcomesRoot(root),
+        }
+    }
+
+    pub(super) fn from_block(block: &FinalizedBlock) -> Self {
+        Self::from_header(block.block.get_header(), block.link.chain_hash)
+    }
+
+    /// Returns `None` for a slot of protocol version 1.
+    pub(super) fn from_proof(proof: &SlotProof) -> Option<Self> {
+        let chain_hash = (proof.get_commitment()?).compute_chain_hash(proof.header.compute_hash());
+        Some(Self::from_header(&proof.header, chain_hash))
+    }
+
+    fn from_header(header: &Header, chain_hash: Hash) -> Self {
+        Self {
+            slot: header.slot,
+            timestamp_ms: Some(header.timestamp_ms),
+            digest: SlotDigest::Chain {
+                block_hash: header.compute_hash(),
+                chain_hash,
+            },
+        }
+    }
+
+    fn matches_proof(&self, proof: &SlotProof) -> bool {
+        match self.digest {
+            SlotDigest::OutcomesRoot(root) => root == *proof.get_outcomes_root(),
+            // A proof of protocol version 1 has no chain hash but the anchor in its header.
+            SlotDigest::Chain { block_hash, .. } => {
+                block_hash == proof.header.compute_hash()
+                    && Self::from_proof(proof).is_none_or(|proved| proved == *self)
+            }
+        }
+    }
 }
 
 /// Checks the status of every configured validator.
@@ -56,10 +112,11 @@ pub async fn compare_validators(
             ..
         } = match status {
             Ok(status) => status,
-            Err(error) => {
-                checks.insert(validator, ValidatorCheck::Unreachable(error.to_string()));
+            Err(Error::Unavailable { last_failure }) => {
+                checks.insert(validator, ValidatorCheck::Unreachable(last_failure));
                 continue;
             }
+            Err(error) => return Err(error.into()),
         };
         if slot <= max_slot && !proved_hashes.contains_key(&slot) {
             let block = client.follow_blocks(slot, Some(slot)).next_block().await;
@@ -107,36 +164,56 @@ pub async fn confirm_outcomes_roots(
     network: &Network,
     outcomes_roots: BTreeSet<(Slot, Hash)>,
 ) -> Result<()> {
-    let differing_roots = fetch_differing_roots(network, outcomes_roots).await?;
-    if let Some(((slot, stated), proved)) = differing_roots.first_key_value() {
+    let saved_slots = (outcomes_roots.into_iter())
+        .map(|(slot, root)| SavedSlot::from_outcomes_root(slot, None, root));
+    let void_slots = find_void_slots(network, saved_slots.collect()).await?;
+    if let Some(SavedSlot { slot, .. }) = void_slots.first() {
+        bail!("the proof of slot {slot} is FALSE: the validators attest another outcomes root");
+    }
+    Ok(())
+}
+
+/// Requires that the chain of `network` has each of `saved_slots`.
+pub async fn confirm_saved_slots(network: &Network, saved_slots: &[SavedSlot]) -> Result<()> {
+    let void_slots = (find_void_slots(network, saved_slots.iter().copied().collect()).await)
+        .context(
+            "validators did not confirm its slots; --genesis verifies only its signatures, offline",
+        )?;
+    if let Some(SavedSlot { slot, .. }) = void_slots.first() {
         bail!(
-            "the proof of slot {slot} is FALSE: it states the outcomes root {stated}, but the validators attest {proved}"
+            "the file is VOID: its slot {slot} belongs to another chain than that of the validators. Download it again"
         );
     }
     Ok(())
 }
 
-/// Returns those of `outcomes_roots` for whose slot the validators prove another root, each with that root.
-pub(super) async fn fetch_differing_roots(
+/// Returns those of `saved_slots` that the validators' chain contradicts.
+pub(super) async fn find_void_slots(
     network: &Network,
-    outcomes_roots: BTreeSet<(Slot, Hash)>,
-) -> Result<BTreeMap<(Slot, Hash), Hash>> {
-    if outcomes_roots.is_empty() {
-        return Ok(BTreeMap::new());
+    saved_slots: BTreeSet<SavedSlot>,
+) -> Result<BTreeSet<SavedSlot>> {
+    if saved_slots.is_empty() {
+        return Ok(saved_slots);
     }
     let client = &network.start_client()?;
     // Unlike an anchor, an attestation has only `f + 1` signatures, which must be of the latest set.
     client.fetch_configuration().await?;
-    let fetch_root = |(slot, stated): (Slot, Hash)| async move {
-        let proved = client.fetch_outcomes_root(slot).await;
-        Ok((
-            (slot, stated),
-            proved.with_context(|| format!("slot {slot}"))?,
-        ))
+    let (tip_slot, tip_timestamp_ms) = client.fetch_tip().await?;
+    let window = client.get_genesis().get_parameters().window;
+    let check_slot = |saved: SavedSlot| async move {
+        // No block is stamped before one that precedes it by a window (S3, S5).
+        if tip_slot + window <= saved.slot
+            && (saved.timestamp_ms).is_some_and(|time_ms| time_ms < tip_timestamp_ms)
+        {
+            return Ok(Some(saved));
+        }
+        let proof = (client.fetch_slot_proof(saved.slot).await)
+            .with_context(|| format!("slot {}", saved.slot))?;
+        Ok((!saved.matches_proof(&proof)).then_some(saved))
     };
-    (stream::iter(outcomes_roots).map(fetch_root))
+    (stream::iter(saved_slots).map(check_slot))
         .buffer_unordered(CONCURRENT_REQUEST_COUNT)
-        .try_filter(|((_, stated), proved)| ready(stated != proved))
+        .try_filter_map(|void_slot| ready(Ok(void_slot)))
         .try_collect()
         .await
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use delmora_client::ProofVerifier;
 use delmora_types::{Fingerprints, GenesisVerifier, Hash, Slot, Transfer, Verifier};
 
-use super::live::fetch_differing_roots;
+use super::live::{SavedSlot, find_void_slots};
 use crate::amount::Totals;
 use crate::anchors::verify_anchors;
 use crate::carried_proofs::add_carried_proofs;
@@ -85,10 +85,16 @@ pub async fn confirm_receipts(
     listing: Option<&mut dyn Write>,
 ) -> Result<ReceiptReport> {
     let mut file = verify_file(&network.verifier.create_file_verifier(), path)?;
-    let get_root = |payment: &ProvedPayment| (payment.slot, payment.outcomes_root);
-    let void_roots = (fetch_differing_roots(network, file.payments.iter().map(get_root).collect()).await)
+    let get_slot = |payment: &ProvedPayment| {
+        SavedSlot::from_outcomes_root(
+            payment.slot,
+            Some(payment.timestamp_ms),
+            payment.outcomes_root,
+        )
+    };
+    let void_slots = (find_void_slots(network, file.payments.iter().map(get_slot).collect()).await)
         .context("validators did not confirm the slots of its receipts; --genesis verifies only their signatures, offline")?;
-    let is_void = |payment: &mut ProvedPayment| void_roots.contains_key(&get_root(payment));
+    let is_void = |payment: &mut ProvedPayment| void_slots.contains(&get_slot(payment));
     let void_payments = Vec::from_iter(file.payments.extract_if(.., is_void));
     let confirmed: HashSet<_> = file
         .payments

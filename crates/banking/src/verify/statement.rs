@@ -12,6 +12,7 @@ use delmora_types::{MemberId, Slot, TransferKey};
 use serde::Serialize;
 use uuid::Uuid;
 
+use super::live::SavedSlot;
 use super::source::iter_export_lines;
 use crate::anchors::{AnchorLine, verify_anchors};
 use crate::carried_proofs::{add_carried_proofs, parse_line};
@@ -40,7 +41,8 @@ pub enum PaymentStatus {
 }
 
 impl PaymentStatus {
-    fn is_unpaid(self) -> bool {
+    /// Returns whether the row is proved unpaid in any period.
+    pub fn is_unpaid(self) -> bool {
         !matches!(self, Self::Paid | Self::NotCovered)
     }
 }
@@ -64,11 +66,14 @@ pub struct StatementReport {
     pub times: std::ops::Range<TimeMs>,
     /// Each row, with its status and the slot that paid it.
     pub rows: Vec<(Row, PaymentStatus, Option<Slot>)>,
+    /// The slots whose proofs establish all of that, for [`super::confirm_saved_slots`].
+    pub boundary_slots: Vec<SavedSlot>,
 }
 
 impl StatementReport {
     /// Reads the rest of the statement, through a block that is stamped after the call, for the rows that
     /// it lacks. The claimant chooses a row's date and the statement's end, so it may have been paid since.
+    /// The caller must have confirmed `boundary_slots` on `network`.
     pub async fn extend_to_current_slot(&mut self, network: &Network) -> Result<()> {
         let unpaid_rows = self.rows.iter().filter(|row| row.1.is_unpaid());
         let mut paid_slots: HashMap<_, _> =
@@ -231,7 +236,9 @@ pub fn verify_statement(
         statement.is_complete(),
         "the statement has no end line, so it is truncated"
     );
+    let mut boundary_slots = Vec::new();
     for proof in boundaries.into_proofs() {
+        boundary_slots.extend(SavedSlot::from_proof(&proof));
         (verifier.verify_slot_proof(&proof))
             .with_context(|| format!("slot {}", proof.header.slot))?;
     }
@@ -276,6 +283,7 @@ pub fn verify_statement(
         coverage,
         rows: rows.into_iter().map(classify_row).collect(),
         times,
+        boundary_slots,
     })
 }
 

@@ -8,7 +8,7 @@ use delmora_banking::range::{Range, TimeMs};
 use delmora_banking::reconcile::{Comparison, ComparisonCounts, reconcile_member};
 use delmora_banking::statement::export_statement;
 use delmora_banking::verify::PaymentStatus::*;
-use delmora_banking::verify::{StatementReport, verify_statement};
+use delmora_banking::verify::{StatementReport, confirm_saved_slots, verify_statement};
 use delmora_client::mock::Behavior;
 use delmora_types::{Signature, Slot};
 
@@ -357,5 +357,27 @@ async fn an_earlier_date_and_statement_do_not_prove_a_paid_row_unpaid() {
             list_statuses(&report),
             [(Paid, Some(paid_slot)), (NotPaid, None)]
         );
+    }
+}
+
+#[tokio::test]
+async fn a_slot_above_the_tip_is_void_only_if_the_tip_is_stamped_later() {
+    let start_halted_network = async || {
+        let (mock, mut network) = start_network().await;
+        mock.wait_for_block(Slot(2)).await;
+        mock.set_halted(true);
+        network.set_timeout(std::time::Duration::from_secs(1));
+        (mock, network)
+    };
+    let earlier = start_halted_network().await;
+    let (mock, network, _) = start_chain().await;
+    let text = export_text(&network, Range::default(), ExportFormat::JsonLines).await;
+    let last_slot = verify_text(&mock, &text, &[]).unwrap().boundary_slots.pop();
+    let later = start_halted_network().await;
+    for ((_mock, network), expected) in [(earlier, "did not confirm"), (later, "VOID")] {
+        let error = confirm_saved_slots(&network, last_slot.as_slice())
+            .await
+            .unwrap_err();
+        assert!(error.to_string().contains(expected), "{error:#}");
     }
 }

@@ -5,14 +5,16 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Arg, Args};
-use delmora_banking::input::{InputOptions, TransferFile};
+use delmora_banking::input::{InputOptions, TransferFile, UnknownMemberError};
 use delmora_banking::output::OutputFile;
 use delmora_banking::reconcile::{
     Comparison, ComparisonCounts, POSITIONS_OUTPUT, reconcile_member, reconcile_range,
 };
 use delmora_types::{MemberId, print_diagnostic};
 
-use super::{InputArguments, NetworkArguments, RangeArguments, run_until_interrupt};
+use super::{
+    InputArguments, NetworkArguments, RangeArguments, run_until_interrupt, update_configuration,
+};
 
 #[derive(Args)]
 #[command(mut_args(require_compared_file))]
@@ -43,17 +45,9 @@ fn require_compared_file(argument: Arg) -> Arg {
 }
 
 pub fn run_command(arguments: Arguments) -> Result<()> {
-    let network = arguments.network.load_current_network()?;
+    let network = arguments.network.load_network()?;
+    let configuration_update = update_configuration(&network);
     let only_member = arguments.input.member.map(MemberId);
-    if let Some(member) = only_member {
-        ensure!(
-            network
-                .get_configuration()
-                .find_member_index(member)
-                .is_some(),
-            "--member {member} does not exist"
-        );
-    }
     let options = InputOptions {
         is_comparison: true,
         includes_incoming: arguments.incoming,
@@ -63,7 +57,23 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         .compare
         .as_ref()
         .map(|path| TransferFile::read(path, &network.get_configuration(), &options))
-        .transpose()?;
+        .transpose();
+    // An invalid file is reported in an outage too, unless a later configuration may make it valid.
+    let file = match file {
+        Err(error) if !error.is::<UnknownMemberError>() => return Err(error),
+        file => file,
+    };
+    configuration_update?;
+    if let Some(member) = only_member {
+        ensure!(
+            network
+                .get_configuration()
+                .find_member_index(member)
+                .is_some(),
+            "--member {member} does not exist"
+        );
+    }
+    let file = file?;
     let output = arguments
         .output
         .map(|path| OutputFile::create(&path, POSITIONS_OUTPUT))

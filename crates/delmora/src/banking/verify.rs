@@ -10,11 +10,11 @@ use delmora_banking::export::ExportFormat;
 use delmora_banking::input::TransferFile;
 use delmora_banking::output::OutputFile;
 use delmora_banking::verify::{
-    AuditOptions, PaymentStatus, ValidatorCheck, audit_chains, compare_validators,
-    confirm_chain_hashes, confirm_outcomes_roots, confirm_receipts, is_empty_export,
-    is_statement_file, verify_receipts, verify_statement,
+    AuditOptions, PaymentStatus, SavedSlot, StatementReport, ValidatorCheck, audit_chains,
+    compare_validators, confirm_chain_hashes, confirm_outcomes_roots, confirm_receipts,
+    confirm_saved_slots, is_empty_export, is_statement_file, verify_receipts, verify_statement,
 };
-use delmora_client::ProofVerifier;
+use delmora_client::{Error, ProofVerifier};
 use delmora_types::{print_diagnostic, print_line};
 
 use super::{InputArguments, NetworkArguments, OfflineArguments, run_until_interrupt};
@@ -22,7 +22,7 @@ use super::{InputArguments, NetworkArguments, OfflineArguments, run_until_interr
 #[derive(Args)]
 #[command(mut_args(restrict_argument))]
 pub struct Arguments {
-    /// Data directories, JSON Lines exports and statements to verify offline. With none, running validators are compared.
+    /// Data directories, JSON Lines exports and statements to verify. With --config, validators also confirm that no export or statement is void. With no path, running validators are compared.
     #[arg(group = "offline")]
     paths: Vec<PathBuf>,
     /// Verifies a file from `delmora transfer submit --receipts`. With --config, validators also confirm that no receipt is void.
@@ -68,7 +68,7 @@ fn restrict_argument(argument: Arg) -> Arg {
     }
 }
 
-/// Verifies saved files offline, and asks validators only about the slots of a set that has ended.
+/// Verifies saved files offline, and asks validators about what their signatures do not prove.
 struct FileVerifier {
     verifier: Arc<ProofVerifier>,
     offline: OfflineArguments,
@@ -78,6 +78,13 @@ impl FileVerifier {
     fn new(offline: OfflineArguments) -> Result<Self> {
         let verifier = offline.load_verifier()?.create_file_verifier().into();
         Ok(Self { verifier, offline })
+    }
+
+    /// Requires that the file at `path` belongs to the validators' chain.
+    fn confirm_chain(&self, path: &Path, saved_slots: &[SavedSlot]) -> Result<()> {
+        let network = self.offline.network.load_network()?;
+        run_until_interrupt(confirm_saved_slots(&network, saved_slots), "interrupted")
+            .with_context(|| path.display().to_string())
     }
 
     /// Call it before a result is reported.
@@ -134,7 +141,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
                 "--unpaid needs exactly one path, a JSON Lines file from `delmora statement` that is not empty"
             );
         };
-        return print_statement_report(files, statement, Some((unpaid, arguments.input)));
+        return print_unpaid_report(files, statement, (unpaid, arguments.input));
     }
     for path in &empty_exports {
         print_line!(
@@ -142,16 +149,27 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
             path.display()
         );
     }
-    for path in &statements {
-        print_statement_report(files, path, None)?;
-    }
+    let statement_reports = (statements.iter())
+        .map(|path| build_statement_report(files, path, None))
+        .collect::<Result<Vec<_>>>()?;
     let options = AuditOptions {
         replay: arguments.replay,
         cold_store_urls: arguments.cold_store,
     };
     let reports = audit_chains(&files.verifier, &paths, &options)?;
     files.confirm_ended_sets()?;
+    let has_config = files.offline.network.config.is_some();
+    for (path, report) in statements.iter().zip(statement_reports) {
+        if has_config {
+            files.confirm_chain(path, &report.boundary_slots)?;
+        }
+        print_line!("{}", describe_statement(path, &report));
+    }
     for (path, report) in paths.iter().zip(reports) {
+        // Operators verify data directories while no validator runs.
+        if has_config && !path.is_dir() {
+            files.confirm_chain(path, report.last_saved_slot.as_slice())?;
+        }
         print_line!("{}: verified {}", path.display(), report.coverage);
         if path.is_dir() {
             print_line!("  checked the blocks only, not wal/, index/ or configurations/");
@@ -172,12 +190,12 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-fn print_statement_report(
+fn build_statement_report(
     files: &FileVerifier,
     path: &Path,
     unpaid: Option<(PathBuf, InputArguments)>,
-) -> Result<()> {
-    let (verifier, has_rows) = (&*files.verifier, unpaid.is_some());
+) -> Result<StatementReport> {
+    let verifier = &*files.verifier;
     // The claimant chooses the statement, so its member is never the default debtor.
     let load_rows = |_| {
         let Some((path, input)) = unpaid else {
@@ -193,11 +211,15 @@ fn print_statement_report(
         Ok(TransferFile::read(&path, &verifier.get_configuration(), &options)?.rows)
     };
     let name = path.display();
-    let mut report =
-        verify_statement(verifier, path, load_rows).with_context(|| name.to_string())?;
+    let report = verify_statement(verifier, path, load_rows).with_context(|| name.to_string())?;
     files
         .confirm_ended_sets()
         .with_context(|| name.to_string())?;
+    Ok(report)
+}
+
+fn describe_statement(path: &Path, report: &StatementReport) -> String {
+    let name = path.display();
     let (start, end) = (report.times.start, report.times.end);
     let times = match start.0 {
         _ if start >= end => "\n  complete for no period of time".into(),
@@ -208,23 +230,32 @@ fn print_statement_report(
         true => "",
         false => "\n  INCOMPLETE for the time range that its first line states",
     };
-    let description = format!("{name}: verified {}{times}{warning}", report.coverage);
-    if !has_rows {
-        print_line!("{description}");
-        return Ok(());
+    format!("{name}: verified {}{times}{warning}", report.coverage)
+}
+
+fn print_unpaid_report(
+    files: &FileVerifier,
+    path: &Path,
+    unpaid: (PathBuf, InputArguments),
+) -> Result<()> {
+    let mut report = build_statement_report(files, path, Some(unpaid))?;
+    let (description, end) = (describe_statement(path, &report), report.times.end);
+    let mut extension = Ok(());
+    if !files.offline.is_offline() {
+        files.confirm_chain(path, &report.boundary_slots)?;
+        let network = files.offline.network.load_network()?;
+        extension = run_until_interrupt(report.extend_to_current_slot(&network), "interrupted")
+            .with_context(|| format!("cannot read the statement from {end} on"));
     }
     print_diagnostic!("{description}");
-    if files.offline.genesis.is_none() {
-        let extend_report = async {
-            report
-                .extend_to_current_slot(&files.offline.network.load_network()?)
-                .await
-        };
-        if let Err(error) = run_until_interrupt(extend_report, "interrupted") {
-            print_diagnostic!("cannot read the statement from {end} on: {error:#}");
-        }
-    }
     report.write_csv(std::io::stdout())?;
+    if let Err(error) = extension {
+        // No repeat can succeed if a row is `paid` or `not_covered`.
+        if report.rows.iter().all(|row| row.1.is_unpaid()) {
+            return Err(error);
+        }
+        print_diagnostic!("{error:#}");
+    }
     let unproved_count = report
         .rows
         .iter()
@@ -301,10 +332,19 @@ fn print_validator_checks(arguments: &NetworkArguments) -> Result<()> {
         .values()
         .filter(|check| !matches!(check, ValidatorCheck::Agrees(_)))
         .count();
-    ensure!(
-        failure_count == 0,
+    let message = format!(
         "validators not confirmed: {failure_count} of {}",
         checks.len()
     );
-    Ok(())
+    let mut last_failure = None;
+    for check in checks.into_values() {
+        match check {
+            ValidatorCheck::Agrees(_) => {}
+            ValidatorCheck::Disagrees(_) | ValidatorCheck::Unproved(_) => bail!(message),
+            ValidatorCheck::Unreachable(reason) => last_failure = Some(reason),
+        }
+    }
+    last_failure.map_or(Ok(()), |last_failure| {
+        Err(Error::Unavailable { last_failure }).context(message)
+    })
 }

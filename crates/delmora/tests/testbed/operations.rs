@@ -249,3 +249,62 @@ fn restored_backup_rejoins_above_a_floor_and_a_file_is_paid_once() {
     assert_eq!(run_successfully(&bank, &compare).lines().count(), 1);
     assert_eq!(network.count_transfers(), 2);
 }
+
+#[test]
+fn verify_distinguishes_another_chain_from_an_outage() {
+    let network = Network::create();
+    let bank = network.get_directory("bank");
+    let assert_output = |arguments: &str, exit_status: i32, expected: &str| {
+        let mut command = build_command(&bank, &format!("{arguments} {BANK_FLAG}"));
+        let output = command.output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(
+            output.status.code() == Some(exit_status) && text.contains(expected),
+            "delmora {arguments}: {}\n{text}",
+            output.status
+        );
+    };
+    let save_files = |prefix: &str| {
+        for command in ["statement", "blocks"] {
+            assert_output(
+                &format!("{command} --output {prefix}-{command}.jsonl"),
+                0,
+                "",
+            );
+            assert_output(&format!("verify {prefix}-{command}.jsonl"), 0, "verified");
+        }
+    };
+    let stop_validators = |validators: Vec<BackgroundProcess>| {
+        for validator in validators {
+            assert!(validator.stop_with(Signal::SIGTERM));
+        }
+    };
+    let rows = "id,creditor_member,amount,currency,date\nA,1,5,EUR,2026-01-16\n";
+    fs::write(bank.join("rows.csv"), rows).unwrap();
+    let validators = network.start_validators();
+    network.wait_for_slots(0, 20);
+    save_files("first");
+    stop_validators(validators);
+
+    for index in 0..VALIDATOR_COUNT {
+        let operator = network.get_directory(index);
+        fs::remove_dir_all(operator.join("data")).unwrap();
+        run_successfully(&operator, "init --config validator.toml");
+    }
+    let mut validators = network.start_validators();
+    network.wait_for_slots(0, 20);
+    save_files("second");
+    assert_output("verify first-statement.jsonl --unpaid rows.csv", 1, "VOID");
+    assert_output("verify first-statement.jsonl", 1, "VOID");
+    assert_output("verify first-blocks.jsonl", 1, "VOID");
+    let unpaid = "verify second-statement.jsonl --unpaid rows.csv";
+    assert_output(unpaid, 0, ",not_paid,");
+
+    stop_validators(validators.split_off(2));
+    assert_output("verify", 3, "unreachable");
+    assert_output(&format!("{unpaid} --timeout 1"), 3, "no verifiable answer");
+    stop_validators(validators);
+    assert_output(&format!("{unpaid} --timeout 1"), 3, "--genesis");
+    assert_output("verify second-blocks.jsonl --timeout 1", 3, "--genesis");
+    assert_output("verify second-statement.jsonl rows.csv", 1, "rows.csv");
+}

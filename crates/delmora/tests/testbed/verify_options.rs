@@ -82,7 +82,11 @@ fn an_outage_has_another_exit_status_than_an_invalid_file() {
     fs::write(directory.join("bank.toml"), config).unwrap();
     let rows = "id,creditor_member,amount,currency\nA,1,5,EUR\n";
     fs::write(directory.join("rows.csv"), rows).unwrap();
+    fs::write(directory.join("invalid.csv"), rows.replace('5', "abc")).unwrap();
+    fs::write(directory.join("new-member.csv"), rows.replace('1', "999")).unwrap();
     for (arguments, expected) in [
+        ("reconcile --compare invalid.csv --member 0", 1),
+        ("reconcile --compare new-member.csv --member 0", 3),
         ("verify --receipts rows.csv", 1),
         ("verify --receipts receipts.jsonl", 3),
         ("verify", 3),
