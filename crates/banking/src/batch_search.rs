@@ -1,6 +1,6 @@
 //! Finds what the ledger paid for a batch under other ids than the file's, with no local record.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -97,37 +97,60 @@ pub(crate) async fn recheck_version_1_batch(
     record.check_version_1_rows(&paid_rows, &unpaid_rows)
 }
 
-/// Fails if release 0.1 paid one of `rows` without a batch id, since the row's horizon.
-pub(crate) async fn check_unnamed_batch(client: &Client, rows: &[Row]) -> Result<()> {
-    if client.get_genesis().get_protocol_version() > 1 {
-        return Ok(());
-    }
-    let mut unnamed_ids = HashSet::new();
-    let build_key = |row: &Row| {
-        let mut body = row.unsigned.as_ref().to_body();
-        let id = iter_content_ids(&body, "").find(|id| unnamed_ids.insert(*id));
-        body.id = id.expect("the ids have no end");
-        LookupKey::from(&body)
-    };
-    let keys: Vec<_> = rows.iter().map(build_key).collect();
-    let (configuration, mut first_paid) = (client.get_configuration(), None);
-    let visit_lookup = |index: usize, lookup| {
-        let deadline_ms = rows[index].unsigned.as_ref().get_expires_at_ms();
-        if let Lookup::Finalized { finality, .. } | Lookup::OtherUse { finality, .. } = lookup
-            && finality.receipt.header.timestamp_ms
-                >= compute_horizon_ms(deadline_ms, configuration.get_parameters())
-        {
-            first_paid.get_or_insert((rows[index].line, finality.slot));
-        }
-        anyhow::Ok(())
-    };
-    (client.visit_lookups(&keys, visit_lookup).await).with_context(OutcomeOpen::before_sending)?;
-    if let Some((line, slot)) = first_paid {
+/// Fails if [`find_unnamed_payments`] finds one of `rows`.
+pub(crate) async fn check_unnamed_batch(
+    client: &Client,
+    rows: &[Row],
+    previous_date_ms: Option<u64>,
+) -> Result<()> {
+    let slots = (find_unnamed_payments(client, rows, previous_date_ms).await)
+        .with_context(OutcomeOpen::before_sending)?;
+    if let Some((index, slot)) = slots.first_key_value() {
         bail!(InvalidInput(format!(
-            "line {line} equals a row that slot {slot} paid without a --batch-id. Nothing was sent; look that file up with --batch-id '', or pass --reuse-ids if this is a new payment"
+            "line {} equals a row that slot {slot} paid without a --batch-id. Nothing was sent; look that file up with --batch-id '', or pass --reuse-ids if this is a new payment",
+            rows[*index].line
         )));
     }
     Ok(())
+}
+
+/// Returns, by index, the slot of each of `rows` that release 0.1 paid without a batch id since the
+/// horizon of the row's first date.
+pub(crate) async fn find_unnamed_payments(
+    client: &Client,
+    rows: &[Row],
+    previous_date_ms: Option<u64>,
+) -> Result<BTreeMap<usize, Slot>> {
+    let mut slots = BTreeMap::new();
+    if client.get_genesis().get_protocol_version() > 1 {
+        return Ok(slots);
+    }
+    let configuration = client.get_configuration();
+    let parameters = configuration.get_parameters();
+    let (mut unnamed_ids, mut keys, mut queries) = (HashSet::new(), Vec::new(), Vec::new());
+    for (index, row) in rows.iter().enumerate() {
+        let mut body = row.unsigned.as_ref().to_body();
+        let id = iter_content_ids(&body, "").find(|id| unnamed_ids.insert(*id));
+        body.id = id.expect("the ids have no end");
+        let previous_ms = previous_date_ms
+            .map(|date_ms| compute_expiry_ms(date_ms, row.stated_expiry_ms, parameters));
+        for deadline_ms in previous_ms.into_iter().chain([body.expires_at_ms]) {
+            body.expires_at_ms = deadline_ms;
+            keys.push(LookupKey::from(&body));
+            queries.push((index, deadline_ms));
+        }
+    }
+    let visit_lookup = |key_index: usize, lookup| {
+        let (index, deadline_ms) = queries[key_index];
+        if let Lookup::Finalized { finality, .. } | Lookup::OtherUse { finality, .. } = lookup
+            && finality.receipt.header.timestamp_ms >= compute_horizon_ms(deadline_ms, parameters)
+        {
+            slots.insert(index, finality.slot);
+        }
+        anyhow::Ok(())
+    };
+    client.visit_lookups(&keys, visit_lookup).await?;
+    Ok(slots)
 }
 
 /// Describes the first transfer of `debtor` in `range` that `is_match` accepts.

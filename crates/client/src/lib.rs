@@ -63,8 +63,10 @@ mod submitter;
 mod tip;
 mod tls;
 mod unused_ids;
+mod use_search;
 mod uuid_search;
 mod verdict;
+mod window_check;
 
 pub use chain::{ChainEvidence, ChainVerifier};
 pub use client::{Client, Statistics};
