@@ -42,6 +42,7 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB296](kb296-abandoned-proof-without-a-chain.md) | Clients and laggards accept an abandoned proof | Open | None recorded | Refusing a proof that `f + 1` peers lack was built, and undone since it could block a real one |
 | [KB298](kb298-abandoned-set-bans-its-peers.md) | A validator of an abandoned set bans its peers | Open | None recorded | Four options were rejected without code |
 | [KB299](kb299-waits-for-a-current-slot.md) | Waits for a current slot | Partly fixed | One more lookup for each row under protocol version 1 | Paid files report at once. The other two waits have an argument, and no attempt |
+| [KB371](kb371-isolated-origin-drops-a-transfer.md) | An isolated origin drops a pending transfer | Open | None recorded | None: the WAL would need the time of each admission |
 
 ## Closed
 
@@ -236,7 +237,7 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB351](kb351-search-with-a-stale-window.md) | Libraries searched with a stale window | Fixed | Under protocol version 1, a wait for a current slot every 10 s |
 | [KB360](kb360-cut-last-value.md) | A cut last id was paid twice | Fixed; see KB11 | A complete file of that shape needs a final newline |
 | [KB361](kb361-ordinary-text-refused-as-misdecoded.md) | Ordinary references were refused as misdecoded | Fixed; see KB290 | A few isolated misdecoded characters pass |
-| [KB370](kb370-origin-down-during-the-switch.md) | An origin that missed the switch paid a row twice | Fixed; see KB291 | 8 bytes for each pending transfer; a late origin can drop a pending transfer of version 1 |
+| [KB370](kb370-origin-down-during-the-switch.md) | An origin that missed the switch paid a row twice | Fixed; see KB291, KB371 | 8 bytes for each pending transfer; a late origin can drop a pending transfer of version 1 |
 | [KB380](kb380-revoked-key-is-restored.md) | A change gave a member a revoked key | Fixed † | A key change cannot be undone |
 | [KB390](kb390-statement-of-another-chain.md) | A second chain's statement proved `not_paid` | Fixed | `verify --config` needs a validator for statements and exports |
 | [KB400](kb400-eviction-within-the-local-budget.md) | Segments within the local budget were evicted | Fixed | One more local read for each adoption |

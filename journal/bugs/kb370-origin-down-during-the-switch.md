@@ -15,6 +15,6 @@
 
 **Tests.** `version_switch.rs` in the simulator (replay, state sync, backup, second restart, pause), and `a_distant_expiry_is_not_pending_after_a_state_sync_over_the_switch_to_version_2`.
 
-**Cost.** 8 bytes for each pending transfer. A validator that is still cut off under version 1 half a window after the switch, admits a transfer, and restarts before logging it under version 2, may drop it. So may one that passes the switch by state sync, if halts had delayed the chain by half a window. Neither was run. The bank's resubmission pays it, and the promise "Accepted transfers" now states the exception.
+**Cost.** 8 bytes for each pending transfer. A validator that is still cut off under version 1 half a window after the switch, admits a transfer, and restarts before logging it under version 2, may drop it. So may one that passes the switch by state sync, if halts had delayed the chain by half a window. The first is [KB371](kb371-isolated-origin-drops-a-transfer.md); the second was not run. The bank's resubmission pays it, and the promise "Accepted transfers" now states the exception.
 
 **Remains ([KB291](kb291-resubmitted-version-1-body.md)).** Releases 0.2.0 to 0.3.1 keep such a body and log it again after the switch. If their validator is upgraded less than 1.5 windows before the expiry, the record looks like one of version 2.

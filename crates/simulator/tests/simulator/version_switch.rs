@@ -124,3 +124,38 @@ fn a_distant_expiry_is_dropped_after_a_second_restart() -> Verdict {
 fn a_distant_expiry_is_dropped_after_a_pause() -> Verdict {
     check_recovery(Recovery::Resume)
 }
+
+/// An open bug: `journal/bugs/kb371-isolated-origin-drops-a-transfer.md`.
+#[test]
+#[should_panic = "the restart dropped an accepted transfer"]
+fn a_restart_keeps_what_an_isolated_origin_accepted_long_after_the_switch() {
+    let run_scenario = || -> Verdict {
+        let mut scenario = Scenario::new(1, 4);
+        (
+            scenario.parameters.window,
+            scenario.parameters.deduplication_window_ms,
+        ) = (8, None);
+        let mut simulation = start_network(scenario.with_changes(0), 2_000)?;
+        simulation.set_load_running(false);
+        let partition = Fault::Partition(ORIGIN.into(), LinkEffect::Disconnect);
+        simulation.start_fault(partition)?;
+        simulation.plan_change(0, PlannedChange::RaiseProtocolVersion);
+        simulation.require_planned_changes()?;
+        simulation.run_for(40_000)?;
+        simulation.run_with_fault(Fault::Crash((0..4).into(), Crash::Kill), OUTAGE_MS)?;
+        simulation.run_for(10_000)?;
+        let transfers =
+            [1, 7].map(|eighths| submit_transfer(&mut simulation, WINDOW_MS * eighths / 8));
+        simulation.run_for(1_000)?;
+        simulation.run_with_fault(Fault::Crash(ORIGIN.into(), Crash::Kill), 1_000)?;
+        simulation.end_all_faults()?;
+        simulation.run_for(60_000)?;
+        assert!(is_applied(&simulation, &transfers[0]));
+        assert!(
+            is_applied(&simulation, &transfers[1]),
+            "the restart dropped an accepted transfer"
+        );
+        Ok(())
+    };
+    run_scenario().unwrap();
+}
