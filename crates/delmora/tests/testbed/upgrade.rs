@@ -474,16 +474,23 @@ fn an_edited_batch_of_version_1_is_refused_without_a_record() {
     let submit_recorded = submit.replace("salaries", "recorded");
     assert_prints(path, &submit_recorded, "finalized: 2");
     network.switch_to_version_2();
-    for paid_rows in ["", "1,20,EUR\n", "1,20,EUR\n"] {
+    let assert_refusal = |arguments: &str, exit_status| {
+        let output = build_command(path, arguments).output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(exit_status), "{stderr}");
+        assert!(stderr.contains("an edited row"), "{stderr}");
+    };
+    // Until the record has the replaced row, the file may be an original whose other row is pending.
+    for (paid_rows, exit_status) in [("", 3), ("1,20,EUR\n", 3), ("1,20,EUR\n", 1)] {
         write_batch("1,21,EUR\n");
-        assert_fails_with(path, &submit, "an edited row");
+        assert_refusal(&submit, exit_status);
         write_batch(paid_rows);
         assert_prints(path, &submit, "already_finalized");
     }
     assert_prints(path, &submit_recorded, "already_finalized: 2");
     write_batch("1,20,EUR\n1,30,EUR\n");
-    assert_fails_with(path, &submit, "an edited row");
-    assert_fails_with(path, &submit_recorded, "an edited row");
+    assert_refusal(&submit, 3);
+    assert_refusal(&submit_recorded, 3);
 }
 
 #[test]
