@@ -226,6 +226,7 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB302](kb302-renewal-pays-an-unnamed-batch.md) | A renewal paid a file of release 0.1.0 again | Fixed | One more lookup for each row, on a network that began with version 1 |
 | [KB303](kb303-expired-after-a-paid-renewal.md) | `submit` reported `expired` after a paid renewal | Fixed | Eight slots and one search after an expiry |
 | [KB304](kb304-partly-paid-batch-exits-with-1.md) | A partly paid batch gave exit status 1 | Fixed | Its edit gives 3 too |
+| [KB305](kb305-unanswered-search-for-an-unnamed-batch.md) | A file of release 0.1.0 was paid again while its lookup was `indeterminate` | Fixed | A second search for each row, on a network that began with version 1 |
 | [KB320](kb320-change-in-force-before-its-proposal.md) | A change was in force before its proposal | Fixed | None recorded |
 | [KB321](kb321-false-participants.md) | One validator stated false joining indexes | Fixed | None recorded |
 | [KB322](kb322-receive-buffers-before-authentication.md) | Unauthenticated sockets pinned kernel memory | Fixed | None recorded |

@@ -6,6 +6,8 @@
 
 **Fix.** A renewal makes the check under both dates, each with its own horizon. `status` uses the same search, and reports an `expired` or `unknown` row that it finds as `indeterminate`: equal content does not prove that it is the same payment.
 Deleting the horizon was rejected, because a recurring file would need `--reuse-ids` forever, which disables other checks.
+`--reuse-ids` skips the check in a renewal too. It states that the row is a separate payment, which can have the same first date as the unnamed one, so a check from that date on would refuse its renewal forever.
+The option's limit to uses before the first date concerns the row's own id, which is still searched.
 
 **Tests.** `a_renewal_finds_a_payment_without_a_batch_id_since_the_horizon_of_its_previous_date` and `a_lookup_names_the_payment_of_an_equal_row_without_a_batch_id`.
 

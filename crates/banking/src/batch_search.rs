@@ -3,8 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use delmora_client::{Client, Lookup, LookupKey, PROBE_RETRY_SLOTS, compute_horizon_ms};
+use anyhow::{Context, Result, anyhow, bail};
+use delmora_client::{
+    Client, Lookup, LookupKey, PROBE_RETRY_SLOTS, Payment, PaymentResult, PaymentStatus,
+    compute_horizon_ms,
+};
+use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{MemberId, Slot, TransferBody};
 
 use crate::batch_record::{BatchRecord, EDIT_REMEDY};
@@ -97,60 +101,84 @@ pub(crate) async fn recheck_version_1_batch(
     record.check_version_1_rows(&paid_rows, &unpaid_rows)
 }
 
-/// Fails if [`find_unnamed_payments`] finds one of `rows`.
+/// Fails if [`find_unnamed_payments`] returns one of `rows`.
 pub(crate) async fn check_unnamed_batch(
     client: &Client,
     rows: &[Row],
     previous_date_ms: Option<u64>,
 ) -> Result<()> {
-    let slots = (find_unnamed_payments(client, rows, previous_date_ms).await)
+    let found = (find_unnamed_payments(client, rows, previous_date_ms).await)
         .with_context(OutcomeOpen::before_sending)?;
-    if let Some((index, slot)) = slots.first_key_value() {
+    if let Some((index, slot)) = found.slots.first_key_value() {
         bail!(InvalidInput(format!(
             "line {} equals a row that slot {slot} paid without a --batch-id. Nothing was sent; look that file up with --batch-id '', or pass --reuse-ids if this is a new payment",
             rows[*index].line
         )));
     }
-    Ok(())
+    match found.open_reasons.first_key_value() {
+        Some((index, reason)) => Err(anyhow!("line {}: {reason}", rows[*index].line))
+            .with_context(OutcomeOpen::before_sending),
+        None => Ok(()),
+    }
 }
 
-/// Returns, by index, the slot of each of `rows` that release 0.1 paid without a batch id since the
-/// horizon of the row's first date.
+/// The result of [`find_unnamed_payments`], by row index.
+#[derive(Default)]
+pub(crate) struct UnnamedPayments {
+    pub slots: BTreeMap<usize, Slot>,
+    /// Why the search for a row is incomplete.
+    pub open_reasons: BTreeMap<usize, String>,
+}
+
+/// Searches for the `rows` that release 0.1 paid without a batch id since the horizon of their first date.
 pub(crate) async fn find_unnamed_payments(
     client: &Client,
     rows: &[Row],
     previous_date_ms: Option<u64>,
-) -> Result<BTreeMap<usize, Slot>> {
-    let mut slots = BTreeMap::new();
+) -> Result<UnnamedPayments> {
+    let mut found = UnnamedPayments::default();
     if client.get_genesis().get_protocol_version() > 1 {
-        return Ok(slots);
+        return Ok(found);
     }
     let configuration = client.get_configuration();
     let parameters = configuration.get_parameters();
-    let (mut unnamed_ids, mut keys, mut queries) = (HashSet::new(), Vec::new(), Vec::new());
-    for (index, row) in rows.iter().enumerate() {
+    let (mut unnamed_ids, mut payments) = (HashSet::new(), Vec::new());
+    for row in rows {
         let mut body = row.unsigned.as_ref().to_body();
         let id = iter_content_ids(&body, "").find(|id| unnamed_ids.insert(*id));
         body.id = id.expect("the ids have no end");
-        let previous_ms = previous_date_ms
-            .map(|date_ms| compute_expiry_ms(date_ms, row.stated_expiry_ms, parameters));
-        for deadline_ms in previous_ms.into_iter().chain([body.expires_at_ms]) {
-            body.expires_at_ms = deadline_ms;
-            keys.push(LookupKey::from(&body));
-            queries.push((index, deadline_ms));
-        }
+        payments.push(Payment {
+            previous_expiry_ms: previous_date_ms
+                .map(|date_ms| compute_expiry_ms(date_ms, row.stated_expiry_ms, parameters)),
+            ..LookupKey::from(&body).into()
+        });
     }
-    let visit_lookup = |key_index: usize, lookup| {
-        let (index, deadline_ms) = queries[key_index];
-        if let Lookup::Finalized { finality, .. } | Lookup::OtherUse { finality, .. } = lookup
-            && finality.receipt.header.timestamp_ms >= compute_horizon_ms(deadline_ms, parameters)
+    // A row with a later deadline is not sent, and the window before its validity has not ended.
+    let max_deadline_ms = get_unix_time_ms() + parameters.get_deduplication_window_ms();
+    let visit_result = |index: usize, result: PaymentResult| {
+        let deadline_ms = rows[index].unsigned.as_ref().get_expires_at_ms();
+        let first_deadline_ms = payments[index].previous_expiry_ms.unwrap_or(deadline_ms);
+        let horizon_ms = compute_horizon_ms(first_deadline_ms.min(deadline_ms), parameters);
+        // An id that protocol version 1 paid has no further use.
+        let is_incomplete = result.status == PaymentStatus::Indeterminate
+            && result.applied.as_ref().is_none_or(|(_, finality)| {
+                result.has_unanswered_window && finality.receipt.get_commitment().is_some()
+            });
+        if let Some((_, finality)) = result.applied
+            && finality.receipt.header.timestamp_ms >= horizon_ms
         {
-            slots.insert(index, finality.slot);
+            found.slots.insert(index, finality.slot);
+        } else if is_incomplete && deadline_ms <= max_deadline_ms {
+            let reason = format!(
+                "the search for an equal row that was paid without a --batch-id is incomplete: {}",
+                result.reason
+            );
+            found.open_reasons.insert(index, reason);
         }
         anyhow::Ok(())
     };
-    client.visit_lookups(&keys, visit_lookup).await?;
-    Ok(slots)
+    (client.visit_payments(&payments, |_, _| true, visit_result)).await?;
+    Ok(found)
 }
 
 /// Describes the first transfer of `debtor` in `range` that `is_match` accepts.

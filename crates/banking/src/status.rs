@@ -58,12 +58,14 @@ pub async fn look_up_rows(
     let get_row = |index| rows.get(index);
     visit_results(network, &client, payments, get_row, write_result).await?;
     if !unpaid_results.is_empty() {
-        let slots = find_unnamed_payments(&client, rows, None).await?;
+        let found = find_unnamed_payments(&client, rows, None).await?;
         for (index, mut result) in unpaid_results {
-            if let Some(slot) = slots.get(&index) {
+            if let Some(slot) = found.slots.get(&index) {
                 let reason = format!(
                     "it equals a row that slot {slot} paid without a --batch-id; if the row is that payment, it is paid: look the file up with --batch-id ''. Only if it is a separate payment, submit it with --reuse-ids"
                 );
+                result = RowResult::new(RowStatus::Indeterminate, reason);
+            } else if let Some(reason) = found.open_reasons.get(&index) {
                 result = RowResult::new(RowStatus::Indeterminate, reason);
             }
             writer.write_row(&rows[index], result)?;

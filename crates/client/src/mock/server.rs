@@ -68,6 +68,8 @@ pub enum Behavior {
     FirstUses,
     /// Proves that a transfer expired, and omits the uses of its id after the deadline.
     HiddenLaterUses,
+    /// Answers `indeterminate` for each id that took effect, and follows the API for the others.
+    UnreadableUses,
     /// Reports every transfer as expired, with the signatures of f validators.
     ShortAbsences,
     /// Marks every transfer in the block stream with another outcome.
@@ -393,6 +395,9 @@ impl Validator {
             }
             Behavior::SkippedReceipts => self.chain.find_result(claim.key, false),
             Behavior::FirstUses => self.chain.find_result(claim.key, true),
+            Behavior::UnreadableUses if self.chain.find_result(claim.key, true).is_some() => Some(
+                TransferResult::new(claim.key, TransferStatus::Indeterminate),
+            ),
             Behavior::HiddenLaterUses if claim.expires_at_ms == AbsenceClaim::UNKNOWN_EXPIRY => {
                 None
             }

@@ -169,3 +169,42 @@ async fn a_submission_that_outlasts_its_deadline_finds_the_renewal_of_another_ma
         check_case(&[(100, 17), (950, 1)], PaidAfterDate),
     );
 }
+
+#[tokio::test]
+async fn an_expired_row_is_open_if_the_search_after_its_submission_fails() {
+    let mut fixture = Fixture::start_empty(4, 18).await;
+    fixture.network.client_config.submit_timeout = Duration::from_secs(600);
+    let set_behaviors =
+        |behavior| (0..4).for_each(|index| fixture.mock.set_behavior(index, behavior));
+    let paid_text = format!("{HEADER}A,1,5,EUR\n");
+    fixture.pay_text(&paid_text, 18).await;
+    set_behaviors(Behavior::FixedStatus(TransferStatus::Pending));
+    fixture.mock.set_halted(true);
+    fixture.options.reuses_ids = true;
+    let corrupt_state_after_sending = async {
+        while fixture.count_sent_transfers() == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        // The search cannot read a date record that is a directory.
+        let network_id = fixture.mock.keys.genesis.get_network_id();
+        let dates_directory = (fixture.state_directory.path()).join(format!("dates/{network_id}"));
+        let entry = std::fs::read_dir(dates_directory).unwrap().next().unwrap();
+        let record_path = entry.unwrap().path();
+        std::fs::remove_file(&record_path).unwrap();
+        std::fs::create_dir(record_path).unwrap();
+        fixture.mock.set_halted(false);
+        fixture.mock.set_lag_ms(0).await;
+        set_behaviors(Behavior::Honest);
+        std::future::pending().await
+    };
+    let text = format!("{paid_text}B,1,7,EUR\n");
+    let summary = tokio::select! {
+        result = fixture.submit_text(&text, 18) => result.unwrap(),
+        summary = corrupt_state_after_sending => summary,
+    };
+    assert_counts(&summary, &[(AlreadyFinalized, 1), (Indeterminate, 1)], true);
+    assert!(
+        summary.details[0].contains("paid under a later date"),
+        "{summary}"
+    );
+}

@@ -179,3 +179,47 @@ async fn a_batch_that_version_1_paid_in_part_is_open_without_a_record() {
     assert!(error.is::<OutcomeOpen>(), "{error:#}");
     assert_eq!(fixture.count_sent_transfers(), 0);
 }
+
+#[tokio::test]
+async fn a_batch_is_open_while_its_payment_without_a_batch_id_is_unreadable() {
+    let text = format!("{BATCH_HEADER}1,5,EUR\n1,7,EUR");
+    for (age, is_renewal) in [(20, false), (80, true)] {
+        let mut fixture = start_with_unrecorded_payment("1,7,EUR", "", age).await;
+        (0..4).for_each(|index| fixture.mock.set_behavior(index, Behavior::UnreadableUses));
+        fixture.options.previous_date_ms = is_renewal.then(|| fixture.get_date_ms(age));
+        let result = fixture.submit_text(&text, 1).await;
+        assert_eq!(fixture.count_sent_transfers(), 0);
+        let error = result.unwrap_err();
+        assert!(error.is::<OutcomeOpen>(), "{error:#}");
+        assert!(format!("{error:#}").contains("line 3"), "{error:#}");
+
+        fixture.options.previous_date_ms = None;
+        let summary = fixture.look_up_text(&text, age).await;
+        assert_counts(&summary, &[(Indeterminate, 1), (Expired, 1)], true);
+    }
+}
+
+#[tokio::test]
+async fn a_new_batch_is_sent_at_any_chain_age_despite_one_indeterminate_validator() {
+    for age in [1, 5, 20, 80, 1200] {
+        let fixture = start_with_unrecorded_payment("1,7,EUR", "", age).await;
+        let behavior = Behavior::FixedStatus(TransferStatus::Indeterminate);
+        fixture.mock.set_behavior(1, behavior);
+        let mut rows = fixture.parse_rows(&format!("{BATCH_HEADER}1,5,EUR\n1,6,EUR"), 0);
+        // No validator can answer for the windows before a future date.
+        let future_date = TimeMs(fixture.now_ms + convert_age_to_ms(20));
+        let future_text = format!("date,{BATCH_HEADER}{future_date},1,6,EUR\n");
+        let options = InputOptions {
+            date_ms: None,
+            batch_id: fixture.options.batch_id.clone(),
+            ..get_default_options()
+        };
+        let file =
+            TransferFile::parse(future_text.as_bytes(), &fixture.mock.keys.genesis, &options);
+        rows[1] = file.unwrap().rows.remove(0);
+        let writer = fixture.create_writer();
+        let summary = submit_rows(&fixture.network, &rows, &fixture.options, writer).await;
+        assert_eq!(summary.unwrap().counts[&NotSent], 1);
+        assert!(fixture.count_sent_transfers() > 0);
+    }
+}

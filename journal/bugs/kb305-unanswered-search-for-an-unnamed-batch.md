@@ -1,0 +1,15 @@
+# KB305: a file of release 0.1.0 was paid again while its lookup was `indeterminate`
+
+**Found** by a model, as a lead from the code. It was reproduced on the mock only, with validators that answer `indeterminate` for the paid id.
+By the code, a current honest validator does not answer so for a slot of protocol version 1, whose index entries are permanent. The case needs a payment after the switch, or a faulty or lagging validator while the others fail.
+
+**Cause.** `find_unnamed_payments` made a plain lookup, and took every answer without a receipt for "unpaid".
+
+**Fix.** It uses `visit_payments`, the search of a row's own id, which clears an earlier window only by a proof or by `f + 1` validators. If that search is incomplete, `submit` sends nothing and exits with 3, and `status` reports `indeterminate`.
+Failing on every `indeterminate` lookup was rejected, because one faulty validator could then stop every batch.
+
+**Tests.** `a_batch_is_open_while_its_payment_without_a_batch_id_is_unreadable` and `a_new_batch_is_sent_at_any_chain_age_despite_one_indeterminate_validator`.
+
+**Cost.** On a network that began with protocol version 1, a batch with an unpaid row takes a second search for earlier uses instead of one lookup for each row. It was not measured.
+
+**Limit.** A first date before genesis plus 1/8 window has no earlier window. Until its deadline, the search is still a plain lookup.
