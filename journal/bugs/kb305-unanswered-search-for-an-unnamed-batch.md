@@ -1,7 +1,8 @@
 # KB305: a file of release 0.1.0 was paid again while its lookup was `indeterminate`
 
-**Found** by a model, as a lead from the code. It was reproduced on the mock only, with validators that answer `indeterminate` for the paid id.
-By the code, a current honest validator does not answer so for a slot of protocol version 1, whose index entries are permanent. The case needs a payment after the switch, or a faulty or lagging validator while the others fail.
+**Found** by a model, as a lead from the code. It was reproduced on the mock, with validators that answer `indeterminate` for the paid id.
+On four healthy validator processes, a row that was paid under its unnamed id after the switch was paid again under a batch id 1.5 windows later; it is now refused.
+By the code, a payment before the switch has a permanent index entry, so only a faulty or lagging validator hides it, while the others fail.
 
 **Cause.** `find_unnamed_payments` made a plain lookup, and took every answer without a receipt for "unpaid".
 
