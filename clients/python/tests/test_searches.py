@@ -84,3 +84,12 @@ def test_a_submission_searches_with_the_window_of_an_unknown_upgrade(version_1_n
     with network.create_client() as client:
         monkeypatch.setattr(client, "fetch_configuration", lambda: setattr(genesis, "configuration", upgraded))
         assert client.submit_transfers([transfer]) == [WINDOW_MS]
+
+
+def test_a_submission_under_protocol_version_1_needs_no_current_slot(version_1_network, monkeypatch):
+    network = version_1_network
+    fields = {"debtor_member": 0, "creditor_member": 0, "amount_minor": 1, "currency": "EUR"}
+    transfer = network.sign_transfer(Transfer(id=uuid4(), expires_at_ms=get_time_ms() + 600_000, **fields))
+    monkeypatch.setattr("delmora.current_set.get_time_ms", lambda: get_time_ms() + 300_000)
+    with network.create_client() as client:
+        assert client.submit_transfers([transfer])[0].status is Status.FINALIZED

@@ -1,7 +1,6 @@
 //! Withholds submitted transfers while the known configuration has protocol version 1. Its upgrade may
 //! have set a shorter window, and a search with the default one would omit the latest uses of an id.
 
-use std::future::pending;
 use std::time::Duration;
 
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -14,22 +13,16 @@ use crate::{Client, Error};
 /// Transfers that are submitted within this time after a confirmation share it.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Returns once the chain's window is known. `last_failure` receives the cause of each retry.
+/// Asks every listed validator for the proof of an upgrade, until at least one answers.
+/// `last_failure` receives the cause of each retry.
 async fn confirm_window(client: &Client, last_failure: &mut String) -> Result<(), Error> {
-    // The proof of an upgrade needs no current slot, so a clock that is ahead does not delay it.
-    let fetch_upgrade = async || {
-        client.pool.synchronize_configuration().await;
-        if client.get_configuration().get_protocol_version() == 1 {
-            pending().await
-        }
-    };
+    let update_configuration = |endpoint| client.pool.update_configuration(endpoint);
     loop {
-        tokio::select! {
-            () = fetch_upgrade() => return Ok(()),
-            result = client.wait_for_upgrade_proof() => match result {
-                Err(Error::Unavailable { last_failure: cause }) => *last_failure = cause,
-                result => return result.map(drop),
-            }
+        match client.pool.read_from_all(update_configuration).await {
+            Err(Error::Unavailable {
+                last_failure: cause,
+            }) => *last_failure = cause,
+            result => return result.map(drop),
         }
         sleep(POLL_INTERVAL).await;
     }
@@ -44,8 +37,7 @@ pub(crate) async fn run_window_checks(
     let mut confirmed_until = None;
     while let Some(entry) = receiver.recv().await {
         if confirmed_until < Some(entry.submitted_at) {
-            let mut last_failure =
-                "no validator proved an upgrade or a current slot of protocol version 1".into();
+            let mut last_failure = "a request for configuration proofs is unanswered".into();
             let remaining_time = submit_timeout.saturating_sub(entry.submitted_at.elapsed());
             let result = timeout(remaining_time, confirm_window(&client, &mut last_failure)).await;
             let timeout_error = Error::Timeout {

@@ -167,7 +167,8 @@ class Client:
         needs_window = self._genesis.assumed_window_ms or is_searched and time.monotonic() >= self._confirmed_until
         if needs_window and self._genesis.configuration.protocol_version == 1:
             self.fetch_configuration()
-            confirm_protocol_version(self._pool)
+            if self._genesis.assumed_window_ms:
+                confirm_protocol_version(self._pool)
             self._confirmed_until = time.monotonic() + CONFIRMATION_INTERVAL_S
         check_assumed_window(self._genesis)
 

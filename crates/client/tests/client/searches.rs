@@ -64,30 +64,47 @@ async fn hung_validators_hide_no_use_beyond_the_horizon() {
     }
 }
 
-#[tokio::test]
-async fn a_chosen_id_is_withheld_until_protocol_version_1_is_confirmed() {
+/// Returns a network of protocol version 1, and a transfer whose id the library did not generate.
+async fn start_version_1_network(lag_ms: u64) -> (MockNetwork, Transfer) {
     let parameters = Parameters {
         deduplication_window_ms: None,
-        ..Parameters::new(get_unix_time_ms())
+        ..Parameters::new(get_unix_time_ms() - lag_ms)
     };
-    let network = MockNetwork::start_with_parameters(4, parameters, 0).await;
+    let network = MockNetwork::start_with_parameters(4, parameters, lag_ms).await;
     let body = TransferBody {
         id: [1; 16],
         expires_at_ms: get_unix_time_ms() + 600_000,
         ..build_body()
     };
-    // To the client, this equals validators that lag behind an upgrade.
-    network.set_halted(true);
-    tokio::time::sleep(Duration::from_millis(100)).await;
+    let transfer = sign_body(&network, &body);
+    (network, transfer)
+}
+
+#[tokio::test]
+async fn a_chosen_id_is_withheld_until_every_validator_is_asked_for_an_upgrade() {
+    let (network, transfer) = start_version_1_network(0).await;
+    (0..4).for_each(|index| network.set_behavior(index, Behavior::Unavailable));
     let client = start_client_with(&network, |config| {
-        config.submit_timeout = Duration::from_secs(2);
         config.read_timeout = Duration::from_millis(100);
     });
-    let result = client.submit_transfer(sign_body(&network, &body)).await;
-    assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
-    assert!((0..4).all(|index| network.count_submissions(index).1 == 0));
-
-    let submission = start_client(&network).submit_transfer(sign_body(&network, &body));
-    network.set_halted(false);
+    let submission = client.submit_transfer(transfer.clone());
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    network.set_behavior(3, Behavior::Honest);
     expect_finality(submission.await);
+    assert!(network.count_configuration_requests(3) > 0);
+
+    (0..3).for_each(|index| network.set_behavior(index, Behavior::Honest));
+    expect_finality(start_client(&network).submit_transfer(transfer).await);
+    assert!((0..4).all(|index| network.count_configuration_requests(index) > 0));
+}
+
+#[tokio::test]
+async fn a_submission_under_protocol_version_1_needs_no_current_slot() {
+    // To the client, this lag equals a local clock that is ahead.
+    let (network, transfer) = start_version_1_network(300_000).await;
+    for is_halted in [false, true] {
+        network.set_halted(is_halted);
+        let client = start_client(&network);
+        expect_finality(client.submit_transfer(transfer.clone()).await);
+    }
 }
