@@ -18,3 +18,5 @@ Tests: `hung_validators_hide_no_use_of_a_uuid` and `hung_validators_hide_no_use_
 
 Cost: a search of over 0.5 s asks every listed validator for one status of each window.
 The refusal itself still waits for the timeouts of hung validators: up to 17.5 s in the command, 16.3 s in Rust and 23.5 s in Python in those runs, against at most 2.1 s without a fault.
+
+Limit, part of KB4: hedged requests shrink after each response that takes over 1 s, also if latency is the cause. With two of three listed validators hung and the third delayed by 1.1 s, a model tester's Python client paid the last of 100 UUIDv4 ids again in 4 of 4 calls. Rust has the same rule, but refused the id.
