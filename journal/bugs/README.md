@@ -232,10 +232,10 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB321](kb321-false-participants.md) | One validator stated false joining indexes | Fixed | None recorded |
 | [KB322](kb322-receive-buffers-before-authentication.md) | Unauthenticated sockets pinned kernel memory | Fixed | Two system calls for each link |
 | [KB330](kb330-unreadable-local-segment.md) | An unreadable local segment counted as stored | Fixed † | One failing read in each scrub step |
-| [KB331](kb331-corrected-clocks-keep-the-wrong-calibration.md) | Corrected clocks kept the wrong calibration | Fixed | After a start, a lower median needs no `2f + 1` samples |
+| [KB331](kb331-corrected-clocks-keep-the-wrong-calibration.md) | Corrected clocks kept the wrong calibration | Fixed † | After a start, a lower median needs no `2f + 1` samples |
 | [KB332](kb332-no-unverified-slots-before-the-pass.md) | No slot counted as unverified before the pass | Fixed | The metric is briefly above 0 after a restart |
-| [KB350](kb350-hung-validator-defeats-the-search.md) | A hung validator hid an earlier use | Fixed | A search of over 0.5 s asks every listed validator |
-| [KB351](kb351-search-with-a-stale-window.md) | Libraries searched with a stale window | Fixed | Under protocol version 1, a wait for a current slot every 10 s |
+| [KB350](kb350-hung-validator-defeats-the-search.md) | A hung validator hid an earlier use | Fixed; see KB4 | A search of over 0.5 s asks every listed validator |
+| [KB351](kb351-search-with-a-stale-window.md) | Libraries searched with a stale window | Fixed † | Under protocol version 1, a hung validator adds 2 to 3 s once in 10 s |
 | [KB360](kb360-cut-last-value.md) | A cut last id was paid twice | Fixed; see KB11 | A complete file of that shape needs a final newline |
 | [KB361](kb361-ordinary-text-refused-as-misdecoded.md) | Ordinary references were refused as misdecoded | Fixed; see KB290 | A few isolated misdecoded characters pass |
 | [KB370](kb370-origin-down-during-the-switch.md) | An origin that missed the switch paid a row twice | Fixed; see KB291, KB371 | 8 bytes for each pending transfer; a late origin can drop a pending transfer of version 1 |

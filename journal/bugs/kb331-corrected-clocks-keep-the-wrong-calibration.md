@@ -14,3 +14,6 @@
 | Follow the median until the rejoin ends | A process that restarts without a reboot does not wait, and would keep the wrong median. The test includes one |
 | Follow a higher median too | A validator that is catching up would give up a right calibration for a later time |
 | Always follow a lower median | Stale samples could move the clocks of a running chain |
+
+**A regression that stays.** A second model tester stepped one clock back during the boot wait, just as another was corrected and with one of four hosts down. In 3 of 3 runs the correct validators followed a median with a stale sample back by 124 s, which can end the boot wait early. They recovered within 20 s.
+That takes more than `f` faults, like the original bug, whose time an hour ahead cannot be taken back. No test shows it.
