@@ -240,5 +240,5 @@ These are the README's [known issues](../../README.md#known-issues), which give 
 | [KB361](kb361-ordinary-text-refused-as-misdecoded.md) | Ordinary references were refused as misdecoded | Fixed; see KB290 | A few isolated misdecoded characters pass |
 | [KB370](kb370-origin-down-during-the-switch.md) | An origin that missed the switch paid a row twice | Fixed; see KB291, KB371 | 8 bytes for each pending transfer; a late origin can drop a pending transfer of version 1 |
 | [KB380](kb380-revoked-key-is-restored.md) | A change gave a member a revoked key | Fixed † | A key change cannot be undone |
-| [KB390](kb390-statement-of-another-chain.md) | A second chain's statement proved `not_paid` | Fixed | `verify --config` needs a validator for statements and exports |
+| [KB390](kb390-statement-of-another-chain.md) | A second chain's statement proved `not_paid` | Fixed † | `verify --config` needs a validator for statements and exports |
 | [KB400](kb400-eviction-within-the-local-budget.md) | Segments within the local budget were evicted | Fixed | One more local read for each adoption |

@@ -14,3 +14,5 @@ Failing on every `indeterminate` lookup was rejected, because one faulty validat
 **Cost.** On a network that began with protocol version 1, a batch with an unpaid row takes a second search for earlier uses instead of one lookup for each row. It was not measured.
 
 **Limit.** A first date before genesis plus 1/8 window has no earlier window. Until its deadline, the search is still a plain lookup.
+
+**A regression, repaired.** A model tester's file had an expired, a due and a future row. The search repeated the future row's probes for 60 s, in which the due row could expire. Future rows now have a search of their own; `a_due_row_beside_an_expired_one_does_not_wait_for_the_windows_of_a_future_one` failed without that. `transfer status` of such a file still waits once for its timeout, as before this fix.

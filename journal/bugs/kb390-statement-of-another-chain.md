@@ -11,3 +11,5 @@
 **Test.** `verify_distinguishes_another_chain_from_an_outage`.
 
 **Cost.** `verify FILE --config` needs a validator, and exits with 3 without one. `--unpaid` then prints no rows. `--genesis` stays offline.
+
+**Further costs**, which a second model tester showed. `verify --config` exits with 3 while the proof of a statement's first slot is unavailable, as in an outage of the cold store; against validators of release 0.2.0, which serve no slot proofs; and for `--unpaid` in a total outage, even if a row is `paid`. `--genesis` needs no such proof.

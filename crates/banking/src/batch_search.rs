@@ -155,7 +155,7 @@ pub(crate) async fn find_unnamed_payments(
     }
     // A row with a later deadline is not sent, and the window before its validity has not ended.
     let max_deadline_ms = get_unix_time_ms() + parameters.get_deduplication_window_ms();
-    let visit_result = |index: usize, result: PaymentResult| {
+    let mut visit_result = |index: usize, result: PaymentResult| {
         let deadline_ms = rows[index].unsigned.as_ref().get_expires_at_ms();
         let first_deadline_ms = payments[index].previous_expiry_ms.unwrap_or(deadline_ms);
         let horizon_ms = compute_horizon_ms(first_deadline_ms.min(deadline_ms), parameters);
@@ -177,7 +177,16 @@ pub(crate) async fn find_unnamed_payments(
         }
         anyhow::Ok(())
     };
-    (client.visit_payments(&payments, |_, _| true, visit_result)).await?;
+    // Beside an expired row, the search would repeat the probes of those windows until its timeout.
+    let (due_indices, later_indices): (Vec<_>, Vec<_>) = (0..rows.len())
+        .partition(|index| rows[*index].unsigned.as_ref().get_expires_at_ms() <= max_deadline_ms);
+    for indices in [due_indices, later_indices] {
+        if !indices.is_empty() {
+            let group = Vec::from_iter(indices.iter().map(|index| payments[*index].clone()));
+            let visit = |position: usize, result| visit_result(indices[position], result);
+            client.visit_payments(&group, |_, _| true, visit).await?;
+        }
+    }
     Ok(found)
 }
 

@@ -223,3 +223,31 @@ async fn a_new_batch_is_sent_at_any_chain_age_despite_one_indeterminate_validato
         assert!(fixture.count_sent_transfers() > 0);
     }
 }
+
+#[tokio::test]
+async fn a_due_row_beside_an_expired_one_does_not_wait_for_the_windows_of_a_future_one() {
+    let mut fixture = start_with_unrecorded_payment("1,7,EUR", "", 80).await;
+    let read_timeout = std::time::Duration::from_secs(100);
+    fixture.network.client_config.read_timeout = read_timeout;
+    let offset_ms = convert_age_to_ms(20);
+    let [expired, due, future] = [
+        fixture.now_ms - offset_ms,
+        fixture.now_ms,
+        fixture.now_ms + offset_ms,
+    ]
+    .map(TimeMs);
+    let text = format!("date,{BATCH_HEADER}{expired},1,4,EUR\n{due},1,5,EUR\n{future},1,6,EUR\n");
+    let options = InputOptions {
+        date_ms: None,
+        batch_id: fixture.options.batch_id.clone(),
+        ..get_default_options()
+    };
+    let file = TransferFile::parse(text.as_bytes(), &fixture.mock.keys.genesis, &options).unwrap();
+    let writer = fixture.create_writer();
+    let submission = submit_rows(&fixture.network, &file.rows, &fixture.options, writer);
+    let result = tokio::time::timeout(read_timeout / 2, submission).await;
+    let summary = result.expect("the search waits for read_timeout").unwrap();
+    for status in [Expired, Finalized, NotSent] {
+        assert_eq!(summary.counts.get(&status), Some(&1), "{summary}");
+    }
+}
