@@ -231,3 +231,8 @@ A model that wrote none of the product's code committed the schedules as [one co
 - `full` hardly tests refusals: the checker got 6 and 1 `overloaded` answers, against 825 in the first `overload` run.
 - Before the fix of KB1, some overload runs had no violation either. Three runs therefore support that fix, and its simulator test shows it.
 - The testbed reported one P6 in the last run, which was [false](bugs/kb29-testbed-reports.md).
+
+## Release 0.4.0
+
+A simulator campaign on `0811fed` had no failure in 2,000 seeds from 71000000, or in 8 seeds from 72000000 with 100 validators.
+The schedule `full`, with 100 validator processes, had no violation in one run on that commit.

@@ -7,6 +7,7 @@ Model testers wrote 151 cases, each of which showed its bug on release 0.3.1 (9d
 | 3ed2339 | All 151, unchanged | 118 pass, 26 fail in their set-up, and 7 report their bug |
 | 6968744 | Those 33 | 28 pass with the adaptations below, 1 passes unchanged but depends on the machine's load, and 4 show a known issue of the README |
 | 16edfc4 | All 151, adapted | 146 pass, 4 show a known issue of the README, and 1 exceeds its time limit |
+| 0811fed, release 0.4.0 | All 151, adapted | 147 pass, KB83 among them, and the same 4 show their known issue |
 
 Each failed set-up follows from an upgrade step in the changelog. Results are of one run on 16edfc4 unless stated.
 That run took 17 minutes with eight cases at a time on 10 of 32 cores, beside other work. Three of its cases were repeated, because a missing log directory failed their cleanup.
