@@ -234,5 +234,5 @@ A model that wrote none of the product's code committed the schedules as [one co
 
 ## Release 0.4.0
 
-A simulator campaign on `0811fed` had no failure in 2,000 seeds from 71000000, or in 8 seeds from 72000000 with 100 validators.
+A simulator campaign on `0811fed` had no failure in 2,000 seeds from 71000000, or in 8 seeds from 72000000 with 100 or more validators.
 The schedule `full`, with 100 validator processes, had no violation in one run on that commit.
