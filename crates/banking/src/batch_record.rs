@@ -14,11 +14,11 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use delmora_types::{Hash, TransferKey};
 
+use crate::error::{InvalidInput, OutcomeOpen};
 use crate::input::{Row, normalize_text};
 use crate::network::Network;
-use crate::range::TimeMs;
-use crate::results::{InvalidInput, OutcomeOpen};
 use crate::submit::SubmitOptions;
+use crate::time::TimeMs;
 
 const ID_BYTES: usize = 16;
 const ENTRY_BYTES: usize = ID_BYTES + size_of::<u64>();

@@ -12,11 +12,13 @@ use delmora_types::clock::get_unix_time_ms;
 use delmora_types::{MemberId, Slot, TransferBody};
 
 use crate::batch_record::{BatchRecord, EDIT_REMEDY};
+use crate::error::{InvalidInput, OutcomeOpen};
 use crate::input::{Row, compute_expiry_ms, iter_content_ids};
-use crate::range::{Range, TimeMs};
-use crate::results::{InvalidInput, OutcomeOpen, describe_content};
+use crate::range::Range;
+use crate::results::describe_content;
 use crate::statement::{StatementReader, list_unsigned_transfers};
 use crate::submit::SubmitOptions;
+use crate::time::TimeMs;
 
 /// Returns a slot through which blocks have decided the rows that another machine sent before the call.
 async fn wait_for_pending_rows(client: &Client) -> Result<Slot> {

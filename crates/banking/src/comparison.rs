@@ -9,10 +9,11 @@ use delmora_client::Payment;
 use delmora_types::{MemberId, Parameters, Slot, TransferKey, TransferRef};
 use uuid::Uuid;
 
-use crate::input::{Column, Row, TransferFile, normalize_line_endings};
+use crate::input::{Column, Row, TransferFile};
 use crate::network::Network;
-use crate::output::escape_cell;
 use crate::renewal_record::RenewalRecord;
+use crate::text::escape_cell;
+use crate::text::normalize_line_endings;
 
 /// Yields each of `columns` that differs, with its value in the file and in the ledger.
 ///

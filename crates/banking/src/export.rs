@@ -17,8 +17,9 @@ use crate::anchors::AnchorSource;
 use crate::carried_proofs::LineEncoder;
 use crate::input::Column;
 use crate::network::Network;
-use crate::output::{OutputKind, escape_cell};
+use crate::output::OutputKind;
 use crate::range::{Range, RangeReader, TimeRange};
+use crate::text::escape_cell;
 
 /// Version 2 can hold blocks of either protocol version, and version 3 also `omitted_blocks`.
 /// An export states the lowest version that it needs.

@@ -15,7 +15,8 @@ mod spreadsheet;
 mod truncation;
 mod value_pattern;
 
-use std::borrow::Cow;
+use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -29,21 +30,10 @@ pub use self::identity::parse_id;
 pub(crate) use self::identity::{iter_content_ids, normalize_text};
 pub use self::options::InputOptions;
 pub use self::row::{Row, TransferFile};
-use crate::results::InvalidInput;
+use crate::error::InvalidInput;
+use crate::text::normalize_line_endings;
 
 const MAX_FILE_BYTES: u64 = 2 << 30;
-
-/// Rows are invalid, and one names a member that the configuration lacks. A later one may have it.
-#[derive(Debug)]
-pub struct UnknownMemberError(pub String);
-
-impl std::fmt::Display for UnknownMemberError {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str(&self.0)
-    }
-}
-
-impl std::error::Error for UnknownMemberError {}
 
 impl TransferFile {
     /// Reads `path`: JSON Lines if it starts with `{`, otherwise CSV.
@@ -52,18 +42,25 @@ impl TransferFile {
         configuration: &Configuration,
         options: &InputOptions,
     ) -> Result<Self> {
-        let read_file = || {
-            let byte_count = path.metadata()?.len();
-            ensure!(
-                byte_count <= MAX_FILE_BYTES,
-                InvalidInput(format!(
-                    "{byte_count} bytes exceed the limit of {MAX_FILE_BYTES}; split the file"
-                ))
-            );
-            Self::parse(&std::fs::read(path)?, configuration, options)
-                .map_err(InvalidInput::mark_error)
-        };
+        let read_file = || Self::read_from(File::open(path)?, configuration, options);
         read_file().with_context(|| path.display().to_string())
+    }
+
+    /// Like [`Self::read`]. It reads `reader` once, so that may be a pipe.
+    pub(crate) fn read_from(
+        reader: impl Read,
+        configuration: &Configuration,
+        options: &InputOptions,
+    ) -> Result<Self> {
+        let mut bytes = Vec::new();
+        let byte_count = reader.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
+        ensure!(
+            byte_count as u64 <= MAX_FILE_BYTES,
+            InvalidInput(format!(
+                "the file exceeds the limit of {MAX_FILE_BYTES} bytes; split it"
+            ))
+        );
+        Self::parse(&bytes, configuration, options).map_err(InvalidInput::mark_error)
     }
 
     /// Parses the contents of a file. See [`Self::read`].
@@ -138,14 +135,5 @@ impl TransferFile {
         })?;
         control::check_totals(&file.rows, options)?;
         Ok(file)
-    }
-}
-
-/// Converts to one line ending, so that line numbers and multi-line text do not depend on the platform.
-pub(crate) fn normalize_line_endings(text: Cow<'_, str>) -> Cow<'_, str> {
-    if text.contains('\r') {
-        text.replace("\r\n", "\n").replace('\r', "\n").into()
-    } else {
-        text
     }
 }

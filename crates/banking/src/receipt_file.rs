@@ -5,7 +5,7 @@ mod line;
 mod reader;
 
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -13,33 +13,21 @@ use delmora_types::Slot;
 
 pub(crate) use self::appender::ReceiptAppender;
 pub(crate) use self::line::{ABSENT_SIGNATURE, StoredLine, StoredReceipt};
-use self::reader::LINE_PREFIX;
-pub(crate) use self::reader::{iter_complete_lines, iter_lines};
+pub(crate) use self::reader::{LINE_PREFIX, iter_complete_lines, iter_lines};
 use crate::anchors::AnchorSource;
 use crate::input::Row;
 use crate::network::Network;
-use crate::output::read_prefix;
 
-/// Returns the transfers of `path` as rows, or `None` if it is not a receipts file.
-pub fn read_receipt_rows(path: &Path) -> Result<Option<Vec<Row>>> {
-    // Reading the prefix of a pipe would consume it.
-    if !path.is_file() || read_prefix(path, LINE_PREFIX.len())? != LINE_PREFIX {
-        return Ok(None);
-    }
+/// Returns the transfers of a receipts file as rows.
+pub fn read_receipt_rows(file: impl Read) -> Result<Vec<Row>> {
     let mut rows = Vec::new();
-    for item in iter_complete_lines(&File::open(path)?) {
+    for item in iter_complete_lines(file) {
         let (line, text) = item?;
         let parse_line = || StoredLine::parse_line(&text)?.into_receipts();
-        let receipts = parse_line().with_context(|| format!("{}: line {line}", path.display()))?;
-        rows.extend(receipts.into_iter().map(|(unsigned, _)| Row {
-            line,
-            reference: "".into(),
-            date_ms: None,
-            stated_expiry_ms: unsigned.as_ref().get_expires_at_ms(),
-            unsigned,
-        }));
+        let receipts = parse_line().with_context(|| format!("line {line}"))?;
+        rows.extend((receipts.into_iter()).map(|(unsigned, _)| Row::from_transfer(line, unsigned)));
     }
-    Ok(Some(rows))
+    Ok(rows)
 }
 
 /// Waits for the anchors of `slots` and appends them to the receipts file `path`, so that it

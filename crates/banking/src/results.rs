@@ -11,10 +11,12 @@ use indicatif::ProgressBar;
 use uuid::Uuid;
 
 use crate::amount::describe_amount;
+use crate::error::InvalidInput;
 use crate::input::Row;
 use crate::network::Network;
-use crate::output::{OutputFile, OutputKind, create_progress_bar, escape_cell};
+use crate::output::{OutputFile, OutputKind, create_progress_bar};
 use crate::receipt_file::ReceiptAppender;
+use crate::text::escape_cell;
 
 pub(crate) const MAX_LISTED_ROW_COUNT: usize = 20;
 const RESULTS_OUTPUT: OutputKind = OutputKind {
@@ -117,47 +119,6 @@ impl RowResult {
             reason: String::new(),
             proof: Some((transfer, finality.receipt)),
         }
-    }
-}
-
-/// The error of a command whose transfers may still take effect.
-#[derive(Debug)]
-pub struct OutcomeOpen(pub String);
-
-impl OutcomeOpen {
-    /// The exit status of such a command.
-    pub const EXIT_STATUS: u8 = 3;
-
-    /// The context of a failure before this run sent a row, which an earlier run may have sent.
-    pub fn before_sending() -> Self {
-        Self("nothing was sent by this run".into())
-    }
-}
-
-impl std::fmt::Display for OutcomeOpen {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(
-            formatter,
-            "{}; the outcome is open, so retry under the same ids and do not pay in another way",
-            self.0
-        )
-    }
-}
-
-/// The error of a command whose arguments or rows are invalid, so that repeating it changes nothing.
-#[derive(Debug)]
-pub struct InvalidInput(pub String);
-
-impl InvalidInput {
-    /// Marks `error`, which must come from a check that does no I/O.
-    pub fn mark_error(error: anyhow::Error) -> anyhow::Error {
-        error.context(Self("invalid input".into()))
-    }
-}
-
-impl std::fmt::Display for InvalidInput {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str(&self.0)
     }
 }
 

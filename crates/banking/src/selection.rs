@@ -12,13 +12,14 @@ use delmora_types::{Parameters, TransferKey, TransferRef, print_diagnostic};
 use crate::batch_record::BatchRecord;
 use crate::batch_search::{check_paid_batch, check_unnamed_batch, recheck_version_1_batch};
 use crate::date_record::DateRecord;
+use crate::error::OutcomeOpen;
 use crate::input::Row;
 use crate::network::Network;
-use crate::range::TimeMs;
 use crate::renewal_record::RenewalRecord;
-use crate::results::{OutcomeOpen, ResultWriter, RowResult, RowStatus};
+use crate::results::{ResultWriter, RowResult, RowStatus};
 use crate::status::{compute_date, convert_result, has_same_content};
 use crate::submit::SubmitOptions;
+use crate::time::TimeMs;
 
 /// Reports the rows that are not to be sent, and returns the others in file order.
 pub(crate) async fn select_payable_rows<'a>(

@@ -18,7 +18,8 @@ use crate::carried_proofs::LineEncoder;
 use crate::export::{Coverage, ExportFormat, write_csv_rows};
 use crate::network::Network;
 use crate::output::OutputKind;
-use crate::range::{Range, TimeMs, TimeRange, resolve_range, retry_while_following};
+use crate::range::{Range, TimeRange, resolve_range, retry_while_following};
+use crate::time::TimeMs;
 
 /// A statement in JSON Lines.
 pub const STATEMENT_OUTPUT: OutputKind = OutputKind {

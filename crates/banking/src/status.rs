@@ -1,18 +1,44 @@
 //! Looks up transfers without sending or signing anything, and words the status of a payment.
 
-use anyhow::Result;
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, Result};
 use delmora_client::{Client, LookupKey, Payment, PaymentResult, PaymentStatus};
 use delmora_types::clock::get_unix_time_ms;
-use delmora_types::{Parameters, Transfer, TransferRef};
+use delmora_types::{Configuration, Parameters, Transfer, TransferRef};
 
 use crate::batch_search::find_unnamed_payments;
 use crate::comparison::iter_differences;
 use crate::date_record::DateRecord;
-use crate::input::{Column, Row, compute_expiry_ms};
+use crate::error::InvalidInput;
+use crate::input::{Column, InputOptions, Row, TransferFile, check_totals, compute_expiry_ms};
 use crate::network::Network;
-use crate::range::TimeMs;
+use crate::receipt_file::{LINE_PREFIX, read_receipt_rows};
 use crate::renewal_record::RenewalRecord;
 use crate::results::{ResultWriter, RowResult, RowStatus, Summary, describe_content};
+use crate::time::TimeMs;
+
+/// Returns the rows of `path`, which is a transfer file or a receipts file, and may be a pipe.
+pub fn read_lookup_rows(
+    path: &Path,
+    configuration: &Configuration,
+    options: &InputOptions,
+) -> Result<Vec<Row>> {
+    let read_rows = || {
+        let (mut file, mut prefix) = (File::open(path)?, Vec::new());
+        (file.by_ref().take(LINE_PREFIX.len() as u64)).read_to_end(&mut prefix)?;
+        let reader = prefix.as_slice().chain(file);
+        if prefix != LINE_PREFIX {
+            return Ok(TransferFile::read_from(reader, configuration, options)?.rows);
+        }
+        let rows = read_receipt_rows(reader)?;
+        check_totals(&rows, options).map_err(InvalidInput::mark_error)?;
+        anyhow::Ok(rows)
+    };
+    read_rows().with_context(|| path.display().to_string())
+}
 
 /// Looks up one key, which has the date `date_ms` if that is given, and describes the finalized content.
 pub async fn look_up_key(

@@ -15,13 +15,14 @@ use futures_util::{StreamExt, stream};
 
 pub use self::options::SubmitOptions;
 use crate::amount::Totals;
+use crate::error::OutcomeOpen;
 use crate::input::{Column, Row};
 use crate::network::Network;
-use crate::range::TimeMs;
 use crate::renewal_record::RenewalRecord;
-use crate::results::{OutcomeOpen, ResultWriter, RowResult, RowStatus, Summary};
+use crate::results::{ResultWriter, RowResult, RowStatus, Summary};
 use crate::selection::{build_payment, select_payable_rows};
 use crate::status::{convert_result, visit_results};
+use crate::time::TimeMs;
 
 const CHUNK_ROW_COUNT: usize = 1000;
 /// About 1.5 s of full blocks, which keeps the chain busy without queueing the whole file.

@@ -17,7 +17,8 @@ use clap::Args;
 use delmora_banking::amount::DecimalSeparator;
 use delmora_banking::input::InputOptions;
 use delmora_banking::network::{LOCAL_STATE_DIRECTORY, Network, get_default_state_directory};
-use delmora_banking::range::{Range, TimeMs};
+use delmora_banking::range::Range;
+use delmora_banking::time::TimeMs;
 use delmora_client::ProofVerifier;
 use delmora_types::{Genesis, MemberId, Slot};
 

@@ -21,7 +21,7 @@ mod validator;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use delmora_banking::results::OutcomeOpen;
+use delmora_banking::error::OutcomeOpen;
 use delmora_types::console::get_output_error;
 use delmora_types::print_diagnostic;
 

@@ -8,17 +8,20 @@ use delmora_types::{Configuration, MemberId, Signature, TransferBody, TransferKe
 use encoding_rs::{Encoding, UTF_8};
 use uuid::Uuid;
 
+use super::column::Column;
 use super::date::{compute_expiry_ms, parse_date};
 use super::identity::{
     ContentIds, ID_COLUMN_HINT, check_leading_zeros, check_portability, is_integer, is_rewritable,
     is_scientific_notation, parse_id,
 };
 use super::misdecoding::describe_misdecoding;
+use super::options::InputOptions;
+use super::row::{Row, TransferFile};
 use super::spreadsheet::is_convertible;
-use super::{Column, InputOptions, Row, TransferFile, UnknownMemberError};
 use crate::amount::{DecimalSeparator, parse_amount};
-use crate::output::unescape_cell;
-use crate::range::TimeMs;
+use crate::error::UnknownMemberError;
+use crate::text::unescape_cell;
+use crate::time::TimeMs;
 
 const MAX_LISTED_ERROR_COUNT: usize = 20;
 pub(super) const DIGIT_GROUP_LENGTH: usize = 3;

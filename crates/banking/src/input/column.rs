@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use delmora_types::TransferRef;
 use uuid::Uuid;
 
-use super::InputOptions;
+use super::options::InputOptions;
 
 /// The last column of a statement in CSV.
 const NUMBER_COLUMN: &str = "statement_number";

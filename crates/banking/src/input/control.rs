@@ -3,7 +3,8 @@
 use anyhow::{Context, Result, anyhow, ensure};
 use delmora_types::currency::get_decimal_count;
 
-use super::{InputOptions, Row};
+use super::options::InputOptions;
+use super::row::Row;
 use crate::amount::{format_amount, parse_amount};
 
 /// Fails unless `rows` match `expected_row_count` and `control_sum`.

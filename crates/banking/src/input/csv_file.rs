@@ -6,8 +6,8 @@ use anyhow::{Result, anyhow, bail, ensure};
 use csv::{Reader, ReaderBuilder, StringRecord};
 use delmora_types::currency::{check_currency_code, get_decimal_count};
 
-use super::Column;
 use super::collector::{RowCollector, TEXT_COLUMNS};
+use super::column::Column;
 use super::identity::is_integer;
 use super::padded_quotes::unquote_padded_value;
 use super::truncation::TruncationDetector;

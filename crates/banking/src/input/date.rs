@@ -5,7 +5,7 @@
 use delmora_types::Parameters;
 use jiff::civil::Date;
 
-use crate::range::TimeMs;
+use crate::time::TimeMs;
 
 const COMPACT_FORMAT: &str = "%Y%m%d";
 /// The forms into which spreadsheets rewrite a date.

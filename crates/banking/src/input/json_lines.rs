@@ -4,8 +4,8 @@ use std::borrow::Cow;
 
 use serde::Deserializer;
 
-use super::Column;
 use super::collector::{RowCollector, TEXT_COLUMNS};
+use super::column::Column;
 use crate::amount::DecimalSeparator;
 use crate::json_fields::EntryVisitor;
 

@@ -5,8 +5,8 @@ use std::borrow::Cow;
 
 use uuid::Uuid;
 
-use super::Column;
 use super::collector::TEXT_COLUMNS;
+use super::column::Column;
 use super::identity::{ID_COLUMN_HINT, parse_id};
 
 /// Returns the value of a field that the reader took as unquoted. One that determines the id never changes.

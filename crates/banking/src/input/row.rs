@@ -6,7 +6,8 @@ use anyhow::Result;
 use delmora_client::LookupKey;
 use delmora_types::{MemberId, Parameters, Transfer, TransferKey};
 
-use super::{Column, compute_expiry_ms};
+use super::column::Column;
+use super::date::compute_expiry_ms;
 
 /// One validated row.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +25,17 @@ pub struct Row {
 }
 
 impl Row {
+    /// Returns the row of a transfer that line `line` of a receipts file holds.
+    pub(crate) fn from_transfer(line: u64, unsigned: Transfer) -> Self {
+        Self {
+            line,
+            reference: "".into(),
+            date_ms: None,
+            stated_expiry_ms: unsigned.as_ref().get_expires_at_ms(),
+            unsigned,
+        }
+    }
+
     /// Returns the row's debtor and id.
     pub fn get_key(&self) -> TransferKey {
         self.unsigned.as_ref().get_key()

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use delmora_types::currency::get_decimal_count;
 use uuid::Uuid;
 
-use super::Column;
 use super::collector::DIGIT_GROUP_LENGTH;
+use super::column::Column;
 use super::value_pattern::ValuePattern;
 use crate::amount::DecimalSeparator;
 

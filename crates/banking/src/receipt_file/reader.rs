@@ -1,6 +1,5 @@
 //! Reads lines of a bounded length.
 
-use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 
 use anyhow::{Result, ensure};
@@ -14,7 +13,7 @@ use crate::output::BUFFER_BYTES;
 
 /// Base64 adds a third. A lone receipt with the signatures of 1,024 validators has under 400 kB.
 const MAX_LINE_BYTES: usize = 2 * MAX_SHARED_BYTES + MAX_CARRIED_BYTES;
-pub(super) const LINE_PREFIX: &[u8] = b"{\"version\":";
+pub(crate) const LINE_PREFIX: &[u8] = b"{\"version\":";
 
 /// Yields the lines that are not blank, each with its number and its line ending.
 pub(crate) fn iter_lines(
@@ -40,7 +39,7 @@ pub(crate) fn iter_lines(
 
 /// Yields the lines of a receipts file, like [`iter_lines`]. A writer that appended to a torn line
 /// joined two, which are yielded separately with one number.
-pub(super) fn iter_receipt_lines(file: &File) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
+pub(super) fn iter_receipt_lines(file: impl Read) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
     iter_lines(file, MAX_LINE_BYTES).flat_map(|item| match item {
         Ok((number, line)) => {
             Vec::from_iter((split_joined_lines(line).into_iter()).map(|line| Ok((number, line))))
@@ -63,7 +62,7 @@ fn split_joined_lines(mut line: Vec<u8>) -> Vec<Vec<u8>> {
 }
 
 /// Like [`iter_receipt_lines`], without the torn ones.
-pub(crate) fn iter_complete_lines(file: &File) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
+pub(crate) fn iter_complete_lines(file: impl Read) -> impl Iterator<Item = Result<(u64, Vec<u8>)>> {
     iter_receipt_lines(file).filter(|item| match item {
         Ok((number, line)) if is_torn_line(line) => {
             print_diagnostic!(

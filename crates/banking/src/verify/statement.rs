@@ -19,9 +19,11 @@ use crate::carried_proofs::{add_carried_proofs, parse_line};
 use crate::export::Coverage;
 use crate::input::Row;
 use crate::network::Network;
-use crate::output::{escape_cell, read_prefix};
-use crate::range::{Range, TimeMs, TimeRange};
+use crate::output::read_prefix;
+use crate::range::{Range, TimeRange};
 use crate::statement::{BoundaryProofs, STATEMENT_OUTPUT, StatementLine, StatementReader};
+use crate::text::escape_cell;
+use crate::time::TimeMs;
 
 /// What a statement proves about one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -7,8 +7,9 @@ use std::collections::HashMap;
 use std::mem::replace;
 use std::time::Duration;
 
+use delmora_banking::error::OutcomeOpen;
 use delmora_banking::input::Row;
-use delmora_banking::results::{OutcomeOpen, ResultPaths, ResultWriter, Summary};
+use delmora_banking::results::{ResultPaths, ResultWriter, Summary};
 use delmora_banking::status::{look_up_key, look_up_rows};
 use delmora_banking::submit::{SubmitOptions, submit_rows};
 use delmora_client::mock::Behavior;

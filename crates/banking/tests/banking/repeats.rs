@@ -7,12 +7,13 @@ mod version_1;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use delmora_banking::error::OutcomeOpen;
 use delmora_banking::input::Row;
-use delmora_banking::range::TimeMs;
 use delmora_banking::results::RowStatus::{self, *};
-use delmora_banking::results::{OutcomeOpen, ResultPaths, ResultWriter, Summary};
+use delmora_banking::results::{ResultPaths, ResultWriter, Summary};
 use delmora_banking::status::{look_up_key, look_up_rows};
 use delmora_banking::submit::{SubmitOptions, submit_rows, write_rows};
+use delmora_banking::time::TimeMs;
 use delmora_client::mock::Behavior;
 use delmora_client::sign_transfers;
 use delmora_types::api::{MAX_KEYS_PER_LOOKUP, TransferStatus};

@@ -134,7 +134,12 @@ fn a_version_3_receipts_file_verifies_and_no_amount_can_change() {
     let report = verify_receipts(&create_verifier(&genesis), &path, None).unwrap();
     assert_eq!(report.transfer_count, 5);
     assert_eq!(report.totals.to_string(), "EUR 15.00");
-    assert_eq!(read_receipt_rows(&path).unwrap().unwrap().len(), 5);
+    assert_eq!(
+        read_receipt_rows(std::fs::File::open(&path).unwrap())
+            .unwrap()
+            .len(),
+        5
+    );
 
     let line: serde_json::Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
     let bytes = BASE64_STANDARD

@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 use delmora_banking::export::{ExportFormat, export_blocks};
 use delmora_banking::input::Column;
 use delmora_banking::output::OutputFile;
-use delmora_banking::range::{Range, TimeMs};
+use delmora_banking::range::Range;
 use delmora_banking::receipt_file::read_receipt_rows;
 use delmora_banking::reconcile::{Comparison, reconcile_member};
 use delmora_banking::statement::{CSV_STATEMENT_OUTPUT, export_statement};
+use delmora_banking::time::TimeMs;
 use delmora_banking::verify::{
     AuditOptions, StatementReport, audit_chains, confirm_outcomes_roots, is_empty_export,
     verify_receipts, verify_statement,
@@ -160,7 +161,9 @@ fn a_line_that_was_appended_to_a_torn_one_is_read() {
             (5, 5 + repeat_count)
         );
         assert_eq!(
-            read_receipt_rows(file.path()).unwrap().unwrap().len() as u64,
+            read_receipt_rows(std::fs::File::open(file.path()).unwrap())
+                .unwrap()
+                .len() as u64,
             10 + repeat_count
         );
     }
@@ -243,7 +246,12 @@ fn a_torn_last_line_hides_no_other_receipt() {
                 .transfer_count,
             5
         );
-        assert_eq!(read_receipt_rows(file.path()).unwrap().unwrap().len(), 5);
+        assert_eq!(
+            read_receipt_rows(std::fs::File::open(file.path()).unwrap())
+                .unwrap()
+                .len(),
+            5
+        );
     }
     verify_text(&format!("{}\n{text}", &text[..500]), &verifier).unwrap_err();
 }

@@ -1,8 +1,9 @@
 use std::future::pending;
 
 use delmora_banking::export::{ExportFormat, export_blocks};
-use delmora_banking::range::{Range, TimeMs};
+use delmora_banking::range::Range;
 use delmora_banking::reconcile::{Comparison, ComparisonCounts, reconcile_range};
+use delmora_banking::time::TimeMs;
 use delmora_banking::verify::{AuditOptions, ValidatorCheck, audit_chains, compare_validators};
 use delmora_client::mock::Behavior;
 use delmora_types::{

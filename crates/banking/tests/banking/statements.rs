@@ -4,9 +4,10 @@ use std::future::pending;
 
 use delmora_banking::export::ExportFormat;
 use delmora_banking::input::Row;
-use delmora_banking::range::{Range, TimeMs};
+use delmora_banking::range::Range;
 use delmora_banking::reconcile::{Comparison, ComparisonCounts, reconcile_member};
 use delmora_banking::statement::export_statement;
+use delmora_banking::time::TimeMs;
 use delmora_banking::verify::PaymentStatus::*;
 use delmora_banking::verify::{StatementReport, confirm_saved_slots, verify_statement};
 use delmora_client::mock::Behavior;

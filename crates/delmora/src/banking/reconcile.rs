@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Arg, Args};
-use delmora_banking::input::{InputOptions, TransferFile, UnknownMemberError};
+use delmora_banking::error::UnknownMemberError;
+use delmora_banking::input::{InputOptions, TransferFile};
 use delmora_banking::output::OutputFile;
 use delmora_banking::reconcile::{
     Comparison, ComparisonCounts, POSITIONS_OUTPUT, reconcile_member, reconcile_range,

@@ -6,16 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
-use delmora_banking::input::{
-    Column, InputOptions, Row, TransferFile, UnknownMemberError, check_totals, parse_id,
-};
+use delmora_banking::error::UnknownMemberError;
+use delmora_banking::error::{InvalidInput, OutcomeOpen};
+use delmora_banking::input::{Column, InputOptions, Row, TransferFile, parse_id};
 use delmora_banking::network::Network;
-use delmora_banking::range::TimeMs;
-use delmora_banking::receipt_file::{anchor_receipts, read_receipt_rows};
-use delmora_banking::results::{
-    InvalidInput, OutcomeOpen, ResultPaths, ResultWriter, RowStatus, Summary,
-};
+use delmora_banking::receipt_file::anchor_receipts;
+use delmora_banking::results::{ResultPaths, ResultWriter, RowStatus, Summary};
 use delmora_banking::submit::SubmitOptions;
+use delmora_banking::time::TimeMs;
 use delmora_banking::{status, submit};
 use delmora_client::{LookupKey, compute_horizon_ms};
 use delmora_types::{Configuration, TransferKey, print_diagnostic, print_line};
@@ -419,13 +417,8 @@ fn prepare_query(arguments: StatusArguments) -> Result<(Network, Query, ResultWr
         receipts: common.receipts,
     };
     if let Some(path) = path {
-        let read_rows = || match read_receipt_rows(&path)? {
-            Some(rows) => check_totals(&rows, &options)
-                .map(|()| rows)
-                .map_err(InvalidInput::mark_error),
-            None => Ok(TransferFile::read(&path, &network.get_configuration(), &options)?.rows),
-        };
-        let rows = read_rows().map_err(|error| mark_unknown_member(&network, error))?;
+        let rows = status::read_lookup_rows(&path, &network.get_configuration(), &options)
+            .map_err(|error| mark_unknown_member(&network, error))?;
         let writer = ResultWriter::create(&network, &result_paths, rows.len())?;
         print_horizon(&rows, &network.get_configuration());
         return Ok((network, Query::Rows(rows), writer));

@@ -3,8 +3,8 @@
 
 use std::collections::BTreeSet;
 
-use delmora_banking::range::TimeMs;
 use delmora_banking::results::RowStatus;
+use delmora_banking::time::TimeMs;
 
 use super::*;
 
