@@ -25,7 +25,7 @@ const CLOSURE_REASONS: [&str; 7] = [
     "handshake_failed",
 ];
 /// Label values of the statuses, by discriminant.
-const STATUS_LABELS: [&str; 8] = [
+const STATUS_LABELS: [&str; 11] = [
     "finalized",
     "conflict",
     "expired",
@@ -34,6 +34,9 @@ const STATUS_LABELS: [&str; 8] = [
     "overloaded",
     "unknown",
     "indeterminate",
+    "cancelled",
+    "over_quota",
+    "unmigrated",
 ];
 const LATENCY_BUCKETS_SECONDS: [f64; 14] = [
     0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.75, 0.9, 1.2, 1.5, 2.5, 5.0, 10.0, 30.0,
@@ -53,7 +56,7 @@ pub(crate) struct Metrics {
     closed_connections: Family<Label, Counter>,
     closure_log: Mutex<KeyedLogThrottle<&'static str>>,
     result_family: Family<Label, Counter>,
-    result_counters: [Counter; 8],
+    result_counters: [Counter; STATUS_LABELS.len()],
 }
 
 impl Metrics {

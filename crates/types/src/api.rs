@@ -10,6 +10,7 @@ mod statement;
 mod statement_verifier;
 mod status;
 mod stream;
+mod usage;
 mod verdict;
 
 pub use governance::{ChangeStatus, ConfigurationProofPage, KeyGeneration, RecordRequest};
@@ -23,6 +24,7 @@ pub use statement::{
 pub use statement_verifier::{StatementPart, StatementVerifier};
 pub use status::{BlockSummary, Health, PeerStatus, Problem, SlotAtTime, Status, ValidatorState};
 pub use stream::{BlockStreamItem, decode_frame, encode_frame};
+pub use usage::{IdentityUsage, MemberUsage};
 pub use verdict::{EvidenceVerifier, Verdict};
 
 /// The `Content-Type` of binary bodies. In `Accept`, it selects a binary response other than results.

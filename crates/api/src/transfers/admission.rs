@@ -105,6 +105,7 @@ impl Admission {
                 transfer: None,
                 repeat_receipt: None,
                 absence: None,
+                is_whole_id: false,
             }),
         }
     }

@@ -6,7 +6,7 @@ use uuid::Uuid;
 
 use crate::{AbsenceCertificate, MemberId, Receipt, Slot, Transfer, TransferKey};
 
-/// What a validator knows about a transfer. Only `finalized`, `conflict` and `expired` have proofs.
+/// What a validator knows about a transfer. Only `finalized`, `conflict`, `cancelled` and `expired` have proofs.
 #[derive(
     Clone,
     Copy,
@@ -27,7 +27,7 @@ pub enum TransferStatus {
     Finalized = 0,
     /// Its id was finalized in `slot` with other content.
     Conflict = 1,
-    /// It never took effect and never will (R7).
+    /// This attempt never took effect and never will (R7). See `is_whole_id`.
     Expired = 2,
     /// It is malformed or badly signed, or its deadline is missing or too far ahead.
     Rejected = 3,
@@ -39,6 +39,12 @@ pub enum TransferStatus {
     Unknown = 6,
     /// It may have taken effect, and this validator lacks the history or the deadline to tell.
     Indeterminate = 7,
+    /// A cancel marker used its id in `slot`, so no attempt ever takes effect.
+    Cancelled = 8,
+    /// The member has no quota for another id that is not dated. The id is unused.
+    OverQuota = 9,
+    /// The id is permanent, and the member has not migrated. The submission has not used the id.
+    Unmigrated = 10,
 }
 
 /// The result of submitting or looking up one transfer.
@@ -50,10 +56,10 @@ pub struct TransferResult {
     pub id: Option<Uuid>,
     /// The state of the transfer.
     pub status: TransferStatus,
-    /// The slot in which the id took effect, for `finalized` and `conflict`.
+    /// The slot in which the id was used, for `finalized`, `conflict` and `cancelled`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub slot: Option<Slot>,
-    /// The cause of `rejected`, `overloaded` and `indeterminate`.
+    /// The cause of `rejected`, `overloaded`, `indeterminate`, `over_quota` and `unmigrated`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
     /// The proof that the finalized transfer took effect in `slot`.
@@ -63,13 +69,17 @@ pub struct TransferResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub transfer: Option<Transfer>,
     /// The proof that a block skipped the submitted body as a repeat, so that it can never take
-    /// effect. Needed only if its deadline is after the retention that `receipt` shows.
+    /// effect. Needed only in protocol version 3, if its deadline is after the retention that `receipt` shows.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub repeat_receipt: Option<Box<Receipt>>,
     /// The proof of `expired`. A lookup also has it beside the `receipt` of a body that took effect
     /// after the deadline that was looked up.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub absence: Option<AbsenceCertificate>,
+    /// Whether `expired` is final: the dated id's range has ended, and `absence` proves the claim
+    /// whose `expires_at_ms` is `WHOLE_ID`. Otherwise `expired` is about one attempt.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_whole_id: bool,
 }
 
 impl TransferResult {
@@ -85,6 +95,7 @@ impl TransferResult {
             transfer: None,
             repeat_receipt: None,
             absence: None,
+            is_whole_id: false,
         }
     }
 }

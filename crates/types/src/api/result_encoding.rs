@@ -31,6 +31,13 @@ struct BinaryAbsence {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
+enum BinaryExpiry {
+    None,
+    Attempt(BinaryAbsence),
+    WholeId(BinaryAbsence),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
 enum BinaryReceipt {
     None,
     Paths(Slot, ReceiptPaths),
@@ -61,7 +68,7 @@ struct BinaryResult {
     receipt: BinaryReceipt,
     transfer: BinaryTransfer,
     repeat_receipt: BinaryReceipt,
-    absence: Option<BinaryAbsence>,
+    absence: BinaryExpiry,
     #[borsh(
         serialize_with = "codec::write_bytes",
         deserialize_with = "codec::read_bytes"
@@ -199,6 +206,11 @@ impl PartialResponse {
         };
         let reason = String::from_utf8(result.reason)
             .map_err(|error| Error::reject_field("reason", error))?;
+        let (absence, is_whole_id) = match result.absence {
+            BinaryExpiry::None => (None, false),
+            BinaryExpiry::Attempt(absence) => (Some(self.build_absence(absence)?), false),
+            BinaryExpiry::WholeId(absence) => (Some(self.build_absence(absence)?), true),
+        };
         Ok(TransferResult {
             debtor_member: result.debtor_member,
             id: result.id.map(Uuid::from_bytes),
@@ -208,7 +220,8 @@ impl PartialResponse {
             receipt: self.build_receipt(result.receipt)?,
             transfer,
             repeat_receipt: self.build_receipt(result.repeat_receipt)?.map(Box::new),
-            absence: (result.absence.map(|absence| self.build_absence(absence))).transpose()?,
+            absence,
+            is_whole_id,
         })
     }
 }
@@ -269,7 +282,11 @@ impl<'a> Encoder<'a> {
                 Some(transfer) => BinaryTransfer::Bytes(transfer.clone()),
             },
             repeat_receipt: self.split_receipt(result.repeat_receipt.as_deref()).0,
-            absence: (result.absence.as_ref()).map(|absence| self.split_absence(absence)),
+            absence: match (&result.absence, result.is_whole_id) {
+                (None, _) => BinaryExpiry::None,
+                (Some(absence), false) => BinaryExpiry::Attempt(self.split_absence(absence)),
+                (Some(absence), true) => BinaryExpiry::WholeId(self.split_absence(absence)),
+            },
             reason: result.reason.clone().unwrap_or_default().into_bytes(),
         }
     }
