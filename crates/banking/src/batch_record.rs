@@ -15,8 +15,9 @@ use anyhow::{Context, Result, bail, ensure};
 use delmora_types::{Hash, TransferKey};
 
 use crate::error::{InvalidInput, OutcomeOpen};
-use crate::input::{Row, normalize_text};
+use crate::input::Row;
 use crate::network::Network;
+use crate::reference::normalize_text;
 use crate::submit::SubmitOptions;
 use crate::time::TimeMs;
 

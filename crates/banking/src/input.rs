@@ -2,18 +2,15 @@
 
 mod collector;
 mod column;
+mod content_id;
 mod control;
 mod csv_file;
 mod date;
-mod identity;
 mod json_lines;
-mod misdecoding;
 mod options;
 mod padded_quotes;
 mod row;
 mod spreadsheet;
-mod truncation;
-mod value_pattern;
 
 use std::fs::File;
 use std::io::Read;
@@ -24,10 +21,9 @@ use delmora_types::Configuration;
 
 use self::collector::RowCollector;
 pub use self::column::Column;
+pub(crate) use self::content_id::iter_content_ids;
 pub use self::control::check_totals;
 pub use self::date::compute_expiry_ms;
-pub use self::identity::parse_id;
-pub(crate) use self::identity::{iter_content_ids, normalize_text};
 pub use self::options::InputOptions;
 pub use self::row::{Row, TransferFile};
 use crate::error::InvalidInput;
@@ -89,7 +85,7 @@ impl TransferFile {
                 encoding.name()
             );
         }
-        // Misdecoded text would change the derived ids, and the rows would be paid again.
+        // A legacy encoding accepts nearly any bytes, so the decoder does not report this contradiction.
         ensure!(
             !encoding.is_ascii_compatible()
                 || encoding == encoding_rs::UTF_8
@@ -103,7 +99,6 @@ impl TransferFile {
             "this is a JSON array; expected JSON Lines, with one object on each line"
         );
         let file = RowCollector::collect_rows(configuration, options, |collector| {
-            collector.encoding = encoding;
             if text.trim_start().starts_with('{') {
                 json_lines::read_rows(&text, collector);
                 return Ok(());

@@ -19,6 +19,7 @@ pub mod output;
 pub mod range;
 pub mod receipt_file;
 pub mod reconcile;
+pub mod reference;
 pub mod renewal_record;
 pub mod results;
 mod selection;

@@ -5,31 +5,24 @@ use std::collections::{BTreeSet, HashMap};
 use anyhow::{Result, anyhow, bail, ensure};
 use delmora_types::currency::{check_currency_code, get_decimal_count};
 use delmora_types::{Configuration, MemberId, Signature, TransferBody, TransferKey};
-use encoding_rs::{Encoding, UTF_8};
 use uuid::Uuid;
 
-use super::column::Column;
+use super::column::{Column, TEXT_COLUMNS};
+use super::content_id::{ContentIds, ID_COLUMN_HINT, check_batch_name, check_content_text};
 use super::date::{compute_expiry_ms, parse_date};
-use super::identity::{
-    ContentIds, ID_COLUMN_HINT, check_leading_zeros, check_portability, is_integer, is_rewritable,
-    is_scientific_notation, parse_id,
-};
-use super::misdecoding::describe_misdecoding;
 use super::options::InputOptions;
 use super::row::{Row, TransferFile};
-use super::spreadsheet::is_convertible;
+use super::spreadsheet::{is_convertible, is_rewritable, is_scientific_notation};
 use crate::amount::{DecimalSeparator, parse_amount};
 use crate::error::UnknownMemberError;
+use crate::reference::{
+    check_characters, derive_reference_id, is_integer, parse_lookup_reference, parse_reference,
+};
 use crate::text::unescape_cell;
 use crate::time::TimeMs;
 
 const MAX_LISTED_ERROR_COUNT: usize = 20;
-pub(super) const DIGIT_GROUP_LENGTH: usize = 3;
-pub(super) const TEXT_COLUMNS: [Column; 3] = [
-    Column::DebtorAccount,
-    Column::CreditorAccount,
-    Column::Remittance,
-];
+const DIGIT_GROUP_LENGTH: usize = 3;
 
 /// The values of one row by column; an absent column is empty.
 struct Fields<'a>([&'a str; Column::ALL.len()]);
@@ -68,7 +61,6 @@ pub(super) struct RowCollector<'a> {
     pub is_export: bool,
     /// Set for CSV, which a spreadsheet may have saved or may save again.
     pub csv_delimiter: Option<u8>,
-    pub encoding: &'static Encoding,
     /// The decimal separators of the unambiguous amounts, collected only if an amount needs them.
     observed_separators: Option<BTreeSet<DecimalSeparator>>,
     /// The decimal separator that resolves amounts such as KWD `1.250`.
@@ -130,7 +122,6 @@ impl<'a> RowCollector<'a> {
             options,
             is_export: false,
             csv_delimiter: None,
-            encoding: UTF_8,
             observed_separators: None,
             inferred_separator: None,
             needs_separator: false,
@@ -223,9 +214,8 @@ impl<'a> RowCollector<'a> {
             (None, Some(false)) => bail!(
                 "the rows have no id, so they cannot be told from equal rows of another file, such as last month's rent. Add an id column, or name this file with --batch-id. A file that was already submitted without either needs --batch-id '', because any other identity would pay it again"
             ),
-            (Some(batch_id), _) if !self.options.ignores_leading_zeros => {
-                check_leading_zeros(batch_id).map_err(|reason| anyhow!("--batch-id: {reason}"))?;
-            }
+            (Some(batch_id), _) => check_batch_name(batch_id, self.options)
+                .map_err(|reason| anyhow!("--batch-id: {reason}"))?,
             _ => {}
         }
         Ok(TransferFile {
@@ -347,6 +337,10 @@ impl<'a> RowCollector<'a> {
     }
 
     fn parse_reference(&self, text: &str) -> Result<[u8; 16], String> {
+        // The advice below would keep the id of invisible or misdecoded characters.
+        if !self.options.is_lookup {
+            check_characters(text).map_err(|error| error.to_string())?;
+        }
         // A spreadsheet removes the leading zeros of 32 digits too, which are read as a UUID.
         let is_numeric_uuid = self.csv_delimiter.is_some()
             && !self.options.is_lookup
@@ -355,13 +349,14 @@ impl<'a> RowCollector<'a> {
         if is_numeric_uuid || self.is_rewritable(text) {
             return Err(format!(
                 "{text:?} looks like a date, number or formula that a spreadsheet would rewrite into another id. If a spreadsheet has already changed it, restore the original. Otherwise replace it with {}, which is the same id, or use a string in JSON Lines",
-                Uuid::from_bytes(parse_id(text, true)?)
+                Uuid::from_bytes(derive_reference_id(text))
             ));
         }
-        if !self.options.is_lookup {
-            check_portability(text)?;
-        }
-        parse_id(text, self.options.ignores_leading_zeros)
+        let parse = match self.options.is_lookup {
+            true => parse_lookup_reference,
+            false => parse_reference,
+        };
+        parse(text, self.options.ignores_leading_zeros).map_err(|error| error.to_string())
     }
 
     fn determine_date(
@@ -407,16 +402,15 @@ impl<'a> RowCollector<'a> {
         body: &TransferBody,
         date_ms: Option<u64>,
     ) -> Result<[u8; 16], String> {
-        // The advice of the later checks would keep a misdecoded id.
-        if !self.options.is_lookup {
-            self.check_decoding(fields)?;
-        }
         let id = fields.parse_optional(Column::Id, |text| self.parse_reference(text))?;
         if *self.has_ids.get_or_insert(id.is_some()) != id.is_some() {
             return Err("id: some rows have an id and others do not".into());
         }
         if let Some(id) = id {
             return Ok(id);
+        }
+        for column in TEXT_COLUMNS.into_iter().filter(|_| !self.options.is_lookup) {
+            fields.parse_optional(column, check_content_text)?;
         }
         if let Some(column) = TEXT_COLUMNS
             .into_iter()
@@ -429,31 +423,6 @@ impl<'a> RowCollector<'a> {
         }
         let batch_id = self.options.batch_id.as_deref().unwrap_or_default();
         (self.content_ids).derive_id(body, batch_id, date_ms, self.options.is_lookup)
-    }
-
-    /// Refuses a misdecoded value that determines the id.
-    fn check_decoding(&self, fields: &Fields<'_>) -> Result<(), String> {
-        let columns = match fields.get_text(Column::Id) {
-            "" => &TEXT_COLUMNS[..],
-            _ => &[Column::Id],
-        };
-        for &column in columns {
-            let text = fields.0[column as usize];
-            if let Some(evidence) = describe_misdecoding(text, self.encoding) {
-                let advice = match column {
-                    Column::Id => format!(
-                        "replace it with {}, which is the same id",
-                        Uuid::from_bytes(parse_id(text, true)?)
-                    ),
-                    _ => ID_COLUMN_HINT.into(),
-                };
-                return Err(format!(
-                    "{}: {text:?} {evidence}, which changes the row's id. Restore the original text, and save every line as UTF-8. Only if the row was first submitted with the present text, or that text is intended, {advice}",
-                    column.get_name()
-                ));
-            }
-        }
-        Ok(())
     }
 }
 

@@ -9,6 +9,12 @@ use super::options::InputOptions;
 
 /// The last column of a statement in CSV.
 const NUMBER_COLUMN: &str = "statement_number";
+/// The columns of free text.
+pub(super) const TEXT_COLUMNS: [Column; 3] = [
+    Column::DebtorAccount,
+    Column::CreditorAccount,
+    Column::Remittance,
+];
 
 /// A CSV column or JSON key. All but `Amount` and `Date` are fields of the transfer body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

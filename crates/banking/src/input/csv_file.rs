@@ -6,12 +6,12 @@ use anyhow::{Result, anyhow, bail, ensure};
 use csv::{Reader, ReaderBuilder, StringRecord};
 use delmora_types::currency::{check_currency_code, get_decimal_count};
 
-use super::collector::{RowCollector, TEXT_COLUMNS};
-use super::column::Column;
-use super::identity::is_integer;
+use super::collector::RowCollector;
+use super::column::{Column, TEXT_COLUMNS};
+use super::options::InputOptions;
 use super::padded_quotes::unquote_padded_value;
-use super::truncation::TruncationDetector;
 use crate::amount::is_decimal_number;
+use crate::reference::is_integer;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How many lines are searched for the header.
@@ -49,7 +49,7 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
     // A lookup pays nothing, and a control sum detects any amount that was cut at a comma.
     let checks_whole_amounts =
         !collector.options.is_lookup && collector.options.control_sum.is_none();
-    let (mut first_field_count, mut truncation) = (None, TruncationDetector::default());
+    let mut first_field_count = None;
     while reader.read_record(&mut record)? {
         if count_filled_fields(&record) == 0 {
             continue;
@@ -67,14 +67,6 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
             named_count
         } else {
             header.len()
-        });
-        let last_value = get_field(Some(named_count - 1)).unwrap_or_default();
-        let is_value_short = last_column.is_some_and(|column| {
-            truncation.observe_value(
-                column,
-                last_value,
-                get_field(currency_index).unwrap_or_default(),
-            )
         });
         let values = list_values(source, &record, &columns, collector.options.is_lookup);
         let result = if is_multiline && source.matches('"').count() % 2 == 1 {
@@ -136,14 +128,12 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
             Err(format!(
                 "{text:?} may be one value or two fields; if it is one, quote it and keep all {named_count} fields; otherwise remove the space after the comma"
             ))
-        } else if is_value_short
-            && record.len() == named_count
-            && !source.ends_with(['\n', '"'])
-            && (last_column != Some(Column::Amount) || collector.options.control_sum.is_none())
+        } else if record.len() == named_count
+            && !source.ends_with('\n')
+            && let Some(column) = last_column
+            && let Err(error) = check_last_value(source, &record, column, collector.options)
         {
-            Err(format!(
-                "the file may be truncated: it ends without a newline in {last_value:?}, which looks like the start of a longer value; if it is complete, add a final newline"
-            ))
+            Err(error)
         } else {
             let values = values.iter().flatten();
             collector.add_fields(
@@ -154,6 +144,31 @@ pub(super) fn read_rows(text: &str, collector: &mut RowCollector<'_>) -> Result<
         collector.record_result(line, result);
     }
     Ok(())
+}
+
+/// Refuses the value of `column` at the end of a file without a final newline, unless a cut in it
+/// would be detected (F3).
+fn check_last_value(
+    source: &str,
+    record: &StringRecord,
+    column: Column,
+    options: &InputOptions,
+) -> Result<(), String> {
+    let (value, rest) = (iter_field_sources(source, record).last()).unwrap_or_default();
+    let is_quoted = (rest.trim().strip_prefix('"')).is_some_and(|rest| rest.ends_with('"'));
+    let is_amount = matches!(column, Column::Amount | Column::AmountMinor);
+    if is_quoted || column == Column::Currency || (is_amount && options.control_sum.is_some()) {
+        return Ok(());
+    }
+    Err(format!(
+        "the file may be cut: it ends in the {} {value:?} without a final newline. If it is complete, add that newline{}; otherwise copy or export it again",
+        column.get_name(),
+        if is_amount {
+            " or pass --control-sum"
+        } else {
+            ""
+        }
+    ))
 }
 
 /// Iterates over the values of `record`, each with the part of `source` that starts at its field.

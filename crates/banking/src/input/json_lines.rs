@@ -4,8 +4,8 @@ use std::borrow::Cow;
 
 use serde::Deserializer;
 
-use super::collector::{RowCollector, TEXT_COLUMNS};
-use super::column::Column;
+use super::collector::RowCollector;
+use super::column::{Column, TEXT_COLUMNS};
 use crate::amount::DecimalSeparator;
 use crate::json_fields::EntryVisitor;
 

@@ -5,9 +5,9 @@ use std::borrow::Cow;
 
 use uuid::Uuid;
 
-use super::collector::TEXT_COLUMNS;
-use super::column::Column;
-use super::identity::{ID_COLUMN_HINT, parse_id};
+use super::column::{Column, TEXT_COLUMNS};
+use super::content_id::ID_COLUMN_HINT;
+use crate::reference::{check_characters, derive_reference_id};
 
 /// Returns the value of a field that the reader took as unquoted. One that determines the id never changes.
 pub(super) fn unquote_padded_value(
@@ -28,10 +28,13 @@ pub(super) fn unquote_padded_value(
         _ if is_lookup => Ok(value.into()),
         _ if determines_id => {
             let advice = match column {
-                Column::Id => format!(
-                    "replace the value and its marks with {}, which is the same id",
-                    Uuid::from_bytes(parse_id(text, true)?)
-                ),
+                Column::Id => {
+                    check_characters(text).map_err(|error| format!("{name}: {error}"))?;
+                    format!(
+                        "replace the value and its marks with {}, which is the same id",
+                        Uuid::from_bytes(derive_reference_id(text))
+                    )
+                }
                 _ => ID_COLUMN_HINT.into(),
             };
             Err(format!(

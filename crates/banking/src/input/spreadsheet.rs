@@ -4,9 +4,25 @@ use delmora_types::currency::get_decimal_count;
 use unicode_normalization::UnicodeNormalization;
 use uuid::Uuid;
 
-use super::identity::{is_integer, is_rewritable};
 use crate::amount::is_decimal_number;
+use crate::reference::is_integer;
 
+/// The significant digits that spreadsheets keep.
+const MAX_EXACT_DIGITS: usize = 15;
+const MONTHS: [&str; 12] = [
+    "january",
+    "february",
+    "march",
+    "april",
+    "may",
+    "june",
+    "july",
+    "august",
+    "september",
+    "october",
+    "november",
+    "december",
+];
 /// A leading apostrophe marks a cell as text and may be removed. The others start a formula.
 const CELL_PREFIXES: [char; 5] = ['=', '+', '-', '@', '\''];
 const NUMBER_AFFIXES: &str = "+-%() $¢£¥€₹₩₽₺₪₫฿₱₴₦";
@@ -26,14 +42,10 @@ const MIN_YEAR: u32 = 1900;
 /// Returns whether a spreadsheet can change `text`. It extends [`is_rewritable`] by the forms that
 /// earlier releases paid, and that lookups therefore still accept.
 pub(super) fn is_convertible(text: &str) -> bool {
-    let is_dropped = |character: char| {
-        character == '\u{feff}' || (character.is_control() && !character.is_whitespace())
-    };
     // Spreadsheets read full-width digits and signs like their ASCII forms.
     let folded = text.nfkc().collect::<String>().to_lowercase();
     // A UUID such as `12345e78…` has an exponent that no spreadsheet reads.
     (is_rewritable(text) && Uuid::try_parse(text).is_err())
-        || text.contains(is_dropped)
         || (folded.len() > 1 && folded.starts_with(CELL_PREFIXES))
         || matches!(folded.as_str(), "true" | "false")
         || (!is_integer(text) && is_formatted_number(&folded))
@@ -104,4 +116,79 @@ fn is_date_or_time(text: &str) -> bool {
         && !words.is_empty()
         && numbers.iter().all(is_date_number)
         && words.iter().all(is_date_word)
+}
+
+/// Returns whether `text` is a number in the form `1.23457E+17`, which has lost digits.
+pub(super) fn is_scientific_notation(text: &str) -> bool {
+    text.split_once("E+").is_some_and(|(mantissa, exponent)| {
+        mantissa.splitn(2, ['.', ',']).all(is_integer) && is_integer(exponent)
+    })
+}
+
+/// Returns whether a spreadsheet would read `text` as a date, time or number and save other text.
+pub(super) fn is_rewritable(text: &str) -> bool {
+    if is_integer(text) {
+        return text.trim_start_matches('0').len() > MAX_EXACT_DIGITS;
+    }
+    if !text.bytes().any(|byte| byte.is_ascii_digit()) {
+        return false;
+    }
+    let is_month = |part: &str| {
+        part.len() >= 3
+            && MONTHS.iter().any(|month| {
+                month
+                    .get(..part.len())
+                    .is_some_and(|prefix| prefix.eq_ignore_ascii_case(part))
+            })
+    };
+    let is_date_part =
+        |part: &str| is_month(part) || (is_integer(part) && matches!(part.len(), 1 | 2 | 4));
+    let parts = text
+        .split(['-', '/', '.', ',', ':', ' '])
+        .filter(|part| !part.is_empty());
+    let is_date = parts.clone().all(is_date_part)
+        && parts
+            .filter(|part| is_integer(part) && part.len() == 4)
+            .count()
+            <= 1;
+    is_date
+        || text
+            .trim_end_matches('%')
+            .replace(',', ".")
+            .parse::<f64>()
+            .is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn detects_text_that_spreadsheets_rewrite() {
+        for text in [
+            "2027-01-05",
+            "05/01/2027",
+            "January 2027",
+            "Jan-27",
+            "1.50",
+            "1,50",
+            "12E3",
+            "+4917",
+            "5%",
+            "1234567890123456",
+        ] {
+            assert!(is_rewritable(text), "{text}");
+        }
+        for text in [
+            "",
+            "May",
+            "007",
+            "2027-0001",
+            "INV-2027-01",
+            "Salary January 2027",
+            "DE02120300000000202051",
+        ] {
+            assert!(!is_rewritable(text), "{text}");
+        }
+    }
 }

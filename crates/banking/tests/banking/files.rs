@@ -267,7 +267,7 @@ fn bad_input_is_named_by_line_and_field() {
             "line 2: expected one JSON object",
         ),
     ];
-    let row_cases = row_cases.map(|(rows, expected)| (format!("{header}{rows}"), expected));
+    let row_cases = row_cases.map(|(rows, expected)| (format!("{header}{rows}\n"), expected));
     for (text, expected) in row_cases
         .into_iter()
         .chain(file_cases.map(|(text, expected)| (text.to_owned(), expected)))
@@ -300,6 +300,7 @@ fn three_decimals_follow_the_separator_of_the_file() {
                 .iter()
                 .map(|amount| ["\n1", "KWD", amount].join(delimiter)),
         );
+        text.push('\n');
         let file = TransferFile::parse(text.as_bytes(), &GENESIS, &get_batch_options("january"));
         let amount_minor = file
             .ok()

@@ -1,9 +1,11 @@
 //! Transfer files, and the banking commands against a mock network.
 
+mod cut_files;
 mod files;
 mod misreads;
 mod model;
 mod payments;
+mod references;
 mod repeats;
 mod samples;
 mod saved_files;

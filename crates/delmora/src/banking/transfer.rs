@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use delmora_banking::error::UnknownMemberError;
 use delmora_banking::error::{InvalidInput, OutcomeOpen};
-use delmora_banking::input::{Column, InputOptions, Row, TransferFile, parse_id};
+use delmora_banking::input::{Column, InputOptions, Row, TransferFile};
 use delmora_banking::network::Network;
 use delmora_banking::receipt_file::anchor_receipts;
 use delmora_banking::results::{ResultPaths, ResultWriter, RowStatus, Summary};
@@ -429,8 +429,11 @@ fn prepare_query(arguments: StatusArguments) -> Result<(Network, Query, ResultWr
         debtor_member: options.member.context(InvalidInput(
             "--member is required, because the config file has no key_file".into(),
         ))?,
-        id: parse_id(reference, options.ignores_leading_zeros)
-            .map_err(|reason| anyhow!(InvalidInput(format!("--id: {reason}"))))?,
+        id: delmora_banking::reference::parse_lookup_reference(
+            reference,
+            options.ignores_leading_zeros,
+        )
+        .map_err(|reason| anyhow!(InvalidInput(format!("--id: {reason}"))))?,
     };
     let member = key.debtor_member;
     if network.get_configuration().find_member(member).is_none() {
