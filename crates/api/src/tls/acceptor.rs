@@ -61,20 +61,17 @@ impl Acceptor {
         )
     }
 
-    /// Returns each setting that can name certificates, with the Unix time of their first expiry.
-    pub(super) fn list_expiries(&self) -> [(&'static str, Option<i64>); 3] {
+    /// Returns each setting that names certificates, with the Unix time of their first expiry.
+    pub(super) fn list_expiries(&self) -> [(&'static str, i64); 2] {
         let (server_key, trust) = (self.server_key.borrow(), self.trust.borrow());
-        let first_expiry = trust.verifier.authorities.iter_expiries().min();
+        let first_expiry = trust
+            .verifier
+            .authorities
+            .iter_expiries()
+            .fold(i64::MAX, i64::min);
         [
-            (
-                "certificate_file",
-                Some(server_key.validity.not_after_seconds),
-            ),
+            ("certificate_file", server_key.validity.not_after_seconds),
             ("client_ca_file", first_expiry),
-            (
-                "client_crl_file",
-                trust.verifier.iter_untrusted_expiries().min(),
-            ),
         ]
     }
 
@@ -155,7 +152,6 @@ impl Session {
     fn find_next_expiry(&self) -> i64 {
         let trust = self.trust.borrow();
         (trust.verifier.authorities.iter_expiries())
-            .chain(trust.verifier.iter_untrusted_expiries())
             .filter(|seconds| *seconds >= self.verified_at_seconds)
             .fold(
                 self.identity.expires_at_seconds.unwrap_or(i64::MAX),

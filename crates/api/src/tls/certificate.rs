@@ -1,9 +1,8 @@
 //! The fields of X.509 certificates that the server uses.
 
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
-use aws_lc_rs::signature::{self, UnparsedPublicKey, VerificationAlgorithm};
-use rustls::CertificateError;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use x509_parser::certificate::X509Certificate;
@@ -17,27 +16,6 @@ pub(super) type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
 pub(super) static PROVIDER: LazyLock<Arc<CryptoProvider>> =
     LazyLock::new(|| Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
-
-/// TLS accepts none of these, but checks no signature on or above a listed authority.
-const OTHER_ALGORITHMS: [&dyn VerificationAlgorithm; 6] = [
-    &signature::RSA_PKCS1_1024_8192_SHA1_FOR_LEGACY_USE_ONLY,
-    &signature::RSA_PKCS1_1024_8192_SHA256_FOR_LEGACY_USE_ONLY,
-    &signature::RSA_PKCS1_1024_8192_SHA512_FOR_LEGACY_USE_ONLY,
-    &signature::ECDSA_P256_SHA1_ASN1,
-    &signature::ECDSA_P521_SHA1_ASN1,
-    &signature::ECDSA_P256K1_SHA256_ASN1,
-];
-
-/// Returns whether the key of `signer` has made `signature` over `message`.
-pub(super) fn is_signed_by(signer: &X509Certificate<'_>, message: &[u8], signature: &[u8]) -> bool {
-    let key = &signer.public_key().subject_public_key.data;
-    (PROVIDER.signature_verification_algorithms.all.iter())
-        .any(|algorithm| algorithm.verify_signature(key, message, signature).is_ok())
-        || (OTHER_ALGORITHMS.iter()).any(|algorithm| {
-            let key = UnparsedPublicKey::new(*algorithm, key);
-            key.verify(message, signature).is_ok()
-        })
-}
 
 /// The inclusive range of Unix times in which every certificate of a chain is valid.
 #[derive(Clone, Copy)]
@@ -68,11 +46,15 @@ impl ValidityPeriod {
         })
     }
 
-    pub fn check_time(self, now: UnixTime) -> Result<(), CertificateError> {
-        match now.as_secs() as i64 {
-            seconds if seconds < self.not_before_seconds => Err(CertificateError::NotValidYet),
-            seconds if seconds > self.not_after_seconds => Err(CertificateError::Expired),
-            _ => Ok(()),
+    pub fn check_time(self, time: UnixTime) -> Result<(), webpki::Error> {
+        let [not_before, not_after] = [self.not_before_seconds, self.not_after_seconds]
+            .map(|seconds| UnixTime::since_unix_epoch(Duration::from_secs(seconds.max(0) as u64)));
+        if time < not_before {
+            Err(webpki::Error::CertNotValidYet { time, not_before })
+        } else if time > not_after {
+            Err(webpki::Error::CertExpired { time, not_after })
+        } else {
+            Ok(())
         }
     }
 }

@@ -4,14 +4,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use delmora_types::pem::separate_sections;
-use rustls::CertificateError;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{PrivateKeyDer, UnixTime};
 use rustls::sign::CertifiedKey;
 
+use super::authorities::Authorities;
 use super::certificate::{AnyError, PROVIDER, ValidityPeriod};
 use super::revocations::Revocations;
-use super::verifier::{Authorities, ClientVerifier};
+use super::verifier::ClientVerifier;
 use crate::config::{BindError, TlsConfig};
 
 #[derive(PartialEq, Eq)]
@@ -86,7 +86,7 @@ impl ServerKey {
             let validity = ValidityPeriod::from_chain(&chain)?;
             match validity.check_time(now).err().filter(|_| is_previous_valid) {
                 None => Ok((validity, chain)),
-                Some(CertificateError::Expired) => Err("a certificate is expired".into()),
+                Some(webpki::Error::CertExpired { .. }) => Err("a certificate is expired".into()),
                 Some(_) => Err("a certificate is not valid yet".into()),
             }
         })?;
@@ -114,33 +114,42 @@ impl ClientTrust {
     pub fn load(config: &TlsConfig) -> Result<Arc<Self>, BindError> {
         let files = read_client_files(config);
         let authorities = Arc::new(files.0.parse_sections(Authorities::new)?);
-        let (verifier, result) =
-            build_verifier(files.1.as_ref(), authorities, &Revocations::default());
-        result?;
+        let revocations = parse_revocations(files.1.as_ref(), &authorities, None)?;
         Ok(Arc::new(Self {
             files,
-            verifier,
+            verifier: Arc::new(ClientVerifier {
+                authorities,
+                revocations,
+            }),
             error: None,
         }))
     }
 
-    /// Returns `self` if its files are unchanged. Invalid content delays neither the removal of an
-    /// authority nor the entries of a valid list, and withdraws no earlier revocation.
+    /// Returns `self` if its files are unchanged. An invalid file keeps its previous content, and
+    /// the other one applies: an authority can always be removed, and serves nobody without a list.
     pub fn reload(self: &Arc<Self>, config: &TlsConfig) -> Arc<Self> {
         let files = read_client_files(config);
         if files == self.files {
             return self.clone();
         }
-        let (authorities, error) = match files.0.parse_sections(Authorities::new) {
-            Ok(authorities) => (Arc::new(authorities), None),
-            Err(error) => (self.verifier.authorities.clone(), Some(error)),
-        };
-        let (verifier, result) =
-            build_verifier(files.1.as_ref(), authorities, &self.verifier.revocations);
+        let (previous, mut error) = (&self.verifier, None);
+        let authorities = (files.0.parse_sections(Authorities::new).map(Arc::new))
+            .map_err(|cause| error = Some(cause))
+            .unwrap_or_else(|()| previous.authorities.clone());
+        let revocations = parse_revocations(
+            files.1.as_ref(),
+            &authorities,
+            previous.revocations.as_deref(),
+        )
+        .map_err(|cause| error.get_or_insert(cause))
+        .unwrap_or_else(|_| previous.revocations.clone());
         Arc::new(Self {
             files,
-            verifier,
-            error: error.or(result.err()).map(Arc::new),
+            verifier: Arc::new(ClientVerifier {
+                authorities,
+                revocations,
+            }),
+            error: error.map(Arc::new),
         })
     }
 }
@@ -152,19 +161,12 @@ fn read_client_files(config: &TlsConfig) -> (PemFile, Option<PemFile>) {
     )
 }
 
-/// Returns a verifier with the entries of the valid lists in `file` and the `previous` ones that
-/// these do not withdraw, and the first error of `file`.
-fn build_verifier(
+fn parse_revocations(
     file: Option<&PemFile>,
-    authorities: Arc<Authorities>,
-    previous: &Revocations,
-) -> (Arc<ClientVerifier>, Result<(), BindError>) {
-    let (mut revocations, certificates) = (Revocations::default(), authorities.list_certificates());
-    let result = file.map_or(Ok(()), |file| {
-        file.parse_content(|content| revocations.add_file(content, &certificates))
-    });
-    revocations.keep_previous(previous, result.is_ok());
-    let (verifier, ancestry) = ClientVerifier::new(authorities, revocations);
-    let ancestry = file.map_or(Ok(()), |file| file.parse_content(|_| ancestry));
-    (Arc::new(verifier), result.and(ancestry))
+    authorities: &Authorities,
+    previous: Option<&Revocations>,
+) -> Result<Option<Arc<Revocations>>, BindError> {
+    let parse =
+        |content: &[u8]| Revocations::parse_file(content, authorities, previous).map(Arc::new);
+    file.map(|file| file.parse_content(parse)).transpose()
 }

@@ -61,10 +61,6 @@ pub(crate) async fn monitor_certificates(
         for (setting, expiry) in acceptor.list_expiries() {
             let gauges = &metrics.certificate_expiry;
             let labels = [("setting", setting)];
-            let Some(expiry) = expiry else {
-                gauges.remove(&labels);
-                continue;
-            };
             gauges.get_or_create(&labels).set(expiry);
             log.report_expiry(format_args!("api.tls.{setting}"), expiry);
         }

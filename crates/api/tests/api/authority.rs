@@ -8,8 +8,8 @@ use std::time::{Duration, SystemTime};
 use delmora_api::{Limits, TlsConfig};
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, CertifiedIssuer,
-    CrlDistributionPoint, CrlIssuingDistributionPoint, DistinguishedName, DnType, DnValue, IsCa,
-    Issuer, KeyIdMethod, KeyPair, RevokedCertParams, SanType, SigningKey,
+    CrlDistributionPoint, CrlIssuingDistributionPoint, DistinguishedName, DnType, IsCa, Issuer,
+    KeyIdMethod, KeyPair, RevokedCertParams, SanType, SigningKey,
 };
 use reqwest::{Certificate, Client, ClientBuilder, Identity};
 use tempfile::TempDir;
@@ -48,7 +48,7 @@ pub fn replace_file(path: &Path, content: &(impl AsRef<[u8]> + ?Sized)) {
     std::fs::rename(path.with_extension("new"), path).unwrap();
 }
 
-pub fn build_distribution_point(name: &str) -> CrlDistributionPoint {
+fn build_distribution_point(name: &str) -> CrlDistributionPoint {
     CrlDistributionPoint {
         uris: vec![format!("http://crl.example/{name}.crl")],
     }
@@ -100,29 +100,9 @@ impl Authority {
         Self::create_with(|parameters| parameters.distinguished_name = self.name.clone())
     }
 
-    /// Returns an issuer with this one's key, whose common name is encoded by `encode`.
-    pub fn reencode_name(&self, encode: impl FnOnce(&str) -> DnValue) -> Self {
-        let Some(DnValue::Utf8String(name)) = self.name.get(&DnType::CommonName) else {
-            panic!("the common name is not a UTF8String");
-        };
-        let (mut parameters, _) = build_parameters();
-        (parameters.distinguished_name).push(DnType::CommonName, encode(name));
-        let name = parameters.distinguished_name.clone();
-        let key = KeyPair::from_pem(&self.issuer.key().serialize_pem()).unwrap();
-        Self::from_issuer(CertifiedIssuer::self_signed(parameters, key).unwrap(), name)
-    }
-
     /// Returns an authority that this one certifies, and its certificate without the key.
     pub fn create_intermediate(&self) -> (Self, Credential) {
-        self.create_successor(None)
-    }
-
-    /// Like [`Self::create_intermediate`], with the name of `predecessor` if there is one.
-    pub fn create_successor(&self, predecessor: Option<&Self>) -> (Self, Credential) {
         let (mut parameters, serial_number) = build_parameters();
-        if let Some(predecessor) = predecessor {
-            parameters.distinguished_name = predecessor.name.clone();
-        }
         parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         let (name, key) = (parameters.distinguished_name.clone(), KeyPair::generate());
         let issuer = CertifiedIssuer::signed_by(parameters, key.unwrap(), &self.issuer).unwrap();

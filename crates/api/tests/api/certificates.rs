@@ -167,6 +167,8 @@ async fn replacing_the_authority_ends_its_connections_and_admits_the_new_one() {
     let stream = fixture
         .get_as(&old.issue_client(&["auditor"]), "/v1/blocks")
         .await;
+    let crl_file = old.config.client_crl_file.as_ref().unwrap();
+    replace_file(crl_file, &new.sign_list(&[], None));
     replace_file(&old.config.client_ca_file, &new.issuer.pem());
     assert!(stream.unwrap().bytes().await.is_err());
     let client = old.build_client(&new.issue_credential(&["operator"]));

@@ -18,7 +18,7 @@ pub fn run_openssl(arguments: &str, files: &[(&str, &str)]) -> Result<String, St
 }
 
 /// All arguments are PEM.
-pub fn verify_with_openssl(authorities: &str, lists: &str, client: &str) -> Result<String, String> {
+fn verify_with_openssl(authorities: &str, lists: &str, client: &str) -> Result<String, String> {
     let files = [
         ("ca.pem", authorities),
         ("crl.pem", lists),

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use delmora_api::Limits;
 
-use crate::authority::{Authority, Credential, YEAR, build_distribution_point, replace_file};
+use crate::authority::{Authority, Credential, YEAR, replace_file};
 use crate::fixture::*;
 
 /// A server whose certificate is from `authority`.
@@ -30,6 +30,13 @@ impl<'a> Server<'a> {
         tokio::time::timeout(timeout, waiting).await.unwrap();
     }
 
+    pub async fn wait_for_reload_failures(&self, expected_count: u64) {
+        (self
+            .fixture
+            .wait_for_metric("tls_reload_failing", expected_count))
+        .await;
+    }
+
     pub fn install_lists(&self, lists: &[String]) {
         let path = self.authority.config.client_crl_file.as_ref().unwrap();
         replace_file(path, &lists.concat());
@@ -42,105 +49,63 @@ impl<'a> Server<'a> {
 }
 
 #[tokio::test]
-async fn every_partition_revokes_whatever_its_distribution_point() {
-    let authority = Authority::new();
-    let server = Server::start(&authority).await;
-    let issue_in = |name| {
-        authority.issue_with(|parameters| {
-            parameters.crl_distribution_points = vec![build_distribution_point(name)];
-        })
-    };
-    let [first, second, moved, valid] = ["1", "2", "old", "2"].map(issue_in);
-    let without_point = authority.issue_credential(&[]);
-    server.install_lists(&[
-        authority.sign_list(&[&first], Some("1")),
-        authority.sign_list(&[&second, &without_point], Some("2")),
-        authority.sign_list(&[&moved], Some("new")),
-    ]);
-    for revoked in [&first, &second, &moved, &without_point] {
-        server.wait_until_served(revoked, false).await;
-    }
-    assert!(server.is_served(&valid).await);
-    server
-        .fixture
-        .wait_for_metric("tls_reload_failing", 0)
-        .await;
-}
-
-#[tokio::test]
 async fn a_key_rollover_under_one_name_locks_out_only_revoked_clients() {
     let old = Authority::new();
     let new = old.create_with_same_name();
     let server = Server::start(&old).await;
-    let [old_valid, old_revoked, revoked_by_new] = [(); 3].map(|()| old.issue_credential(&[]));
+    let [old_valid, old_revoked] = [(); 2].map(|()| old.issue_credential(&[]));
     let [new_valid, new_revoked] = [(); 2].map(|()| new.issue_credential(&[]));
 
     // Only the old key has a list.
     server.install_authorities(&[&old, &new]);
-    server.wait_until_served(&new_valid, true).await;
-    assert!(server.is_served(&old_valid).await);
+    server.wait_for_reload_failures(1).await;
+    assert!(server.is_served(&old_valid).await && !server.is_served(&new_valid).await);
 
-    let new_list = new.sign_list(&[&new_revoked, &revoked_by_new], None);
+    let new_list = new.sign_list(&[&new_revoked], None);
     server.install_lists(&[old.sign_list(&[&old_revoked], None), new_list.clone()]);
-    for revoked in [&old_revoked, &new_revoked, &revoked_by_new] {
-        server.wait_until_served(revoked, false).await;
-    }
-    assert!(server.is_served(&old_valid).await && server.is_served(&new_valid).await);
+    server.wait_until_served(&new_valid, true).await;
+    assert!(!server.is_served(&old_revoked).await && !server.is_served(&new_revoked).await);
+    assert!(server.is_served(&old_valid).await);
 
     // The old key's list has no valid signature now, which must not keep that key trusted.
     server.install_authorities(&[&new]);
     server.wait_until_served(&old_valid, false).await;
-    server
-        .fixture
-        .wait_for_metric("tls_reload_failing", 1)
-        .await;
+    server.wait_for_reload_failures(1).await;
     assert!(server.is_served(&new_valid).await && !server.is_served(&new_revoked).await);
     server.install_lists(&[new_list]);
-    server
-        .fixture
-        .wait_for_metric("tls_reload_failing", 0)
-        .await;
-}
-
-#[tokio::test]
-async fn a_list_with_a_wrong_signature_is_reported_and_affects_no_other_revocation() {
-    let authority = Authority::new();
-    let [earlier, later, valid] = [(); 3].map(|()| authority.issue_credential(&[]));
-    authority.revoke_credentials(&[&earlier]);
-    let server = Server::start(&authority).await;
-    let forged = (authority.create_with_same_name()).sign_list(&[&valid], None);
-    server.install_lists(&[forged, authority.sign_list(&[&later], Some("2"))]);
-    server
-        .fixture
-        .wait_for_metric("tls_reload_failing", 1)
-        .await;
-    assert!(!server.is_served(&earlier).await && !server.is_served(&later).await);
-    assert!(server.is_served(&valid).await);
-
-    let error = get_bind_error("127.0.0.1:0", Some(authority.config.clone())).await;
-    assert!(error.contains("list 1: no key of"), "{error}");
+    server.wait_for_reload_failures(0).await;
 }
 
 #[tokio::test]
 async fn an_intermediate_authority_revokes_and_can_be_revoked() {
-    for is_in_client_ca_file in [false, true] {
-        let root = Authority::new();
-        let (intermediate, certificate) = root.create_intermediate();
-        let server = Server::start(&root).await;
-        if is_in_client_ca_file {
-            server.install_authorities(&[&intermediate, &root]);
-        }
-        let [revoked, valid] = [(); 2].map(|()| {
-            let mut credential = intermediate.issue_credential(&[]);
-            credential.pem += &certificate.pem;
-            credential
-        });
-        server.install_lists(&[intermediate.sign_list(&[&revoked], None)]);
-        server.wait_until_served(&revoked, false).await;
-        assert!(server.is_served(&valid).await);
-        root.revoke_credentials(&[&certificate]);
-        server.wait_until_served(&valid, false).await;
-    }
+    let root = Authority::new();
+    let (intermediate, certificate) = root.create_intermediate();
+    let server = Server::start(&root).await;
+    let [revoked, valid] = [(); 2].map(|()| {
+        let mut credential = intermediate.issue_credential(&[]);
+        credential.pem += &certificate.pem;
+        credential
+    });
+    assert!(!server.is_served(&valid).await, "its issuer has no list");
+    server.install_authorities(&[&intermediate, &root]);
+    let list = intermediate.sign_list(&[&revoked], None);
+    server.install_lists(&[list.clone(), root.sign_list(&[], None)]);
+    server.wait_until_served(&valid, true).await;
+    assert!(!server.is_served(&revoked).await);
+    server.install_lists(&[list, root.sign_list(&[&certificate], None)]);
+    server.wait_until_served(&valid, false).await;
+}
+
+#[tokio::test]
+async fn without_lists_a_client_may_present_an_unlisted_intermediate_authority() {
+    let mut root = Authority::new();
+    root.config.client_crl_file = None;
+    let (intermediate, certificate) = root.create_intermediate();
+    let server = Server::start(&root).await;
+    let mut credential = intermediate.issue_credential(&[]);
+    assert!(!server.is_served(&credential).await);
+    credential.pem += &certificate.pem;
+    assert!(server.is_served(&credential).await);
 }
 
 #[tokio::test]
@@ -159,7 +124,9 @@ async fn an_authority_serves_nobody_outside_its_validity_period() {
     let (credential, stream) = 'connecting: loop {
         let expiry = SystemTime::now() + lifetime;
         let expiring = create_authority(now - YEAR, expiry);
-        server.install_authorities(&[&expiring, &future, &authority]);
+        let authorities = [&expiring, &future, &authority];
+        server.install_authorities(&authorities);
+        server.install_lists(&authorities.map(|authority| authority.sign_list(&[], None)));
         let credential = expiring.issue_credential(&["auditor"]);
         let client = authority.build_client(&credential);
         while SystemTime::now() < expiry {

@@ -1,6 +1,6 @@
 //! Signatures decide which authority issued a certificate, whatever its names and key identifiers.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -137,18 +137,12 @@ async fn a_rollover_certificate_is_not_a_root() {
         (CLIENT_SERIAL, true),
     ] {
         let hierarchy = Hierarchy::new(&[('R', 0), ('A', 0), ('A', 1)], &[serial]);
-        for listed in [&[0, 1, 2][..], &[0, 2], &[2]] {
-            let crl_file = hierarchy.sign_lists() + &hierarchy.issue_authorities(&[0, 1]);
-            let (ca_file, client) = (
-                hierarchy.issue_authorities(listed),
-                hierarchy.issue_client(2),
-            );
-            assert_eq!(
-                is_served(&ca_file, &crl_file, &client).await,
-                expected,
-                "serial {serial}, listed {listed:?}"
-            );
-        }
+        let (ca_file, client) = (
+            hierarchy.issue_authorities(&[0, 1, 2]),
+            hierarchy.issue_client(2),
+        );
+        let is_served = is_served(&ca_file, &hierarchy.sign_lists(), &client).await;
+        assert_eq!(is_served, expected, "serial {serial}");
     }
 }
 
@@ -156,8 +150,10 @@ async fn a_rollover_certificate_is_not_a_root() {
 async fn a_revoked_authority_with_the_name_of_a_parent_locks_out_nobody_else() {
     let nodes = [('R', 0), ('A', 0), ('A', 0), ('B', 2)];
     let hierarchy = Hierarchy::new(&nodes, &[AUTHORITY_SERIAL + 1]);
-    let ca_file = hierarchy.issue_authorities(&[0, 1, 3]);
-    let crl_file = hierarchy.sign_list(0) + &hierarchy.issue_authorities(&[2]);
+    let (ca_file, crl_file) = (
+        hierarchy.issue_authorities(&[0, 1, 2, 3]),
+        hierarchy.sign_lists(),
+    );
     assert!(!is_served(&ca_file, &crl_file, &hierarchy.issue_client(1)).await);
     assert!(is_served(&ca_file, &crl_file, &hierarchy.issue_client(3)).await);
 }
@@ -171,139 +167,37 @@ async fn two_keys_that_certify_each_other_are_not_a_root() {
         hierarchy.sign_lists(),
     );
     assert!(!is_served(&ca_file, &lists, &hierarchy.issue_client(2)).await);
-    assert_start_fails(&cycle, &lists, "whose certificate is missing").await;
+    assert_start_fails(&cycle, &lists, "only certify each other").await;
 }
 
+/// The root has revoked the parent, whose certificate and list are missing.
 #[tokio::test]
-async fn a_missing_parent_may_be_a_rollover_of_the_root_with_its_name() {
+async fn a_missing_parent_with_the_name_of_a_listed_authority_ends_access() {
     let hierarchy = Hierarchy::new(&[('R', 0), ('R', 0), ('A', 1)], &[AUTHORITY_SERIAL + 1]);
-    let (ca_file, lists) = (hierarchy.issue_authorities(&[0, 2]), hierarchy.sign_list(0));
-    assert_start_fails(&ca_file, &lists, "whose certificate is missing").await;
-}
-
-/// Authority 3 is a stranger with the root's name.
-#[tokio::test]
-async fn a_certificate_of_a_stranger_neither_withdraws_a_revocation_nor_validates_a_list() {
-    let nodes = [('R', 0), ('A', 0), ('B', 1), ('R', 3)];
-    let hierarchy = Hierarchy::new(&nodes, &[]);
-    let sign_list = |index| {
-        let serials = [AUTHORITY_SERIAL + 1].into_iter();
-        sign_serial_numbers(
-            &hierarchy.build_issuer(index),
-            SystemTime::now(),
-            serials,
-            None,
-        )
-    };
-    let forged = String::from_iter([0, 1, 3].map(|index| hierarchy.certify_key(index, 3, 1, true)));
-    let crl_file = sign_list(0) + &forged + &hierarchy.issue_authorities(&[1]);
-    for listed in [&[0, 2][..], &[0, 1, 2]] {
-        let ca_file = hierarchy.issue_authorities(listed);
-        assert!(!is_served(&ca_file, &crl_file, &hierarchy.issue_client(2)).await);
-    }
-    let ca_file = hierarchy.issue_authorities(&[0, 1, 2]);
-    assert_start_fails(&ca_file, &(sign_list(3) + &forged), "list 1: no key of").await;
-}
-
-/// Authority 3 is a stranger.
-#[tokio::test]
-async fn an_untrusted_certificate_does_not_outlast_the_expiry_of_a_listed_one() {
-    let hierarchy = Hierarchy::new(&[('R', 0), ('A', 0), ('B', 1), ('S', 3)], &[]);
-    for (index, others) in [(0, [1, 2]), (1, [0, 2])] {
-        let mut parameters = hierarchy.build_parameters(index);
-        parameters.not_after = (SystemTime::now() - YEAR).into();
-        let expired = parameters.signed_by(&hierarchy.keys[index], &hierarchy.build_issuer(0));
-        let ca_file = expired.unwrap().pem() + &hierarchy.issue_authorities(&others);
-        for signer in [0, 3] {
-            let crl_file = hierarchy.sign_lists()
-                + &hierarchy.certify_key(index, signer, 1, true)
-                + &hierarchy.issue_authorities(&[3]);
-            assert!(!is_served(&ca_file, &crl_file, &hierarchy.issue_client(2)).await);
-        }
-    }
-}
-
-#[tokio::test]
-async fn another_certificate_of_a_revoked_parent_withdraws_no_revocation() {
-    let hierarchy = Hierarchy::new(&[('R', 0), ('A', 0), ('B', 1)], &[]);
-    let (now, client) = (SystemTime::now(), hierarchy.issue_client(2));
-    let sign_list = |time, serials: &[u64]| {
-        sign_serial_numbers(
-            &hierarchy.build_issuer(0),
-            time,
-            serials.iter().copied(),
-            None,
-        )
-    };
-    for not_after in [now - YEAR, now + YEAR] {
-        let parent = hierarchy.issue_authorities(&[1]);
-        let crl_file = sign_list(now, &[AUTHORITY_SERIAL + 1]) + &parent;
-        let authority = write_files(&hierarchy.issue_authorities(&[0, 2]), &crl_file);
-        let server = Server::start(&authority).await;
-        // The refusal of the root's client shows that the older file is loaded.
-        let predecessor = hierarchy.issue_with_expiry(1, not_after);
-        server.install_lists(&[sign_list(now - YEAR, &[CLIENT_SERIAL]), predecessor]);
-        server
-            .wait_until_served(&hierarchy.issue_client(0), false)
-            .await;
-        assert!(!server.is_served(&client).await);
-
-        server.install_lists(&[sign_list(now, &[]), parent]);
-        server.wait_until_served(&client, true).await;
-    }
-}
-
-#[tokio::test]
-async fn a_parent_that_is_replaced_together_with_its_revocation_locks_out_nobody() {
-    let mut hierarchy = Hierarchy::new(&[('R', 0), ('A', 0), ('B', 1)], &[]);
-    let crl_file = hierarchy.sign_list(0) + &hierarchy.issue_authorities(&[1]);
-    let authority = write_files(&hierarchy.issue_authorities(&[0, 2]), &crl_file);
-    let server = Server::start(&authority).await;
-    hierarchy.revoked_serials = vec![AUTHORITY_SERIAL + 1, CLIENT_SERIAL];
-    let successor = hierarchy.issue_with_expiry(1, SystemTime::now() + YEAR);
-    server.install_lists(&[hierarchy.sign_list(0), successor]);
-    server
-        .wait_until_served(&hierarchy.issue_client(0), false)
-        .await;
-    assert!(server.is_served(&hierarchy.issue_client(2)).await);
-}
-
-#[tokio::test]
-async fn an_expired_untrusted_parent_is_reported_and_hides_no_revocation() {
-    let mut hierarchy = Hierarchy::new(&[('R', 0), ('A', 0), ('B', 1)], &[]);
-    let (ca_file, client) = (
+    let (ca_file, lists) = (
         hierarchy.issue_authorities(&[0, 2]),
-        hierarchy.issue_client(2),
+        hierarchy.sign_list(0) + &hierarchy.sign_list(2),
     );
-    let not_after = SystemTime::UNIX_EPOCH + Duration::from_secs(1_000_000_000);
-    let expired = hierarchy.issue_with_expiry(1, not_after);
-    let crl_file = hierarchy.sign_list(0) + &expired + &hierarchy.issue_authorities(&[1]);
-    assert!(is_served(&ca_file, &crl_file, &client).await);
+    assert!(!is_served(&ca_file, &lists, &hierarchy.issue_client(2)).await);
+}
+
+#[tokio::test]
+async fn a_presented_certificate_withdraws_neither_a_revocation_nor_an_expiry_of_a_parent() {
+    let mut hierarchy = Hierarchy::new(&[('R', 0), ('A', 0), ('B', 1)], &[]);
+    let (now, mut client) = (SystemTime::now(), hierarchy.issue_client(2));
+    let successor = hierarchy.issue_with_expiry(1, now + YEAR);
+    client.pem += &(hierarchy.issue_authority(2, true) + &successor);
+    let ca_file =
+        hierarchy.issue_authorities(&[0, 2]) + &hierarchy.issue_with_expiry(1, now - YEAR);
+    assert!(!is_served(&ca_file, &hierarchy.sign_lists(), &client).await);
 
     hierarchy.revoked_serials.push(AUTHORITY_SERIAL + 1);
-    let authority = write_files(&ca_file, &(hierarchy.sign_list(0) + &expired));
-    let server = Server::start(&authority).await;
-    assert!(!server.is_served(&client).await);
-    let metric = "certificate_expiry_timestamp_seconds{setting=\"client_crl_file\"}";
-    server.fixture.wait_for_metric(metric, 1_000_000_000).await;
-}
-
-/// Authority 2 is unrelated. The absent authorities 3 and 4 have certified the root's key.
-#[tokio::test]
-async fn a_redundant_certificate_of_a_listed_root_needs_no_issuer() {
-    let nodes = [('R', 0), ('A', 0), ('U', 2), ('L', 3), ('R', 4)];
-    let hierarchy = Hierarchy::new(&nodes, &[CLIENT_SERIAL, CLIENT_SERIAL + 2]);
-    let (listed, client) = (
+    let (ca_file, lists) = (
         hierarchy.issue_authorities(&[0, 1, 2]),
-        hierarchy.issue_client(1),
+        hierarchy.sign_lists(),
     );
-    let lists = hierarchy.sign_list(0) + &hierarchy.sign_list(1);
-    for signer in [3, 4] {
-        let redundant = hierarchy.certify_key(0, signer, 1, true);
-        assert!(is_served(&(listed.clone() + &redundant), &lists, &client).await);
-        let crl_file = hierarchy.sign_list(2) + &lists + &redundant;
-        assert!(is_served(&listed, &crl_file, &client).await);
-    }
+    assert!(!is_served(&ca_file, &lists, &client).await);
+    assert!(is_served(&(ca_file + &successor), &lists, &client).await);
 }
 
 /// TLS accepts no SHA-1 signature, but checks none on a root.
@@ -311,14 +205,16 @@ async fn a_redundant_certificate_of_a_listed_root_needs_no_issuer() {
 async fn a_root_with_a_sha_1_signature_is_a_root() {
     let arguments = "req -x509 -newkey rsa:2048 -sha1 -noenc -subj /CN=old -keyout key.pem";
     let hierarchy = Hierarchy::new(&[('R', 0)], &[]);
-    let ca_file = run_openssl(arguments, &[]).unwrap() + &hierarchy.issue_authorities(&[0]);
+    let mut authority = write_files(
+        &(run_openssl(arguments, &[]).unwrap() + &hierarchy.issue_authorities(&[0])),
+        "",
+    );
+    authority.config.client_crl_file = None;
     assert!(
-        is_served(
-            &ca_file,
-            &hierarchy.sign_lists(),
-            &hierarchy.issue_client(0)
-        )
-        .await
+        Server::start(&authority)
+            .await
+            .is_served(&hierarchy.issue_client(0))
+            .await
     );
 }
 
@@ -340,41 +236,36 @@ async fn decisions_on_generated_hierarchies_agree_with_openssl() {
             &nodes,
             &Vec::from_iter(serials.filter(|_| rng.random_bool(0.15))),
         );
-        // Each tree has a listed authority: its last one.
-        let find_root = |index| hierarchy.iter_path(index).last();
-        let is_listed = Vec::from_iter(indexes.clone().map(|index| {
-            rng.random()
-                || (index + 1..nodes.len()).all(|later| find_root(later) != find_root(index))
-        }));
+        // webpki tries every chain of equal names, and refuses a client after 100 signature checks.
+        let may_exceed_path_limits = (nodes.iter())
+            .any(|(name, _)| nodes.iter().filter(|(other, _)| other == name).count() > 2);
         let lists = hierarchy.sign_lists();
-        let mut files = [vec![lists.clone()], Vec::new()];
+        let mut certificates = Vec::new();
         for (index, &(_, parent)) in nodes.iter().enumerate() {
-            files[usize::from(is_listed[index])]
-                .push(hierarchy.issue_authority(index, rng.random()));
-            if parent != index && is_listed[parent] && rng.random() {
-                files[1].push(hierarchy.issue_reverse_certificate(index, rng.random()));
+            certificates.push(hierarchy.issue_authority(index, rng.random()));
+            if parent != index && rng.random() {
+                certificates.push(hierarchy.issue_reverse_certificate(index, rng.random()));
             }
         }
-        files.iter_mut().for_each(|parts| parts.shuffle(&mut rng));
-        let authority = write_files(&files[1].concat(), &files[0].concat());
+        certificates.shuffle(&mut rng);
+        let authority = write_files(&certificates.concat(), &lists);
         let server = Server::start(&authority).await;
         let all = String::from_iter(
             (indexes.clone()).map(|index| hierarchy.issue_authority(index, true)),
         );
         for index in indexes {
             let mut client = hierarchy.issue_client(index);
-            let expected = is_accepted_by_openssl(&all, &lists, &client.pem)
-                && hierarchy.iter_path(index).any(|index| is_listed[index]);
-            for index in (hierarchy.iter_path(index)).take_while(|index| !is_listed[*index]) {
+            let expected = is_accepted_by_openssl(&all, &lists, &client.pem);
+            for index in hierarchy.iter_path(index).take(rng.random_range(0..3)) {
                 client.pem += &hierarchy.issue_authority(index, rng.random());
             }
-            assert_eq!(
-                server.is_served(&client).await,
-                expected,
-                "seed {seed}, client of {index} in {nodes:?}, listed {is_listed:?}, revoked {:?}",
+            let is_served = server.is_served(&client).await;
+            assert!(
+                is_served == expected || (!is_served && may_exceed_path_limits),
+                "seed {seed}, client of {index} in {nodes:?}, revoked {:?}",
                 hierarchy.revoked_serials
             );
-            decision_counts[usize::from(expected)] += 1;
+            decision_counts[usize::from(is_served)] += 1;
         }
     }
     println!("refused and served clients: {decision_counts:?}");
